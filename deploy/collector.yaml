@@ -1,12 +1,5 @@
 # An OpenTelemetry Collector to run beside the services. It holds their spans on
-# disk while the region is down or pushes back. See docs/guide/send.md.
-#
-#   TRACEFOLD_EDGES          a DNS name with the address of each edge, and the port 4317
-#   TRACEFOLD_TOKEN          the region's token
-#   TRACEFOLD_CA             the path of clients/ca.crt
-#   TRACEFOLD_PLAIN          true, with no TRACEFOLD_CA, for edges on loopback such as the demo's
-#   AGENT_GRPC, AGENT_HTTP   where it listens
-#   AGENT_QUEUE              the directory of its queue
+# disk while the region is down or pushes back. See docs/deploy.md.
 receivers:
   otlp:
     protocols:

@@ -86,7 +86,7 @@ A goroutine that waits for the disk now keeps its processor for up to 20 ms. Wit
 
 | Idea | Result |
 |---|---|
-| A beat of 22 ms | 1,652 ns against 1,624, and 6 ms more latency. We took a commit's fixed cost for small, but [better measurements](group-commit-period.md) found a gain |
+| A beat of 22 ms | 1,652 ns against 1,624, and 6 ms more latency. A commit's fixed cost is smaller than we had thought |
 | Four processors; two cores for each edge | 1,841 and 1,617; 1,738 and 1,530; against 1,756 and 1,765. Within the noise. With four processors, both runs had a p99 of 380 ms, which two later ones did not repeat |
 | `fallocate`, with or without the size; `fdatasync`; `O_DSYNC` | 363 to 377 µs for a synced write of 120 KiB, against 380, and as many waits. Recycled files took 285, and are [still ruled out](carrying.md#the-disk) |
 | Raw system calls on senders' sockets | Not needed once the monitor stays awake, and the race detector does not understand them |

@@ -41,31 +41,6 @@ What is left, by our reading of the logs:
 
 It had fewer cores than the sizing asks for, so it does not show whether the changes since run 4 help.
 
-### With windows on disk, near 06a67982
-
-**Failed on data age and on one export, with exact counts.** The region itself kept up. Five edges had two cores of their own, and the sixth shared its two. Rings were limited to 128 MiB.
-Two edges had their disks in memory. The other four and the three centers were on the machine's one disk, which other tests used too. The machine's load was 100 to 540.
-An earlier try was void, as the machine ran out of memory.
-
-| | |
-|---|---|
-| Commits | 4 to 43 s each. None came over 57 s after its seal |
-| Push-back | In 10 windows, mostly for full disks. The region took all 417 million spans, and no request was given up |
-| Recovery | The audit's last refusal came 60 s before the last fault ended. From that end, no span waited over 113 s |
-| `check`, with its limit on age lifted | Passed: all counted once, none of 2.9 million cut calls missing, worst error 1.08% |
-| Data age during the faults | **Failed:** the first five windows were 293 to 473 s old. The others were within 180 s, not counting outages of the link or of a whole group |
-| The audit | No wrong answer in 19,875. **Failed:** an export of one window passed 20 s at each center, ten minutes after the last fault |
-
-Those five windows were committed on time, and waited for the center. Its etcd logged `leads here but applies nothing` nine times in four minutes, first before any fault. We suspect the shared disk, but did not measure it.
-The window of the export was the one in which the region was split in two. We did not find that cause either ([D21](bugs/D21-silent-stalls.md)).
-
-The first seven windows were also marked `some spans may be counted twice`, and none was. By the code that follows when full disks drop old fingerprints and late spans then come; we did not confirm it.
-
-## A follower's death
-
-`death.py follower` ran once, at 45e43de0, with four 2-core edges at 500,000 spans/s and seed 120. **It failed by 2 s:** data was 122 s old, against 120. The replay took under 8 s, and the commit 16 in all.
-Nothing was refused or flagged, counts were exact, and acknowledgement p99 at the live nodes was 119 ms.
-
 ## Forty minutes on small disks
 
 Three edges had one busy core and 1.5 GiB of disk each, and default settings. The load was 30,000 spans/s of 500 services. Each edge lost power twice in turn. Then came three minutes at 300,000 spans/s,
@@ -97,11 +72,6 @@ We did not test whether keys fill a slow link.
 
 After 9 minutes of the cut the region pushed back with `the keys that join calls fill their room`. The drill waits for `the spool is full`, so it never healed the link, and gave up.
 A region gives the first reason if both hold, and the second only if its models fill the spool before its keys pass their room. The drill was left as it is.
-
-### With windows on disk
-
-Two more tries have no verdict. The machine ran out of memory in one, and we stopped the other after 14 minutes, to make room for the plan. Through its kills and its overload, no commit took over 26 s.
-[The last whole run](level-goodput.md#the-soak) failed, and its cause is still there.
 
 ## Kills in turn
 

@@ -175,31 +175,3 @@ for rate in 20 10 5 2 1; do tracefold fidelity --workload reference --seed 7101 
 At each rate, counts, errors and edges are exact for every operation, the unflagged services pass every gate, and the flagged keys are
 within their stated error, which is at most 4.4%. A first window also carries every name, so it may take more than half of the link.
 Once most shapes are given up, at 2 Mbit/s, the critical path is no better than a sample's.
-
-## Runs that the manual only sums up
-
-These other runs have no profiles. Every gate that is not shown held. *Small* is `--rate 10000 --services 24 --regions 2 --window 20s --windows 2 --shards 2`.
-*Large* is `--rate 150000 --services 800`, at which up to three quarters of the spans are in trees that are not timed. *Two regions* is `--regions 2 --rate 70000 --services 400`, which has such trees too.
-
-| Run | Outside | Overlapping | After the root | Burst | Wait | Critical path | Slowest 1% |
-|---|---|---|---|---|---|---|---|
-| Messy, small, seed 91114 | 0.07 | 0.00 | 2.48 | 2.0 | 2.65% | 0.008 | 0.005 |
-| Messy, small, 88001 | 0.06 | 0.02 | 1.99 | 2.0 | 2.96% | 0.009 | 0.011 |
-| Messy, small, 88002 | 0.07 | 0.02 | 2.63 | 2.2 | 2.99% | 0.007 | 0.005 |
-| Messy, small, 88003 | 0.17 | 0.03 | 2.34 | 1.9 | 2.27% | 0.007 | 0.006 |
-| Fleet, small, 88004 | 0.00 | 0.00 | 0.40 | 1.9 | 3.03% | 0.003 | 0.004 |
-| Messy, 88005 | 0.02 | 0.02 | 0.90 | 2.4 | 3.07% | 0.011 | 0.014 |
-| Reference, large, 33304 | 0.06 | 0.12 | 2.44 | 2.5 | 4.39% | 0.008 | 0.006 |
-| Fleet, large, 33303 | 0.46 | 0.01 | 1.90 | 2.5 | 4.42% | 0.008 | 0.005 |
-| Messy, large, 33301 | 0.05 | 0.03 | 1.82 | 2.5 | 4.39% | 0.010 | 0.014 |
-| Messy, large, 63103 | 0.08 | 0.07 | 3.97 | 2.5 | 4.24% | 0.024 | 0.022 |
-| Messy, two regions, 33311 | 0.06 | 0.04 | 2.65 | 2.4 | 3.86% | 0.007 | 0.009 |
-| Messy, two regions, 33312 | 0.02 | 0.03 | 4.14 | 2.5 | 4.17% | 0.006 | 0.007 |
-| Messy, two regions, 33313 | 0.03 | 0.02 | 2.21 | 2.4 | 3.90% | 0.008 | 0.008 |
-
-Sizes at release 2416ff7, in MB for a minute of 30 million spans. Shared values later added about 8 MB to the reference, and finer timing 1.6.
-
-| Workload | First window | Second window | As a file | Trees | Attributes | Profiles in the file |
-|---|---|---|---|---|---|---|
-| Reference | 29 | 26 | 44 | 12 | 8.7 | 20 |
-| Fleet | **32** | 28 | 47 | 13 | 10 | 20 |

@@ -37,20 +37,3 @@ The wrapper has always told an unknown version from a bad checksum, but its call
 Five were found by reading. The stored file's name was not: its code already kept files whose record it could not read, but only
 in one of the two places that delete. A test found it, by raising the version of one kind of record for some minutes, lowering it again, and
 holding the center's answers against what had been sent.
-
-## Two differences after an upgrade from 732badbd
-
-A record of what was sent through an upgrade under load disagreed with the export in two ways. We suspected the conversion of old models, and the asks by key. Controls showed that both come from what that release stored.
-
-| Run, of about 20,000 spans | Values in another window than their own | Fragments |
-|---|---|---|
-| 732badbd alone | 130 | 0 |
-| The same data, exported by the new center | the same 130 | 0 |
-| The new code alone | 0 | 0 |
-| 732badbd, with its edge restarted halfway | 204 | 45 |
-| 732badbd, with its edge upgraded halfway | 92 | 37 |
-
-A model of version 4 does not say which of its windows a value belongs to, so the values of late spans mix with the others. The API says that those counts are inexact.
-
-In the two runs whose fragments we listed, each was the late child of a root. The roots of that workload have a `db.*` attribute, and 732badbd kept no key for such a span. Only its shard's memory could join them, and any restart lost that.
-The old release flagged the service; the new one gives only the fragment's own `tracefold.fragment`. Every span has a key now.

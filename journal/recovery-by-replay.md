@@ -31,7 +31,7 @@ That freedom paid for more than expected, because reading anything twice is harm
 - A range that could not be read is cut again whole, though some shards did count it.
 
 The price is that fingerprints are no longer only a guard against resends. If a file is lost with all its copies, a
-replay can count spans twice, so those windows are marked. (Commits [later](bugs/C16-reread-after-lost-fingerprints.md) came to record what they took, which ended that.)
+replay can count spans twice, so those windows are marked.
 
 ## Moving partitions
 

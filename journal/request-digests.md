@@ -28,20 +28,6 @@ Refusing would mean that the pace of intake counts each request as 180 spans, si
 with large requests, and four fifths with small ones. Senders drop what is refused for minutes, so it trades a certain loss for a rare double count that is marked.
 So digests give way, but last: only when no old fingerprint is left to go, and never within a twentieth of the disk budget.
 
-## The center's copy
-
-| Question | Chosen | The others |
-|---|---|---|
-| What does the region ask? | For a whole file, which the shipper caches. The file's record stays in etcd, so fresh requests still cost nothing | A question for each request is a round trip of 150 ms. A Collector's queue of 1,250 requests a second would need batching, on a lane that carries five calls at once |
-| When is a file sent? | After the center has confirmed the window after it, when the link is idle | With its own model, as first proposed. But the file has the requests of the grace period, whose spans are mostly in the next model. If the region were lost between the two, their resends would be acknowledged and never counted |
-| What if the link is cut? | The request is taken, and its windows are marked | Refusing is what we do while a holder in the region is away. But a sender whose clock stands still matches the oldest files for ever, and would be refused for as long as the link is cut |
-| How much of the center's disks? | At most a tenth | Two hundredths, at first. That is ample beside real models, but the test's center has 1 MiB, and kept too few |
-
-**A wrong guess.** At first, any moment without a connection counted as a cut link. An independent check then counted 20 spans for 10 when a sender was already retrying as the rebuilt edges started, which is what a Collector does.
-It counted 15 to 19 just after the shipper or a center node was killed. A link now counts as cut only after 20 s of silence, and a starting edge holds old requests for up to 7 s. It does not refuse them, since some senders never retry.
-
-So after a rebuild, the requests of the last two windows are not recognised, nor those of files that take longer than that to list. Each file costs a round trip. Those windows are marked.
-
 ## Marks for bad clocks
 
 A resend can change sides between its arrivals. The table says what finds it once its fingerprints have gone.

@@ -1,7 +1,7 @@
 # What scale found
 
 Until the first of these runs the system had seen six separate edges and one region. The current figures are in
-[performance](../docs/reference/performance.md#separate-machines); this page has the runs before them. All were on 2-core VMs, one run each.
+[performance](../docs/performance.md#separate-machines); this page has the runs before them. All were on 2-core VMs, one run each.
 
 ## Thirty edges: acknowledgements wait behind bytes
 
@@ -152,7 +152,7 @@ Another stopped answering after the run with the second death, so that record wa
 
 ## Small regions and twelve of them, at d04f86d
 
-The figures are in [performance](../docs/reference/performance.md#separate-machines). All the runs overlapped in time, on up to 176 VMs whose hosts we could not choose.
+The figures are in [performance](../docs/performance.md#separate-machines). All the runs overlapped in time, on up to 176 VMs whose hosts we could not choose.
 Seeds were 61201 (reference on six), 61202 (fleet), 61203 (four edges), 61204 (overload), 61205 (twelve regions), 61206 (many profiles) and 61209 (direct).
 
 | Against dfa5b77 | Then | Now |
@@ -190,13 +190,3 @@ At 300,000 in nine parts, which ask for 135,000 connections, the load's machines
 **`check` is slow through the link.** It took 25 to 30 s a window alone, and one to two minutes with ten regions checked at once. We ran out of machine time before any but one had finished. Run it beside the center.
 
 Not run: a second death in the same region, a rolling restart, overload at a measured capacity, and sizes between four and six edges or above six for fleet.
-
-**On separate machines, overload was not flat** at d04f86d, before chunks could wait on the disk. Three edges were offered more and more of the reference workload, by senders that gave up after a second (`--retry-for 1s`). The target is 90% of capacity in every minute.
-
-| Offered, spans a second | Taken, in each whole minute |
-|---|---|
-| 280,000 | all |
-| 840,000 | 565,000; **317,000; 374,000** |
-| 1,680,000 | **70,000; 75,000; 94,000** |
-
-Data age reached 343 s, and two windows had over 1,900 services flagged. No edge stopped or passed 3.5 GiB, and data age was back to 103 s about a minute after the load ended. Counts were not compared.

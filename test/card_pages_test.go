@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -70,8 +69,7 @@ func TestACalleesPageHasItsOwnOnset(t *testing.T) {
 	s.click("#callees a", "back")
 	s.awaits("h1", "back")
 	s.lacks("#card-when", "Split at")
-	today := time.Now().UTC().Format(time.DateOnly) + " " // the pages give any other date
-	s.sees("#baseline", "Since "+strings.TrimPrefix(s.start.Add(8*time.Minute).UTC().Format(time.DateTime), today))
+	s.sees("#baseline", "Since "+s.clock(8))
 	s.sees("#card-operation", "error rate 0% →")
 }
 

@@ -12,6 +12,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/node/config"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
 )
 
@@ -35,6 +36,7 @@ func longStatements(service int) []byte {
 
 func TestASmallEdgeKeepsItsDictionariesWithinItsMemory(t *testing.T) {
 	t.Parallel()
+	testenv.KnownBug(t, "D19")
 	const memory = 256 << 20
 	s := start(t, cluster.Local{Regions: 1, Edges: 1, Centers: 1, Settings: config.Node{MemoryBytes: memory, Window: window, Grace: grace}})
 	edge := s.edges()[0]

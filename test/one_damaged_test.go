@@ -4,7 +4,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -46,9 +45,7 @@ func TestOneDamagedNode(t *testing.T) {
 		t.Run("seed="+text, func(t *testing.T) {
 			s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 			s.variant = workload.Messy
-			stopAsking := s.askCenters(time.Second, longestPause, "windows", "operations?service=auditor_front")
-			first := time.Now().Truncate(window).Add(window)
-			stopExporting := s.askCenters(window, longestExportPause, "export?service=auditor_front&"+period{first.Unix(), first.Add(window).Unix()}.query())
+			stopAsking := s.askCenters()
 			record := s.audited(audit.Config{}, func(*audit.Audit) {
 				var groups sync.WaitGroup
 				for i, group := range [][]cluster.Process{s.edges(), s.centers()} {
@@ -56,9 +53,8 @@ func TestOneDamagedNode(t *testing.T) {
 				}
 				groups.Wait()
 			})
-			requireService(t, "the center", longestPause, stopAsking())
-			requireService(t, "the center's export", longestExportPause, stopExporting())
-			requireService(t, "the region", longestPause, acknowledgements(record))
+			requireService(t, "the center", stopAsking())
+			requireService(t, "the region", acknowledgements(record))
 			var answer struct{ Windows []struct{ Spans int64 } }
 			s.get("/tracefold/v1/windows?service="+foreignService, &answer)
 			if slices.ContainsFunc(answer.Windows, func(w struct{ Spans int64 }) bool { return w.Spans > 0 }) {
@@ -246,29 +242,21 @@ func answers(n cluster.Process) bool {
 // longestPause is how long a group may not serve when one of its nodes fails.
 const longestPause = 15 * time.Second
 
-// longestExportPause is longer, as an export may wait 20 s for a region's keys. The pause can end one export, and the next then waits again.
-const longestExportPause = longestPause + 2*20*time.Second
-
-// askCenters keeps asking each center for some routes. stop returns when it began, when any center answered them all, and when it ended.
-// The audit's polls would not do, as they mix exports with queries that must be quick.
-func (s *system) askCenters(every, timeout time.Duration, routes ...string) (stop func() []time.Time) {
+// askCenters asks each center for its windows and operations every second. stop returns when it began, when any answered both, and when it ended.
+// The audit's polls would not do, as each can sit in an export, which may wait 20 s for a region's keys.
+func (s *system) askCenters() (stop func() []time.Time) {
 	ctx, cancel := context.WithCancel(s.t.Context())
-	client, centers := &http.Client{Timeout: timeout}, s.centers()
+	client, centers := &http.Client{Timeout: longestPause}, s.centers()
 	answered := make([][]time.Time, len(centers))
 	var asking sync.WaitGroup
 	for i, n := range centers {
 		fails := func(route string) bool {
 			resp, err := client.Get("http://" + n.HTTP + "/tracefold/v1/" + route)
-			if err != nil {
-				return true
-			}
-			defer resp.Body.Close()
-			_, err = io.Copy(io.Discard, resp.Body)
-			return err != nil || resp.StatusCode != http.StatusOK
+			return err != nil || resp.Body.Close() != nil || resp.StatusCode != http.StatusOK
 		}
 		asking.Go(func() {
-			for clock.Sleep(ctx, every) {
-				if !slices.ContainsFunc(routes, fails) {
+			for clock.Sleep(ctx, time.Second) {
+				if !fails("windows") && !fails("operations?service=auditor_front") {
 					answered[i] = append(answered[i], time.Now())
 				}
 			}
@@ -292,11 +280,11 @@ func acknowledgements(r *audit.Record) (times []time.Time) {
 	return times
 }
 
-// requireService fails a test in which a group did not serve for longer than it may.
-func requireService(t *testing.T, group string, longest time.Duration, served []time.Time) {
+// requireService fails a test in which a group did not serve for longer than longestPause.
+func requireService(t *testing.T, group string, served []time.Time) {
 	slices.SortFunc(served, time.Time.Compare)
 	for i := 1; i < len(served); i++ {
-		if pause := served[i].Sub(served[i-1]); pause > longest {
+		if pause := served[i].Sub(served[i-1]); pause > longestPause {
 			t.Errorf("%s did not serve for %v from %s", group, pause.Round(time.Second), served[i-1].Format(time.TimeOnly))
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"tracefold/internal/center/analysis"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query/querytest"
@@ -41,7 +40,7 @@ func newStage(t *testing.T) *stage {
 	t.Parallel()
 	s := &stage{browser: newBrowser(t), Center: querytest.New(t, ledger.Config{}), start: time.Now().Truncate(time.Minute).Add(-played * time.Minute)}
 	mux := http.NewServeMux()
-	webui.Mount(mux, s.Engine, analysis.New(s.Engine), nil)
+	webui.Mount(mux, s.Engine, nil)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wait := s.slow.Load(); wait != nil && r.URL.Path == "/ui/api/services" {
 			<-*wait
@@ -54,11 +53,9 @@ func newStage(t *testing.T) *stage {
 			mux.ServeHTTP(w, r)
 		case r.URL.Path == "/ui/api/real":
 			api.WriteJSON(w, http.StatusOK, map[string][]string{"traces": {}, "notes": {}})
-		case r.URL.Path == "/tracefold/v1/search":
-			api.WriteJSON(w, http.StatusOK, map[string]any{"traces": []any{}, "regions": []any{}, "done": true})
 		case r.URL.Path == "/ui/api/trace" && strings.Contains(r.FormValue("id"), "feed"):
 			s.recalls.Add(1)
-			api.WriteJSON(w, http.StatusNotFound, api.Failure{Error: "asked for " + strings.ReplaceAll(r.FormValue("id"), ",", " then ")})
+			api.WriteJSON(w, http.StatusNotFound, api.Failure{Error: "asked for " + strings.Join(r.Form["id"], " then ")})
 		default:
 			mux.ServeHTTP(w, r)
 		}

@@ -35,7 +35,7 @@ type role struct {
 var roles = []role{
 	{name: "leader", group: (*system).edges, holder: lastToTake("leader"), needs: (*system).peerAddress},
 	{name: "shipper", group: (*system).edges, holder: lastToTake("shipper"), beyond: func(s *system) []string { return s.config(s.edges()[0]).Centers }},
-	{name: "keeper", group: (*system).centers, holder: lastToTake("ledger/r1"), needs: (*system).peerAddress},
+	{name: "keeper", group: (*system).centers, holder: lastToTake("ledger"), needs: (*system).peerAddress},
 	{name: "etcd-of-the-region", group: (*system).edges, holder: (*system).etcdLeader, needs: (*system).raftAddress},
 	{name: "etcd-of-the-center", group: (*system).centers, holder: (*system).etcdLeader, needs: (*system).raftAddress},
 }

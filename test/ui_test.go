@@ -168,7 +168,6 @@ func TestPagesWithNoDataOddNamesAndAGap(t *testing.T) {
 	visit("empty", func(string) { b.sees("main", "No such spans") })
 
 	id := pcommon.TraceID{1: 0x8e, 15: 0xab}
-	time.Sleep(time.Second) // the span's length: a region cannot vouch for a trace that began before its ring did
 	s.post(0, id, name)
 	s.accepted(http.Post("http://"+s.regions[0].Nodes[0].HTTP+"/ingest?format=folded&name="+url.QueryEscape(name)+fmt.Sprint("&until=", time.Now().Unix()), "text/plain",
 		strings.NewReader(`main;<u id="markup">f</u> 10`)))

@@ -1,12 +1,11 @@
 // Command curve draws fidelity against the link's rate, as SVG. It reads the
 // lines that `tracefold fidelity --workload ... --link ... --json` prints, one
-// for each rate; docs/reference/fidelity.md has the whole command. With -goodput it draws a region's overload instead.
+// for each rate; docs/fidelity.md has the whole command.
 package main
 
 import (
 	"cmp"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"log"
 	"os"
@@ -33,15 +32,6 @@ type panel struct {
 }
 
 func main() {
-	goodput := flag.Bool("goodput", false, "draw goodput against offered load, from the minutes.jsonl of test/drills/flood.py")
-	if flag.Parse(); *goodput {
-		svg, err := drawGoodput(os.Stdin)
-		if err != nil {
-			log.Fatal(err)
-		}
-		fmt.Print(svg)
-		return
-	}
 	var results []trial.Result
 	for in := json.NewDecoder(os.Stdin); in.More(); {
 		var r trial.Result

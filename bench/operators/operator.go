@@ -160,7 +160,7 @@ func (o *operator) ask(ctx context.Context, r route, which string, into *results
 	path := os.Expand(r.path, func(name string) string {
 		return url.QueryEscape(map[string]string{
 			"service": service, "quoted": strings.Trim(strconv.Quote(service), `"`), "trace": o.trace,
-			"from": fmt.Sprint(to - reach), "onset": fmt.Sprint(to - reach/3), "to": fmt.Sprint(to), "reach": fmt.Sprint(reach),
+			"from": fmt.Sprint(to - reach), "onset": fmt.Sprint(to - reach/3), "to": fmt.Sprint(to),
 		}[name])
 	})
 	began := time.Now()

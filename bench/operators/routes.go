@@ -17,7 +17,6 @@ const (
 	oneService  class = "one service"
 	searches    class = "traces"
 	allServices class = "all services"
-	heavy       class = "heavy" // these have no target; they show whether the others keep theirs
 )
 
 // route is a kind of request. An operator fills in its $variables.
@@ -66,30 +65,14 @@ var routes = []route{
 	promQL("p99-by-operation", `histogram_quantile(0.99, sum by (span_name) (`+latency+`))`),
 	promQL("heat-map", `sum(`+latency+`)`),
 
-	rule("errors", `sum by (service) (rate(traces_spanmetrics_calls_total{status_code="STATUS_CODE_ERROR"}[5m])) / sum by (service) (rate(traces_spanmetrics_calls_total[5m]))`),
-	rule("graph", `sum by (client, server) (rate(traces_service_graph_request_total[5m]))`),
-	rule("p99", `histogram_quantile(0.99, sum by (service) (rate(traces_spanmetrics_latency[5m])))`),
-
-	{"jaeger-graph", allServices, "/api/dependencies?endTs=${to}000&lookback=${reach}000", "data"},
 	{"jaeger-services", allServices, "/api/services", "data"},
 	{"jaeger-operations", oneService, "/api/operations?service=$service", "data"},
 	{"jaeger-traces", searches, "/api/traces?limit=20&service=$service&start=${from}000000&end=${to}000000", "data"},
-
-	// Each of these leaves out another service, so that they share no work.
-	{"heavy-operations", heavy, "/api/v1/query?query=" + escaped(`topk(5, histogram_quantile(0.99, sum by (service, span_name) (rate(traces_spanmetrics_latency{service!="$service"}[10m]))))`), "data.result"},
-	{"heavy-graph", heavy, "/api/v1/query_range?start=$from&end=$to&step=60&query=" + escaped(`sum by (region) (rate(traces_service_graph_request_total{client!="$service"}[5m])) > 0`), "data.result"},
-}
-
-func rule(name, query string) route {
-	return route{"rule-" + name, allServices, "/api/v1/query?query=" + escaped(query), "data.result"}
-}
-
-func escaped(query string) string {
-	return strings.ReplaceAll(url.QueryEscape(query), "%24service", "$quoted")
 }
 
 func promQL(name, query string) route {
-	return route{"promql-" + name, oneService, "/api/v1/query_range?start=$from&end=$to&step=60&query=" + escaped(query), "data.result"}
+	escaped := strings.ReplaceAll(url.QueryEscape(query), "%24service", "$quoted")
+	return route{"promql-" + name, oneService, "/api/v1/query_range?start=$from&end=$to&step=60&query=" + escaped, "data.result"}
 }
 
 // items returns the list of a well-formed answer. Those of a pprof are nil.

@@ -22,8 +22,5 @@ func (c *centerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, cfg, nil, func(ctx context.Context, env node.Env) error {
-		go env.WatchDrains(ctx, nil)
-		return center.Serve(ctx, env)
-	})
+	return node.Run(ctx, cfg, nil, center.Serve)
 }

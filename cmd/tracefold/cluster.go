@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"tracefold/internal/center/bucket"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
 	"tracefold/internal/tools/cluster"
@@ -21,14 +20,14 @@ func init() {
 
 // settingsFlags are the settings that `cluster up` and `init` give to every node.
 type settingsFlags struct {
-	Window      time.Duration `default:"60s" help:"Length of a window, the period that each model covers."`
-	Grace       time.Duration `default:"20s" help:"How long a region waits for a window's spans after it has ended."`
+	Window      time.Duration `default:"60s" help:"Length of a window."`
+	Grace       time.Duration `default:"20s" help:"How long after its end a window is sealed."`
 	Link        config.Rate   `default:"20mbit" help:"Rate of each region's link."`
 	SpoolBytes  config.Bytes  `help:"Bound on each region's undelivered models (default: 15% of each disk)."`
 	DiskBytes   config.Bytes  `help:"Disk budget of each node (default: its whole disk)."`
 	MemoryBytes config.Bytes  `help:"Memory budget of each node (default: half the machine's, at most 2 GiB a core)."`
 	DropKeys    []string      `help:"Attribute keys to drop at intake."`
-	Dimension   []string      `placeholder:"KEY" help:"Keep exact counts and percentiles by this attribute too, such as a tenant."`
+	Dimension   []string      `placeholder:"KEY" help:"Split rows by this attribute too, such as a tenant."`
 }
 
 func (f settingsFlags) settings() config.Node {
@@ -44,12 +43,7 @@ type clusterUpCmd struct {
 	Edges    int           `default:"3" help:"Edge nodes in each region."`
 	Centers  int           `default:"1" help:"Center nodes."`
 	Delay    time.Duration `help:"Delay of each link, each way."`
-	Bucket   string        `placeholder:"URL" help:"Keep the center's history in this S3 bucket, as http://HOST:PORT/NAME. The keys are in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 	Settings settingsFlags `embed:""`
-
-	// Only the demo sets these.
-	usualPorts      bool
-	centerDiskBytes config.Bytes
 }
 
 // with runs fn while the cluster is up. A signal to stop is no error.
@@ -58,15 +52,9 @@ func (c *clusterUpCmd) with(ctx context.Context, fn func(context.Context, *clust
 	if err != nil {
 		return err
 	}
-	settings := c.Settings.settings()
-	if settings.Bucket = c.Bucket; c.Bucket != "" {
-		if _, err := bucket.KeysFromEnvironment(); err != nil {
-			return err
-		}
-	}
 	r, err := cluster.Local{
 		Dir: c.Dir, Binary: self, Regions: c.Regions, Edges: c.Edges, Centers: c.Centers,
-		Delay: c.Delay, Settings: settings, UsualPorts: c.usualPorts, CenterDiskBytes: c.centerDiskBytes,
+		Delay: c.Delay, Settings: c.Settings.settings(),
 	}.Up(ctx)
 	if err == nil {
 		defer r.Stop()

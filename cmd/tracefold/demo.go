@@ -32,10 +32,9 @@ func (c *demoCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	// Short windows put data on the page within seconds. Without a budget, each node would plan on the whole disk.
-	// The center's budget keeps the traces and profiles from before the incident for about an hour.
-	up := clusterUpCmd{Dir: dir, Regions: 2, Edges: 3, Centers: 1, usualPorts: true, centerDiskBytes: 4 << 30, Settings: settingsFlags{
-		Window: 5 * time.Second, Grace: 10 * time.Second, Link: config.DefaultLinkRate, DiskBytes: 1 << 30,
+	// Short windows put data on the page within seconds.
+	up := clusterUpCmd{Dir: dir, Regions: 2, Edges: 3, Centers: 1, Settings: settingsFlags{
+		Window: 5 * time.Second, Grace: 10 * time.Second, Link: config.DefaultLinkRate,
 	}}
 	return up.with(ctx, func(ctx context.Context, _ *cluster.Running) error {
 		return c.send(ctx, filepath.Join(dir, cluster.ManifestFile))
@@ -47,14 +46,8 @@ func (c *demoCmd) send(ctx context.Context, manifest string) error {
 	if err != nil {
 		return err
 	}
-	if err := load.SendFailedOrder(ctx, regions); err != nil {
-		return err
-	}
-	edge := regions[0].Nodes[0]
-	fmt.Printf("UI: %s/\nSend your own spans and profiles to http://%s, or by gRPC to %s.\n", centers[0], edge.HTTP, edge.GRPC)
-	fmt.Printf("Data shows in about 15 s, and an incident begins after %s.\n", c.Incident)
-	fmt.Printf("The nodes are in %s. Ctrl-C stops and deletes it all.\n", manifest)
-	fmt.Printf("A customer complains that order %s failed. Paste that into the search box.\n", load.FailedOrder)
+	fmt.Printf("UI: %s/\nData shows in about 15 s, and an incident begins after %s. The nodes are in %s. Ctrl-C stops and deletes it all.\n",
+		centers[0], c.Incident, manifest)
 	_, err = load.Run(ctx, load.Config{Regions: regions, Workload: workload.Config{
 		Seed: 1, Variant: workload.Incident, Onset: time.Now().Add(c.Incident),
 		SpansPerSecond: c.Rate, Regions: len(regions), Services: workload.SmallServices,

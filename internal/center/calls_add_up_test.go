@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/center/analysis"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
@@ -148,7 +147,7 @@ func TestCallsAddUpToRequests(t *testing.T) {
 	for seed := range *addUpSeeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			withSite(t, func(s *site) {
-				webui.Mount(s.mux, s.Engine, analysis.New(s.Engine), nil)
+				webui.Mount(s.mux, s.Engine, nil)
 				r, window := rand.New(rand.NewPCG(seed, 0)), s.window
 				for range 150 {
 					s.send(1, drawChain(r)...)

@@ -9,12 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/center/archive"
-	"tracefold/internal/center/bucket"
-	"tracefold/internal/center/digests"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
-	"tracefold/internal/center/signin"
-	"tracefold/internal/center/standing"
 	"tracefold/internal/link"
 	"tracefold/internal/node"
 )
@@ -31,21 +27,11 @@ type center struct {
 	clock *sharedClock
 
 	absences absences
-	standing standing.Views
 }
 
 // Serve runs a center node until ctx ends.
 func Serve(ctx context.Context, env node.Env) error {
-	history, err := openBucket(env.Config.Bucket)
-	if err != nil {
-		return err
-	}
-	return ServeWith(ctx, env, history)
-}
-
-// ServeWith is Serve with a bucket that is open already, or nil for none.
-func ServeWith(ctx context.Context, env node.Env, history bucket.Bucket) error {
-	c := newCenter(env, history)
+	c := newCenter(env)
 	regions, err := env.Network.Listen(env.Config.Link)
 	if err != nil {
 		return err
@@ -62,43 +48,27 @@ func ServeWith(ctx context.Context, env node.Env, history bucket.Bucket) error {
 	g.Go(func() error { c.watchRoom(ctx); return nil })
 	g.Go(func() error { c.publishMetrics(ctx); return nil })
 	g.Go(func() error { return c.link.Serve(ctx, regions) })
-	queries := c.queries()
-	g.Go(func() error { c.standing.Run(ctx, c.engine, queries); return nil })
-	g.Go(func() error { return node.ServeHTTP(ctx, public, env.Shield(c.handler(queries))) })
+	g.Go(func() error { return node.ServeHTTP(ctx, public, env.Shield(c.handler())) })
 	return g.Wait()
 }
 
-// openBucket returns nil if the address is empty.
-func openBucket(address string) (b bucket.Bucket, err error) {
-	if address != "" {
-		var keys bucket.Keys
-		if keys, err = bucket.KeysFromEnvironment(); err == nil {
-			b, err = bucket.Open(address, keys)
-		}
-	}
-	return b, err
-}
-
 // newCenter puts a node's parts together, without starting them.
-func newCenter(env node.Env, history bucket.Bucket) *center {
+func newCenter(env node.Env) *center {
 	cfg := env.Config
 	c := &center{Env: env, offered: make(chan struct{}), clock: newSharedClock(env)}
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
-		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now, Bucket: history,
-		KeyCacheBytes: int64(cfg.MemoryBytes) / 8,
+		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now,
 	})
-	if reach := ledger.Reach(len(cfg.Regions), cfg.Window); cfg.RetainModels > reach {
-		slog.Warn("Models expire sooner than retain_models asks, as the center holds only so many", "after", reach, "regions", len(cfg.Regions))
+	if reach := ledger.Reach(len(cfg.Regions), cfg.Window); max(cfg.RetainSums, cfg.RetainModels) > reach {
+		slog.Warn("History ends sooner than retain_sums or retain_models asks, as the center holds only so many windows", "after", reach, "regions", len(cfg.Regions))
 	}
 	c.engine = query.New(c.ledger, env.Store, query.Limits{MemoryBytes: int64(cfg.MemoryBytes) / 4, CacheBytes: int64(cfg.MemoryBytes) / 4})
 	c.link = link.NewServer(env.Peer.Credentials(), c.ledger)
 	if env.Now != nil {
 		c.link.Now = env.Now
 	}
-	c.link.Busy = c.ledger.Applying
 	c.link.HandleAsks(c.ledger)
-	c.link.HandleDigests(digests.New(env.Cluster, env.Store, c.clock.now, c.digestRoom))
-	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys, Allow: signin.UseRealTraces}, env.Cluster, env.Store, env.Peer, c.link)
+	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys}, env.Cluster, env.Store, env.Peer, c.link)
 	return c
 }
 

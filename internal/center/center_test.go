@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -63,10 +61,6 @@ func serve(t *testing.T) served {
 		Config: config.Node{Role: pki.Center, HTTP: "center:80", Link: "center:link", Token: s.Token, MonitorToken: "monitor", Regions: []string{"r2"}},
 		FS:     vfs.NewMem(), Network: host, Cluster: s.coord.Join(ctx, coord.Member{Name: "center"}),
 		Peer: peer.New(host, w.Credentials(pki.Identity{Role: pki.Center, Name: "center"})),
-	}
-	env.Config.ViewerToken, env.Config.ViewerTokenFile = "viewer", filepath.Join(t.TempDir(), "viewer.token")
-	if err := os.WriteFile(env.Config.ViewerTokenFile, []byte("viewer\n"), 0o600); err != nil {
-		t.Fatal(err)
 	}
 	if err := env.Peer.Start(ctx, "center"); err != nil {
 		t.Fatal(err)

@@ -439,7 +439,7 @@ func TestOnlyTheEdgesThatALossTouchesAreFlagged(t *testing.T) {
 		}
 		cfg := model.Config{CrossRegion: true, MaxOperations: 4}
 		f := model.NewFitter(cfg)
-		f.CountsOnly = func(service uint64) bool {
+		f.Plain = func(service uint64) bool {
 			return service == xxh3.HashString("app") || service == xxh3.HashString("plain")
 		}
 		for _, trace := range s.pending["r1"] {
@@ -530,8 +530,4 @@ func TestAFilterSaysThatItCannotJudgeAModelWithoutDimensions(t *testing.T) {
 	if body := s.promQL(fmt.Sprintf(route, old.Unix()+20)); !strings.Contains(body, "cannot be applied") { // and not 0
 		t.Errorf("it does not say so: %s", body)
 	}
-}
-
-func (noRealTraces) SearchRings(context.Context, archive.RingQuery) (*archive.RingResults, error) {
-	return &archive.RingResults{}, nil
 }

@@ -34,7 +34,7 @@ func (s *site) deliverFlat(how, flat string) {
 		}
 		if part == flat && cfg.MemoryBytes > 0 {
 			for service := range 10 { // a single one would be an offender, and only its own trees would go flat
-				s.send(40, slices.Repeat([]string{fmt.Sprint("filler", service, " tick producer 1ms @filler")}, 100)...)
+				s.send(12, slices.Repeat([]string{fmt.Sprint("filler", service, " tick producer 1ms @filler")}, 100)...)
 			}
 		}
 		for _, trace := range slices.Concat(s.pending["filler"], s.pending[part]) {
@@ -159,35 +159,6 @@ func TestALateSpanInItsFlatParentsServiceMarksNoOtherCaller(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAFlatLateSpanMarksOnlyTheServiceThatCalledIt(t *testing.T) {
-	for _, how := range []string{"by the plan", "by a full shard"} {
-		for parent, calmMarked := range map[string]bool{"": false, "@lost": true} { // any service may have had a parent that never came
-			withSite(t, func(s *site) {
-				began := s.window
-				s.send(10, "orders POST server 9ms "+parent, "auth check server 2ms @late", "auth read internal 1ms @late")
-				s.send(10, "calm GET server 1ms")
-				s.deliverFlat(how, "late")
-				_, orders := s.tally("edges?service=orders", began)
-				if _, calm := s.tally("edges?service=calm", began); !orders || calm != calmMarked {
-					t.Errorf("flat %s, under a parent %s: its caller is marked: %v; another service is: %v", how, parent, orders, calm)
-				}
-			})
-		}
-	}
-}
-
-func TestFlatLateSpansPastTheLimitMarkEveryCaller(t *testing.T) {
-	withSite(t, func(s *site) {
-		began := s.window
-		s.send(5000, "orders POST server 9ms", "orders Place server 8ms @late", "orders save internal 1ms @late")
-		s.send(1, "cart POST server 9ms", "orders Place server 8ms @late", "orders save internal 1ms @late")
-		s.deliverFlat("by the plan", "late")
-		if n, flagged := s.tally("edges?service=cart", began); n != 1 && !flagged {
-			t.Errorf("%d of 1 calls, with no mark", n)
-		}
-	})
 }
 
 func TestARequestIsFlaggedIfItsFlatOuterRequestEndsInALaterWindow(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/center/analysis"
 	"tracefold/internal/center/webui"
 )
 
@@ -45,7 +44,7 @@ func TestByValueFindsInnerValuesUnderAFilterOrSaysThatItCannot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withSite(t, func(s *site) {
 				within := fmt.Sprintf("?service=shop&role=served&from=%d&to=%d", s.window.Unix(), s.window.Add(time.Minute).Unix())
-				webui.Mount(s.mux, s.Engine, analysis.New(s.Engine), nil)
+				webui.Mount(s.mux, s.Engine, nil)
 				c.send(s)
 				s.deliver("r1")
 				var answer struct {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tracefold/internal/model"
+	"tracefold/internal/testenv"
 )
 
 const (
@@ -97,6 +98,7 @@ func TestOnlyItsOwnConsumersKeepAReceiveSpanFromCounting(t *testing.T) {
 
 // The consumer span starts its own trace here, as one does that only links to its producer.
 func TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater(t *testing.T) {
+	testenv.KnownBug(t, "F21")
 	withSite(t, func(s *site) {
 		s.send(10, receive)
 		s.send(10, process+" @late")

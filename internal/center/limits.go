@@ -1,7 +1,6 @@
 package center
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -11,13 +10,18 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
 
-// The percentages of a disk that real traces may take, and the digests of requests.
-const realShare, digestShare = 5, 10
+// The ages up to which data is kept, unless the disk's budget is reached first.
+const (
+	defaultRetainModels = 48 * time.Hour
+	defaultRetainSums   = 14 * 24 * time.Hour
+)
+
+// realShare is the percentage of a disk that real traces may take.
+const realShare = 5
 
 const offerPrefix = "center-offer/"
 
@@ -28,36 +32,6 @@ type offer struct {
 	Disk, Room               int64 // a Disk of zero has no limit
 	Space                    int64 // what Room would be without Disk
 	RetainModels, RetainSums time.Duration
-	// Releases up to 732badbd lack these. They kept details as long as models, and all sums by window.
-	RetainDetails time.Duration    `json:",omitempty"`
-	RetainSteps   [3]time.Duration `json:",omitzero"`
-	Bucket        bool             `json:",omitempty"` // it has one, so its disk does not bound history
-}
-
-// agesOf returns an offer with a node's ages. A setting that names an age for everything, as earlier releases had, is the default of the finer ones.
-func agesOf(cfg config.Node) offer {
-	usual := ledger.DefaultLimits
-	o := offer{RetainModels: cmp.Or(cfg.RetainModels, usual.RetainModels), RetainDetails: cmp.Or(cfg.RetainDetails, cfg.RetainModels, usual.RetainDetails)}
-	o.Bucket = cfg.Bucket != ""
-	finer := o.RetainModels
-	for level, age := range [...]time.Duration{cfg.RetainByWindow, cfg.RetainByTenMinutes, cfg.RetainByHour} {
-		finer = max(finer, cmp.Or(age, usual.RetainSteps[level]))
-		if level == 0 && age == 0 {
-			finer = max(finer, cfg.RetainSums)
-		}
-		o.RetainSteps[level] = finer
-	}
-	o.RetainSums = cmp.Or(cfg.RetainSums, max(usual.RetainSums, finer, o.RetainDetails))
-	return o
-}
-
-// keepAsLongAs raises each of o's ages to that of another offer.
-func (o *offer) keepAsLongAs(other offer) {
-	o.RetainModels, o.RetainSums, o.RetainDetails = max(o.RetainModels, other.RetainModels), max(o.RetainSums, other.RetainSums), max(o.RetainDetails, other.RetainDetails)
-	o.Bucket = o.Bucket || other.Bucket
-	for level, age := range other.RetainSteps {
-		o.RetainSteps[level] = max(o.RetainSteps[level], cmp.Or(age, other.RetainSums))
-	}
 }
 
 func (c *center) offerOf(ctx context.Context, name string) (o offer, told bool, err error) {
@@ -154,7 +128,7 @@ func (c *center) poolOf(ctx context.Context, members []coord.Member) (all pool, 
 		}
 		if told {
 			disks, rooms = append(disks, o.Disk), append(rooms, o.Room)
-			all.keepAsLongAs(o)
+			all.RetainModels, all.RetainSums = max(all.RetainModels, o.RetainModels), max(all.RetainSums, o.RetainSums)
 		}
 	}
 	if all.nodes = max(len(members), c.Cluster.Size()); len(rooms) <= all.nodes/2 {
@@ -179,32 +153,13 @@ const unlimited = math.MaxInt64 >> 12
 func (c *center) ledgerLimits(ctx context.Context) (ledger.Limits, error) {
 	all, before, err := c.agreed(ctx)
 	part := func(o offer) int64 { return dataBytes(o.Room) }
-	limits := ledger.Limits{
-		RetainModels: all.RetainModels, RetainSums: all.RetainSums, RetainDetails: all.RetainDetails, RetainSteps: all.RetainSteps,
-		Bytes: max(all.capacity(part), before.capacity(part), 1),
-	}
-	if all.Bucket {
-		// The cache fits the smallest node twice. The rest is for windows that come while the bucket, or a larger node, is away.
-		smallest := limits.Bytes
-		for _, o := range all.held {
-			smallest = min(smallest, store.Capacity(part(o), len(all.held)))
-		}
-		limits.Bytes, limits.CacheBytes = 0, max(smallest/2, 1)
-	}
-	return limits, err
+	return ledger.Limits{RetainModels: all.RetainModels, RetainSums: all.RetainSums, Bytes: max(all.capacity(part), before.capacity(part), 1)}, err
 }
 
 func (c *center) archiveLimits(ctx context.Context) (bytes int64, oldest time.Time, err error) {
 	all, before, err := c.agreed(ctx)
 	part := func(o offer) int64 { return realBytes(o.Disk) }
 	return max(all.capacity(part), before.capacity(part)), c.ledger.Cached().Present().Add(-all.RetainModels), err
-}
-
-// digestRoom returns the bytes that each region's digests of requests may take.
-func (c *center) digestRoom(ctx context.Context) (int64, error) {
-	all, before, err := c.agreed(ctx)
-	part := func(o offer) int64 { return o.Disk / 100 * digestShare }
-	return max(all.capacity(part), before.capacity(part)) / int64(max(len(c.regionNames()), 1)), err
 }
 
 // dataBytes is the part of a disk for models and sums. The rest is for etcd, and

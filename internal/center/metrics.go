@@ -49,12 +49,12 @@ func (c *center) publishMetrics(ctx context.Context) {
 
 func publishRegion(r *ledger.Region) {
 	set := func(g *prometheus.GaugeVec, v int64) { g.WithLabelValues(r.Name).Set(float64(max(v, 0))) }
-	var heartbeat ledger.Heartbeat
-	if r.Heartbeat != nil {
-		heartbeat = *r.Heartbeat
+	var pulse ledger.Pulse
+	if r.Pulse != nil {
+		pulse = *r.Pulse
 	}
-	down := heartbeat.Status.Size
-	for _, n := range heartbeat.Status.Nodes {
+	down := pulse.Status.Size
+	for _, n := range pulse.Status.Nodes {
 		if n.Up {
 			down--
 		}
@@ -62,10 +62,10 @@ func publishRegion(r *ledger.Region) {
 	set(appliedThrough, r.Next.Unix())
 	set(epoch, int64(r.Epoch))
 	set(lostWindows, r.LostModels())
-	set(heard, heartbeat.At.Unix())
-	set(spoolBytes, heartbeat.Status.SpoolBytes)
-	set(spoolLimit, heartbeat.Status.SpoolLimit)
-	set(linkUse, heartbeat.Status.UsedBitsPerSecond)
+	set(heard, pulse.At.Unix())
+	set(spoolBytes, pulse.Status.SpoolBytes)
+	set(spoolLimit, pulse.Status.SpoolLimit)
+	set(linkUse, pulse.Status.UsedBitsPerSecond)
 	set(nodesDown, int64(down))
 }
 

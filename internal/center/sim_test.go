@@ -49,7 +49,7 @@ type sim struct {
 	answers atomic.Int64
 }
 
-// The windows straddle a multiple of 10 minutes, so that blocks take part.
+// The windows straddle a multiple of 10 minutes, so that roll-ups take part.
 var first = time.Date(2000, 1, 1, 0, 7, 0, 0, time.UTC)
 
 func simulate(t *testing.T, traffic *querytest.Traffic, test func(*sim)) {
@@ -293,14 +293,14 @@ func (s *sim) fault(random *rand.Rand) {
 
 func TestConcurrentDeliveriesApplyOnce(t *testing.T) {
 	traffic := querytest.NewTraffic(t, 2, first, time.Minute, 12, 3)
-	var parcels []link.SentWindow
+	var parcels []link.Parcel
 	prev := "start"
 	for _, w := range traffic.Windows {
 		e, err := spool.Describe(w, time.Minute, first, prev)
 		if err != nil {
 			t.Fatal(err)
 		}
-		parcels, prev = append(parcels, link.SentWindow{Entry: e, Model: w.Model}), e.Hash()
+		parcels, prev = append(parcels, link.Parcel{Entry: e, Model: w.Model}), e.Hash()
 	}
 	c := querytest.New(t, ledger.Config{})
 	var shippers sync.WaitGroup

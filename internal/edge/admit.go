@@ -10,47 +10,40 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/leader"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
 
 var (
-	errNoPositions = errors.New("this node is out of touch with its region")
+	errNoCuts      = errors.New("this node is out of touch with its region")
 	errCannotStore = errors.New("this node cannot store data on two disks")
-	errBehind      = intake.RegionWide(position.Behind)
+	errBehind      = intake.RegionWide(cut.Behind)
 	errDiskFull    = errors.New("this node's disk is full")
 	errDiskBudget  = errors.New("this node has used up its disk budget")
 )
 
-// admission is the state of a node's disk and rate limit, as intake needs it.
+// admission is the state of a node's disk and quota, as intake needs it.
 type admission struct {
-	rateLimiter      rateLimiter
+	quota            quota
 	backfill         backfill
-	diskLimit        diskLimit
+	pace             pace
 	full, overBudget atomic.Bool
 	room             atomic.Int64 // the bytes that are left before either
-	forScratch       atomic.Int64 // those, and what is reserved for scratch files
 	spare            atomic.Int64 // those that are left before a commit could lack room
 	disk             atomic.Int64 // room, and the bytes that are used
-	promised         atomic.Int64 // what the coming commits need free, beyond the reserve
-	resumeAt         atomic.Int64 // the free space at which a full disk takes data again
 	probeFailed      atomic.Bool  // and no append has completed since
 }
 
 // lacksDisk says why the node's disk takes no new data, or returns nil.
-// Another program may have made room since watchDisk looked, so a full disk is asked again.
-func (e *Edge) lacksDisk() error {
-	a := &e.admission
-	if a.full.Load() {
-		if free, _, err := e.env.FS.Space(); err != nil || free < a.resumeAt.Load() {
-			return errDiskFull
-		}
-	}
-	if a.overBudget.Load() {
+func (a *admission) lacksDisk() error {
+	switch {
+	case a.full.Load():
+		return errDiskFull
+	case a.overBudget.Load():
 		return errDiskBudget
 	}
 	return nil
@@ -60,7 +53,7 @@ func (e *Edge) lacksDisk() error {
 func (e *Edge) Ready(context.Context) error {
 	switch {
 	case !e.inTouch():
-		return errNoPositions
+		return errNoCuts
 	case e.admission.probeFailed.Load():
 		return errCannotStore
 	}
@@ -80,7 +73,7 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 	case e.pauses.stale(t.Admitted):
 		return errStale
 	case !e.inTouch():
-		return errNoPositions
+		return errNoCuts
 	}
 	a, snap := &e.admission, e.view.Current()
 	last := snap.Last()
@@ -88,10 +81,10 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 		e.Refused()
 		return intake.RegionWide(last.Pushback)
 	}
-	if t.Refusal = e.lacksDisk(); t.Refusal == nil && !a.rateLimiter.admit(t, last.LimitOf(e.env.Config.Name)) {
+	if t.Refusal = a.lacksDisk(); t.Refusal == nil && !a.quota.admit(t, last.LimitOf(e.env.Config.Name)) {
 		t.Refusal = errBehind
 	}
-	if t.Refusal == nil && last.DiskLimit.Paused {
+	if t.Refusal == nil && last.Pace.Paused {
 		t.Refusal = errTooFast
 	}
 	// Intake outranks the shards and the merge, whose commit is what frees the disk.
@@ -108,9 +101,6 @@ func (e *Edge) Encode(b *record.Batch) error { return e.encoder.Encode(b) }
 
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) error {
-	if err := e.holdIfOld(ctx, b); err != nil {
-		return err
-	}
 	snap, came := e.view.Current(), cmp.Or(t.Admitted, time.Now())
 	counted, refusal := e.digests.counted(ctx, snap, b)
 	if counted && !e.pauses.stale(came) {
@@ -121,7 +111,7 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 		refusal = e.admission.backfill.admit(b, time.Unix(0, snap.Now()), e.schedule.Window, e.env.Cluster.Size())
 	}
 	if refusal == nil {
-		refusal = e.admission.diskLimit.admit(snap.Last(), b.Spans()+len(b.Profiles()))
+		refusal = e.admission.pace.admit(snap.Last(), b.Spans()+len(b.Profiles()))
 	}
 	if refusal != nil && !e.resends.known(ctx, snap, b) {
 		e.Refused()
@@ -129,7 +119,7 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 	}
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
 	service := b.Service()
-	return e.store(ctx, came, b, func(size int) { e.admission.rateLimiter.settle(t, service, size) })
+	return e.store(ctx, came, b, func(size int) { e.admission.quota.settle(t, service, size) })
 }
 
 // store takes a batch that came at some time. It tells framed the batch's size, before it waits for the disks.
@@ -138,7 +128,7 @@ func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, frame
 		if e.pauses.stale(came) { // asked for each segment that is tried, as the node may be paused in between
 			return nil
 		}
-		if b.Arrived = e.view.Current().Now(); e.availability.MayHaveSlept() {
+		if b.Arrived = e.view.Current().Now(); e.witness.MayHaveSlept() {
 			b.Arrived = 0
 		}
 		out := e.encoder.Append(dst, b, fresh)
@@ -150,7 +140,7 @@ func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, frame
 	}
 	if err == nil {
 		if e.inTouch() { // or else it refuses all, while slow disks finish what it took before
-			e.availability.Stored()
+			e.witness.Stored()
 		}
 		e.admission.probeFailed.Store(false)
 	}
@@ -162,12 +152,12 @@ func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, frame
 // running, without which fingerprints would never be freed.
 func (e *Edge) probe(ctx context.Context) {
 	const check = leader.ProbeEvery / 4
-	for clock.Sleep(ctx, max(leader.ProbeEvery-e.availability.Idle(), check)) {
-		if e.pauses.stale(time.Now()) || e.availability.Idle() < leader.ProbeEvery-check || !e.inTouch() || e.view.Current().Last().Pushback != "" {
+	for clock.Sleep(ctx, max(leader.ProbeEvery-e.witness.Idle(), check)) {
+		if e.pauses.stale(time.Now()) || e.witness.Idle() < leader.ProbeEvery-check || !e.inTouch() || e.view.Current().Last().Pushback != "" {
 			continue
 		}
-		attempt, cancel := context.WithTimeout(ctx, 2*position.LongestPause)
-		if e.store(attempt, time.Now(), new(record.Batch), func(int) {}) != nil && e.availability.Idle() > position.LongestPause {
+		attempt, cancel := context.WithTimeout(ctx, 2*cut.Lapse)
+		if e.store(attempt, time.Now(), new(record.Batch), func(int) {}) != nil && e.witness.Idle() > cut.Lapse {
 			e.admission.probeFailed.Store(true)
 		}
 		cancel()
@@ -179,39 +169,22 @@ func (e *Edge) diskUsed() int64 { return e.segments.Bytes() + e.env.Store.Bytes(
 // diskShort reports whether a third of the node's budget is used, beyond its share of the old fingerprints, of the digests and of the keys' own room.
 func (e *Edge) diskShort() bool {
 	snap := e.view.Current()
-	apart := snap.OldBytes() + snap.DigestBytes() + min(e.spool.SpanIndexBytes(), e.reserveRoom())
+	apart := snap.OldBytes() + snap.DigestBytes() + min(e.spool.ReserveBytes(), e.reserveRoom())
 	return store.Capacity(e.diskUsed()-e.budget.data/3, e.env.Cluster.Size()) > apart
-}
-
-// reserved returns the room that acknowledged data will still need on this node's disk: for its copies of what
-// the commits store, and for its scratch files. Intake counts both as used, so that it pushes back before they could lack room.
-func (e *Edge) reserved() (toStore, toSpill int64) {
-	bytes, records := e.view.Current().Uncommitted(storedBytes)
-	if toStore = e.segments.Bytes(); records*storedBytes < bytes {
-		toStore = int64(float64(toStore) * float64(records*storedBytes) / float64(bytes))
-	}
-	own := records * scratchBytes / int64(max(len(e.env.Cluster.Live()), 1))
-	return toStore, max(own-e.budget.waiting-e.scratch.OnDisk(), 0)
 }
 
 func (e *Edge) watchDisk(ctx context.Context) {
 	for tick := time.Tick(time.Second); ; {
-		space, _, err := e.env.FS.Space()
-		free := space + e.real.RingBytes()
+		free, _, err := e.env.FS.Space()
 		used := e.diskUsed()
 		e.admission.spare.Store(min(free-e.budget.keepFree(0), e.budget.data+e.budget.reserve/2-used))
-		toStore, toSpill := e.reserved()
-		e.admission.promised.Store(e.budget.keepFree(toStore) - e.budget.keepFree(0) + toSpill)
-		free, used = free-e.budget.keepFree(toStore)-toSpill, used+toSpill
-		usable := min(free+used, e.budget.data)
-		e.admission.resumeAt.Store(space - free + roomToResume(max(usable, 0)))
-		e.admission.full.Store(err == nil && refuses(e.admission.full.Load(), free, usable))
+		free -= e.budget.keepFree(e.segments.Bytes())
+		e.admission.full.Store(err == nil && free < 0)
 		room := e.budget.data - used
-		if e.admission.overBudget.Store(refuses(e.admission.overBudget.Load(), room, e.budget.data)); err == nil {
+		if e.admission.overBudget.Store(room < 0); err == nil {
 			room = min(room, free)
 		}
 		e.admission.room.Store(room)
-		e.admission.forScratch.Store(room + toSpill)
 		e.admission.disk.Store(room + used)
 		e.watchProgress()
 		e.measureLoad()

@@ -29,22 +29,18 @@ type budget struct {
 	// Most memory is divided as it is needed, by env.Memory. These parts have fixed bounds.
 	tables int64 // sizes the shards' tables, together; see model.Config
 	frames int64 // new ones, which shards then need not read from the disk
-	// waiting is for chunks and fingerprints until their commit. More of them go to the disk.
+	// waiting is for chunks and slots' bodies until their commit. More of them go to the disk.
 	waiting   int64
 	keysInUse int64 // the shipper's, for answering the center
-	threads   int
+	lanes     int
 
 	link model.Budget
 }
 
 func newBudget(cfg config.Node) budget {
 	disk, memory := int64(cfg.DiskBytes), int64(cfg.MemoryBytes)
-	const threadMemory = 2 << 30
-	threads := max(min(background.Cores()/2, int(memory/threadMemory/2)), 1)
-	cache := memory / 32
-	if memory <= threadMemory { // a region's dictionaries take much of so little, and the collector needs the rest
-		cache /= 2
-	}
+	const laneMemory = 2 << 30
+	lanes := max(min(background.Cores()/2, int(memory/laneMemory/2)), 1)
 	return budget{
 		spool:   disk / 100 * spoolShare,
 		keys:    disk / 100 * keysShare,
@@ -52,28 +48,11 @@ func newBudget(cfg config.Node) budget {
 		recall:  min(disk/100*recallShare, cmp.Or(int64(cfg.RecallBytes), disk)),
 		data:    disk / 100 * (100 - recallShare - reserveShare),
 		reserve: min(disk/100*reserveShare, 2<<30),
-		tables:  memory / 16 * 3, frames: cache, waiting: cache, keysInUse: memory / 16, threads: threads,
+		tables:  memory / 16 * 3, frames: memory / 32, waiting: memory / 16, keysInUse: memory / 16, lanes: lanes,
 		link: model.LinkBudget(int64(cfg.LinkRate), cfg.Window),
 	}
 }
 
-// What a span or a profile takes of a disk after it is acknowledged, at most and beside its segment.
-const (
-	storedBytes  = 33 // each copy of its fingerprint and its keys, if it is a trace by itself
-	scratchBytes = 50 // its chunks and its fingerprint, on one node until the commit
-)
-
-// keepFree returns the free space below which intake pushes back, given what the coming commits will store.
-// Segments go only after those, so a disk with less could never be freed.
-func (b budget) keepFree(toStore int64) int64 { return max(b.reserve, b.reserve/4*3+toStore) }
-
-// idleSwing is how much the use of an idle node's disk varies: each probe that starts a segment takes a block, until the next commit.
-const idleSwing = 6 * 4096
-
-// refuses reports whether a node with so much room left on a disk takes no new data, given whether it refused a moment ago.
-// A refusal ends only with room to go on for a while. Otherwise the next few blocks would start it again.
-func refuses(refused bool, room, disk int64) bool {
-	return room < 0 || refused && room < roomToResume(disk)
-}
-
-func roomToResume(disk int64) int64 { return disk/100 + idleSwing }
+// keepFree returns the free space below which intake pushes back. Segments go only once their fingerprints
+// and keys are stored, which for the smallest spans take almost as much, so a disk with less could never be freed.
+func (b budget) keepFree(segments int64) int64 { return max(b.reserve, b.reserve/4*3+segments) }

@@ -7,8 +7,8 @@ import (
 	"github.com/hashicorp/golang-lru/v2"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
@@ -22,26 +22,24 @@ const mostDigestFiles = 32
 // A fresh request has an end that no old file has, and so costs no read.
 type digests struct {
 	store   *store.Store
-	center  func(context.Context, fileRange) ([]byte, error)
 	finder  *dedup.Finder
-	holders *lru.Cache[digestSearch, []*position.Digests]
+	holders *lru.Cache[digestSearch, []*cut.Digests]
 }
 
 // digestSearch stands for the files that may have a tick, among the old ones up to some window.
 type digestSearch struct {
 	tick   dedup.Tick
 	newest int64
-	files  int // which differs once a rebuilt region has listed earlier ones
 }
 
-func newDigests(s *store.Store, center func(context.Context, fileRange) ([]byte, error)) digests {
-	holders, _ := lru.New[digestSearch, []*position.Digests](1024) // fails only for a size of zero
-	return digests{s, center, dedup.NewFinder(), holders}
+func newDigests(s *store.Store) digests {
+	holders, _ := lru.New[digestSearch, []*cut.Digests](1024) // fails only for a size of zero
+	return digests{s, dedup.NewFinder(), holders}
 }
 
 // counted reports whether the region has counted a batch. It fails if only a file that is away can tell.
 // If that file is lost, the batch counts, and its windows are marked like those of any data whose fingerprints are gone.
-func (r digests) counted(ctx context.Context, snap *position.Snapshot, b *record.Batch) (counted bool, away error) {
+func (r digests) counted(ctx context.Context, snap *cut.Snapshot, b *record.Batch) (counted bool, away error) {
 	d, ok := b.Digest()
 	files := r.mayHold(snap.OldDigests(), d.End)
 	if !ok || len(files) == 0 {
@@ -49,26 +47,19 @@ func (r digests) counted(ctx context.Context, snap *position.Snapshot, b *record
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
 	defer cancel()
-	for _, f := range files {
-		read := func(name string, offset int64, size int) ([]byte, error) {
-			if f.AtCenter {
-				return r.center(ctx, fileRange{name, offset, int64(size)})
-			}
-			if r.store.Away([]string{name}) {
-				return nil, store.ErrAway
-			}
-			data, err := r.store.ReadAt(ctx, name, offset, int64(size))
-			if errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) {
-				return r.center(ctx, fileRange{name, offset, int64(size)})
-			}
-			return data, err
+	read := func(name string, offset int64, size int) ([]byte, error) {
+		if r.store.Away([]string{name}) {
+			return nil, store.ErrAway
 		}
+		return r.store.ReadAt(ctx, name, offset, int64(size))
+	}
+	for _, f := range files {
 		found, err := r.finder.Has(read, &f.File, dedup.SpanKey(d.End, d.Fingerprint))
 		if found {
 			return true, nil
 		}
-		lost := errors.Is(err, errNoCenterCopy) || errors.Is(err, codec.ErrCorrupt)
-		if err != nil && !lost && (f.AtCenter || f.Window < snap.State.Forgotten) { // or else the shards still have the fingerprints
+		lost := errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
+		if err != nil && !lost && f.Window < snap.State.Forgotten { // or else the shards still have the fingerprints
 			away = errDigestsAway
 		}
 	}
@@ -76,11 +67,11 @@ func (r digests) counted(ctx context.Context, snap *position.Snapshot, b *record
 }
 
 // mayHold returns the oldest of the files that may have a request with that end. A request is first sent soon after its end.
-func (r digests) mayHold(old []*position.Digests, end int64) []*position.Digests {
+func (r digests) mayHold(old []*cut.Digests, end int64) []*cut.Digests {
 	if len(old) == 0 {
 		return nil
 	}
-	search := digestSearch{dedup.TickOf(end), old[len(old)-1].Window, len(old)}
+	search := digestSearch{dedup.TickOf(end), old[len(old)-1].Window}
 	files, ok := r.holders.Get(search)
 	if !ok {
 		for _, f := range old {

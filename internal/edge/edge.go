@@ -1,27 +1,21 @@
-// Package edge puts one edge node together. It connects intake to the segments, runs the shard workers and the merge
-// worker, and stands for election as the region's leader and shipper. It also decides which requests the node admits
-// (admit.go, ratelimit.go), and divides its memory and disk.
-//
-// A request is refused, with an error that tells its sender to retry, if the region could not store and count it. Nothing
-// that has been acknowledged is dropped to make room. The package stores nothing itself: what survives a crash is in the
-// segments, the store and etcd.
+// Package edge wires one edge node together: intake into segments, the shard
+// workers, the merge, and its turns as the region's leader and shipper.
 package edge
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/background"
-	"tracefold/internal/base/lru"
 	"tracefold/internal/base/scratch"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/merge"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/ring"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/edge/supply"
@@ -29,7 +23,6 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node"
-	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
@@ -38,43 +31,38 @@ import (
 type Edge struct {
 	env      node.Env
 	budget   budget
-	schedule position.Schedule
+	schedule cut.Schedule
 	started  time.Time
 
 	encoder  *record.Encoder // it appends under the segment writer's lock
 	segments *segment.Node
 	scratch  *scratch.Space
-	view     *position.View
+	view     *cut.View
 	shards   *shard.Node
 	merge    *merge.Node
 	spool    *spool.Spool
 	shipper  *link.Shipper
 	real     *supply.Node
 
-	admission     admission
-	resends       resends
-	digests       digests
-	atCenter      centerDigests
-	digestsListed chan struct{}
-	pauses        pauses
-	refusals      refusals
-	availability  *leader.AvailabilityLog
-	paths         *leader.Paths
-	stall         stall
-	meter         loadMeter
+	admission admission
+	resends   resends
+	digests   digests
+	pauses    pauses
+	refusals  refusals
+	witness   *leader.Witness
+	paths     *leader.Paths
+	stall     stall
+	meter     loadMeter
 }
 
 // New returns a node that answers its peers, and does the rest once it is Run.
 func New(env node.Env) *Edge {
 	cfg := env.Config
-	record.FitMemory(int64(cfg.MemoryBytes))
 	e := &Edge{
-		env: env, budget: newBudget(cfg), schedule: position.Schedule{Window: cfg.Window, Grace: cfg.Grace},
-		started: time.Now(), encoder: record.NewEncoder(), view: position.NewView(), availability: leader.NewAvailabilityLog(env.Now),
-		resends: newResends(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
+		env: env, budget: newBudget(cfg), schedule: cut.Schedule{Window: cfg.Window, Grace: cfg.Grace},
+		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(), witness: leader.NewWitness(env.Now),
+		resends: newResends(env.Store), digests: newDigests(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
-	e.digests, e.atCenter.files = newDigests(env.Store, e.readAtCenter), lru.New[string, []byte](int(cfg.MemoryBytes/64))
-	peer.HandleBytes(env.Peer, centerDigestsPath, e.atCenter.serve)
 	if env.Asleep != nil {
 		e.view.Asleep = env.Asleep
 	}
@@ -83,42 +71,36 @@ func New(env node.Env) *Edge {
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{
 		MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3, Remember: e.budget.frames,
 		Arrived: record.FrameArrived, Dropped: cfg.DropKeys,
-		InTouch: func() bool { return time.Since(e.view.Current().Heard) < position.Every*3/2 },
+		InTouch: func() bool { return time.Since(e.view.Current().Heard) < cut.Every*3/2 },
 	})
 	e.real = supply.New(supply.Config{
-		Ring:  e.ringConfig(),
+		// The ring gives way well before the disk is so full that intake pushes back.
+		Ring:  ring.Config{Bytes: e.budget.recall, KeepFree: e.budget.reserve / 2 * 3, DropKeys: cfg.DropKeys},
 		OneIn: cfg.SampleOneIn, Window: cfg.Window, BitsPerSecond: int64(cfg.LinkRate),
 		Spooled: func() bool { _, windows := e.spool.Usage(); return windows > 0 },
 	}, env.FS, env.Cluster, env.Peer)
 	// It takes no room that a commit may need, as only a commit frees it.
-	e.scratch = scratch.New(env.FS, e.budget.waiting, e.admission.forScratch.Load)
+	e.scratch = scratch.New(env.FS, e.budget.waiting, e.admission.room.Load)
 	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.tables, CrossRegion: true, Withhold: true}
 	e.shards = shard.New(shard.Config{
-		Schedule: e.schedule, Model: models, Memory: env.Memory, Scratch: e.scratch, MostThreads: e.budget.threads, OnCandidate: e.real.OnCandidate,
+		Schedule: e.schedule, Model: models, Memory: env.Memory, Scratch: e.scratch, MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
 		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour, DiskRoom: e.admission.spare.Load,
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer, env.Memory)
-	e.merge.Own, e.merge.Stored, e.merge.Store = e.shards.Chunk, e.shards.StoredChunk, env.Store
+	e.merge.Own, e.merge.Stored, e.merge.Scratch = e.shards.Chunk, e.shards.StoredChunk, e.scratch
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
-		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, SpanIndexRoom: e.reserveRoom,
-		DropKeys: cfg.DropKeys, CacheBytes: int(e.budget.keysInUse), OpenWindow: e.openWindow,
+		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, ReserveRoom: e.reserveRoom,
+		DropKeys: cfg.DropKeys, CacheBytes: int(e.budget.keysInUse),
 		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
-		Lane: func(ctx context.Context, thread *link.Lane) {
-			var both sync.WaitGroup
-			both.Go(func() { e.shareDigests(ctx, thread) })
-			e.real.Ship(ctx, thread)
-			both.Wait()
-		},
+		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
 	})
-	e.merge.OnTrees = e.shipper.SendEarly(env.Peer)
-	e.atCenter.position, e.digestsListed = e.shipper.Cut, make(chan struct{})
 	leader.ServeReports(env.Peer, func() leader.Report {
 		refused, uncut := e.countRefusals(0)
 		return leader.Report{
 			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(), BadPaths: e.paths.Bad(),
-			Availability: e.availability.Report(), Center: e.shipper.CenterClock(), Refused: refused, Unpublished: uncut, Load: e.meter.load(),
-			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.diskLimit.taken(), CenterSilent: time.Since(e.shipper.CenterHeard()),
+			Testimony: e.witness.Testify(), Center: e.shipper.CenterClock(), Refused: refused, Uncut: uncut, Load: e.meter.load(),
+			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.pace.taken(),
 		}
 	})
 	return e
@@ -137,7 +119,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	g.Go(func() error { return e.spool.Run(ctx) })
 	run(e.real.Run)
 	g.Go(func() error {
-		snap, err := e.view.Await(ctx, func(*position.Snapshot) bool { return true })
+		snap, err := e.view.Await(ctx, func(*cut.Snapshot) bool { return true })
 		if err != nil {
 			return nil // ctx ended
 		}
@@ -147,7 +129,6 @@ func (e *Edge) Run(ctx context.Context) error {
 		run(e.shards.Run)
 		run(func(ctx context.Context) { e.merge.Run(ctx, e.view) })
 		run(e.shipper.Run)
-		run(e.awaitDigestList)
 		run(e.watchDisk)
 		run(e.probe)
 		run(func(ctx context.Context) { e.paths.Run(ctx, e.late) })
@@ -159,7 +140,7 @@ func (e *Edge) Run(ctx context.Context) error {
 
 func (e *Edge) region() leader.Region {
 	return leader.Region{
-		Schedule: e.schedule, Budget: e.modelBudget, Voters: e.env.Voters, SpoolFull: e.spoolFull, SpoolLimit: e.spoolLimit,
+		Schedule: e.schedule, Budget: e.modelBudget, Voters: e.env.Voters, SpoolFull: e.spoolFull,
 		DiskShort: e.diskShort, DigestRoom: func() int64 { return store.Capacity(e.budget.digests, e.env.Cluster.Size()) },
 		Cluster: e.env.Cluster, Peer: e.env.Peer, Paths: e.paths, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
 	}

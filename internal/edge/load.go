@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"tracefold/internal/base/memory"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 )
 
 // loadMeter tells how near this node is to making its region push back.
 type loadMeter struct {
-	latest atomic.Pointer[position.Load]
+	latest atomic.Pointer[cut.Load]
 
 	// For the goroutine of measureLoad.
 	samples []loadSample // of the last window, so that a seal always counts once
@@ -24,11 +24,11 @@ type loadSample struct {
 	memory float64       // the part of its room that the open windows had
 }
 
-func (m *loadMeter) load() position.Load {
+func (m *loadMeter) load() cut.Load {
 	if l := m.latest.Load(); l != nil {
 		return *l
 	}
-	return position.Load{}
+	return cut.Load{}
 }
 
 // add returns the part of a node's cores that it used over a window, and the most of its memory.
@@ -53,7 +53,7 @@ func (e *Edge) measureLoad() {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // fails only for other arguments
 	sample := loadSample{time.Now(), time.Duration(used.Utime.Nano() + used.Stime.Nano()), e.env.Memory.Filled(memory.Windows)}
 	cpu, held := e.meter.add(sample, max(e.schedule.Window, time.Minute), e.env.Cores)
-	load := position.Load{Node: e.env.Config.Name}
+	load := cut.Load{Node: e.env.Config.Name}
 	for _, r := range []struct {
 		name string
 		part float64

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 )
 
 const (
@@ -20,12 +20,12 @@ var errStale = errors.New("this node was paused, and the request may be too old"
 
 // pauses notices when a process has been stopped, or its machine has slept, for longer than staleAfter.
 type pauses struct {
-	view *position.View
+	view *cut.View
 
 	mu sync.Mutex
 	// Of the last call. Only the region's time shows a sleep, as a wall clock may just have been set.
 	last   time.Time
-	region int64 // 0 if no log position had been heard
+	region int64 // 0 if no cut had been heard
 	ended  time.Time
 }
 

@@ -6,20 +6,20 @@ import "sync"
 type refusals struct {
 	mu  sync.Mutex
 	all int64
-	// all, as it was before any refusal under the log position numbered last, and under the one before it.
+	// all, as it was before any refusal under the cut numbered last, and under the one before it.
 	last   uint64
 	before [2]int64
 }
 
-// count adds n, given the last log position that the node has heard of. It returns all so far, and those that no log position is sure to
-// have. A log position is heard some time after the leader asked for the count, so the refusals under the one before are among them.
-func (r *refusals) count(n int64, position uint64) (all, uncut int64) {
+// count adds n, given the last cut that the node has heard of. It returns all so far, and those that no cut is sure to
+// have. A cut is heard some time after the leader asked for the count, so the refusals under the one before are among them.
+func (r *refusals) count(n int64, cut uint64) (all, uncut int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for range min(position-min(position, r.last), 2) {
+	for range min(cut-min(cut, r.last), 2) {
 		r.before = [2]int64{r.all, r.before[0]}
 	}
-	r.last, r.all = max(r.last, position), r.all+n
+	r.last, r.all = max(r.last, cut), r.all+n
 	return r.all, r.all - r.before[1]
 }
 

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
@@ -42,7 +42,7 @@ func newResends(s *store.Store) resends {
 func (r resends) affordable() bool { return r.effort.Tokens() > 0 }
 
 // known reports whether at least half of a batch's samples are in committed windows that are within their horizon.
-func (r resends) known(ctx context.Context, snap *position.Snapshot, b *record.Batch) bool {
+func (r resends) known(ctx context.Context, snap *cut.Snapshot, b *record.Batch) bool {
 	r.effort.ReserveN(time.Now(), min(requestSpans+b.Spans()+profileSpans*len(b.Profiles()), r.effort.Burst()))
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
 	defer cancel()
@@ -66,14 +66,14 @@ func (r resends) known(ctx context.Context, snap *position.Snapshot, b *record.B
 }
 
 // counted passes over a file that cannot be read. The sender will ask again.
-func (r resends) counted(ctx context.Context, snap *position.Snapshot, partition int, k dedup.Key) bool {
+func (r resends) counted(ctx context.Context, snap *cut.Snapshot, partition int, k dedup.Key) bool {
 	read := func(name string, offset int64, size int) ([]byte, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 		return r.store.ReadAt(ctx, name, offset, int64(size))
 	}
-	for _, window := range snap.Recent() {
+	for _, window := range snap.Young() {
 		for _, f := range window.Files {
 			if !f.Partitions.Has(partition) {
 				continue

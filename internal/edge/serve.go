@@ -16,9 +16,9 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/memory"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/intake/http1"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/node"
 	"tracefold/internal/node/config"
 )
@@ -53,7 +53,6 @@ func RunNode(stopping context.Context, cfg config.Node) error {
 		e := New(env)
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { return e.Run(ctx) })
-		g.Go(func() error { env.WatchDrains(ctx, e.duties); return nil })
 		g.Go(func() error {
 			defer stopIfClosed() // only now, so that the last requests can still be stored
 			serving.Store(true)
@@ -83,7 +82,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 	defer requests.Close()
 	door := intake.New(intake.Config{
 		DropKeys: env.Config.DropKeys, Dimensions: env.Config.Dimensions,
-		Memory: requests, Allow: guard.Allow, OnBusy: e.Refused, Sampled: e.real.Sampled, OnStored: e.OnStored,
+		Memory: requests, Allow: guard.Allow, OnBusy: e.Refused, Sampled: e.real.Sampled, OnStored: e.real.OnStored,
 	}, startingSink{e, sync.OnceFunc(func() { e.awaitReady(ctx) })})
 	mux := env.Routes(func(ctx context.Context) error {
 		if stopping.Err() != nil {
@@ -120,7 +119,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 func (e *Edge) finishSeal(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sealWait)
 	defer cancel()
-	_, _ = e.view.Await(ctx, func(s *position.Snapshot) bool { // it stops either way
+	_, _ = e.view.Await(ctx, func(s *cut.Snapshot) bool { // it stops either way
 		return s.State == nil || !e.schedule.Seals(s.Last().Time, s.State.Next)
 	})
 }

@@ -10,9 +10,9 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// Three things keep the spool within its bound. Intake pushes back while the room left
+// Two things keep the spool within its bound. Intake pushes back while the room left
 // would not hold the open windows, going by the last ones. And should they turn out
-// larger, each is coarsened to its share of that room. If even its exact counts do not fit, the leader puts off its commit.
+// larger, each is coarsened to its share of that room.
 
 // spoolLimit is the bound on one copy of the region's spool.
 func (e *Edge) spoolLimit() int64 {
@@ -28,7 +28,7 @@ func (e *Edge) spoolDefault() int64 {
 }
 
 // keyBytes is the size of one copy of all keys, in reserves and in spooled models.
-func (e *Edge) keyBytes() int64 { return e.spool.SpanIndexBytes() + e.spool.KeyBytes() }
+func (e *Edge) keyBytes() int64 { return e.spool.ReserveBytes() + e.spool.KeyBytes() }
 
 // unsealed returns how many windows that are not committed may hold data: those from
 // the next to the last in which data came, or may yet come before push-back takes hold.
@@ -38,7 +38,7 @@ func (e *Edge) unsealed() int64 {
 		return 1
 	}
 	windows := map[int64]bool{snap.State.Next: true}
-	for _, c := range snap.Positions {
+	for _, c := range snap.Cuts {
 		if len(c.Ranges) > 0 {
 			windows[max(e.schedule.Of(c.Time), snap.State.Next)] = true
 		}
@@ -71,7 +71,7 @@ func (e *Edge) windowsLeft() (int64, bool) {
 		fills = max(fills*(1-float64(e.spool.KeyBytes())/float64(used+1)), 1)
 	}
 	withKeys := e.modelsLeave() + e.reserveRoom() - e.keyBytes()
-	return max(min(int64(float64(room)/fills), withKeys/(perWindow+e.spool.LastSpanIndexBytes())), 0), true
+	return max(min(int64(float64(room)/fills), withKeys/perWindow), 0), true
 }
 
 // spoolFull says why the spool has no room, or returns "". A lone window is on

@@ -8,24 +8,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tracefold/internal/base/memory"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/supply"
 	"tracefold/internal/link"
 )
 
 // Progress is how a region is doing. It rides in the heartbeat to the center.
 type Progress struct {
-	Leader     string        `json:"leader"`
-	Time       time.Time     `json:"time"`          // of the last log position
-	NextWindow time.Time     `json:"next_window"`   // the first that is not committed
-	Copies     int           `json:"copies"`        // that an acknowledgement waits for
-	Load       position.Load `json:"load,omitzero"` // of the node that is nearest its limit
-	Pushback   string        `json:"pushback,omitempty"`
-	Shedding   bool          `json:"shedding,omitempty"`          // the region is short of cores, so busy services give up detail
-	Awaited    int           `json:"segments_in_doubt,omitempty"` // that a model has gone without, and files of deferred records
-	ShortFiles int           `json:"short_files,omitempty"`       // stored files that lack a copy
-	Stalled    string        `json:"stalled,omitempty"`           // why the region makes no progress
+	Leader     string    `json:"leader"`
+	Time       time.Time `json:"time"`          // of the last cut
+	NextWindow time.Time `json:"next_window"`   // the first that is not committed
+	Copies     int       `json:"copies"`        // that an acknowledgement waits for
+	Load       cut.Load  `json:"load,omitzero"` // of the node that is nearest its limit
+	Pushback   string    `json:"pushback,omitempty"`
+	Awaited    int       `json:"segments_in_doubt,omitempty"` // that a model has gone without, and files of records set aside
+	ShortFiles int       `json:"short_files,omitempty"`       // stored files that lack a copy
+	Stalled    string    `json:"stalled,omitempty"`           // why the region makes no progress
 	// SpoolSeconds is how long the spool could go on filling. It is absent until
 	// there is a model to judge by.
 	SpoolSeconds *int64        `json:"spool_seconds_left,omitempty"`
@@ -53,8 +52,8 @@ func (e *Edge) progress() Progress {
 	}
 	if snap := e.view.Current(); snap.State != nil {
 		p.Time, p.NextWindow = time.Unix(0, snap.Last().Time).UTC(), time.Unix(0, snap.State.Next).UTC()
-		p.Load, p.Shedding = snap.Last().Load, snap.Last().Shed
-		p.Pushback, p.Awaited = snap.Last().Refusal(), len(snap.Awaited())+len(snap.State.Deferred)
+		p.Load = snap.Last().Load
+		p.Pushback, p.Awaited = snap.Last().Refusal(), len(snap.Awaited())+len(snap.State.Aside)
 	}
 	if windows, ok := e.windowsLeft(); ok {
 		p.SpoolSeconds = new(windows * int64(e.schedule.Window.Seconds()))
@@ -63,7 +62,7 @@ func (e *Edge) progress() Progress {
 }
 
 func (e *Edge) detail() json.RawMessage {
-	text, _ := json.Marshal(e.progress()) // counts-only fields
+	text, _ := json.Marshal(e.progress()) // plain fields
 	return text
 }
 
@@ -74,7 +73,7 @@ func (e *Edge) Status() Status {
 		SpoolLimit: e.spoolLimit(), DiskBytes: e.diskUsed(), DiskBudget: e.budget.data, Progress: e.progress(),
 	}
 	s.SpoolBytes, s.SpoolWindows = e.spool.Usage()
-	if err := e.lacksDisk(); err != nil {
+	if err := e.admission.lacksDisk(); err != nil {
 		s.Refusing = err.Error()
 	}
 	return s
@@ -98,11 +97,10 @@ var appendSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 
 var (
 	pushbackGauge   = gauge("edge_pushback", "1 while the region pushes back.")
-	sheddingGauge   = gauge("edge_shedding", "1 while the region is short of cores, and its busy services give up detail.")
 	refusingGauge   = gauge("edge_refusing", "1 while this node takes no new data for lack of disk.")
-	stalledGauge    = gauge("edge_stalled", "1 while the region writes no log positions, stores nothing or commits no window.")
+	stalledGauge    = gauge("edge_stalled", "1 while the region makes no cuts, stores nothing or commits no window.")
 	awaitedGauge    = gauge("edge_segments_in_doubt", "Segments that keep windows incomplete.")
-	lagGauge        = gauge("edge_shard_lag_seconds", "How far this node's shards are behind the last log position.")
+	lagGauge        = gauge("edge_shard_lag_seconds", "How far this node's shards are behind the cuts.")
 	nextWindowGauge = gauge("edge_next_window_timestamp_seconds", "Start of the first window that is not committed.")
 	diskGauge       = gauge("edge_disk_used_ratio", "Share of this node's disk budget that is in use.")
 	spoolGauge      = gauge("edge_spool_used_ratio", "Share of the region's spool that is in use.")
@@ -112,7 +110,6 @@ var (
 func (e *Edge) publishMetrics() {
 	s := e.Status()
 	pushbackGauge.Set(float64(min(len(s.Pushback), 1)))
-	sheddingGauge.Set(map[bool]float64{true: 1}[s.Shedding])
 	refusingGauge.Set(float64(min(len(s.Refusing), 1)))
 	stalledGauge.Set(float64(min(len(s.Stalled), 1)))
 	awaitedGauge.Set(float64(s.Awaited))
@@ -124,11 +121,4 @@ func (e *Edge) publishMetrics() {
 		memoryGauge.WithLabelValues(memory.Use(use).String()).Set(float64(bytes))
 	}
 	nodesAwayGauge.Set(float64(max(e.env.Cluster.Size(), len(s.Nodes)) - len(e.env.Cluster.Live())))
-}
-
-func (e *Edge) openWindow() time.Time {
-	if st := e.view.Current().State; st != nil {
-		return time.Unix(0, st.Next).UTC()
-	}
-	return time.Time{}
 }

@@ -15,23 +15,25 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/lru"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/model/stitch"
+	"tracefold/internal/model"
 	"tracefold/internal/node/store"
 )
 
-// usualCacheBytes is what an answerer keeps in memory, unless it is told. An ask is needed again for each new span index in its reach.
+// usualCacheBytes is what an answerer keeps in memory, unless it is told. An ask is needed again for each new reserve in its reach, and a reserve for each new ask.
 const usualCacheBytes = 192 << 20
 
-// answerer answers the center's asks from the region's span indexes, during one term.
+// answerer answers the center's asks from the region's reserves, during one term.
 type answerer struct {
-	spool  *spool.Spool
-	asks   *lru.Cache[askName, stitch.Ask]
-	term   context.Context
-	needed atomic.Pointer[time.Time] // of the last Round, if any
+	spool    *spool.Spool
+	asks     *lru.Cache[askName, []byte]
+	reserves *lru.Cache[string, *model.Reserve] // by file
+	largest  int                                // a reserve that is kept
+	term     context.Context
+	needed   atomic.Pointer[time.Time] // of the last Round, if any
 }
 
 func newAnswerer(term context.Context, sp *spool.Spool, cacheBytes int) *answerer {
-	return &answerer{spool: sp, asks: lru.New[askName, stitch.Ask](cacheBytes), term: term}
+	return &answerer{spool: sp, asks: lru.New[askName, []byte](cacheBytes / 2), reserves: lru.New[string, *model.Reserve](cacheBytes / 2), largest: cacheBytes / 2, term: term}
 }
 
 // run does one round after another, until the lane's session ends.
@@ -58,7 +60,7 @@ func (a *answerer) round(ctx context.Context, lane *Lane) error {
 		return err
 	}
 	a.needed.Store(&r.Needed)
-	kept, err := a.spool.SpanIndexes(ctx)
+	kept, err := a.spool.Reserves(ctx)
 	if err != nil {
 		return err
 	}
@@ -70,45 +72,47 @@ func (a *answerer) round(ctx context.Context, lane *Lane) error {
 	return a.spool.Release(ctx, kept, r.Release)
 }
 
-func (a *answerer) reply(lane *Lane, r *Round, kept []spool.SpanIndex) error {
-	asks := map[askName]stitch.Ask{} // those of this round, which the cache may be too small for
+func (a *answerer) reply(lane *Lane, r *Round, kept []spool.Reserve) error {
+	asks, err := a.fetch(lane, r)
+	if err != nil {
+		return err
+	}
 	reply, began := &Reply{From: r.From, To: r.To}, time.Now()
-	for _, window := range r.SpanIndexes {
-		var asked []askName
+	for _, window := range r.Reserves {
+		var asked [][]byte
 		for region, w := range r.Asked(window, a.spool.Window()) {
-			asked = append(asked, askName{Region: region, Window: w.UnixMilli()})
+			asked = append(asked, asks[askName{region, w.UnixMilli()}])
 		}
 		answer := Answer{Window: window}
-		if i, ok := slices.BinarySearchFunc(kept, window, func(r spool.SpanIndex, t time.Time) int { return r.Start.Compare(t) }); ok && len(asked) > 0 {
-			if err := a.search(lane, kept[i], asked, asks, &answer); err != nil {
-				return err
-			}
+		if i, ok := slices.BinarySearchFunc(kept, window, func(r spool.Reserve, t time.Time) int { return r.Start.Compare(t) }); ok && len(asked) > 0 {
+			background.Do(func() { err = a.search(kept[i], asked, &answer) })
 		}
-		// That an older span index has nothing goes without saying.
+		if err != nil {
+			return err
+		}
+		// That an older reserve has nothing goes without saying.
 		if len(asked) > 0 && (len(answer.Anchors) > 0 || answer.ModelHash == "" || !window.Before(r.From[r.Region])) {
 			reply.Answers = append(reply.Answers, answer)
 		}
 	}
 	body, err := reply.pack()
 	if err == nil {
-		slog.Debug("Searched span indexes", "reserves", len(reply.Answers), "asks", len(asks), "took", time.Since(began), "reply_bytes", len(body))
-		_, err = lane.sendKeys(routeReply, body)
+		slog.Debug("Searched reserves", "reserves", len(reply.Answers), "asks", len(asks), "took", time.Since(began), "reply_bytes", len(body))
+		_, err = lane.Call(routeReply, body)
 	}
 	return err
 }
 
-// search fills in an answer, unless the span index turns out to be gone or useless.
-func (a *answerer) search(lane *Lane, stored spool.SpanIndex, names []askName, fetched map[askName]stitch.Ask, answer *Answer) error {
-	spanIndex, err := a.spool.OpenSpanIndex(a.term, stored)
+// search fills in an answer, unless the reserve turns out to be gone or useless.
+func (a *answerer) search(stored spool.Reserve, asks [][]byte, answer *Answer) (err error) {
+	reserve, ok := a.reserves.Get(stored.File)
+	if !ok {
+		if reserve, err = a.spool.OpenReserve(a.term, stored); err == nil && reserve.Bytes() <= a.largest {
+			a.reserves.Add(stored.File, reserve, reserve.Bytes())
+		}
+	}
 	if err == nil {
-		for i := range names {
-			names[i].ByTrace = spanIndex.ByTrace()
-		}
-		asks, fetchErr := a.fetch(lane, names, fetched)
-		if fetchErr != nil {
-			return fetchErr
-		}
-		background.Do(func() { answer.Anchors, err = spanIndex.Answer(asks...) })
+		answer.Anchors, err = reserve.Answer(asks...)
 	}
 	if Useless(err) {
 		return nil
@@ -117,37 +121,41 @@ func (a *answerer) search(lane *Lane, stored spool.SpanIndex, names []askName, f
 	return err
 }
 
-// Useless reports whether an error in reading a span index means that no later try can do better.
+// Useless reports whether an error in reading a reserve means that no later try can do better.
 func Useless(err error) bool {
 	return errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
 }
 
-// fetch returns some asks, and adds them to those at hand.
-func (a *answerer) fetch(lane *Lane, names []askName, atHand map[askName]stitch.Ask) ([]stitch.Ask, error) {
+// fetch returns the asks that a round puts to any reserve.
+func (a *answerer) fetch(lane *Lane, r *Round) (map[askName][]byte, error) {
+	asks := map[askName][]byte{}
+	var missing []askName
+	for _, window := range r.Reserves {
+		for region, w := range r.Asked(window, a.spool.Window()) {
+			name := askName{region, w.UnixMilli()}
+			if _, seen := asks[name]; !seen {
+				if asks[name], seen = a.asks.Get(name); !seen {
+					missing = append(missing, name)
+				}
+			}
+		}
+	}
 	var g errgroup.Group
 	g.SetLimit(fetchCalls)
-	asks, fetched := make([]stitch.Ask, len(names)), make([]bool, len(names))
-	for i, name := range names {
-		var ok bool
-		if asks[i], ok = atHand[name]; !ok {
-			asks[i], ok = a.asks.Get(name)
-		}
-		if ok {
-			continue
-		}
+	fetched := make([][]byte, len(missing))
+	for i, name := range missing {
 		g.Go(func() error {
-			b, err := packJSON(name)
+			packed, err := packJSON(name)
 			if err == nil {
-				b, err = lane.fetch(routeAsk, b)
+				fetched[i], err = lane.fetch(routeAsk, packed)
 			}
-			asks[i], fetched[i] = name.unpack(b), err == nil
 			return err
 		})
 	}
 	err := g.Wait()
-	for i, name := range names {
-		if atHand[name] = asks[i]; fetched[i] {
-			a.asks.Add(name, asks[i], len(asks[i].Steps)+100)
+	for i, b := range fetched {
+		if asks[missing[i]] = b; b != nil {
+			a.asks.Add(missing[i], b, len(b)+100)
 		}
 	}
 	return asks, err

@@ -11,37 +11,36 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// A fragment's parent may be in any region's model, and only that region has the span index that can find it. The center
-// cannot call a region. So the region polls for a Round of lookups, fetches the lists of keys (asks) that it names, and
-// sends a Reply.
+// A region keeps the keys of calls that may have crossed a border, and the center asks for those that did.
+// The region polls for a Round, fetches the asks that it names, and sends a Reply.
 const (
-	routeRound     = "keys/round"
-	routeAsk       = "keys/ask"
-	routeReply     = "keys/reply"
-	routeSpanIndex = "keys/reserve"
+	routeRound   = "keys/round"
+	routeAsk     = "keys/ask"
+	routeReply   = "keys/reply"
+	routeReserve = "keys/reserve"
 )
 
-// Cursor says which lookups a region has answered. It has a time for each region. The answering region has searched its
-// span indexes of the windows before its own time, for the keys from each region's windows before that region's time.
+// Cursor says how far a region has answered: from the reserves of its windows before
+// its own time, the asks of each region's windows before that one's.
 type Cursor map[string]time.Time
 
 // Round is the work that takes a region from one Cursor to the next.
 type Round struct {
-	Region      string
-	From, To    Cursor
-	SpanIndexes []time.Time            `json:"Reserves"` // the windows of those that are in reach
-	Asks        map[string][]time.Time // likewise, by region
-	Release     time.Time              // no round will need the span indexes of earlier windows
-	Needed      time.Time              // and those before this are not worth the link, if the region lacks room for them
+	Region   string
+	From, To Cursor
+	Reserves []time.Time            // the windows of those that are in reach
+	Asks     map[string][]time.Time // likewise, by region
+	Release  time.Time              // no round will need the reserves of earlier windows
+	Needed   time.Time              // and those before this are not worth the link, if the region lacks room for them
 }
 
-// Asked returns the asks that the round puts to the span index of a window of that length.
-func (r *Round) Asked(spanIndex time.Time, length time.Duration) iter.Seq2[string, time.Time] {
+// Asked returns the asks that the round puts to the reserve of a window of that length.
+func (r *Round) Asked(reserve time.Time, length time.Duration) iter.Seq2[string, time.Time] {
 	return func(yield func(string, time.Time) bool) {
 		for region, windows := range r.Asks {
 			for _, w := range windows {
-				fresh := !spanIndex.Before(r.From[r.Region]) || !w.Before(r.From[region])
-				if fresh && w.Sub(spanIndex).Abs() <= stitch.Reach+length && !yield(region, w) {
+				fresh := !reserve.Before(r.From[r.Region]) || !w.Before(r.From[region])
+				if fresh && w.Sub(reserve).Abs() <= stitch.Reach+length && !yield(region, w) {
 					return
 				}
 			}
@@ -55,10 +54,10 @@ type Reply struct {
 	Answers  []Answer
 }
 
-// Answer is the anchors that one span index had for a Round.
+// Answer is the anchors that one reserve had for a Round.
 type Answer struct {
 	Window    time.Time
-	ModelHash string       // of the span index's model; empty if the span index is gone
+	ModelHash string       // of the reserve's model; empty if the reserve is gone
 	Anchors   []stitch.End `json:"-"`
 }
 
@@ -66,32 +65,16 @@ type Answer struct {
 type Asker interface {
 	// Round waits a while for a region to have work. Without any, only Release and Needed are set.
 	Round(ctx context.Context, region string) (*Round, error)
-	// Ask returns the stitch.Ask of a region's window, which never changes. It is by trace if that is wanted, and the window's model allows it.
-	Ask(ctx context.Context, region string, window time.Time, byTrace bool) (stitch.Ask, error)
+	// Ask returns the stitch.Ask of a region's window, which never changes.
+	Ask(ctx context.Context, region string, window time.Time) ([]byte, error)
 	Reply(ctx context.Context, region string, reply *Reply) error
-	// TakeSpanIndex takes over the span index of a model that was delivered. Replies then say that it is gone.
-	TakeSpanIndex(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error
+	// TakeReserve takes over the reserve of a model that was delivered. Replies then say that it is gone.
+	TakeReserve(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error
 }
 
 type askName struct {
 	Region string
 	Window int64 // in Unix milliseconds
-	// ByTrace wants an ask by trace if there is one. It then comes packed, and else as its steps.
-	ByTrace bool `json:",omitempty"`
-}
-
-func (n askName) pack(ask stitch.Ask) []byte {
-	if n.ByTrace {
-		return ask.Pack()
-	}
-	return ask.Steps
-}
-
-func (n askName) unpack(b []byte) stitch.Ask {
-	if n.ByTrace {
-		return stitch.UnpackAsk(b)
-	}
-	return stitch.Ask{Steps: b}
 }
 
 // HandleAsks serves an Asker. Call it before Serve.
@@ -103,13 +86,12 @@ func (s *Server) HandleAsks(a Asker) {
 		}
 		return r.pack()
 	})
-	s.handleFetch(routeAsk, func(ctx context.Context, _ string, name []byte) ([]byte, error) {
+	s.handleFetch(routeAsk, func(ctx context.Context, name []byte) ([]byte, error) {
 		var ask askName
 		if err := unpackJSON(name, &ask); err != nil {
 			return nil, err
 		}
-		found, err := a.Ask(ctx, ask.Region, time.UnixMilli(ask.Window), ask.ByTrace)
-		return ask.pack(found), err
+		return a.Ask(ctx, ask.Region, time.UnixMilli(ask.Window))
 	})
 	s.HandleLane(routeReply, func(ctx context.Context, region string, body []byte) ([]byte, error) {
 		reply, err := unpackReply(body)
@@ -118,24 +100,24 @@ func (s *Server) HandleAsks(a Asker) {
 		}
 		return nil, a.Reply(ctx, region, reply)
 	})
-	s.HandleLane(routeSpanIndex, func(ctx context.Context, region string, body []byte) ([]byte, error) {
+	s.HandleLane(routeReserve, func(ctx context.Context, region string, body []byte) ([]byte, error) {
 		in, of := codec.NewReader(body), new(Answer)
 		if err := unpackJSON(in.Bytes(), of); err != nil {
 			return nil, err
 		}
-		return nil, a.TakeSpanIndex(ctx, region, of.Window, of.ModelHash, in.Take(in.Len()))
+		return nil, a.TakeReserve(ctx, region, of.Window, of.ModelHash, in.Take(in.Len()))
 	})
 }
 
 // packedRound has each list of windows as steps in milliseconds, which compress to almost nothing.
 type packedRound struct {
 	Round
-	Steps [][]int64 // of SpanIndexes, and then of Asks in order of region
+	Steps [][]int64 // of Reserves, and then of Asks in order of region
 }
 
 func (r *Round) pack() ([]byte, error) {
-	p := packedRound{Round: *r, Steps: [][]int64{stepsOf(r.SpanIndexes)}}
-	p.SpanIndexes, p.Asks = nil, map[string][]time.Time{}
+	p := packedRound{Round: *r, Steps: [][]int64{stepsOf(r.Reserves)}}
+	p.Reserves, p.Asks = nil, map[string][]time.Time{}
 	for _, region := range slices.Sorted(maps.Keys(r.Asks)) {
 		p.Asks[region], p.Steps = nil, append(p.Steps, stepsOf(r.Asks[region]))
 	}
@@ -150,7 +132,7 @@ func unpackRound(b []byte) (*Round, error) {
 	if len(p.Steps) != 1+len(p.Asks) {
 		return nil, codec.ErrCorrupt
 	}
-	p.SpanIndexes = windowsOf(p.Steps[0])
+	p.Reserves = windowsOf(p.Steps[0])
 	for i, region := range slices.Sorted(maps.Keys(p.Asks)) {
 		p.Asks[region] = windowsOf(p.Steps[1+i])
 	}

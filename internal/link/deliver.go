@@ -32,23 +32,10 @@ type queue struct {
 	mu      sync.Mutex
 	batches []*batch // packed and not yet confirmed, oldest first
 
-	cursor time.Time // the Place of the last item packed
-	base   baseModel
-	lost   []time.Time // the Places of items of which some part has no copy left
-	whole  bool        // the center could not patch, so the next batch holds files and no differences
-}
-
-// baseModel is the last model packed that is worth referring to. The zero value is none.
-type baseModel struct {
-	hash  string
-	names func() model.Names // which may wait until they have been read
-}
-
-func (b baseModel) get() model.Names {
-	if b.names == nil {
-		return model.Names{}
-	}
-	return b.names()
+	cursor   time.Time // the Place of the last item packed
+	base     []byte    // the last model packed that is worth referring to
+	baseHash string
+	whole    bool // the center could not patch, so the next batch holds files and no differences
 }
 
 func (q *queue) list() []*batch {
@@ -167,7 +154,6 @@ func (s *session) packAll(out chan<- *batch) {
 				continue
 			}
 			s.queue.push(b)
-			s.claimLink()() // so that the lane has left it when the first chunk is ready
 			left = append(left, b)
 		}
 		select {
@@ -178,28 +164,18 @@ func (s *session) packAll(out chan<- *batch) {
 	}
 }
 
-// keysToDrop returns the dropped keys that a model may still hold, given those that intake is known to have removed from
-// its data.
-func (s *session) keysToDrop(dropped []string) []string {
-	return slices.DeleteFunc(slices.Clone(s.cfg.DropKeys), func(key string) bool { return slices.Contains(dropped, key) })
-}
-
-// readWhole returns a model without the dropped keys, and makes its heading say so.
+// withoutDroppedKeys is model.Without, for the keys that intake may have let in.
 // A model that cannot be decoded goes as it is, so that the center refuses it and it is made again.
-func (s *session) readWhole(it *spool.Item, h *heading) ([]byte, error) {
-	file, err := s.spool.Model(s.ctx, it)
-	if keys := s.keysToDrop(it.Dropped); err == nil && len(keys) > 0 {
-		var without []byte
+func (s *session) withoutDroppedKeys(it *spool.Item, file []byte) (without []byte) {
+	keys := slices.DeleteFunc(slices.Clone(s.cfg.DropKeys), func(key string) bool { return slices.Contains(it.Dropped, key) })
+	if len(keys) > 0 {
 		background.Do(func() {
 			if err := model.Guard(func() (err error) { without, err = model.Without(file, keys); return err }); err != nil {
 				slog.Error("cannot take the dropped keys out of a spooled model", "window", it.Start, "err", err)
 			}
 		})
-		if without != nil {
-			file, h.Sent, h.ModelBytes, h.Sizes = without, spool.Hash(without), int64(len(without)), nil
-		}
 	}
-	return file, err
+	return without
 }
 
 // pack waits for windows past the cursor, and makes a batch of about a second
@@ -212,7 +188,7 @@ func (s *session) pack() (*batch, error) {
 	}
 	var headings []heading
 	var payloads [][]byte
-	base := q.base
+	base, baseHash := q.base, q.baseHash
 	room := min(s.cfg.BitsPerSecond/8, 8<<20)
 	for i, it := range items {
 		if room -= it.ModelBytes; room < 0 && i > 0 {
@@ -221,15 +197,7 @@ func (s *session) pack() (*batch, error) {
 		if i > 0 && !it.Start.After(items[i-1].Start) { // it was taken over, and a delivery's windows must rise
 			break
 		}
-		h := heading{Entry: it.Entry, Sizes: it.Manifest.Sizes()}
-		large := s.headStart.end(it.Start) && i == 0 || room < 0 && it.ModelBytes > int64(splitChunks*s.chunk)
-		var file []byte
-		var err error
-		if slices.ContainsFunc(q.lost, it.Place().Equal) {
-			err = store.ErrLost
-		} else if !large || len(s.keysToDrop(it.Dropped)) > 0 {
-			file, err = s.readWhole(it, &h)
-		}
+		file, err := s.spool.Model(s.ctx, it)
 		if errors.Is(err, store.ErrLost) {
 			slog.Error("every copy of a spooled model is lost; the center will show the window as lost", "window", it.Start)
 			headings = append(headings, heading{Entry: it.Entry, Lost: true})
@@ -242,27 +210,32 @@ func (s *session) pack() (*batch, error) {
 		if err != nil {
 			break
 		}
-		if large {
-			return s.stream(it, h, file), nil
+		h := heading{Entry: it.Entry}
+		if without := s.withoutDroppedKeys(it, file); without != nil {
+			file, h.Sent, h.ModelBytes = without, spool.Hash(without), int64(len(without))
 		}
-		payload := file
-		if len(file) > minBase {
-			var names model.Names
-			if q.whole {
-				names, _ = model.NamesIn(file) // the center refuses a model without them
-			} else {
-				background.Do(func() { payload, names = model.DiffFrom(base.get(), file) })
-				h.Base = base.hash
+		if room < 0 && !q.whole {
+			if b := s.split(it, h, file, base, baseHash); b != nil {
+				q.cursor, q.base, q.baseHash = it.Place(), file, it.ModelHash
+				return b, nil
 			}
-			base = baseModel{it.ModelHash, func() model.Names { return names }}
 		}
-		headings, payloads = append(headings, h), append(payloads, payload)
+		if len(file) <= minBase || q.whole {
+			payloads = append(payloads, file)
+		} else {
+			background.Do(func() { payloads = append(payloads, model.Diff(base, file)) })
+			h.Base = baseHash
+		}
+		headings = append(headings, h)
+		if len(file) > minBase {
+			base, baseHash = file, it.ModelHash
+		}
 	}
 	body, err := packDelivery(headings, payloads)
 	if err != nil {
 		return nil, err
 	}
 	items = items[:len(headings)]
-	q.cursor, q.base, q.whole = items[len(items)-1].Place(), base, false
+	q.cursor, q.base, q.baseHash, q.whole = items[len(items)-1].Place(), base, baseHash, false
 	return &batch{message: message{route: routeDeliver, body: body}, items: items}, nil
 }

@@ -18,20 +18,20 @@ const (
 )
 
 // fetchHandler returns all the bytes that have a name. They must be the same each time.
-type fetchHandler func(ctx context.Context, region string, name []byte) ([]byte, error)
+type fetchHandler func(ctx context.Context, name []byte) ([]byte, error)
 
 func (s *Server) handleFetch(route string, h fetchHandler) { s.fetches[fetchPrefix+route] = h }
 
 // servePart answers a request of an offset, a length and a name with the whole's size and that part.
-func (h fetchHandler) servePart(ctx context.Context, region string, request []byte) ([]byte, error) {
+func (h fetchHandler) servePart(ctx context.Context, request []byte) ([]byte, error) {
 	in := codec.NewReader(request)
 	offset, n := in.Uvarint(), min(in.Uvarint(), maxChunk)
-	b, err := h(ctx, region, in.Take(in.Len()))
+	b, err := h(ctx, in.Take(in.Len()))
 	part := b[min(offset, uint64(len(b))):]
 	return append(binary.AppendUvarint(nil, uint64(len(b))), part[:min(n, uint64(len(part)))]...), err
 }
 
-// fetch returns what a fetchHandler has, in parts, within the share of the link that keys have.
+// fetch returns what a fetchHandler has, in parts, within the share of the link that a Call has.
 func (l *Lane) fetch(route string, name []byte) ([]byte, error) {
 	size, first, err := l.fetchPart(route, name, 0, firstPart)
 	if err != nil {
@@ -55,7 +55,7 @@ func (l *Lane) fetch(route string, name []byte) ([]byte, error) {
 func (l *Lane) fetchPart(route string, name []byte, offset, n int) (size int, part []byte, err error) {
 	l.fetches <- struct{}{}
 	defer func() { <-l.fetches }()
-	if err := l.admitKeys(n, l.s.ctx.Err); err != nil {
+	if err := l.admitCall(n, l.s.ctx.Err); err != nil {
 		return 0, nil, err
 	}
 	request := append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(offset)), uint64(n)), name...)

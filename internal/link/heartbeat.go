@@ -14,8 +14,8 @@ import (
 const (
 	heartbeatInterval = 2 * time.Second
 
-	// A link that is down returns no error, so a session ends after a time of silence. On a very slow link that would
-	// happen again and again. So the time grows while sessions keep ending without a delivery.
+	// A cut link sends no error, so silence ends a session. Patience grows while
+	// sessions keep ending that way without delivering, as on a very slow link.
 	minPatience, maxPatience = 6 * time.Second, 48 * time.Second
 )
 
@@ -37,14 +37,6 @@ func (s *Shipper) CenterClock() int64 {
 		return r.clock + int64(time.Since(r.heard))
 	}
 	return 0
-}
-
-// CenterHeard returns when the center last told this node its time, or the zero time.
-func (s *Shipper) CenterHeard() time.Time {
-	if r := s.reading.Load(); r != nil {
-		return r.heard
-	}
-	return time.Time{}
 }
 
 var (
@@ -116,9 +108,6 @@ func (s *Shipper) status() Status {
 	st.SpoolBytes, st.SpoolWindows = s.spool.Usage()
 	if s.cfg.SpoolLimit != nil {
 		st.SpoolLimit = s.cfg.SpoolLimit()
-	}
-	if s.cfg.OpenWindow != nil {
-		st.OpenWindow = s.cfg.OpenWindow()
 	}
 	if s.cfg.Detail != nil {
 		st.Detail = s.cfg.Detail()

@@ -17,19 +17,19 @@ const (
 	// laneShare is the part of the link that calls have while a model is being
 	// sent. They may save it up for laneBurst of the whole link.
 	laneShare, laneBurst = 0.03, time.Second / 4
-	// laneCalls is the most calls in progress at once. More wait. Bulk has places of its own, as it may pause for long.
-	laneCalls, bulkCalls = 5, 2
+	// laneCalls is the most calls in progress at once. More wait.
+	laneCalls = 5
 )
 
 // Lane sends other requests to the center inside the link's rate. While a model
-// is being sent, a Call has a small share of the link, and else all of it. The keys of cut calls have what both leave, and Bulk comes last.
+// is being sent, a Call has a small share of the link, and else all of it. Bulk has what both leave.
 type Lane struct {
-	s           *session
-	share       *rate.Limiter
-	calls, bulk chan struct{}
-	fetches     chan struct{}
-	uploading   atomic.Int32  // Calls that have chunks to send
-	turn        chan struct{} // held by the one Call whose chunk may wait for the pacer
+	s         *session
+	share     *rate.Limiter
+	calls     chan struct{}
+	fetches   chan struct{}
+	uploading atomic.Int32  // Calls that have chunks to send
+	turn      chan struct{} // held by the one Call whose chunk may wait for the pacer
 }
 
 // LaneHandler answers a Lane call from a region, within a minute. It may wait
@@ -43,7 +43,6 @@ func newLane(s *session) *Lane {
 		s:       s,
 		share:   rate.NewLimiter(rate.Limit(laneShare*bytesPerSecond), burst),
 		calls:   make(chan struct{}, laneCalls),
-		bulk:    make(chan struct{}, bulkCalls),
 		fetches: make(chan struct{}, fetchCalls),
 		turn:    make(chan struct{}, 1),
 	}
@@ -53,39 +52,30 @@ func newLane(s *session) *Lane {
 // returns its reply. It is safe for concurrent use. After an error the handler
 // may or may not have run.
 func (l *Lane) Call(name string, body []byte) ([]byte, error) {
-	return l.beforeBulk(name, body, l.admitCall)
-}
-
-// sendKeys is Call for keys, of which a region sends megabytes a minute. An operator's search must not wait behind them.
-func (l *Lane) sendKeys(name string, body []byte) ([]byte, error) {
-	return l.beforeBulk(name, body, l.admitKeys)
-}
-
-func (l *Lane) beforeBulk(name string, body []byte, admit func(bytes int, send func() error) error) ([]byte, error) {
-	return l.call(l.calls, name, body, func(m *message) (func() ([]byte, error), error) {
+	return l.call(name, body, func(m *message) (func() ([]byte, error), error) {
 		l.uploading.Add(1)
 		defer l.uploading.Add(-1)
-		return l.s.upload(m, admit)
+		return l.s.upload(m, l.admitCall)
 	})
 }
 
 // Bulk is Call for what nobody waits for. It pauses while a model or a Call is being sent.
 func (l *Lane) Bulk(name string, body []byte) ([]byte, error) {
-	return l.call(l.bulk, name, body, func(m *message) (func() ([]byte, error), error) { return l.s.upload(m, l.admitBulk) })
+	return l.call(name, body, func(m *message) (func() ([]byte, error), error) { return l.s.upload(m, l.admitBulk) })
 }
 
-func (l *Lane) call(places chan struct{}, name string, body []byte, upload func(*message) (func() ([]byte, error), error)) ([]byte, error) {
+func (l *Lane) call(name string, body []byte, upload func(*message) (func() ([]byte, error), error)) ([]byte, error) {
 	if len(body) > MaxMessage {
 		return nil, fmt.Errorf("a message of %d bytes is past the link's limit of %d", len(body), MaxMessage)
 	}
 	select {
-	case places <- struct{}{}:
-		defer func() { <-places }()
+	case l.calls <- struct{}{}:
+		defer func() { <-l.calls }()
 	case <-l.s.ctx.Done():
 		return nil, context.Cause(l.s.ctx)
 	}
 	// An earlier call may have sent part of the same bytes. For a large message, that is worth a round trip to ask.
-	call, err := upload(&message{route: lanePrefix + name, body: body, replyBytes: MaxLaneReply, begun: len(body) > splitChunks*l.s.chunk})
+	call, err := upload(&message{route: lanePrefix + name, body: body, reserve: MaxLaneReply, begun: len(body) > splitChunks*l.s.chunk})
 	if err != nil {
 		return nil, err
 	}
@@ -101,19 +91,11 @@ func (l *Lane) admitCall(bytes int, send func() error) error {
 	return l.when(func() bool { return !l.modelsWait() || l.share.AllowN(time.Now(), wireBytes(bytes)) }, send)
 }
 
-// admitKeys lets keys use the share only when Calls have saved up all that they may.
-func (l *Lane) admitKeys(bytes int, send func() error) error {
-	return l.when(func() bool {
-		return !l.modelsWait() || l.share.Tokens() >= float64(l.share.Burst()) && l.share.AllowN(time.Now(), wireBytes(bytes))
-	}, send)
-}
-
 func (l *Lane) admitBulk(_ int, send func() error) error {
 	return l.when(func() bool { return !l.modelsWait() && l.uploading.Load() == 0 }, send)
 }
 
-// modelsWait reports whether a model needs the link now. One that has crossed does not, however long the center takes to apply it.
-func (l *Lane) modelsWait() bool { return l.s.modelChunks.Load() > 0 }
+func (l *Lane) modelsWait() bool { return len(l.s.queue.list()) > 0 }
 
 func (l *Lane) when(ready func() bool, send func() error) error {
 	for !ready() {

@@ -41,29 +41,28 @@ func TestMain(m *testing.M) {
 type receiver struct {
 	t *testing.T
 
-	tries    atomic.Int64 // at the first delivery
-	advises  atomic.Bool  // every node sends the region elsewhere
-	decoding atomic.Bool  // what the nodes say of a delivery that takes long
+	tries   atomic.Int64 // at the first delivery
+	advises atomic.Bool  // every node sends the region elsewhere
 
 	mu       sync.Mutex
-	got      map[string][]link.SentWindow
+	got      map[string][]link.Parcel
 	arrived  []time.Time
 	prepared []time.Time // when Prepare was called
 	status   link.Status
-	forgets  bool                    // it has no model to give as a base
-	after    func([]link.SentWindow) // runs once a delivery is durable
-	busy     time.Duration           // what a delivery takes
+	forgets  bool                // it has no model to give as a base
+	after    func([]link.Parcel) // runs once a delivery is durable
+	busy     time.Duration       // what a delivery takes
 }
 
-func (r *receiver) Deliver(ctx context.Context, region string, sentWindows []link.SentWindow) error {
-	if len(r.sentWindows(region)) == 0 {
+func (r *receiver) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
+	if len(r.parcels(region)) == 0 {
 		r.tries.Add(1)
 	}
 	if time.Sleep(r.busy); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	r.mu.Lock()
-	for _, p := range sentWindows {
+	for _, p := range parcels {
 		if early, ok := p.Prepared.([]byte); ok && !bytes.Equal(early, p.Model) {
 			r.t.Errorf("window %s was prepared from other bytes", p.Start)
 		}
@@ -78,7 +77,7 @@ func (r *receiver) Deliver(ctx context.Context, region string, sentWindows []lin
 	after := r.after
 	r.mu.Unlock()
 	if after != nil {
-		after(sentWindows)
+		after(parcels)
 	}
 	return nil
 }
@@ -99,7 +98,7 @@ func (r *receiver) Prepare(_ context.Context, _ string, e spool.Entry, read func
 func (r *receiver) Elsewhere(string) bool { return r.advises.Load() }
 
 func (r *receiver) Model(_ context.Context, region, hash string) ([]byte, error) {
-	for _, p := range r.sentWindows(region) {
+	for _, p := range r.parcels(region) {
 		if p.ModelHash == hash && !r.forgets {
 			return p.Model, nil
 		}
@@ -117,7 +116,7 @@ func (r *receiver) Heard(_ context.Context, region string, status link.Status) (
 	return "", nil
 }
 
-func (r *receiver) sentWindows(region string) []link.SentWindow {
+func (r *receiver) parcels(region string) []link.Parcel {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Clone(r.got[region])
@@ -144,14 +143,13 @@ func runEdges(t *testing.T, edges int, wan *linktest.WAN, cfg link.Config, test 
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := linktest.NewWorld(t)
-		r := &rig{receiver: &receiver{t: t, got: map[string][]link.SentWindow{}}, wan: wan}
+		r := &rig{receiver: &receiver{t: t, got: map[string][]link.Parcel{}}, wan: wan}
 		r.centers = w.NewGroup(pki.Identity{Role: pki.Center, Name: "center"}, 3, func(n *linktest.Node) {
 			l, err := w.Net.Host(n.Name).Listen(n.Name + ":link")
 			if err != nil {
 				t.Fatal(err)
 			}
 			s := link.NewServer(n.Creds, r.receiver)
-			s.Busy = r.decoding.Load
 			s.HandleLane("echo", func(_ context.Context, region string, body []byte) ([]byte, error) {
 				r.laned.Add(int64(len(body)))
 				return append([]byte(region), body[:min(len(body), link.MaxLaneReply-len(region))]...), nil
@@ -193,7 +191,7 @@ func (r *rig) seal(models ...[]byte) {
 
 // check requires every sealed window, in order, with its bytes.
 func (r *rig) check() {
-	got := r.sentWindows("r1")
+	got := r.parcels("r1")
 	if len(got) != len(r.sealed) {
 		r.T.Fatalf("the center has %d windows of %d", len(got), len(r.sealed))
 	}
@@ -205,7 +203,7 @@ func (r *rig) check() {
 }
 
 func (r *rig) linkBytes() (n int64) {
-	for _, p := range r.sentWindows("r1") {
+	for _, p := range r.parcels("r1") {
 		n += p.LinkBytes
 	}
 	return n
@@ -228,15 +226,8 @@ func noise(t *testing.T, seed byte, size int) []byte {
 }
 
 // fragments returns a model that is nearly all random keys of missing parents,
-// which the link's cache cannot save. The tests' time limits go by its size, so that
-// is 13.8 bytes for each of n, whatever a fragment takes in the model's format.
+// which the link's cache cannot save.
 func fragments(t *testing.T, n int) []byte {
-	const sample = 10_000
-	each := float64(len(fitFragments(t, 2*sample))-len(fitFragments(t, sample))) / sample
-	return fitFragments(t, int(13.8*float64(n)/each))
-}
-
-func fitFragments(t *testing.T, n int) []byte {
 	random, f := rand.New(rand.NewPCG(1, 2)), model.NewFitter(model.Config{})
 	spans := []span.Span{{ID: 1, End: epoch.UnixNano(), Op: span.NewOp("a", "b", span.KindServer), Resource: span.NewResource(nil)}}
 	for range n {
@@ -294,8 +285,8 @@ func catchUp(t *testing.T, lane func(context.Context, *link.Lane)) {
 		}
 		r.Drain(time.Minute)
 		// The backlog is gone at the first window that did not wait for another.
-		sentWindows := r.sentWindows("r1")
-		for i := int(cut / interval); i+1 < len(sentWindows); i++ {
+		parcels := r.parcels("r1")
+		for i := int(cut / interval); i+1 < len(parcels); i++ {
 			if sealedNext := healed.Add(-cut + time.Duration(i+2)*interval); r.arrived[i].Add(-r.busy).Before(sealedNext) {
 				if took := r.arrived[i].Sub(healed); took > longest {
 					t.Errorf("a cut of %s took %s to catch up", cut, took)
@@ -373,7 +364,7 @@ func TestTheCenterBeginsOnAModelThatIsStillCrossing(t *testing.T) {
 		file := fragments(t, 150_000)
 		r.seal(file)
 		r.Drain(time.Minute)
-		if r.sentWindows("r1")[0].Prepared == nil || r.arrived[0].Sub(r.prepared[0]) < 5*time.Second {
+		if r.parcels("r1")[0].Prepared == nil || r.arrived[0].Sub(r.prepared[0]) < 5*time.Second {
 			t.Errorf("it began at %v on a model that was whole at %v", r.prepared, r.arrived)
 		}
 		// What it made of a model that stalled is dropped, and the upload goes on.
@@ -453,7 +444,7 @@ func TestADeliveryThatOutlastsItsCallIsAppliedAndNotRepeated(t *testing.T) {
 
 func TestALostConfirmationCostsNoSecondUpload(t *testing.T) {
 	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
-		r.after = func([]link.SentWindow) {
+		r.after = func([]link.Parcel) {
 			r.wan.Cut()
 			time.AfterFunc(20*time.Second, r.wan.Heal)
 		}
@@ -569,7 +560,7 @@ func TestTheCertificateNamesTheRegion(t *testing.T) {
 		impostor(r.World, pki.Identity{Role: pki.Operator, Region: "r1", Name: "operator"})
 		impostor(stranger, pki.Identity{Role: pki.Edge, Region: "r1", Name: "stranger"})
 		time.Sleep(time.Minute)
-		if len(r.sentWindows("r2")) != 1 || len(r.sentWindows("")) != 0 {
+		if len(r.parcels("r2")) != 1 || len(r.parcels("")) != 0 {
 			t.Error("the window of r2's certificate, and only that, must go to r2")
 		}
 	})

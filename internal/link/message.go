@@ -23,9 +23,6 @@ type Status struct {
 	BitsPerSecond     int64 `json:"link_bits_per_second"`
 	UsedBitsPerSecond int64 `json:"link_used_bits_per_second"`
 
-	// OpenWindow is the start of the first window that is not committed, once the region has one.
-	OpenWindow time.Time `json:"open_window,omitzero"`
-
 	// DropKeys is Config.DropKeys. It is nil only from a release that did not send it.
 	DropKeys []string `json:"drop_keys,omitzero"`
 
@@ -43,8 +40,8 @@ type Node struct {
 	Draining bool   `json:"draining,omitempty"`
 }
 
-// SentWindow is a window as the center gets it.
-type SentWindow struct {
+// Parcel is a window as the center gets it.
+type Parcel struct {
 	spool.Entry
 	Model     []byte // the one of Entry.ModelHash, perhaps without some keys; nil if the region lost every copy
 	LinkBytes int64  // what the model took on the link
@@ -54,14 +51,11 @@ type SentWindow struct {
 // A delivery is a list of headings, then each one's payload.
 type heading struct {
 	spool.Entry
-	Base  string   `json:",omitempty"` // the hash of the model that the payload is a difference from
-	Sent  string   `json:",omitempty"` // the hash of the model as it is sent, if it has lost dropped keys since it was sealed
-	Sizes []int64  `json:",omitempty"` // of its parts, if its hash is one of theirs
-	Lost  bool     `json:",omitempty"`
-	Rest  *restRef `json:",omitempty"` // if set, the payload has only the model's names, or is empty if the upload has those too
+	Base string   `json:",omitempty"` // the hash of the model that the payload is a difference from
+	Sent string   `json:",omitempty"` // the hash of the model as it is sent, if it has lost dropped keys since it was sealed
+	Lost bool     `json:",omitempty"`
+	Rest *restRef `json:",omitempty"` // if set, the payload has only the model's names
 }
-
-func (h *heading) sentHash() string { return cmp.Or(h.Sent, h.ModelHash) }
 
 // maxBatch is the most windows in one delivery.
 const maxBatch = 256
@@ -90,12 +84,12 @@ func packDelivery(headings []heading, payloads [][]byte) ([]byte, error) {
 	return b, err
 }
 
-// completer returns the model of a sent window whose rest is an upload of its own.
-type completer func(p *SentWindow, base, names []byte, rest restRef) ([]byte, error)
+// completer returns the model of a parcel whose rest is an upload of its own.
+type completer func(p *Parcel, base, names []byte, rest restRef) ([]byte, error)
 
 // unpackDelivery rebuilds a delivery's models. It asks stored for a base that
 // is not in the delivery itself.
-func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), complete completer) ([]SentWindow, error) {
+func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), complete completer) ([]Parcel, error) {
 	in := codec.NewReader(message)
 	var headings []heading
 	if err := unpackJSON(in.Bytes(), &headings); err != nil {
@@ -105,7 +99,7 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), co
 		return nil, fmt.Errorf("a delivery of %d windows is past the limit of %d", len(headings), maxBatch)
 	}
 	models := map[string][]byte{"": nil}
-	sentWindows := make([]SentWindow, len(headings))
+	parcels := make([]Parcel, len(headings))
 	for i, h := range headings {
 		payload := in.Bytes()
 		if in.Err() != nil {
@@ -114,7 +108,7 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), co
 		if h.Length < time.Millisecond {
 			return nil, fmt.Errorf("%w: a window of length %s", codec.ErrCorrupt, h.Length)
 		}
-		sentWindows[i] = SentWindow{Entry: h.Entry, LinkBytes: int64(len(payload))}
+		parcels[i] = Parcel{Entry: h.Entry, LinkBytes: int64(len(payload))}
 		if h.Lost {
 			continue
 		}
@@ -122,23 +116,23 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), co
 		var err error
 		if !ok {
 			if base, err = stored(h.Base); err != nil {
-				return nil, fmt.Errorf("%w: %w", errLacksBase, err)
+				return nil, fmt.Errorf("%w: %w", errNoBase, err)
 			}
 		}
 		var file []byte
 		if h.Rest == nil {
 			file, err = model.Patch(base, payload)
-		} else if file, err = complete(&sentWindows[i], base, payload, *h.Rest); err != nil {
+		} else if file, err = complete(&parcels[i], base, payload, *h.Rest); err != nil {
 			return nil, err
 		}
 		switch {
-		case err == nil && h.sentHash() != "" && spool.HashInParts(file, h.Sizes) == h.sentHash():
-			sentWindows[i].Model, models[h.ModelHash] = file, file
+		case err == nil && spool.Hash(file) == cmp.Or(h.Sent, h.ModelHash):
+			parcels[i].Model, models[h.ModelHash] = file, file
 		case h.Base != "" || h.Rest != nil || err != nil:
 			return nil, errNoBase
 		default:
 			return nil, fmt.Errorf("%w: the model of %s does not match its hash", codec.ErrCorrupt, h.Start)
 		}
 	}
-	return sentWindows, nil
+	return parcels, nil
 }

@@ -9,14 +9,13 @@ import (
 	"tracefold/internal/link/spool"
 )
 
-// While one region is cut off, the others must keep their span indexes for the lookups that it will bring. A region that
-// runs out of room hands its oldest indexes to the center, which then answers from them itself. If that fails too, they
-// pile up until intake pushes back.
+// While one region is cut off, the others keep their reserves for its asks. One that runs out of room passes
+// its oldest to the center, which then answers for it. If it cannot, they pile up until intake pushes back.
 
-// keepWithin frees span indexes while they take more than their room, until the lane's session ends.
+// keepWithin frees reserves while they take more than their room, until the lane's session ends.
 func (a *answerer) keepWithin(lane *Lane, room func() int64) {
 	for pause := time.Second; clock.Sleep(lane.s.ctx, pause); {
-		if a.spool.SpanIndexBytes() <= room() {
+		if a.spool.ReserveBytes() <= room() {
 			continue
 		}
 		if err := a.free(lane, room()); err == nil {
@@ -28,9 +27,9 @@ func (a *answerer) keepWithin(lane *Lane, room func() int64) {
 	}
 }
 
-// free deletes the oldest span indexes that are past the room, each once the center has it or does without it.
+// free deletes the oldest reserves that are past the room, each once the center has it or does without it.
 func (a *answerer) free(lane *Lane, room int64) error {
-	kept, err := a.spool.SpanIndexes(lane.s.ctx)
+	kept, err := a.spool.Reserves(lane.s.ctx)
 	for _, r := range kept {
 		room -= r.Bytes
 	}
@@ -40,7 +39,7 @@ func (a *answerer) free(lane *Lane, room int64) error {
 			return nil
 		}
 		if !r.Start.Before(*needed) {
-			// The center keeps a span index with its model, so that goes first.
+			// The center keeps a reserve with its model, so that goes first.
 			if waiting, _, err := a.spool.Find(lane.s.ctx, r.Start); err != nil || waiting != nil {
 				return err
 			}
@@ -53,8 +52,8 @@ func (a *answerer) free(lane *Lane, room int64) error {
 	return err
 }
 
-func (a *answerer) pass(lane *Lane, r spool.SpanIndex) error {
-	file, err := a.spool.ReadSpanIndex(lane.s.ctx, r)
+func (a *answerer) pass(lane *Lane, r spool.Reserve) error {
+	file, err := a.spool.ReadReserve(lane.s.ctx, r)
 	if Useless(err) {
 		return nil
 	} else if err != nil {
@@ -62,7 +61,7 @@ func (a *answerer) pass(lane *Lane, r spool.SpanIndex) error {
 	}
 	name, err := packJSON(Answer{Window: r.Start, ModelHash: r.ModelHash})
 	if err == nil {
-		_, err = lane.Bulk(routeSpanIndex, append(codec.AppendBytes(nil, name), file...))
+		_, err = lane.Bulk(routeReserve, append(codec.AppendBytes(nil, name), file...))
 	}
 	return err
 }

@@ -11,21 +11,18 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// A shipper on a very slow path still makes progress, so it never asks for a handover. Instead, if its chunks go far
-// below the link's rate, it has another edge race it to the same center node. Then it tries another center node itself. A
-// racer wins only if it is several times as fast, so nothing moves if the link is slow for all.
+// A trickle is progress too. So a shipper whose chunks go far below the link's rate has another node race it to the same
+// center node, and then races itself to another. A racer wins only if it is several times as fast, so a link that is slow for all moves nothing.
 
 const (
-	// raceKey has a challenge, for as long as the shipper waits for an offer in handoverKey.
+	// raceKey has a challenge, for as long as the shipper waits for an offer in reliefKey.
 	raceKey = "link/race"
 
 	// Chunks are timed over slowFor. Once all other nodes of both ends, or mostRacers of each, have lost in turn, the link is taken to be slow for all, for restFor.
 	slowFor, mostRacers, restFor = 20 * time.Second, 4, 5 * time.Minute
-	// To win, a racer must be faster by this factor for raceFor. A race is held only if the shipper is so slow that both
-	// together would stay within the link's rate.
+	// A racer must be faster by this factor for raceFor. The shipper is slow if both together are then within the link's rate.
 	faster, raceFor = 4, 6 * time.Second
-	// If a racer's empty first call takes over startWithin, it shares the shipper's bottleneck, and would only take
-	// bandwidth from it. The time allows for three round trips.
+	// A racer whose empty call takes over startWithin stands in the shipper's queue, and would only take bytes from it. It has three round trips.
 	startWithin = 1500 * time.Millisecond
 )
 
@@ -105,12 +102,12 @@ func (t *term) outrun(ctx context.Context, fence coord.Cond, w *pathWatch) (winn
 // challenge has another node race, and returns its name if it won.
 func (t *term) challenge(ctx context.Context, fence coord.Cond, c challenge) (winner string) {
 	value, _ := json.Marshal(c) // it cannot fail
-	if done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(handoverKey), coord.Put(raceKey, value)); !done {
+	if done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(reliefKey), coord.Put(raceKey, value)); !done {
 		return ""
 	}
 	clock.Sleep(ctx, startWithin+raceFor+time.Second)
 	_, _ = t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(raceKey)) // the next challenge replaces it
-	e, _ := t.cluster.Get(ctx, handoverKey)                               // an error is no offer
+	e, _ := t.cluster.Get(ctx, reliefKey)                                 // an error is no offer
 	return string(e.Value)
 }
 

@@ -74,7 +74,7 @@ func (f *search) probe(ctx context.Context, addr string) {
 	s := f.newSession(ctx, addr)
 	giveUp := time.AfterFunc(time.Duration(f.patience.Load()), func() { s.end(errSilent) })
 	var err error
-	if s.tip, s.away, err = s.heartbeat(); giveUp.Stop() && err == nil {
+	if s.tip, _, err = s.heartbeat(); giveUp.Stop() && err == nil {
 		select {
 		case f.answers <- s:
 			return

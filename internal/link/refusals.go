@@ -6,9 +6,8 @@ import (
 	"time"
 )
 
-// A center node may confirm small windows and yet keep refusing the Lane's calls, as when its network is too slow to
-// store what they bring. The region then tries the next node. Since all nodes may refuse, it moves only between windows,
-// and no more often than it would on the center's advice.
+// A center node may confirm small windows and still refuse the lane's work for good, as when its network is too slow to store it.
+// The region then tries the next node. All may refuse, so it moves only between windows, and only as often as on advice.
 
 // refusedLimit is how long a center node may refuse every call of one route. It outlasts an election in etcd.
 const refusedLimit = 15 * time.Second

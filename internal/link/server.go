@@ -9,7 +9,6 @@ import (
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,9 +35,9 @@ var receivedBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 type Receiver interface {
 	// Deliver takes consecutive windows, all before which some center has
 	// confirmed. A nil error confirms that they are durable.
-	Deliver(ctx context.Context, region string, sentWindows []SentWindow) error
+	Deliver(ctx context.Context, region string, parcels []Parcel) error
 	// Prepare may begin on a model that is about to be delivered, and of which read waits for the bytes.
-	// It must change nothing. If no read fails, the result is the Prepared of the model's SentWindow.
+	// It must change nothing. If no read fails, the result is the Prepared of the model's Parcel.
 	Prepare(ctx context.Context, region string, e spool.Entry, read func(offset, n int64) ([]byte, error)) any
 	// Model returns a delivered model by its hash. After any error the region
 	// sends its next model whole.
@@ -53,8 +52,6 @@ type Receiver interface {
 type Server struct {
 	// Now is the wall clock that regions are told. Set it before Serve.
 	Now func() time.Time
-	// Busy, if set, reports whether the node is decoding models. A delivery that takes long is then not taken to be stuck.
-	Busy func() bool
 
 	creds    *pki.Credentials
 	tls      *tls.Config
@@ -62,7 +59,7 @@ type Server struct {
 	lanes    map[string]LaneHandler
 	fetches  map[string]fetchHandler
 	uploads  uploads
-	turns    sync.Map // by region: its *turn
+	turns    sync.Map // by region: a channel that holds a value while one of its deliveries runs
 	complain rate.Sometimes
 }
 
@@ -184,7 +181,7 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 		})
 	}
 	if h := s.fetches[route]; h != nil {
-		return h.servePart(call, region, body)
+		return h.servePart(call, body)
 	}
 	h := s.lanes[strings.TrimPrefix(route, lanePrefix)]
 	if h == nil {
@@ -197,30 +194,14 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 	return reply, err
 }
 
-// turn is the right to run a region's delivery.
-type turn struct {
-	held    chan struct{} // has a value while one runs
-	waiting atomic.Int64
-}
-
-func (s *Server) turnOf(region string) *turn {
-	stored, _ := s.turns.LoadOrStore(region, &turn{held: make(chan struct{}, 1)})
-	return stored.(*turn)
-}
-
 // inTurn runs one of a region's deliveries at a time, so that a retry does not repeat the work beside the first try.
 func (s *Server) inTurn(ctx context.Context, region string, deliver func() error) error {
-	t := s.turnOf(region)
-	t.waiting.Add(1)
+	stored, _ := s.turns.LoadOrStore(region, make(chan struct{}, 1))
+	turn := stored.(chan struct{})
 	select {
-	case t.held <- struct{}{}:
-		t.waiting.Add(-1)
-		defer func() { <-t.held }()
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
 	case <-ctx.Done():
-		t.waiting.Add(-1)
-		if s.Busy != nil && s.Busy() {
-			return errBusy
-		}
 		return errors.New("the center is still applying an earlier delivery")
 	}
 	defer time.AfterFunc(callLimit, func() {
@@ -246,14 +227,14 @@ func (s *Server) status(ctx context.Context, region string, body []byte) ([]byte
 func (s *Server) deliver(ctx context.Context, region string, body []byte) error {
 	var rests []string
 	began := time.Now()
-	sentWindows, err := unpackDelivery(body, func(hash string) ([]byte, error) { return s.receiver.Model(ctx, region, hash) },
-		func(p *SentWindow, base, names []byte, rest restRef) ([]byte, error) {
+	parcels, err := unpackDelivery(body, func(hash string) ([]byte, error) { return s.receiver.Model(ctx, region, hash) },
+		func(p *Parcel, base, names []byte, rest restRef) ([]byte, error) {
 			rests = append(rests, rest.Name)
 			return s.complete(ctx, region, p, base, names, rest)
 		})
 	rebuilt := time.Now()
 	if err == nil {
-		err = s.receiver.Deliver(ctx, region, sentWindows)
+		err = s.receiver.Deliver(ctx, region, parcels)
 	}
 	slog.Debug("Took a delivery", "region", region, "rebuild_and_prepare", rebuilt.Sub(began), "apply", time.Since(rebuilt), "err", err)
 	if err == nil || errors.Is(err, errNoBase) {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tracefold/internal/node/pki"
@@ -31,13 +30,11 @@ type session struct {
 	*term
 	addr string
 	tip  string // the hash of the center's last entry when the session began
-	away bool   // it then said that the region should use another node
 	ctx  context.Context
 	end  context.CancelCauseFunc
 
-	slots       chan struct{} // one for each further chunk that may be in flight
-	refusals    refusals
-	modelChunks atomic.Int64 // that wait for the link, are on it, or have just left it
+	slots    chan struct{} // one for each further chunk that may be in flight
+	refusals refusals
 
 	mu        sync.Mutex
 	idle      []*conn // the most recently used last
@@ -64,10 +61,10 @@ func (t *term) newSession(ctx context.Context, addr string) *session {
 }
 
 // exchange sends a request when the pacer allows, and returns the result.
-// replyBytes is the largest reply expected.
-func (s *session) exchange(req frame, replyBytes int, limit time.Duration) ([]byte, error) {
+// reserve is the largest reply expected.
+func (s *session) exchange(req frame, reserve int, limit time.Duration) ([]byte, error) {
 	b := req.encode()
-	cost := wireBytes(max(len(b), replyBytes))
+	cost := wireBytes(max(len(b), reserve))
 	if err := s.pacer.take(s.ctx, cost); err != nil {
 		return nil, err
 	}

@@ -53,18 +53,17 @@ type Config struct {
 	Centers       []string
 	BitsPerSecond int64
 
-	// What SpoolLimit, OpenWindow and Detail return is passed on in the heartbeat.
+	// What SpoolLimit and Detail return is passed on in the heartbeat.
 	// They are optional, are called every two seconds, and must be quick and small.
 	SpoolLimit func() int64
-	OpenWindow func() time.Time
 	Detail     func() json.RawMessage
 
-	// Answer has the shipper answer the center's asks from the spool's span indexes.
+	// Answer has the shipper answer the center's asks from the spool's reserves.
 	Answer bool
-	// CacheBytes is the memory for the asks and span indexes that answers need again.
+	// CacheBytes is the memory for the asks and reserves that answers need again.
 	CacheBytes int
-	// SpanIndexRoom, if set, is the bytes that those may take before the oldest are passed to the center.
-	SpanIndexRoom func() int64
+	// ReserveRoom, if set, is the bytes that those may take before the oldest are passed to the center.
+	ReserveRoom func() int64
 
 	// DropKeys are taken out of models that were sealed before they were dropped.
 	DropKeys []string
@@ -80,17 +79,15 @@ type Config struct {
 // Shipper moves a spool to the center. Every edge node runs one, and one of
 // them at a time holds the role.
 type Shipper struct {
-	cfg      Config
-	spool    *spool.Spool
-	cluster  *coord.Cluster
-	network  peer.Network
-	creds    *pki.Credentials
-	pacer    *pacer
-	moves    *rate.Limiter // see betweenWindows; they are bounded since no node may be better
-	gaveWay  atomic.Int64  // times since this node last had a window confirmed
-	reading  atomic.Pointer[reading]
-	inOffice atomic.Pointer[term]
-	early    chan earlyPart
+	cfg     Config
+	spool   *spool.Spool
+	cluster *coord.Cluster
+	network peer.Network
+	creds   *pki.Credentials
+	pacer   *pacer
+	moves   *rate.Limiter // see betweenWindows; they are bounded since no node may be better
+	gaveWay atomic.Int64  // times since this node last had a window confirmed
+	reading atomic.Pointer[reading]
 
 	chunk    int // bytes
 	maxWidth int // chunks in flight
@@ -101,7 +98,7 @@ func NewShipper(sp *spool.Spool, cluster *coord.Cluster, network peer.Network, c
 	cfg.BitsPerSecond = max(cfg.BitsPerSecond, config.MinLinkRate)
 	bytesPerSecond := cfg.BitsPerSecond / 8
 	s := &Shipper{
-		cfg: cfg, spool: sp, cluster: cluster, network: network, creds: creds, early: make(chan earlyPart, mostEarly),
+		cfg: cfg, spool: sp, cluster: cluster, network: network, creds: creds,
 		moves: rate.NewLimiter(rate.Every(5*time.Minute), 3*len(cfg.Centers)),
 		// Larger chunks stay longer in flight, which the pacer charges for. Smaller ones have more overhead.
 		chunk: int(min(max(min(bytesPerSecond/5, 32_000), bytesPerSecond/80, minChunk), maxChunk)),
@@ -121,7 +118,7 @@ func (s *Shipper) Run(ctx context.Context) {
 	}
 	var offering sync.WaitGroup
 	defer offering.Wait()
-	offering.Go(func() { s.offerHandover(ctx) })
+	offering.Go(func() { s.offerRelief(ctx) })
 	offering.Go(func() { s.takeChallenges(ctx) })
 	for passed := int64(0); ctx.Err() == nil && s.cluster.Context().Err() == nil; clock.Sleep(ctx, standBack) {
 		standing, leave := context.WithCancel(ctx)
@@ -140,8 +137,6 @@ func (s *Shipper) Run(ctx context.Context) {
 func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 	ctx, end := context.WithCancel(ctx)
 	t := s.newTerm(ctx)
-	s.inOffice.Store(t)
-	defer s.inOffice.Store(nil)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { t.checkLease(ctx, fence) })
 	ended := make(chan struct{})
@@ -151,7 +146,7 @@ func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 			t.run(ctx)
 		}
 	}()
-	t.awaitHandover(ctx, fence)
+	t.awaitRelief(ctx, fence)
 	end()
 	tasks.Wait()
 	select {
@@ -163,10 +158,8 @@ func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 // term is one spell as the shipper.
 type term struct {
 	*Shipper
-	life      context.Context
 	queue     queue
 	flight    flight
-	headStart headStart
 	answerer  *answerer
 	trusted   atomic.Pointer[time.Time] // until when the role is surely ours
 	patience  atomic.Int64              // how long a center may be silent
@@ -176,7 +169,7 @@ type term struct {
 }
 
 func (s *Shipper) newTerm(ctx context.Context) *term {
-	t := &term{Shipper: s, life: ctx, answerer: newAnswerer(ctx, s.spool, cmp.Or(s.cfg.CacheBytes, usualCacheBytes))}
+	t := &term{Shipper: s, answerer: newAnswerer(ctx, s.spool, cmp.Or(s.cfg.CacheBytes, usualCacheBytes))}
 	t.patience.Store(int64(minPatience))
 	t.lastAnswer.Store(new(time.Now()))
 	t.moved()
@@ -211,22 +204,15 @@ func (t *term) awaitLease(ctx context.Context) error {
 // run holds one session after another. Regions start at different centers.
 func (t *term) run(ctx context.Context) {
 	next := int(xxh3.HashString(t.creds.Identity().Region) % uint64(len(t.cfg.Centers)))
-	for stay := new(staying); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		s := t.reach(ctx, next)
 		if s == nil {
 			return
 		}
 		next = slices.Index(t.cfg.Centers, s.addr)
-		if stay.passes(s) {
-			s.end(errElsewhere)
-			next++
-			continue
-		}
 		t.flight.session.Store(s)
 		err := s.serve()
-		stays := stay.after(s.addr, err)
 		won, isOutpaced := errors.AsType[outpaced](err)
-		lost, isLost := errors.AsType[lostPart](err)
 		switch u, unreadable := errors.AsType[Unreadable](err); {
 		case ctx.Err() != nil:
 			return
@@ -243,13 +229,9 @@ func (t *term) run(ctx context.Context) {
 		case errors.Is(err, spool.ErrChanged):
 			t.queue = queue{}
 			clock.Sleep(ctx, time.Second)
-		case isLost:
-			t.queue = queue{lost: append(t.queue.lost, lost.place)}
-		case errors.Is(err, errLacksBase):
-			t.queue = queue{}
 		case errors.Is(err, errNoBase):
 			t.queue = queue{whole: true}
-		case errors.As(err, new(refusal)) && !stays:
+		case errors.As(err, new(refusal)):
 			next++
 			clock.Sleep(ctx, time.Second)
 		}
@@ -279,13 +261,12 @@ func (s *session) serve() error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.end(s.heartbeats()) })
 	tasks.Go(func() { s.end(s.watchSilence()) })
-	tasks.Go(s.sendEarlyParts)
 	lane := newLane(s)
 	if s.cfg.Answer {
 		tasks.Go(func() { s.answerer.run(lane) })
 	}
-	if s.cfg.SpanIndexRoom != nil {
-		tasks.Go(func() { s.answerer.keepWithin(lane, s.cfg.SpanIndexRoom) })
+	if s.cfg.ReserveRoom != nil {
+		tasks.Go(func() { s.answerer.keepWithin(lane, s.cfg.ReserveRoom) })
 	}
 	if s.cfg.Lane != nil {
 		tasks.Go(func() { s.cfg.Lane(s.ctx, lane) })

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"encoding/binary"
 	"sync"
 	"time"
 
@@ -14,16 +13,13 @@ import (
 // its configured rate, and that more connections would only queue.
 const slowChunk = 2 * time.Second
 
-// modelPause is how long a model keeps the link after a chunk has arrived. That covers the read of its next part, and its delivery's call.
-const modelPause = time.Second
-
 // message is a request of any size. One larger than a chunk is uploaded first.
 type message struct {
-	route      string
-	body       []byte
-	replyBytes int    // the largest reply expected
-	name       string // of its upload: the hash of body, unless it is given
-	begun      bool   // its upload
+	route   string
+	body    []byte
+	reserve int    // the largest reply expected
+	name    string // of its upload: the hash of body, unless it is given
+	begun   bool   // its upload
 }
 
 // upload sends the chunks of m that the center does not hold. It sends each
@@ -35,7 +31,7 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 	}
 	if len(m.body) <= s.chunk {
 		return func() ([]byte, error) {
-			return s.exchange(frame{kind: kindCall, name: m.route, body: m.body}, m.replyBytes, s.chunkLimit()+callLimit)
+			return s.exchange(frame{kind: kindCall, name: m.route, body: m.body}, m.reserve, s.chunkLimit()+callLimit)
 		}, admit(len(m.body), s.ctx.Err)
 	}
 	chunks := s.chunks(m)
@@ -48,7 +44,7 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 		if held[uint64(i)] {
 			continue
 		}
-		if err := admit(len(s.chunkOf(m, i).body), func() error { return s.sendChunk(&sending, m.route, s.chunkOf(m, i)) }); err != nil {
+		if err := admit(len(s.chunkOf(m, i).body), func() error { return s.sendChunk(&sending, m, i) }); err != nil {
 			return nil, err
 		}
 	}
@@ -57,7 +53,7 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 		if s.ctx.Err() != nil {
 			return nil, context.Cause(s.ctx)
 		}
-		return s.exchange(frame{kindUploaded, m.route, uint64(chunks), []byte(m.name)}, m.replyBytes, s.chunkLimit()+callLimit)
+		return s.exchange(frame{kindUploaded, m.route, uint64(chunks), []byte(m.name)}, m.reserve, s.chunkLimit()+callLimit)
 	}, nil
 }
 
@@ -76,7 +72,7 @@ func (s *session) resume(m *message, chunks int) (map[uint64]bool, error) {
 		m.begun = true
 		return nil, nil
 	}
-	body, err := s.exchange(frame{kind: kindHave, name: m.name}, min(binary.MaxVarintLen64*chunks, s.chunk), s.chunkLimit())
+	body, err := s.exchange(frame{kind: kindHave, name: m.name}, min(3*chunks, s.chunk), s.chunkLimit())
 	held := map[uint64]bool{}
 	for in := codec.NewReader(body); in.Len() > 0; {
 		held[in.Uvarint()] = true
@@ -84,18 +80,14 @@ func (s *session) resume(m *message, chunks int) (map[uint64]bool, error) {
 	return held, err
 }
 
-// sendChunk waits for a slot and for the pacer, and sends a chunk in the background.
-func (s *session) sendChunk(sending *sync.WaitGroup, route string, chunk frame) error {
-	var release func()
-	if route == routeDeliver {
-		release = s.claimLink() // any error ends the session, and the claim with it
-	}
+// sendChunk waits for a slot and for the pacer, and sends the ith chunk of m in the background.
+func (s *session) sendChunk(sending *sync.WaitGroup, m *message, i int) error {
 	select {
 	case <-s.slots:
 	case <-s.ctx.Done():
 		return context.Cause(s.ctx)
 	}
-	req := chunk.encode()
+	req := s.chunkOf(m, i).encode()
 	cost := wireBytes(len(req))
 	if err := s.pacer.take(s.ctx, cost); err != nil {
 		return err
@@ -107,8 +99,7 @@ func (s *session) sendChunk(sending *sync.WaitGroup, route string, chunk frame) 
 		if err != nil {
 			s.end(err)
 		} else {
-			if route == routeDeliver {
-				release()
+			if m.route == routeDeliver {
 				s.moved()
 			}
 			s.flight.landed.Add(int64(len(req)))
@@ -116,12 +107,6 @@ func (s *session) sendChunk(sending *sync.WaitGroup, route string, chunk frame) 
 		s.freeSlot(took)
 	})
 	return nil
-}
-
-// claimLink has the lane give way to a model, until a pause after the call of release.
-func (s *session) claimLink() (release func()) {
-	s.modelChunks.Add(1)
-	return func() { time.AfterFunc(modelPause, func() { s.modelChunks.Add(-1) }) }
 }
 
 // freeSlot widens the session after a quick chunk and narrows it after a slow one.

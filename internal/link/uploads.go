@@ -15,7 +15,7 @@ import (
 const (
 	// A region has at most maxUploads unfinished uploads, of MaxMessage bytes
 	// together, and each is kept for uploadLife after its last chunk.
-	maxUploads = 14
+	maxUploads = 12
 	uploadLife = 30 * time.Minute
 	// chunkCost is what a chunk counts for besides its bytes.
 	chunkCost = 64
@@ -106,13 +106,13 @@ func (u *uploads) remove(region, hash string) {
 
 // follow returns a function that gives an upload's chunks, or nil for one that has not come.
 // It still works once the upload is removed. follow returns nil if there is no such upload.
-func (u *uploads) follow(region, hash string) (chunk func(n uint64) []byte) {
+func (u *uploads) follow(region, hash string) (chunk func(n int) []byte) {
 	u.with(region, hash, func(p *partial) {
 		if len(p.chunks) > 0 {
-			chunk = func(n uint64) []byte {
+			chunk = func(n int) []byte {
 				u.mu.Lock()
 				defer u.mu.Unlock()
-				return p.chunks[n]
+				return p.chunks[uint64(n)]
 			}
 		}
 	})

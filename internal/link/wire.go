@@ -1,21 +1,6 @@
-// Package link carries committed windows from a region's spool to the center. One elected edge, the shipper, sends them
-// in chunks on several connections, and any center node's Server takes them. The region opens every connection. Other
-// traffic, such as real traces and parent lookups, shares the link through a Lane. docs/internals/formats/link.md has the
-// protocol.
-//
-// # Invariants
-//
-//   - Windows are delivered in order. A batch is handed to the center only after the one before it is confirmed, so the
-//     center may take a gap for a loss.
-//   - A window leaves the spool only after the center has confirmed that it is durable.
-//   - All traffic together stays under the link's rate, even while the shipper's role changes hands (pacer.go,
-//     shipper.go).
-//
-// # After a crash
-//
-// Neither end of the link stores anything. A new shipper starts from the oldest window in the spool, and sends only the
-// chunks that the center lacks. A center node that restarts loses its unfinished uploads, which are then sent again. A
-// window may so be delivered twice, and the center ignores the repeat.
+// Package link carries sealed windows from a region's spool to the center: in
+// order, in resumable chunks, on several connections, and under the link's
+// rate. The region opens every connection. See docs/formats/link.md.
 package link
 
 import (
@@ -53,7 +38,7 @@ const (
 const (
 	kindOK         byte = iota + 16 // body is the result, and n the packets that the center has sent again since its last one
 	kindFailed                      // body is the reason
-	kindNoBase                      // the center cannot rebuild a model; n is 1 if it only lacks the base
+	kindNoBase                      // the center lacks a model that the message refers to
 	kindUnreadable                  // n is the start of a window whose model the center cannot read, and body the cause
 )
 
@@ -65,11 +50,7 @@ const (
 	lanePrefix   = "lane/"
 )
 
-var (
-	errNoBase = errors.New("the center cannot rebuild a model from its difference")
-	// After errLacksBase the center keeps the upload, which is the same for any base.
-	errLacksBase = fmt.Errorf("%w, as it lacks the base", errNoBase)
-)
+var errNoBase = errors.New("the center cannot rebuild a model from its difference")
 
 // Unreadable is how a Receiver refuses a window whose model does not decode to what the shards took.
 type Unreadable struct {
@@ -128,8 +109,6 @@ func replyOf(body []byte, err error) frame {
 	switch u, unreadable := errors.AsType[Unreadable](err); {
 	case unreadable:
 		return frame{kind: kindUnreadable, n: uint64(u.Start.UnixNano()), body: fmt.Appendf(nil, "%.300s", u.Cause)}
-	case errors.Is(err, errLacksBase):
-		return frame{kind: kindNoBase, n: 1}
 	case errors.Is(err, errNoBase):
 		return frame{kind: kindNoBase}
 	case err != nil:
@@ -143,9 +122,6 @@ func (f frame) result() ([]byte, error) {
 	case kindOK:
 		return f.body, nil
 	case kindNoBase:
-		if f.n == 1 {
-			return nil, errLacksBase
-		}
 		return nil, errNoBase
 	case kindUnreadable:
 		return nil, Unreadable{time.Unix(0, int64(f.n)).UTC(), string(f.body)}

@@ -36,9 +36,9 @@ func FuzzDelivery(f *testing.F) {
 	seed, _ := packDelivery([]heading{{Entry: entry}, {Entry: entry, Lost: true}}, [][]byte{model.Diff(nil, file), nil})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, message []byte) {
-		sentWindows, _ := unpackDelivery(message, func(string) ([]byte, error) { return nil, errors.New("none") },
-			func(_ *SentWindow, _, names []byte, _ restRef) ([]byte, error) { return names, nil })
-		for _, p := range sentWindows {
+		parcels, _ := unpackDelivery(message, func(string) ([]byte, error) { return nil, errors.New("none") },
+			func(_ *Parcel, _, names []byte, _ restRef) ([]byte, error) { return names, nil })
+		for _, p := range parcels {
 			if p.Model != nil && spool.Hash(p.Model) != p.ModelHash {
 				t.Error("a model does not match its hash")
 			}

@@ -16,13 +16,13 @@ func TestAConfirmationDoesNotRemoveAWithdrawal(t *testing.T) {
 	run(t, new(linktest.WAN), link.Config{BitsPerSecond: 10e6}, func(t *testing.T, r *rig) {
 		var told atomic.Bool
 		n := r.Up(r.Names[0])
-		r.after = func(sentWindows []link.SentWindow) {
-			if told.Store(sentWindows[0].Replaces != ""); told.Load() {
+		r.after = func(parcels []link.Parcel) {
+			if told.Store(parcels[0].Replaces != ""); told.Load() {
 				return
 			}
 			it, _, err := n.Value.(*spool.Spool).Find(n.Ctx, epoch)
 			if err == nil {
-				_, err = n.Cluster.Txn(n.Ctx, nil, it.Withdraw(sentWindows[0].Model, spool.Recount{})...)
+				_, err = n.Cluster.Txn(n.Ctx, nil, it.Withdraw(parcels[0].Model, spool.Recount{})...)
 			}
 			if err != nil {
 				t.Error(err)

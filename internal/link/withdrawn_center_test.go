@@ -13,7 +13,7 @@ import (
 
 func TestNothingIsSentToAWithdrawnCenter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, got := linktest.NewWorld(t), &receiver{t: t, got: map[string][]link.SentWindow{}}
+		w, got := linktest.NewWorld(t), &receiver{t: t, got: map[string][]link.Parcel{}}
 		must := func(err error) {
 			if t.Helper(); err != nil {
 				t.Fatal(err)
@@ -48,8 +48,8 @@ func TestNothingIsSentToAWithdrawnCenter(t *testing.T) {
 		must(w.Authority.Withdraw(dir, []string{stolen.Cert}))
 		time.Sleep(6 * time.Second)
 		region.Seal(spool.Window{Start: epoch.Add(time.Minute), Model: noise(t, 2, 1000)})
-		if time.Sleep(time.Minute); len(got.sentWindows("r1")) != 1 {
-			t.Errorf("the center got %d windows", len(got.sentWindows("r1")))
+		if time.Sleep(time.Minute); len(got.parcels("r1")) != 1 {
+			t.Errorf("the center got %d windows", len(got.parcels("r1")))
 		}
 	})
 }

@@ -61,8 +61,7 @@ func runDamaged(parts [model.Ranges][]byte, stage uint8, hard uint16, at uint32,
 	}
 	change(stagePart, parts[:])
 	var mergers []*model.Merger
-	var offers, reports [][]byte
-	var bodies []model.Body
+	var offers, bodies [][]byte
 	for _, part := range parts {
 		if part != nil {
 			m := model.NewMerger(model.Config{})
@@ -84,12 +83,9 @@ func runDamaged(parts [model.Ranges][]byte, stage uint8, hard uint16, at uint32,
 		if err != nil {
 			return err
 		}
-		bodies, reports = append(bodies, body), append(reports, body.Report)
+		bodies = append(bodies, body)
 	}
-	change(stageBody, reports)
-	for i := range bodies {
-		bodies[i].Report = reports[i]
-	}
+	change(stageBody, bodies)
 	file, _, err := model.Assemble(model.Config{}, bodies)
 	if err != nil {
 		return err

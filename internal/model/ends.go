@@ -3,7 +3,6 @@ package model
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
@@ -12,10 +11,10 @@ import (
 )
 
 // Ends is the two sides of the calls that a seal or a region's border cut.
-type Ends struct{ Callers, Callees []Boundary }
+type Ends struct{ Callers, Callees []Cut }
 
-// Boundary is a span that a join bears on. The join is that of its Key, or for a fragment, of its Claim if that is set.
-type Boundary struct {
+// Cut is a span that a join bears on. The join is that of its Key, or for a fragment, of its Claim if that is set.
+type Cut struct {
 	Key   stitch.Key
 	Check stitch.Check
 	Claim *stitch.Claim
@@ -24,34 +23,32 @@ type Boundary struct {
 	// Group is equal for the cuts of a model that bear on each other. It has their piece's number, above
 	// 32 bits of the place of the highest span that any of them reaches. A fragment's own cuts have place 0.
 	Group uint64
-	// Bucket, of a hist.Histogram, is assigned from the durations of like spans, whoever called them. Only a Top, Twin, Root or Inner has one, and a Below or Placed with a Caller.
+	// Bucket, of a hist.Histogram, is dealt from the durations of like spans, whoever called them. Only a Top, Twin, Root or Inner has one, and a Below or Placed with a Caller.
 	Bucket uint16
-	Lead   *Boundary // of an anchor that is Led
+	Lead   *Cut // of an anchor that is Led
 	// Caller is the From of the Edge of a Placed, or of a Below in another service.
 	// Of a client's Anchor that is not Open, it is any child that serves or is in another service, or the client itself if those are in several.
 	Caller *span.Row
 }
 
-// Role is what a Boundary's span is to its join. It is stored.
+// Role is what a Cut's span is to its join. It is stored.
 type Role uint8
 
-// The roles. The first two are callers. Root to Stray are for servers that share their clients' ids.
+// The roles. The first two are callers. The last four are for servers that share their clients' ids.
 const (
-	Anchor   Role = iota // the parent
-	Lead                 // of the call that the anchor is part of; see call.Making
-	Top                  // of the fragment
-	Twin                 // the same span under the key of its own id; see stitch.Twin
-	Inner                // a server or consumer under the top, which a span above the cut may make nested
-	Below                // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
-	Root                 // a server with no parent, under the key of its own id
-	Placed               // a server under a span of its piece, likewise
-	Seeker               // a client at the top of its piece, whose key is to be asked for
-	Stray                // a client's child that may be its server's and ends in another window, under the client's key
-	Flat                 // a parent that was counted flat. It has no row, and its Place is the low 16 bits of its service's hash
-	Unplaced             // the top of a stitch.Unplaced. Its row is any of its service
+	Anchor Role = iota // the parent
+	Lead               // of the call that the anchor is part of; see call.Making
+	Top                // of the fragment
+	Twin               // the same span under the key of its own id; see stitch.Twin
+	Inner              // a server or consumer under the top, which a span above the cut may make nested
+	Below              // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
+	Root               // a server with no parent, under the key of its own id
+	Placed             // a server under a span of its piece, likewise
+	Seeker             // a client at the top of its piece, whose key is to be asked for
+	Stray              // a client's child that may be its server's and ends in another window, under the client's key
 )
 
-// Facts is what a piece says of a Boundary's span, beyond its row.
+// Facts is what a piece says of a Cut's span, beyond its row.
 type Facts struct {
 	Role            Role
 	Open, Coarsened bool // see Edge
@@ -66,8 +63,8 @@ type Facts struct {
 	Under uint32
 }
 
-// Callers returns the cuts that some anchors of the model's SpanIndex stand for. Those that name no span are left out.
-func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
+// Callers returns the cuts that some anchors of the model's Reserve stand for. Those that name no span are left out.
+func (m *Model) Callers(anchors []stitch.End) ([]Cut, error) {
 	c, err := m.Catalog()
 	if err != nil {
 		return nil, err
@@ -88,39 +85,24 @@ func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
 			ends.add(rows, &unpacked{Group: *g, first: h.First, windows: g.Windows(nil)}, rows.judge(g.Group))
 		}
 	}
-	ends.addFlat(anchors)
 	return append(ends.Callers, ends.Callees...), nil
 }
 
 func joinEnds(all []Ends) Ends {
-	callers, callees := make([][]Boundary, len(all)), make([][]Boundary, len(all))
+	callers, callees := make([][]Cut, len(all)), make([][]Cut, len(all))
 	for i, e := range all {
 		callers[i], callees[i] = e.Callers, e.Callees
 	}
 	return Ends{slices.Concat(callers...), slices.Concat(callees...)}
 }
 
-// addFlat adds those of some anchors whose spans were counted flat.
-func (e *Ends) addFlat(anchors []stitch.End) {
-	for _, a := range anchors {
-		if a.Piece == stitch.Flat {
-			e.Callers = append(e.Callers, Boundary{Key: a.Key, Check: a.Check, Facts: Facts{Role: Flat, Place: a.Node}, Group: flatGroup(a.Key)})
-		}
-	}
-}
-
 // add finds the ends in a group.
 func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
-	e.addWith(rows, g, v, func() *group.Group { return g.Group.Group })
-}
-
-// addWith is add for a group that may lack its durations. timed returns it with them, or nil if it cannot.
-func (e *Ends) addWith(rows graph, g *unpacked, v Verdicts, timed func() *group.Group) {
-	f, first := &endFinder{timed: sync.OnceValue(timed), Ends: e, graph: rows, unpacked: g, Verdicts: v}, g.first
+	f, first := &endFinder{Ends: e, graph: rows, unpacked: g, Verdicts: v}, g.first
 	for b := range g.Blocks {
 		block := &g.Blocks[b]
 		links := g.Links.Within(first, first+block.Pieces)
-		f.block, f.base, f.tops, f.cells = b, first, nil, nil
+		f.block, f.base, f.tops, f.cells = block, first, nil, nil
 		if len(links.Fragments)+len(links.Claims) > 0 && g.Fragment {
 			f.cells = innerCells(block)
 		}
@@ -134,14 +116,15 @@ func (e *Ends) addWith(rows graph, g *unpacked, v Verdicts, timed func() *group.
 				continue
 			}
 			for _, end := range own.Fragments {
-				c := Boundary{Key: end.Key, Check: end.Check, Facts: Facts{Role: Top}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
+				c := Cut{Key: end.Key, Check: end.Check, Facts: Facts{Role: Top}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
 				if end.Node == stitch.Twin {
 					c.Role = Twin
 				}
 				f.addFragment(c, run.Shape)
 			}
 			for _, c := range own.Claims {
-				f.addFragment(Boundary{Claim: &c.Claim, Facts: Facts{Role: Top}, Group: uint64(c.Piece) << 32, Bucket: f.topBucket(c.Piece)}, run.Shape)
+				c.Step = 0 // only regeneration needs it, so the sums do not store it
+				f.addFragment(Cut{Claim: &c.Claim, Facts: Facts{Role: Top}, Group: uint64(c.Piece) << 32, Bucket: f.topBucket(c.Piece)}, run.Shape)
 			}
 		}
 	}
@@ -152,23 +135,18 @@ type endFinder struct {
 	*Ends
 	graph    graph
 	unpacked *unpacked
-	timed    func() *group.Group
 	Verdicts
 
 	// Of the block at hand.
-	block int
+	block *group.Block
 	base  uint32             // its first piece
 	tops  []uint16           // see topBuckets
 	cells map[int32]*dealing // by path
 }
 
 func (f *endFinder) topBucket(piece uint32) uint16 {
-	g := f.timed()
-	if g == nil {
-		return 0
-	}
 	if f.tops == nil {
-		f.tops = topBuckets(g, &g.Blocks[f.block])
+		f.tops = topBuckets(f.unpacked.Group.Group, f.block)
 	}
 	return f.tops[piece-f.base]
 }
@@ -176,7 +154,7 @@ func (f *endFinder) topBucket(piece uint32) uint16 {
 func (f *endFinder) path(shape uint32) int32 { return f.unpacked.Shapes[shape].Path }
 
 // at returns c for the spans of a path.
-func (f *endFinder) at(c Boundary, role Role, path int32) Boundary {
+func (f *endFinder) at(c Cut, role Role, path int32) Cut {
 	key := f.unpacked.key(int(path))
 	c.End, c.Role, c.Coarsened, c.Failed = f.graph.end(key), role, f.graph.coarsened(key), key.Status == span.StatusError
 	return c
@@ -184,10 +162,10 @@ func (f *endFinder) at(c Boundary, role Role, path int32) Boundary {
 
 // addAnchor adds an anchor, and the lead of its call.
 func (f *endFinder) addAnchor(a stitch.End, root uint32) {
-	if a.Node >= f.unpacked.Shapes[root].Size || a.Check&stitch.Fallbacks != 0 { // fostering makes no call
+	if a.Node >= f.unpacked.Shapes[root].Size {
 		return
 	}
-	anchor := f.Anchor(f.graph.Model, root, a.Node, func(path int32) Boundary { return f.at(Boundary{Key: a.Key, Check: a.Check}, Anchor, path) })
+	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(Cut{Key: a.Key, Check: a.Check}, Anchor, path) })
 	anchor.Group |= uint64(a.Piece) << 32
 	f.addTwins(a, root, &anchor)
 	if f.Callers = append(f.Callers, anchor); anchor.Led {
@@ -197,7 +175,7 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 }
 
 // addFragment adds a Top or Twin, and the spans that its parent bears on.
-func (f *endFinder) addFragment(c Boundary, root uint32) {
+func (f *endFinder) addFragment(c Cut, root uint32) {
 	top := f.at(c, c.Role, 0)
 	top.Serving = call.Exposed
 	if f.Callees = append(f.Callees, top); c.Role == Twin {
@@ -217,7 +195,7 @@ func (f *endFinder) addFragment(c Boundary, root uint32) {
 			}
 			for range run.Count {
 				if below = append(below, run.Shape); kind.Serves() && !entered.Nests(f.spanOf(path)) {
-					c.Bucket, c.Serving = f.assign(path), entered
+					c.Bucket, c.Serving = f.deal(path), entered
 					f.Callees = append(f.Callees, f.at(c, Inner, path))
 				}
 			}
@@ -226,7 +204,7 @@ func (f *endFinder) addFragment(c Boundary, root uint32) {
 }
 
 // addBelow adds a fragment's loose client and producer spans, and the children of its loose spans that are not loose themselves.
-func (f *endFinder) addBelow(c Boundary, root uint32) {
+func (f *endFinder) addBelow(c Cut, root uint32) {
 	type visit struct{ shape, place, under uint32 }
 	for todo := []visit{{shape: root}}; len(todo) > 0; {
 		v := todo[len(todo)-1]
@@ -237,7 +215,7 @@ func (f *endFinder) addBelow(c Boundary, root uint32) {
 		below.Under, below.Between = v.under, parent >= 0 && !f.spanOf(parent).Kind.Calls()
 		if !f.paths[path].loose {
 			if call.Counts(f.spanOf(parent), f.spanOf(path)) {
-				below.Caller, below.Bucket = f.at(c, Below, f.paths[parent].making.Caller(parent)).Row, f.assign(path)
+				below.Caller, below.Bucket = f.at(c, Below, f.paths[parent].making.Caller(parent)).Row, f.deal(path)
 			}
 			f.Callees = append(f.Callees, below)
 			continue
@@ -255,15 +233,13 @@ func (f *endFinder) addBelow(c Boundary, root uint32) {
 	}
 }
 
-// assign returns a duration of a path in the block at hand.
-func (f *endFinder) assign(path int32) uint16 {
-	return f.unpacked.Grid(path).Index(f.cells[path].next())
-}
+// deal returns a duration of a path in the block at hand.
+func (f *endFinder) deal(path int32) uint16 { return f.unpacked.Grid(path).Index(f.cells[path].next()) }
 
-// assigning gives out the buckets of a cell's spans, each once.
+// dealing gives out the buckets of a cell's spans, each once.
 type dealing struct {
-	bins     []group.Bin
-	assigned uint32 // of the first
+	bins  []group.Bin
+	dealt uint32 // of the first
 }
 
 func innerCells(b *group.Block) map[int32]*dealing {
@@ -275,14 +251,14 @@ func innerCells(b *group.Block) map[int32]*dealing {
 }
 
 func (d *dealing) next() uint16 {
-	if d.assigned == d.bins[0].Count && len(d.bins) > 1 {
-		d.bins, d.assigned = d.bins[1:], 0
+	if d.dealt == d.bins[0].Count && len(d.bins) > 1 {
+		d.bins, d.dealt = d.bins[1:], 0
 	}
-	d.assigned++
+	d.dealt++
 	return d.bins[0].Bucket
 }
 
-// topBuckets assigns the durations of a block's top spans to its pieces, which rise within each run.
+// topBuckets deals the durations of a block's top spans to its pieces, which rise within each run.
 func topBuckets(g *group.Group, b *group.Block) []uint16 {
 	type ranked struct {
 		piece int

@@ -15,15 +15,15 @@ func Reseal(file []byte) {
 	copy(file, fileFormat.Wrap(nil, binary.LittleEndian.AppendUint32(header, codec.Checksum(file[headerBytes:][:size]))))
 }
 
-// CompareQueryIndex returns an error unless each group reads from the query index as it decodes from its chunk.
-func (m *Model) CompareQueryIndex() error {
+// CompareGuide returns an error unless each group reads from the guide as it decodes from its chunk.
+func (m *Model) CompareGuide() error {
 	u, err := m.newUnpacker()
 	if err != nil {
 		return err
 	}
 	number := 0
 	for _, c := range m.chunks {
-		text := func(g *Group) string { return fmt.Sprint(*g.Outline, g.UsualStarts, g.Shapes, g.Blocks, g.Links) }
+		text := func(g *Group) string { return fmt.Sprint(*g.Outline, g.Habits, g.Shapes, g.Blocks, g.Links) }
 		decodeErr := u.each(c, func(want *unpacked) {
 			got, readErr := m.Group(number)
 			if err = cmp.Or(err, readErr); err == nil && text(got) != text(&want.Group) {

@@ -5,16 +5,16 @@ import (
 	"math"
 	"slices"
 
-	"tracefold/internal/base/prefetch"
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
-	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
-	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
@@ -23,13 +23,16 @@ import (
 // What a shard notes about a service.
 const (
 	markBadClock   = 1 << iota
-	markSplit      // it has the most spans in a piece of a trace that passed the byte cap
+	markCut        // it has the most spans in a piece of a trace that passed the byte cap
 	markFlat       // a tree was counted flat because memory was full; see Fitter.admits
-	markCallerKeys // a span of it that was counted flat awaited a callee
-	markCountsOnly // see countsonly.go
-	markCalleeKeys // a root of it that was counted flat may share its id with a client
+	markCallerKeys // a span of it that was counted flat had an anchor
+	markUnjoined   // a fragment's parent may have been fitted by a shard that is gone, or that has forgotten it
+	markOrphan     // the same of a server or consumer, which is joined anyway if its caller had an anchor
+	markKeyless    // some caller of its servers or consumers would have had none
+	markPlain      // see plain.go
+	markCalleeKeys // one of those anchors mayNest
 	markCallers    // a fragment of it was counted flat, and another service may have called that
-	markShared     // as markFlat, but the tree only lost its shared values
+	markTraits     // as markFlat, but the tree only lost its traits
 )
 
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.
@@ -40,8 +43,8 @@ const maxTrace = 1 << 20
 
 // Fitter builds one shard's partial model of one window. It is not safe for concurrent use.
 type Fitter struct {
-	// CountsOnly, if set, chooses counts-only services by their hash.
-	CountsOnly func(service uint64) bool
+	// Plain, if set, chooses plain services by their hash.
+	Plain func(service uint64) bool
 
 	cfg       Config
 	names     *names.Table
@@ -57,31 +60,29 @@ type Fitter struct {
 	tops      hist.Histogram // the durations of pieces
 	flat      flat.Table     // what came after the logs were full
 	values    *values.Log
-	finder    *shared.Finder
+	traits    *trait.Finder
 	stacks    *stacks.Table
+	memory    *stitch.Memory
 	novel     novelty
 	sharers   sharers
 	refs      []byte // scratch
 	stretches stretches
 	timelines *timelines
 	timer     timer
-	shedding  shedding
 
-	treeRoom   room  // in the logs
-	sharedRoom room  // there too, for shared values and exact times
-	cramped    bool  // the node is short of memory, so pieces get no shared values or exact times
-	slotLimit  int64 // the bytes of trees past which a slot's pieces go to another
+	treeRoom  room  // in the logs
+	traitRoom room  // there too, for traits and exact times
+	cramped   bool  // the node is short of memory, so pieces get no traits or exact times
+	slotLimit int64 // the bytes of trees past which a slot's pieces go to another
 
 	prepared int // how many services PrepareProfiles has passed
 
-	own      *span.Batch // for AddTrace
-	batch    *span.Batch // at hand
-	receives receives
-	all      []values.Node // for each of its spans
-	atHand   uint64        // the service whose row or profile is being added, or that is being sealed
+	own    *span.Batch   // for AddTrace
+	batch  *span.Batch   // at hand
+	all    []values.Node // for each of its spans
+	atHand uint64        // the service whose row or profile is being added, or that is being sealed
 
-	trace        stitch.Trace    // at hand
-	splitParents map[uint64]bool // see findSplitParents
+	trace stitch.Trace // at hand
 
 	// Of the trace at hand, by span.
 	skeletons []span.Skeleton
@@ -90,14 +91,18 @@ type Fitter struct {
 	timings   []tree.Timing
 	views     []tree.View
 	windows   []int64
-	hashes    []uint64 // of its subtree
+	hashes    []shapeHashes
 	places    []int32
-	calling   []bool // see calls
+	keys      []bool // see keyed
+	lineages  []lineage
 	servings  []call.Serving
-	keys      stitch.Keys  // of the piece at hand
-	anchors   []stitch.End // likewise
+	words     []uint64
+	anchors   []stitch.End // of the piece at hand
 	nodes     []values.Node
 }
+
+// shapeHashes are those of a subtree. See stitch.Claim.
+type shapeHashes struct{ exact, sketch uint64 }
 
 // sentRow is the row that one of a catalog's was last counted under.
 type sentRow struct {
@@ -116,21 +121,21 @@ type rowState struct {
 func NewFitter(cfg Config) *Fitter {
 	cfg = cfg.withDefaults()
 	table := names.NewTable(names.Limits{Services: cfg.MaxServices, Operations: cfg.MaxOperations, Bytes: cfg.MemoryBytes / 3})
-	return newFitter(cfg, table, values.NewLog(Ranges, cfg.LogBytes), new(shared.Finder))
+	return newFitter(cfg, table, stitch.NewMemory(cfg.MemoryBytes/3), values.NewLog(Ranges, cfg.MemoryBytes), new(trait.Finder))
 }
 
-func newFitter(cfg Config, table *names.Table, log *values.Log, finder *shared.Finder) *Fitter {
-	log.Shared = finder.Shares
+func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
-	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.LogBytes * 3 / 8}, sharedRoom: room{limit: cfg.LogBytes / 4},
-		names: table, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
-		sharers: sharers{}, values: log, finder: finder, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
+	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 3 / 8}, traitRoom: room{limit: cfg.MemoryBytes / 4},
+		names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
+		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
-// Next returns an empty Fitter for the next window. After it, f only takes Seal, which may run beside the new Fitter.
+// Next returns an empty Fitter for the next window, which remembers what helps
+// to join late spans. After it, f only takes Seal, which may run beside the new Fitter.
 func (f *Fitter) Next() *Fitter {
-	f.finder.Next()
-	next := newFitter(f.cfg, f.names.Next(), f.values.Next(), f.finder)
+	f.traits.Next()
+	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next(), f.traits)
 	next.novel.before, next.sharers = f.novel.now, f.sharers
 	next.own, next.sent = f.own, f.sent[:0]
 	next.timer.cutoff = f.timer.slowness.cutoff(2 * f.timer.spans) // or it would log all times until it had its part
@@ -140,14 +145,6 @@ func (f *Fitter) Next() *Fitter {
 	next.Spread(f.Slots())
 	next.makeRoom()
 	return next
-}
-
-// Recycle gives an empty Fitter the buffers of the one before it, which must be sealed.
-func (f *Fitter) Recycle(sealed *Fitter) {
-	f.values.Recycle(sealed.values)
-	for slot := range f.logs {
-		f.logs[slot].Recycle(&sealed.logs[slot])
-	}
 }
 
 // Spread has an empty Fitter use at least that many slots. Shards that differ in this still make a right
@@ -179,27 +176,29 @@ func (f *Fitter) name(row uint32, slot int) {
 }
 
 // AddTrace is Add for one trace of whole spans.
-func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (candidate Candidate) {
+func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (notable Notable) {
 	if f.own == nil {
 		f.own = span.NewBatch(f.cfg.MemoryBytes / 2)
 	}
 	f.own.Reset()
 	f.own.AddTrace(id, spans)
-	f.Add(f.own, func(_ span.TraceID, _ []span.Skeleton, why Candidate) { candidate |= why })
-	return candidate
+	f.Add(f.own, func(_ span.TraceID, _ []span.Skeleton, why Notable) { notable |= why })
+	return notable
 }
 
 // Add adds traces whose spans are in any order and have any flaws, once duplicates are removed and bad clocks
-// corrected. More spans of a trace may come in a later call. onCandidate, if set, must not keep the spans.
-func (f *Fitter) Add(b *span.Batch, onCandidate func(span.TraceID, []span.Skeleton, Candidate)) {
+// corrected. More spans of a trace may come in a later call. onNotable, if set, must not keep the spans.
+func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton, Notable)) {
 	f.batch = b
 	f.markLayers()
-	f.finder.Begin(b)
 	f.number()
 	f.noteEnds()
 	f.values.Begin(b, f.all)
+	f.traits.Begin(b)
+	for i := range b.Traces {
+		f.memory.Warm(xxh3.Hash(b.Traces[i].ID[:]))
+	}
 	for _, t := range b.Traces {
-		f.findSplitParents(b.Spans[t.From:t.To])
 		for from := t.From; from < t.To; from += maxTrace {
 			to := min(from+maxTrace, t.To)
 			f.skeletons, f.nodes = b.Spans[from:to], f.all[from:to]
@@ -208,8 +207,8 @@ func (f *Fitter) Add(b *span.Batch, onCandidate func(span.TraceID, []span.Skelet
 				parents = b.Parents[from:to]
 			}
 			f.linker.Link(f.skeletons, parents)
-			if why := f.add(t.ID, f.skeletons); why != 0 && onCandidate != nil {
-				onCandidate(t.ID, f.skeletons, why)
+			if why := f.add(t.ID, f.skeletons); why != 0 && onNotable != nil {
+				onNotable(t.ID, f.skeletons, why)
 			}
 			if t.Piece || t.To-t.From > maxTrace {
 				f.markLargest()
@@ -238,13 +237,8 @@ func (f *Fitter) number() {
 		f.epoch, f.sent = b.Epoch, f.sent[:0]
 	}
 	f.sent, f.all = reuse.Extend(f.sent, b.Rows()), reuse.Resize(f.all, len(b.Spans))
-	for i := range b.Spans {
-		prefetch.At(f.sent, int(b.Spans[i].Row))
-	}
-	for i := range b.Spans {
-		if row := &f.sent[b.Spans[i].Row]; row.window != f.serial {
-			f.names.Prefetch(row.number)
-		}
+	for i := range b.Spans { // apart, so that its cache misses overlap
+		f.all[i].Number = f.sent[b.Spans[i].Row].number
 	}
 	for i := range b.Spans {
 		s := &b.Spans[i]
@@ -253,7 +247,7 @@ func (f *Fitter) number() {
 			*row = f.admit(b.Row(s.Row))
 		}
 		row.window = f.serial
-		prefetch.At(f.named, int(row.number)*f.stride())
+		f.names.Count(row.number)
 		n := &f.all[i]
 		n.Service, n.Row, n.Number, n.Caller, n.Bucket, n.Status = row.service, row.hash, row.number, 0, hist.Fine(s.Duration()), s.Status
 		if s.Status > span.StatusError {
@@ -262,12 +256,6 @@ func (f *Fitter) number() {
 		if s.Flags&span.BadClock != 0 {
 			f.names.Service(row.number).Marks |= markBadClock
 		}
-		f.values.Prefetch(b, s, n.Status)
-		f.finder.Prefetch(b, s)
-		f.timelines.prefetch(n.Service)
-	}
-	for i := range f.all { // apart, so that its cache misses overlap
-		f.names.Count(f.all[i].Number)
 	}
 }
 
@@ -295,50 +283,61 @@ func (f *Fitter) markLargest() {
 			largest = s
 		}
 	}
-	largest.Marks |= markSplit
+	largest.Marks |= markCut
 }
 
-func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (candidate Candidate) {
+func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	f.trace = stitch.TraceOf(id)
 	trace := f.trace.Hash
-	f.detachStrays(spans)
-	if f.describe(spans); f.addCountsOnly(spans) {
+	f.detachStrays(trace, spans)
+	if f.describe(spans); f.addPlain(spans) {
 		return 0
 	}
 	f.measure(spans)
 	f.hide(spans)
-	f.finder.Learn(f.batch, spans, f.linker.Order)
 	f.values.Add(f.batch, trace, spans, f.nodes)
-	main := f.mainTop(spans)
+	f.traits.Learn(f.batch, spans, f.linker.Order)
+	wanted, claims := f.memory.Wanted(trace), f.recall(trace, spans)
+	host, fosters := f.fosters(trace, spans, claims)
 	for rest := f.linker.Order; len(rest) > 0; {
 		top := rest[0]
 		piece := rest[:f.records[top].Size]
 		rest = rest[len(piece):]
-		head := f.head(&spans[top], top)
-		head.Keys, head.Anchors = f.findKeys(spans, piece), f.ownAnchors(spans, piece, top == main)
-		f.shedKey(&head, top)
+		head := f.head(trace, &spans[top], top, claims)
+		f.anchor(trace, wanted, spans, piece)
+		if top == host {
+			f.anchors = append(f.anchors, fosters...)
+		}
+		head.Anchors = f.anchors
 		entry := f.entry(top)
 		f.tops = f.tops.Add(hist.Round(hist.FineScale).Index(f.records[top].Bucket), 1)
 		reasons := f.judge(entry, piece)
-		head.Keep = reasons&CandidateShape != 0
-		candidate |= reasons
+		head.Keep = reasons&NotableShape != 0
+		notable |= reasons
 		if fits, blame := f.admits(&f.treeRoom, piece); fits {
 			f.log(f.route(entry, &f.records[top]), &head, piece)
 		} else {
 			f.flat.Begin()
 			f.flatten(&head, piece)
 			f.mark(blame, markFlat)
-			f.flattenKeys(spans, &head, piece)
+			f.mark(top, markCallers*uint16(bit(head.Fragment && head.MayBeCalled())))
+			for _, a := range head.Anchors {
+				if i := piece[a.Node]; mayNest(a, spans[i].Kind) {
+					f.mark(i, markCalleeKeys)
+				}
+			}
 		}
+		f.remember(trace, spans, &head, piece) // a claim on a flat piece tells the center that a parent is lost
 	}
-	return candidate
+	return notable
 }
 
 // describe fills in what each span says by itself, and counts it in its service's timeline.
 func (f *Fitter) describe(spans []span.Skeleton) {
 	n := len(spans)
 	f.records, f.timings, f.hashes = reuse.Resize(f.records, n), reuse.Zeroed(f.timings, n), reuse.Zeroed(f.hashes, n)
-	f.windows, f.places, f.calling = reuse.Resize(f.windows, n), reuse.Resize(f.places, n), reuse.Resize(f.calling, n)
+	f.windows, f.places, f.keys = reuse.Resize(f.windows, n), reuse.Resize(f.places, n), reuse.Resize(f.keys, n)
+	f.lineages = reuse.Resize(f.lineages, n)
 	for i := range spans {
 		node := &f.nodes[i]
 		f.records[i] = tree.Record{Row: node.Number, Bucket: node.Bucket, Status: node.Status, Size: 1}
@@ -359,19 +358,21 @@ func (f *Fitter) measure(spans []span.Skeleton) {
 		if parent >= 0 {
 			r.Shift, f.nodes[i].Caller = f.windows[i]-f.windows[parent], values.CallerOf(f.nodes[parent].Service, f.nodes[parent].Row)
 		}
-		f.hashes[i] = stitch.Mix(f.hashes[i] + stitch.Label(f.nodes[i].Row, r.Status, r.Shift))
+		h := &f.hashes[i]
+		h.exact = stitch.Mix(h.exact + stitch.Label(f.nodes[i].Row, r.Status, r.Shift))
+		h.sketch = stitch.Mix(h.sketch + stitch.Label(stitch.Sketch(f.nodes[i].Service, spans[i].Kind), r.Status, r.Shift))
 		if parent >= 0 {
 			f.records[parent].Size += r.Size
-			f.hashes[parent] += f.hashes[i]
+			f.hashes[parent].exact += h.exact
+			f.hashes[parent].sketch += h.sketch
 		}
 	}
 }
 
-// hide fills in how each span lies against all its ancestors, and when its piece ended.
+// hide fills in how each span lies against all its ancestors.
 func (f *Fitter) hide(spans []span.Skeleton) {
 	f.views = reuse.Resize(f.views, len(spans))
 	var topEnd int64
-	var moment values.Moment
 	for _, i := range f.linker.Order {
 		s := &spans[i]
 		whole := tree.View{From: s.Start, To: s.Start + s.Duration()}
@@ -388,29 +389,22 @@ func (f *Fitter) hide(spans []span.Skeleton) {
 				}
 			}
 		} else {
-			step, _ := group.StepOf(s.End-f.windows[i]*int64(f.cfg.Window), f.cfg.Window)
-			topEnd, moment = whole.To, values.MomentOf(step, group.Steps(f.cfg.Window))
+			topEnd = whole.To
 		}
-		f.nodes[i].Moment = moment
 	}
 }
 
 func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
-	f.logs[to].Prefetch(len(piece))
-	fits, blame := f.admits(&f.sharedRoom, piece)
-	sheds := f.shedsValues(piece[0])
-	fits = fits && !f.cramped && !sheds
+	fits, blame := f.admits(&f.traitRoom, piece)
+	fits = fits && !f.cramped
 	f.exactTimes(head, piece, fits)
-	if sheds { // its service is flagged anyway
-		f.unshare(piece)
-		f.mark(piece[0], markShared)
-	} else if found := f.finder.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }); fits {
-		head.Logged = found
-	} else if f.unshare(piece); len(found.Changes) > 0 && (len(piece) > 1 || head.Fragment || len(head.Anchors) > 0) { // a lone span has none to agree with
-		f.mark(blame, markShared)
+	if traits := f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }); fits {
+		head.Changes = traits
+	} else if len(traits) > 0 && (len(piece) > 1 || head.Fragment || len(head.Anchors) > 0) { // a lone span has none to agree with
+		f.mark(blame, markTraits)
 	}
 	tree, changes := f.logs[to].Add(head, piece, f.records, f.timings)
-	f.treeRoom.used, f.sharedRoom.used = f.treeRoom.used+int64(tree), f.sharedRoom.used+int64(changes)
+	f.treeRoom.used, f.traitRoom.used = f.treeRoom.used+int64(tree), f.traitRoom.used+int64(changes)
 	for _, i := range piece { // apart, so that its cache misses overlap
 		f.name(f.records[i].Row, to)
 	}
@@ -448,15 +442,7 @@ func (f *Fitter) withRoom(slot int) int {
 // flatRange is the range that takes what shards could not log.
 const flatRange = 0
 
-// unshare has the services of some spans count their shared values, as no tree keeps those.
-func (f *Fitter) unshare(piece []int32) {
-	for _, i := range piece {
-		f.values.Unshare(f.nodes[i].Service)
-	}
-}
-
 func (f *Fitter) flatten(head *tree.Head, piece []int32) {
-	f.unshare(piece)
 	for _, i := range piece {
 		r, parent := &f.records[i], flat.Top(head.Fragment)
 		if p := f.linker.Parent[i]; p >= 0 {
@@ -466,19 +452,22 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 		if f.name(r.Row, flatRange); parent >= 0 {
 			f.flat.Sibling(f.linker.Parent[i], parent, f.places[i])
 		}
+		if r.Anchored {
+			f.mark(i, markCallerKeys)
+		}
 	}
 }
 
 // Bytes is about what the window holds, with the chunks that it has handed over.
 func (f *Fitter) Bytes() int64 {
-	return f.treeRoom.used + f.sharedRoom.used + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
+	return f.treeRoom.used + f.traitRoom.used + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
 }
 
 // Allow lets the log of values grow by about so many more bytes, within the Config's bounds. Only that
-// gives way, and shared values before it: trees take less in their logs than they would if they were counted flat.
+// gives way, and traits before it: trees take less in their logs than they would if they were counted flat.
 func (f *Fitter) Allow(more int64) {
-	f.cramped = more < min(2*f.sharedRoom.used, f.cfg.MemoryBytes/16)
-	f.values.SetLimit(min(f.values.Bytes()+more, f.cfg.LogBytes))
+	f.cramped = more < 2*f.traitRoom.used
+	f.values.SetLimit(min(f.values.Bytes()+more, f.cfg.MemoryBytes))
 }
 
 // Full reports whether even the flat table has used up its memory. Counts are never
@@ -492,8 +481,8 @@ func (f *Fitter) AddProfile(body []byte, end int64) error {
 		op := span.NewOp(service, "", 0)
 		owner := f.names.Owner(op)
 		f.atHand = op.ServiceHash
-		if f.stacks.TotalsOnly = isCountsOnly(f.CountsOnly, op.ServiceHash); f.stacks.TotalsOnly {
-			owner.Marks |= markCountsOnly
+		if f.stacks.TotalsOnly = isPlain(f.Plain, op.ServiceHash); f.stacks.TotalsOnly {
+			owner.Marks |= markPlain
 		}
 		err = f.stacks.Add(owner.Name, windowOf(end, f.cfg.Window), body)
 		f.atHand = 0

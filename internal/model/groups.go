@@ -4,7 +4,6 @@ import (
 	"errors"
 	"iter"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,8 +12,6 @@ import (
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/legacy"
-	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -37,17 +34,15 @@ type unpacked struct {
 type unpacker struct {
 	*Model
 	outlines   []*group.Outline
-	firstPiece []uint32                    // by group
-	serviceOf  []uint32                    // by row: the FirstRow of its own
-	legacyKeys map[shared.Value]shared.Key // in a model of version 4
+	firstPiece []uint32 // by group
 	links      *stitch.Links
 	byPiece    *stitch.Links
 	decoders   reuse.Pool[chunkDecoder]
 }
 
-// unpack decodes chunks on all cores, calls visit with each, and returns what finishes the query index.
+// unpack decodes chunks on all cores, calls visit with each, and returns what finishes the guide.
 // visit must range over all of the groups, each of which is valid until the next.
-func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (queryIndex func() ([]byte, error), _ error) {
+func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (guide func() ([]byte, error), _ error) {
 	var u *unpacker
 	var places *placer
 	err := background.All(func() (err error) { u, err = g.newUnpacker(); return err }, func() (err error) { places, err = newPlacer(g); return err })
@@ -74,7 +69,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 	var ahead []func() (*packedChunk, error)
 	var decoders sync.WaitGroup
 	defer decoders.Wait() // so that none reads the file after an error
-	w := queryIndexWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
+	w := guideWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
 	for next := 0; next < len(g.chunks) || len(ahead) > 0; ahead = ahead[1:] {
 		for ; next < len(g.chunks) && len(ahead) < 2*min(background.Cores(), 8); next++ {
 			number, done := next, make(chan error, 1)
@@ -89,21 +84,13 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		w.add(packed)
 		packedChunks.Put(packed)
 	}
-	arrange := places.arrangeOnce()
-	if compress {
-		g.arranging.Store(&arrange)
-	}
 	return func() ([]byte, error) {
-		var profiles []quickProfiles
-		// Each waits for other parts of the model to cross the link.
-		err := background.All(func() (err error) { profiles, err = g.largeProfiles(); return err },
-			func() error {
-				all, err := arrange()
-				w.arrangements = slices.DeleteFunc(slices.Clone(all), arrangement.empty)
-				return err
-			})
+		profiles, err := g.largeProfiles()
 		if err != nil || g.old {
 			return w.finish(u.links, profiles), err
+		}
+		if w.arrangements, err = places.arrange(); err != nil {
+			return nil, err
 		}
 		return w.finish(u.links, profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
 	}, nil
@@ -111,12 +98,6 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 
 func (m *Model) newUnpacker() (*unpacker, error) {
 	u := &unpacker{Model: m}
-	if m.version == 4 {
-		var err error
-		if u.legacyKeys, err = m.findLegacyKeys(); err != nil {
-			return nil, err
-		}
-	}
 	if m.usage != nil { // which is for one goroutine
 		return u, errors.Join(u.decodeOutlines(), u.decodeLinks())
 	}
@@ -146,9 +127,9 @@ func (u *unpacker) decodeOutlines() error {
 	return nil
 }
 
-// firstRows returns the number of each operation's first row, and then the number of rows. It fills in serviceOf.
-func (u *unpacker) firstRows() (first []uint32, _ error) {
-	for s, err := range u.services("") {
+// firstRows returns the number of each operation's first row, and then the number of rows.
+func (m *Model) firstRows() (first []uint32, _ error) {
+	for s, err := range m.services("") {
 		var rows []*span.Row
 		if err == nil {
 			rows, err = s.Rows()
@@ -157,12 +138,12 @@ func (u *unpacker) firstRows() (first []uint32, _ error) {
 			return nil, err
 		}
 		for i, row := range rows {
-			if u.serviceOf = append(u.serviceOf, s.FirstRow); i == 0 || row.Op != rows[i-1].Op {
+			if i == 0 || row.Op != rows[i-1].Op {
 				first = append(first, s.FirstRow+uint32(i))
 			}
 		}
 	}
-	return append(first, uint32(u.rows)), nil
+	return append(first, uint32(m.rows)), nil
 }
 
 func (u *unpacker) decodeLinks() error {
@@ -186,15 +167,10 @@ func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
 	d.reader.Reset(data)
 	d.reader.Measure(u.usage)
 	decoder, each := d.coder.Reset(), &d.group
-	service := func(row uint32) uint64 { return uint64(u.serviceOf[row]) }
-	decoder.SetServices(service)
-	older := legacy.NewReader(&d.reader, u.legacyKeys)
 	for i := c.first; i < c.first+c.groups; i++ {
 		decoded, err := decoder.Decode(u.outlines[i])
-		if err == nil && u.legacyKeys != nil {
-			err = older.Read(decoded, service)
-		} else if err == nil && u.since4 {
-			err = decoder.DecodeShared()
+		if err == nil && u.traited {
+			err = decoder.Traits()
 		}
 		if err != nil {
 			return err
@@ -248,9 +224,6 @@ func (m *Model) Usage() (entropy.Usage, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := fresh.queryIndex.get(m.openQueryIndex); err != nil { // which must not be measured
-		return nil, err
-	}
 	fresh.usage = entropy.Usage{"index": float64(m.summary.Bytes["index"]), "names": float64(m.summary.Bytes["names"])}
 	for s, err := range fresh.services("") {
 		if err == nil {
@@ -262,8 +235,8 @@ func (m *Model) Usage() (entropy.Usage, error) {
 		if err != nil {
 			return nil, err
 		}
-		if s == s.serviceRange.services[0] {
-			fresh.usage["attributes/words"] += float64(s.serviceRange.wordBlob.size)
+		if s == s.shelf.services[0] {
+			fresh.usage["attributes/words"] += float64(s.shelf.wordBlob.size)
 		}
 	}
 	if _, err = fresh.Flat(); err == nil {

@@ -54,7 +54,7 @@ func (m *Model) hideWords(words *values.Words) *values.Words {
 	return values.NewWords(words.Without(m.hidden.keys))
 }
 
-// hideValues uses up a table, and returns it with placeholders for the dropped keys. words are those of its service range.
+// hideValues uses up a table, and returns it with placeholders for the dropped keys. words are those of its shelf.
 func (m *Model) hideValues(t *values.Table, words *values.Words) (*values.Table, error) {
 	if len(m.hidden.keys) == 0 || !words.Has(m.hidden.keys) {
 		return t, nil
@@ -64,11 +64,7 @@ func (m *Model) hideValues(t *values.Table, words *values.Words) (*values.Table,
 	if err != nil {
 		return nil, err
 	}
-	without, err := values.Decode(again.Blocks[0], m.HasTimelines(), values.NewWords(list), nil)
-	if err == nil {
-		without.SharesAs(t)
-	}
-	return without, err
+	return values.Decode(again.Blocks[0], m.HasTimelines(), values.NewWords(list), nil)
 }
 
 // SeriesWithout returns a profile's series without its version, if that may come from a dropped label. at is when it was stored.

@@ -13,7 +13,7 @@ import (
 // outer one, and the center sees that it is nested. But if the inner layer takes its parent from the request too, as MCP's
 // servers do, the two are in different branches. Only a shard has their times, so it gives the inner one the dimension span.DimNested.
 
-// markLayers does that for the batch at hand, and sets the dimension's other values too. It leaves each trace's parents in the batch.
+// markLayers does that for the batch at hand. It leaves each trace's parents in the batch.
 func (f *Fitter) markLayers() {
 	b := f.batch
 	b.Parents = reuse.Extend(b.Parents, len(b.Spans))
@@ -23,37 +23,19 @@ func (f *Fitter) markLayers() {
 		if !t.HasParents && len(spans) <= maxTrace {
 			_, t.HasParents = f.linker.FindParents(spans, parents)
 		}
-		if t.HasParents {
-			markQueries(b, spans, parents)
-		}
 		if t.HasParents && f.mayHaveLayers(spans, parents) {
 			process := func(i int32) uint64 { return uint64(b.Variables[spans[i].First].Value()) }
-			library := func(i int32) string { return scopeOf(b.Expand(&spans[i])) }
-			for _, inner := range (layers{spans, parents, process, library}).inner() {
+			for _, inner := range (layers{spans, parents, process}).inner() {
 				spans[inner].Flags |= span.SecondLayer
 				b.AddDimension(&spans[inner], span.NestedPair)
 			}
 		}
 	}
-	f.receives.mark(b)
-}
-
-// scopeOf returns the name of the library that made a span, if that is known.
-func scopeOf(s span.Span) string { return valueOf(s, span.KeyScopeName) }
-
-// valueOf returns the value of one of a span's attributes, if that is known.
-func valueOf(s span.Span, key string) string {
-	for _, a := range s.Attrs {
-		if a.Key == key && !a.Opaque {
-			return a.Text()
-		}
-	}
-	return ""
 }
 
 // SecondLayers returns the ids of the spans that a shard marks when it gets these spans of one trace together.
-// processes has a number for each span, which is equal for those of one resource, and libraries has the name of its scope.
-func SecondLayers(spans []span.Skeleton, processes []uint64, libraries []string) (ids []uint64) {
+// processes has a number for each span, which is equal for those of one resource.
+func SecondLayers(spans []span.Skeleton, processes []uint64) (ids []uint64) {
 	if len(spans) > maxTrace {
 		return nil
 	}
@@ -61,7 +43,7 @@ func SecondLayers(spans []span.Skeleton, processes []uint64, libraries []string)
 	if _, distinct := new(tree.Linker).FindParents(spans, parents); !distinct {
 		return nil
 	}
-	for _, inner := range (layers{spans, parents, func(i int32) uint64 { return processes[i] }, func(i int32) string { return libraries[i] }}).inner() {
+	for _, inner := range (layers{spans, parents, func(i int32) uint64 { return processes[i] }}).inner() {
 		ids = append(ids, spans[inner].ID)
 	}
 	return ids
@@ -86,7 +68,6 @@ type layers struct {
 	spans   []span.Skeleton
 	parents []int32
 	process func(place int32) uint64
-	library func(place int32) string
 }
 
 // layerReach is how many spans are tried as the outer one, and how many lie between two clients of one call at most.
@@ -117,24 +98,19 @@ func (l layers) compareProcesses(i, j int32) int {
 }
 
 // repeats reports whether a server span is a second one for the request of another, which began no later.
-// A retry or a mirrored request has the same operation and library as the first, or runs in another process, or after it.
+// A retry or a mirrored request has the same operation as the first, or runs in another process, or after it.
 func (l layers) repeats(inner, outer int32) bool {
 	in, out, caller, outerCaller := &l.spans[inner], &l.spans[outer], l.parents[inner], l.parents[outer]
 	switch {
-	case l.compareProcesses(inner, outer) != 0 || in.Start > out.End || in.Parent == 0:
+	case l.compareProcesses(inner, outer) != 0 || in.Op == out.Op || in.Start > out.End || in.Parent == 0:
 		return false
 	case caller >= 0 && l.spans[caller].Service == in.Service: // the center judges that
-		return false
-	case in.Op == out.Op && !differ(l.library(inner), l.library(outer)):
 		return false
 	case in.Flags&span.LinksInTrace != 0: // its link is to the span that was current, and its callers may be in another region
 		return true
 	}
 	return in.End <= out.End && (l.isAbove(caller, outerCaller) || l.isAbove(outerCaller, caller))
 }
-
-// differ reports whether two names are both known, and not the same.
-func differ(a, b string) bool { return a != b && a != "" && b != "" }
 
 // isAbove reports whether one span is a client, and another is that span or a client under it in the same call.
 func (l layers) isAbove(client, other int32) bool {

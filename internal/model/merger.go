@@ -17,14 +17,15 @@ import (
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
 )
 
 // Merger merges one key range of all shards' partial models. It is not safe for concurrent use.
 type Merger struct {
-	// CountsOnly, if set, chooses counts-only services by their hash.
-	CountsOnly func(service uint64) bool
+	// Plain, if set, chooses plain services by their hash.
+	Plain func(service uint64) bool
 	// Parts is what was added, by shard. Offer lets go of the trees, names and values that it has read from them,
 	// and only a plan that coarsens something reads them again. So they may be taken away until Encode asks for them.
 	Parts [][][]byte
@@ -51,12 +52,12 @@ type Merger struct {
 	refused  names.Filter
 
 	// Made by Offer.
-	offer           []byte
-	offers          map[uint64]*offer
-	order           []*owned
-	finest          *trees
-	encoded         values.Encoded    // at step 0
-	chargedServices map[uint64]uint64 // by an entry's template: the service that it calls, if that makes most of its shapes
+	offer   []byte
+	offers  map[uint64]*offer
+	order   []*owned
+	finest  *trees
+	encoded values.Encoded    // at step 0
+	payers  map[uint64]uint64 // by an entry's template: the service that it calls, if that makes most of its shapes
 }
 
 // ErrNoParts means that Encode needs the Merger's Parts. It can be called again with them.
@@ -76,7 +77,7 @@ type owned struct {
 	values *values.Counted           // at step 0
 }
 
-// storedRows is a service's rows at one level, as its service range and its account have them.
+// storedRows is a service's rows at one level, as its shelf and its account have them.
 type storedRows struct {
 	*names.Stored
 	account account
@@ -101,14 +102,14 @@ func (m *Merger) Add(parts ...[]byte) error {
 	*rows = (*rows)[:0]
 	m.Parts = append(m.Parts, parts)
 	var logged [][]byte // values
-	var glossary []byte
+	var traits trait.Dictionary
 	var err error
 	for _, part := range parts {
 		if len(part) == 0 || m.err != nil || err != nil {
 			continue
 		}
 		err = read(partFormat, part, func(r *codec.Reader) {
-			*rows = m.add(r, *rows, &glossary)
+			*rows = m.add(r, *rows, &traits)
 			logged = append(logged, r.Bytes())
 		})
 	}
@@ -122,7 +123,7 @@ func (m *Merger) Add(parts ...[]byte) error {
 }
 
 // add reads a chunk up to its values. It returns the shard's rows, with those that the chunk names.
-func (m *Merger) add(r *codec.Reader, rows []uint32, glossary *[]byte) []uint32 {
+func (m *Merger) add(r *codec.Reader, rows []uint32, traits *trait.Dictionary) []uint32 {
 	pieces := r.Uvarint()
 	m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
 	m.stretches.merge(r)
@@ -133,7 +134,7 @@ func (m *Merger) add(r *codec.Reader, rows []uint32, glossary *[]byte) []uint32 
 		rows = reuse.Extend(rows, int(next))
 		rows[next-1] = m.number(names.ReadRef(r)) + 1
 	}
-	m.forest.Read(r, rows, glossary)
+	m.forest.Read(r, rows, traits)
 	if table := codec.NewReader(r.Bytes()); table.Len() > 0 {
 		m.flat.Merge(table, rows)
 		if table.Err() != nil {
@@ -165,8 +166,8 @@ func (m *Merger) addService(r *codec.Reader) {
 		m.services[name] = s
 	}
 	s.marks |= uint16(r.Uvarint())
-	if m.stacks.TotalsOnly = isCountsOnly(m.CountsOnly, s.hash); m.stacks.TotalsOnly {
-		s.marks |= markCountsOnly
+	if m.stacks.TotalsOnly = isPlain(m.Plain, s.hash); m.stacks.TotalsOnly {
+		s.marks |= markPlain
 	}
 	s.Bound(int(m.cfg.mergeBytes()/nameCost), m.cfg.MaxOperations)
 	s.Merge(r)
@@ -186,7 +187,7 @@ func (m *Merger) Offer() []byte {
 	if m.offer != nil {
 		return m.offer
 	}
-	m.offers, m.chargedServices = map[uint64]*offer{}, map[uint64]uint64{}
+	m.offers, m.payers = map[uint64]*offer{}, map[uint64]uint64{}
 	mine := map[uint64]bool{}
 	if m.err == nil {
 		m.finest = m.countTrees(&plan{}, nil, m.offers)
@@ -212,7 +213,7 @@ func (m *Merger) reload() {
 		return
 	}
 	fresh := NewMerger(m.cfg) // which numbers rows as m did
-	fresh.CountsOnly = m.CountsOnly
+	fresh.Plain = m.Plain
 	for _, parts := range m.Parts {
 		m.err = cmp.Or(m.err, fresh.Add(parts...))
 	}
@@ -270,20 +271,20 @@ func (m *Merger) stored(s *owned, level names.Level) *storedRows {
 }
 
 // Encode returns the range's body under a plan. It may be called again with the plan for a smaller budget.
-func (m *Merger) Encode(planned []byte) (Body, error) {
+func (m *Merger) Encode(planned []byte) ([]byte, error) {
 	m.Offer()
 	if m.err != nil {
-		return Body{}, m.err
+		return nil, m.err
 	}
 	p, err := decodePlan(planned)
 	if err != nil {
-		return Body{}, fmt.Errorf("encode a model: %w", err)
+		return nil, fmt.Errorf("encode a model: %w", err)
 	}
 	if m.released && m.Parts == nil && len(p.services) > 0 {
-		return Body{}, ErrNoParts
+		return nil, ErrNoParts
 	}
 	t := m.finest
-	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool { return p.of(ref.Service).trees() > treesBanded || p.of(ref.Service).noShared }) {
+	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool { return p.of(ref.Service).trees() > treesBanded || p.of(ref.Service).noTraits }) {
 		m.reload()
 		t, m.finest = m.coarsenTrees(p), nil
 	} else if t == nil {
@@ -293,11 +294,9 @@ func (m *Merger) Encode(planned []byte) (Body, error) {
 	for _, ref := range m.refs {
 		b = binary.LittleEndian.AppendUint64(b, ref.Row)
 	}
-	body := t.encoded
-	b, body.Parts[ServiceRangePart] = m.appendServices(b, p)
-	b = m.stretches.append(codec.AppendBytes(b, []byte(m.refused)))
-	body.Report = bodyFormat.Join(b, body.Report)
-	return body, m.err
+	b = codec.AppendBytes(m.appendServices(b, p), []byte(m.refused))
+	b = m.stretches.append(b)
+	return bodyFormat.Join(b, t.encoded), m.err
 }
 
 // fold renames rows as planned, and reports whether any changed.

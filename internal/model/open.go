@@ -18,29 +18,25 @@ import (
 // Model is an opened file. It reads and decodes a table when it is first needed. It is safe for concurrent use.
 type Model struct {
 	file
-	bare      int64 // the size without any query index
+	bare      int64 // the size without any guide
 	id        uint64
 	version   byte
 	old       bool // of version 2, whose rows have no dimensions and whose buckets are not split
-	since4    bool // of version 4 or later, which has stretches, and whose groups may have shared values
-	excerpt   bool // see OpenExcerpt
+	traited   bool // of version 4 or later, which has stretches, and whose groups may have traits
 	summary   Summary
 	stretches stretches
 	flags     map[string][]string // what each flagged service gave up
 	held      atomic.Int64
-	spares    spares
 	hidden    hidden
 	usage     entropy.Usage // nil unless Usage made this Model
 
 	outlineBlob, linkBlob, flatBlob blob
 	chunks                          []chunk
-	shelves                         [Ranges]serviceRangeRef
+	shelves                         [Ranges]shelfRef
 	rows, groups                    int
 
-	// arranging is set once a query index is being made for storing. That decodes every table, which Service.Suspects then need not.
-	arranging  atomic.Pointer[func() ([]arrangement, error)]
-	queryIndex lazy[*queryIndex]
-	flat       lazy[*flat.Table]
+	guide lazy[*guide]
+	flat  lazy[*flat.Table]
 }
 
 // file is what blobs are read from.
@@ -119,7 +115,7 @@ func (l *lazy[T]) get(build func() (T, error)) (T, error) {
 
 func corrupt(what string) error { return fmt.Errorf("%w: %s in a model", codec.ErrCorrupt, what) }
 
-// Open checks a whole file, which has no query index, and reads its summary. It keeps file.
+// Open checks a whole file, which has no guide, and reads its summary. It keeps file.
 func Open(file []byte) (*Model, error) {
 	m, err := OpenAt(int64(len(file)), inMemory(file).read)
 	if err != nil {
@@ -131,7 +127,7 @@ func Open(file []byte) (*Model, error) {
 	return m, m.verify()
 }
 
-// Bare returns a file without the query index that may follow it.
+// Bare returns a file without the guide that may follow it.
 func Bare(file []byte) ([]byte, error) {
 	m, err := OpenAt(int64(len(file)), inMemory(file).read)
 	if err != nil {
@@ -140,13 +136,13 @@ func Bare(file []byte) ([]byte, error) {
 	return file[:m.bare], nil
 }
 
-// OpenAt reads the index of a file of that size, which may end with a query index.
+// OpenAt reads the index of a file of that size, which may end with a guide.
 // Other parts are read, and checked, as they are needed.
 func OpenAt(size int64, read func(offset, n int64) ([]byte, error)) (*Model, error) {
 	m := &Model{file: file{size, read}, flags: map[string][]string{}}
 	index, at, version, err := m.index(fileFormat, 0)
 	if err == nil {
-		m.id, m.version, m.old, m.since4 = xxh3.Hash(index), version, version == 2, version >= 4
+		m.id, m.version, m.old, m.traited = xxh3.Hash(index), version, version == 2, version >= 4
 		m.held.Add(int64(8<<10 + 16*len(index)))
 		err = m.readIndex(&cursor{codec.NewReader(index), at, size})
 	}
@@ -189,7 +185,7 @@ func (m *Model) readIndex(c *cursor) error {
 		c.Fail("a bad summary")
 	}
 	bytes["attributes"], bytes["profiles"] = int(c.Uvarint()), int(c.Uvarint())
-	if m.stretches = (stretches{}); m.since4 {
+	if m.stretches = (stretches{}); m.traited {
 		m.stretches.merge(c.Reader)
 	}
 	m.outlineBlob, m.linkBlob, m.flatBlob = c.blob(), c.blob(), c.blob()
@@ -254,8 +250,8 @@ func (m *Model) verify() error {
 			return err
 		}
 		blobs = append(blobs, s.attrBlob, s.symbolBlob, s.stackBlob)
-		if s == s.serviceRange.services[0] {
-			blobs = append(blobs, s.serviceRange.wordBlob)
+		if s == s.shelf.services[0] {
+			blobs = append(blobs, s.shelf.wordBlob)
 		}
 	}
 	for _, b := range blobs {
@@ -270,4 +266,4 @@ func (m *Model) verify() error {
 func (m *Model) ID() uint64 { return m.id }
 
 // Bytes is about the memory that the model holds in decoded tables. It grows as they are used.
-func (m *Model) Bytes() int64 { return m.held.Load() + m.SpareBytes() }
+func (m *Model) Bytes() int64 { return m.held.Load() }

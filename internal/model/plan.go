@@ -18,17 +18,15 @@ import (
 // offer is what one service would cost, in bytes. A range knows the trees of its
 // own entries, and the rest for its own services, so offers add up.
 type offer struct {
-	trees, flattened [treeLevels]uint64 // flattened is in spans
-	paths            [treeLevels]uint64 // of those trees
-	spans            uint64             // of the service's own
-	sharing          uint64             // of those trees, which leaves them out
-	losses           uint64             // not 0 if those trees lose something at any level
-	derived          uint64             // the part of attrs that a model with wholeTrees leaves out
-	crowding         uint64             // what its offending rows add to the trees of any entry, and trees leaves out
+	trees, flattened [treeRungs]uint64 // flattened is in spans
+	paths            [treeRungs]uint64 // of those trees
+	spans            uint64            // of the service's own
+	traits           uint64            // of those trees, which leaves them out
+	crowding         uint64            // what its offending rows add to the trees of any entry, and trees leaves out
 	// At each level of folding. text is the part of names that the link caches, and flat is if all its spans were.
 	names, text, flat [names.Levels]uint64
-	attrs             [values.Levels]uint64
-	words             [values.Levels]uint64 // and likewise of attrs
+	attrs             [values.Rungs]uint64
+	words             [values.Rungs]uint64 // and likewise of attrs
 	stacks            stacks.Cost
 	folds             [names.Levels]names.Fold
 }
@@ -41,7 +39,7 @@ func appendOffers(offers map[uint64]*offer, owned func(service uint64) bool) []b
 	b := binary.AppendUvarint(nil, uint64(len(offers)))
 	for service, o := range offers {
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, service), o.spans), o.crowding)
-		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, o.sharing), o.losses), o.derived)
+		b = binary.AppendUvarint(b, o.traits)
 		for _, n := range slices.Concat(o.numbers()...) {
 			b = binary.AppendUvarint(b, n)
 		}
@@ -61,9 +59,7 @@ func addOffers(r *codec.Reader, offers map[uint64]*offer) {
 		o := offerOf(offers, r.Uint64())
 		o.spans += r.Uvarint()
 		o.crowding += r.Uvarint()
-		o.sharing += r.Uvarint()
-		o.losses += r.Uvarint()
-		o.derived += r.Uvarint()
+		o.traits += r.Uvarint()
 		for _, numbers := range o.numbers() {
 			for i := range numbers {
 				numbers[i] += r.Uvarint()
@@ -91,29 +87,27 @@ type plan struct {
 	limit    uint64
 	weight   stacks.Weight
 	services map[uint64]*decision
-	// wholeTrees means that every tree that a shard has logged keeps its rows and its shared values.
-	wholeTrees bool
 }
 
 type decision struct {
 	step     int
-	least    treeLevel // the level of its trees whatever the step, for the sake of Budget.Paths
-	noShared bool
+	least    treeRung // the rung of its trees whatever the step, for the sake of Budget.Paths
+	noTraits bool
 	fold     names.Fold
 }
 
-func (d *decision) trees() treeLevel { return max(ladder[d.step].trees, d.least) }
+func (d *decision) trees() treeRung { return max(ladder[d.step].trees, d.least) }
 
 var untouched decision
 
 func (p *plan) of(service uint64) *decision { return cmp.Or(p.services[service], &untouched) }
 
 func (p *plan) encode() []byte {
-	b := p.weight.Append(binary.AppendUvarint([]byte{bit(p.wholeTrees)}, p.limit))
+	b := p.weight.Append(binary.AppendUvarint(nil, p.limit))
 	b = binary.AppendUvarint(b, uint64(len(p.services)))
 	for _, service := range slices.Sorted(maps.Keys(p.services)) {
 		d := p.services[service]
-		b = d.fold.Append(append(binary.LittleEndian.AppendUint64(b, service), byte(d.step), byte(d.least), bit(d.noShared)))
+		b = d.fold.Append(append(binary.LittleEndian.AppendUint64(b, service), byte(d.step), byte(d.least), bit(d.noTraits)))
 	}
 	return planFormat.Wrap(nil, b)
 }
@@ -121,16 +115,17 @@ func (p *plan) encode() []byte {
 func decodePlan(b []byte) (*plan, error) {
 	p := &plan{services: map[uint64]*decision{}}
 	return p, read(planFormat, b, func(r *codec.Reader) {
-		p.wholeTrees, p.limit, p.weight = r.Byte() == 1, r.Uvarint(), stacks.ReadWeight(r)
+		p.limit, p.weight = r.Uvarint(), stacks.ReadWeight(r)
 		for range r.Count() {
 			service := r.Uint64()
-			p.services[service] = &decision{min(int(r.Byte()), lastStep), min(treeLevel(r.Byte()), treesNone), r.Byte() == 1, names.ReadFold(r)}
+			p.services[service] = &decision{min(int(r.Byte()), lastStep), min(treeRung(r.Byte()), treesNone), r.Byte() == 1, names.ReadFold(r)}
 		}
 	})
 }
 
-// Plan shares the budget among services, given the offers of all slots. It finds the highest cap on one service's bytes
-// under which all fit. It then coarsens each service, a level at a time, until it is within that cap.
+// Plan shares the budget among services, given the offers of all ranges. It
+// finds the most bytes that any one service may take, and moves each service
+// down the ladder until it is within that.
 func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	all := map[uint64]*offer{}
 	for _, b := range offers {
@@ -157,35 +152,33 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 		total := bids.total()
 		p.limit = uint64(budget.Hard) + uint64(total.file-total.link)
 	}
-	if budget.NoShared {
+	if budget.NoTraits {
 		hard = size{}
 	}
-	if p.wholeTrees = bids.fitWhole(hard); !p.wholeTrees {
-		bids.makeRoomForShared(hard)
-		bids.fitShared(hard)
-	}
+	bids.makeRoomForTraits(hard)
+	bids.fitTraits(hard)
 	for _, b := range bids {
-		if d := (decision{b.step, b.least, b.noShared, b.folds[ladder[b.step].fold]}); d.step > 0 || d.least > 0 || d.noShared || !d.fold.Empty() {
+		if d := (decision{b.step, b.least, b.noTraits, b.folds[ladder[b.step].fold]}); d.step > 0 || d.least > 0 || d.noTraits || !d.fold.Empty() {
 			p.services[b.service] = &d
 		}
 	}
 	return p.encode(), nil
 }
 
-// boundPaths returns the levels that keep a model within so many paths, unless that is 0. The service with the most gives way first.
-func boundPaths(offers map[uint64]*offer, most int64) map[uint64]treeLevel {
-	levels, total := map[uint64]treeLevel{}, int64(0)
-	paths := func(service uint64) int64 { return int64(offers[service].paths[levels[service]]) }
+// boundPaths returns the rungs that keep a model within so many paths, unless that is 0. The service with the most gives way first.
+func boundPaths(offers map[uint64]*offer, most int64) map[uint64]treeRung {
+	rungs, total := map[uint64]treeRung{}, int64(0)
+	paths := func(service uint64) int64 { return int64(offers[service].paths[rungs[service]]) }
 	for service := range offers {
 		total += paths(service)
 	}
 	for services := slices.Sorted(maps.Keys(offers)); most > 0 && total > most; {
 		largest := slices.MaxFunc(services, func(a, b uint64) int { return cmp.Compare(paths(a), paths(b)) })
 		total -= paths(largest)
-		levels[largest] = levels[largest].fewerShapes()
+		rungs[largest] = rungs[largest].fewerShapes()
 		total += paths(largest)
 	}
-	return levels
+	return rungs
 }
 
 // size is bytes on the link and in the file.
@@ -200,11 +193,11 @@ type bid struct {
 	own, whole [len(ladder)]float64 // without its flat rows, and its flat rows if all its spans were in them
 	cached     [len(ladder)]float64 // what the file has besides, and the link does not carry
 	step       int
-	least      treeLevel // see decision
-	noShared   bool
+	least      treeRung // see decision
+	noTraits   bool
 }
 
-func newBid(service uint64, o *offer, least treeLevel, weight stacks.Weight, cached float64) *bid {
+func newBid(service uint64, o *offer, least treeRung, weight stacks.Weight, cached float64) *bid {
 	b := &bid{offer: o, service: service, least: least}
 	for i, s := range ladder {
 		b.cached[i] = cached * float64(o.text[s.fold]+o.words[s.attrs]+uint64(o.stacks.Symbols(s.stacks, weight)))
@@ -268,51 +261,37 @@ func (bs bids) share(first, last int, budget size) bool {
 	})
 }
 
-// fitWhole reports whether all trees keep everything, and fit a budget with their shared values and without the counts that follow from those.
-func (bs bids) fitWhole(budget size) bool {
-	total := bs.total()
+// makeRoomForTraits keeps an offender from costing the other services their traits. One that takes over a quarter
+// of the budget goes further down the ladder, at most until it is within that, if all of theirs then fit.
+func (bs bids) makeRoomForTraits(budget size) {
+	steps, quarter, traits := bs.steps(), min(budget.link, budget.file)/4, 0.0
 	for _, b := range bs {
-		if b.losses > 0 || max(ladder[b.step].trees, b.least) > treesBanded || !b.folds[ladder[b.step].fold].Empty() {
-			return false
-		}
-		more := float64(b.sharing) - float64(b.derived)
-		total = size{total.link + more, total.file + more}
-	}
-	return total.within(budget)
-}
-
-// makeRoomForShared keeps one very large service from costing all the others their shared values. A service that takes
-// over a quarter of the budget is coarsened further, though not below that quarter, if the others' shared values then all
-// fit.
-func (bs bids) makeRoomForShared(budget size) {
-	steps, quarter, sharing := bs.steps(), min(budget.link, budget.file)/4, 0.0
-	for _, b := range bs {
-		if b.cost(b.step)+float64(b.sharing) <= quarter && max(ladder[b.step].trees, b.least) == treesBanded {
-			sharing += float64(b.sharing)
+		if b.cost(b.step)+float64(b.traits) <= quarter && max(ladder[b.step].trees, b.least) == treesBanded {
+			traits += float64(b.traits)
 		}
 	}
 	fits := func(level int) bool {
 		for i, b := range bs {
 			b.descend(steps[i], lastNamed, max(float64(level), quarter))
 		}
-		return bs.total().within(size{budget.link - sharing, budget.file - sharing})
+		return bs.total().within(size{budget.link - traits, budget.file - traits})
 	}
-	if sharing > 0 && !highest(fits) {
+	if traits > 0 && !highest(fits) {
 		for i, b := range bs {
 			b.step = steps[i]
 		}
 	}
 }
 
-// fitShared gives the room that is left to shared values, the smallest first.
-func (bs bids) fitShared(budget size) {
+// fitTraits gives the room that is left to traits, the smallest first.
+func (bs bids) fitTraits(budget size) {
 	total := bs.total()
 	room := min(budget.link-total.link, budget.file-total.file)
-	for _, b := range slices.SortedStableFunc(slices.Values(bs), func(x, y *bid) int { return cmp.Compare(x.sharing, y.sharing) }) {
+	for _, b := range slices.SortedStableFunc(slices.Values(bs), func(x, y *bid) int { return cmp.Compare(x.traits, y.traits) }) {
 		if max(ladder[b.step].trees, b.least) > treesBanded {
-			b.noShared = true
-		} else if room -= float64(b.sharing); room < 0 {
-			b.noShared = b.sharing > 0
+			b.noTraits = true
+		} else if room -= float64(b.traits); room < 0 {
+			b.noTraits = b.traits > 0
 		}
 	}
 }

@@ -23,18 +23,6 @@ func (m *Model) ProfileTotals(service string, fn func(service string, window tim
 	}, fn)
 }
 
-// ProfiledServices returns the names of the services that have profiles. It reads none of those.
-func (m *Model) ProfiledServices() (names []string, _ error) {
-	for s, err := range m.services("") {
-		if err != nil {
-			return nil, err
-		} else if s.stackBlob.size > 0 {
-			names = append(names, s.Name)
-		}
-	}
-	return names, nil
-}
-
 func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series, error), fn func(string, time.Time, *stacks.Series)) error {
 	for s, err := range m.services(service) {
 		var series []*stacks.Series
@@ -51,7 +39,7 @@ func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series
 	return nil
 }
 
-// largeProfile is the size of a service's coded stacks from which the query index has
+// largeProfile is the size of a service's coded stacks from which the guide has
 // them too. Busy services, whose stacks are whole, are above it.
 const largeProfile = 4 << 10
 
@@ -60,7 +48,7 @@ func (s *Service) profiles() ([]*stacks.Series, error) {
 	if s.stackBlob.size < largeProfile || m.bare == m.size || m.usage != nil {
 		return s.decodeProfiles()
 	}
-	x, err := m.openQueryIndex()
+	x, err := m.openGuide()
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +68,7 @@ func (s *Service) profiles() ([]*stacks.Series, error) {
 	return all, in.Err()
 }
 
-// quickProfiles is a service's series as the query index holds them.
+// quickProfiles is a service's series as the guide holds them.
 type quickProfiles struct {
 	service string
 	series  []byte

@@ -3,24 +3,22 @@ package model
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"slices"
-	"sync/atomic"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/legacy/attrs"
 	"tracefold/internal/model/names"
-	"tracefold/internal/model/shared"
 	"tracefold/internal/model/text"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
 
 // countValues counts a service's values as planned. folded is the services whose rows the plan changes.
 func (m *Merger) countValues(s *owned, p *plan, folded values.Services) *values.Counted {
-	if s.marks&markCountsOnly != 0 {
+	if s.marks&markPlain != 0 {
 		return &values.Counted{}
 	}
 	if s.Closed() {
@@ -45,7 +43,7 @@ func (m *Merger) offerValues() {
 	m.encoded = values.Encode(counted)
 	for i, price := range m.encoded.Prices(counted) {
 		o := m.offers[m.order[i].hash]
-		o.attrs, o.words, o.derived = price.Bytes, price.Words, price.Derived
+		o.attrs, o.words = price.Bytes, price.Words
 	}
 }
 
@@ -66,32 +64,28 @@ func (m *Merger) encodeValues(p *plan) (_ values.Encoded, counted []*values.Coun
 		}
 		counted = append(counted, c)
 	}
-	e := m.encoded
 	if changed {
-		e = values.Encode(counted)
+		return values.Encode(counted), counted
 	}
-	if p.wholeTrees {
-		e = e.LeaveOutDerived()
-	}
-	return e, counted
+	return m.encoded, counted
 }
 
 // Values returns the service's attributes: a *values.Table, or an *attrs.Table in a model of version 2.
 // It numbers rows as Rows does.
 func (s *Service) Values() (values.Reader, error) {
-	return s.values.get(&s.model.spares, func(bytes *atomic.Int64) (values.Reader, error) {
-		bytes.Add(valuesExpansion * s.attrBlob.size)
-		return s.decodeValues(bytes)
+	return s.values.get(func() (values.Reader, error) {
+		s.model.held.Add(valuesExpansion * s.attrBlob.size)
+		return s.decodeValues()
 	})
 }
 
 const valuesExpansion = 40 // from encoded bytes to memory
 
-// words returns those of the service's service range.
+// words returns those of the service's shelf.
 func (s *Service) words() (*values.Words, error) {
 	m := s.model
-	return s.serviceRange.words.get(func() (*values.Words, error) {
-		b, err := m.load(s.serviceRange.wordBlob)
+	return s.shelf.words.get(func() (*values.Words, error) {
+		b, err := m.load(s.shelf.wordBlob)
 		if err != nil {
 			return nil, err
 		}
@@ -101,45 +95,20 @@ func (s *Service) words() (*values.Words, error) {
 	})
 }
 
-// valueBlock returns the service's encoded attributes, and the words that they use.
-func (s *Service) valueBlock() ([]byte, *values.Words, error) {
+func (s *Service) decodeValues() (values.Reader, error) {
+	m := s.model
 	words, err := s.words()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	b, err := s.model.load(s.attrBlob)
-	return slices.Concat(s.layout, b), words, err
-}
-
-// decodeShipped decodes the service's attributes from the model alone. That may give values.ErrLeftOut.
-func (s *Service) decodeShipped() (values.Reader, error) {
-	return s.decodeWith(func([]byte) ([]byte, error) { return nil, values.ErrLeftOut })
-}
-
-// decodeValues takes any counts that follow from the trees from the query index, and adds their memory to bytes.
-func (s *Service) decodeValues(bytes *atomic.Int64) (values.Reader, error) {
-	return s.decodeWith(func(block []byte) ([]byte, error) {
-		derived, err := s.arranged(arrangedCounts, bytes)
-		bytes.Add(valuesExpansion * int64(len(derived)))
-		return values.Restore(block, derived), err
-	})
-}
-
-func (s *Service) decodeWith(restore func(block []byte) ([]byte, error)) (values.Reader, error) {
-	m := s.model
-	block, words, err := s.valueBlock()
+	b, err := m.load(s.attrBlob)
 	if err != nil {
 		return nil, err
 	}
 	if m.old {
-		return attrs.Decode(block, words, m.usage)
+		return attrs.Decode(b, words, m.usage)
 	}
-	table, err := values.Decode(block, m.HasTimelines(), words, m.usage)
-	if errors.Is(err, values.ErrLeftOut) {
-		if block, err = restore(block); err == nil {
-			table, err = values.Decode(block, true, words, m.usage)
-		}
-	}
+	table, err := values.Decode(slices.Concat(s.layout, b), m.HasTimelines(), words, m.usage)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +130,7 @@ func (m *Model) Values(service string) (values.Reader, []*span.Row, error) {
 }
 
 // Place says that a path's spans in one band have the ordinals from First on, block after block.
-// A span's band and ordinal decide its values. See values.Recipient.
+// A span's band and ordinal decide its values. See values.Seat.
 type Place struct{ Band, First uint32 }
 
 // CountBands adds the spans of a cell of a class to their bands' counts.
@@ -176,46 +145,43 @@ func CountBands(counts []uint32, g *group.Group, c *group.Cell, layout *values.L
 	}
 }
 
-// placer gives each span its ordinal, group after group. That takes all groups, so the query index keeps the result.
+// placer gives each span its ordinal, group after group. That takes all groups, so the guide keeps the result.
 type placer struct {
-	services   map[*Service]*placed
-	rows       []placedRow
-	sets       shared.Sets
-	renumbered []shared.Set // scratch
-	steps      uint32       // of a window
+	services map[*Service]*placed
+	rows     []placedRow
+	scopes   trait.Scopes
 }
 
-// recipients is how many spans some groups' paths have in each band.
+// seats is how many spans some groups' paths have in each band.
 type seats struct {
 	paths   []placedPath
 	counts  []uint32
 	callers []values.Caller // scratch
 	windows []int64         // likewise
-	occupier
+	scoped
 }
 
 type placed struct {
 	*values.Layout
-	next      []uint32            // by values.Layout.FirstBand
-	occupants [][]values.Occupant // by class
+	next   []uint32        // by values.Layout.FirstBand
+	scopes [][]trait.Scope // likewise, and by ordinal
 }
 
 // placedRow has all that is needed of a row in one place.
 type placedRow struct {
 	*placed
-	service uint32                      // its FirstRow
 	caller  values.Caller               // that it is
 	classes [span.StatusError + 2]int32 // those of each status begin here
 }
 
 type placedPath struct {
 	*placed
-	class, from, to int // its counts
-
+	class, from, to int  // its counts
+	scoped          bool // its spans have scopes
 }
 
 func newPlacer(g graph) (*placer, error) {
-	p := &placer{steps: group.Steps(g.summary.Window), services: map[*Service]*placed{}, rows: make([]placedRow, len(g.rows))}
+	p := &placer{services: map[*Service]*placed{}, rows: make([]placedRow, len(g.rows))}
 	for n, s := range g.owners {
 		if uint32(n) == s.FirstRow {
 			layout, err := values.DecodeLayout(s.layout, g.HasTimelines())
@@ -225,7 +191,6 @@ func newPlacer(g graph) (*placer, error) {
 			p.services[s] = &placed{Layout: layout, next: make([]uint32, layout.AllBands())}
 		}
 		row := &p.rows[n]
-		row.service = s.FirstRow
 		row.placed, row.caller = p.services[s], values.CallerOf(g.rows[n].Op.ServiceHash, g.rows[n].Hash)
 		for status := range span.StatusError + 1 {
 			from, to := row.Classes(n-int(s.FirstRow), status)
@@ -301,7 +266,7 @@ func (p *placer) appendTaken(dst []byte, cells []flat.Cell, owners []*Service) [
 // Taken returns how many ordinals the trees took of each band of a service, by values.Layout.FirstBand.
 // Its flat spans have the rest. It is empty if the service lacks either.
 func (m *Model) Taken(s *Service) ([]uint32, error) {
-	x, err := m.openQueryIndex()
+	x, err := m.openGuide()
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
@@ -18,7 +17,7 @@ import (
 )
 
 // Without returns a file with placeholders for the values of some keys, wherever it has them: as attributes, in rows, and as
-// profiles' versions. It loses its shared values too, which are hashes of values, and is flagged for that. Rows, pieces and all counts stay as they are.
+// profiles' versions. It loses its traits too, which are hashes of values, and is flagged for that. Rows, pieces and all counts stay as they are.
 // The result is nil if the file has no such value.
 func Without(file []byte, keys []string) ([]byte, error) {
 	m, err := Open(file)
@@ -44,19 +43,19 @@ type scrubber struct {
 // find takes the values out of rows and profiles, and notes whether the model has any.
 func (s *scrubber) find() error {
 	s.profiles = map[*Service][]byte{}
-	var serviceRange *openServiceRange
+	var shelf *openShelf
 	var inWords bool
 	for service, err := range s.services("") {
-		if err == nil && service.serviceRange != serviceRange {
+		if err == nil && service.shelf != shelf {
 			var words *values.Words
 			if words, err = service.words(); err == nil {
-				serviceRange, inWords = service.serviceRange, words.Has(s.keys)
+				shelf, inWords = service.shelf, words.Has(s.keys)
 			}
 		}
 		var had []string // the keys that it has had
 		if err == nil && inWords {
 			var table values.Reader
-			if table, err = service.decodeValues(new(atomic.Int64)); err == nil {
+			if table, err = service.decodeValues(); err == nil {
 				s.found, had = true, slices.DeleteFunc(table.Keys(), func(key string) bool { return !slices.Contains(s.keys, key) })
 			}
 		}
@@ -113,29 +112,25 @@ func (s *scrubber) file() ([]byte, error) {
 		}
 	}
 	var sizes [2]int // of attributes and of stacks
-	var chunks, shelves []byte
 	for r := 0; r < Ranges && err == nil; r++ {
-		var sh serviceRange
-		if sh, err = s.scrubServiceRange(r, &sizes); s.old {
-			shelves = append(shelves, sh.directory...)
-		}
-		l.shelves[r], shelves = serviceRangeHead{sh.directory, s.shelves[r].rows, int64(len(sh.blobs))}, append(shelves, sh.blobs...)
+		l.shelfRows[r] = s.shelves[r].rows
+		l.shelves[r], err = s.scrubShelf(r, &sizes)
 	}
 	if err == nil {
-		l.chunks, chunks, err = s.chunksWithoutShared(summary)
+		l.chunks, err = s.chunksWithoutTraits(summary)
 	}
-	l.index = codec.AppendBytes(binary.AppendUvarint(nil, window), entropy.Block(summary.write))
-	if l.index = binary.AppendUvarint(binary.AppendUvarint(l.index, uint64(sizes[ofAttrs])), uint64(sizes[ofStacks])); s.since4 {
-		l.index = s.stretches.append(l.index)
+	l.head = codec.AppendBytes(binary.AppendUvarint(nil, window), entropy.Block(summary.write))
+	if l.head = binary.AppendUvarint(binary.AppendUvarint(l.head, uint64(sizes[ofAttrs])), uint64(sizes[ofStacks])); s.traited {
+		l.head = s.stretches.append(l.head)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("drop keys from a model: %w", err)
 	}
-	return slices.Concat(l.head(), chunks, shelves), nil
+	return l.file(), nil
 }
 
-func (s *scrubber) scrubServiceRange(r int, sizes *[2]int) (sh serviceRange, _ error) {
-	old, err := s.serviceRange(r)
+func (s *scrubber) scrubShelf(r int, sizes *[2]int) (sh shelf, _ error) {
+	old, err := s.shelf(r)
 	if err != nil || len(old.services) == 0 {
 		return sh, err
 	}
@@ -157,7 +152,7 @@ func (s *scrubber) scrubServiceRange(r int, sizes *[2]int) (sh serviceRange, _ e
 	return sh, nil
 }
 
-// scrubValues returns the values of a service range's services. Nothing writes the blocks of version 2, but they only number its words.
+// scrubValues returns the values of a shelf's services. Nothing writes the blocks of version 2, but they only number its words.
 func (s *scrubber) scrubValues(services []*Service) (attrs values.Encoded, _ error) {
 	if s.old {
 		words, err := services[0].words()
@@ -172,7 +167,7 @@ func (s *scrubber) scrubValues(services []*Service) (attrs values.Encoded, _ err
 	}
 	var counted []*values.Counted
 	for _, service := range services {
-		table, err := service.decodeValues(new(atomic.Int64))
+		table, err := service.decodeValues()
 		if err != nil {
 			return attrs, err
 		}
@@ -181,8 +176,8 @@ func (s *scrubber) scrubValues(services []*Service) (attrs values.Encoded, _ err
 	return values.Encode(counted), nil
 }
 
-// chunksWithoutShared also flags the services that start the trees which had any.
-func (s *scrubber) chunksWithoutShared(summary *digest) (all []chunkHead, blocks []byte, _ error) {
+// chunksWithoutTraits also flags the services that start the trees which had any.
+func (s *scrubber) chunksWithoutTraits(summary *digest) (all []chunkBody, _ error) {
 	type entry struct {
 		row    uint32
 		window int64
@@ -192,25 +187,26 @@ func (s *scrubber) chunksWithoutShared(summary *digest) (all []chunkHead, blocks
 	w := entropy.NewWriter()
 	coder := s.withWindow(group.NewEncoder(w))
 	for i := 0; i < len(s.chunks) && err == nil; i++ {
-		var block []byte
-		if block, err = s.load(s.chunks[i].blob); s.since4 && err == nil {
+		body := chunkBody{groups: s.chunks[i].groups}
+		if body.block, err = s.load(s.chunks[i].blob); s.traited && err == nil {
 			coder.Reset()
-			err = u.decode(s.chunks[i], block, func(g *unpacked) {
-				if g.Shared != nil && (len(g.Paths) > 1 || g.Fragment || len(g.Links.Anchors) > 0) {
+			err = u.decode(s.chunks[i], body.block, func(g *unpacked) {
+				if g.Changes != nil && (len(g.Paths) > 1 || g.Fragment || len(g.Links.Anchors) > 0) {
 					entries = append(entries, entry{g.Paths[0].Row, g.Window})
 				}
+				g.Changes = nil
 				coder.Encode(g.Group.Group)
-				coder.EncodeShared() // a decoded group has no Changes, which versions 4 and 5 say alike
+				_ = coder.Traits() // only reading fails
 			})
-			block = w.Finish(nil)
+			body.block = w.Finish(nil)
 		}
-		all = append(all, chunkHead{s.chunks[i].groups, put(nil, &blocks, block)})
+		all = append(all, body)
 	}
 	for i := 0; i < len(entries) && err == nil; i++ {
 		var service *Service
 		if _, service, err = s.Row(entries[i].row); err == nil {
-			summary.lose(service.Name, GaveUpShared, entries[i].window)
+			summary.lose(service.Name, GaveUpTraits, entries[i].window)
 		}
 	}
-	return all, blocks, err
+	return all, err
 }

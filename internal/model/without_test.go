@@ -84,7 +84,7 @@ func TestAModelWithoutSomeKeysKeepsAllElse(t *testing.T) {
 	if !maps.Equal(got, want) {
 		t.Errorf("%d counts differ from the %d of the other keys", len(got), len(want))
 	}
-	if m, _ := model.Open(without); sharedBytes(t, m) > 200 {
+	if m, _ := model.Open(without); traitBytes(t, m) > 200 {
 		t.Error("the model still has hashes of values")
 	}
 	// http.route is also a dimension, which the path feeds.
@@ -159,7 +159,7 @@ func tally(t *testing.T, file []byte) map[[2]string]float64 {
 	return counts
 }
 
-// Such a model's values are assigned by chance, so the regenerated ones cannot be compared.
+// Such a model's values are dealt by chance, so the regenerated ones cannot be compared.
 func TestAModelOfVersion2LosesAKeyToo(t *testing.T) {
 	file, err := os.ReadFile("../../test/testdata/frozen/file.model")
 	if err != nil {

@@ -1,14 +1,10 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
-	"runtime"
-	"runtime/pprof"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -41,23 +37,5 @@ func TestAStuckNodeSaysWhereAndStartsAgainInPlace(t *testing.T) {
 		if err != nil || !strings.Contains(string(out), want) {
 			t.Fatalf("%v; %q is missing from:\n%s", err, want, out)
 		}
-	}
-}
-
-func TestANodeStartsAgainWhileItIsBeingProfiled(t *testing.T) {
-	const stage = "TRACEFOLD_TEST_STAGE"
-	switch os.Getenv(stage) {
-	case "profiled":
-		t.Setenv(stage, "restarted")
-		runtime.KeepAlive(bytes.Repeat([]byte{1}, 256<<20)) // the timer runs while the kernel frees this
-		restart(t.Context(), pprof.StartCPUProfile(io.Discard))
-	case "restarted":
-		fmt.Println("restarted")
-		return
-	}
-	cmd := exec.Command(os.Args[0], "-test.run", t.Name())
-	cmd.Env = append(os.Environ(), stage+"=profiled")
-	if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), "restarted") {
-		t.Fatalf("%v:\n%s", err, out)
 	}
 }

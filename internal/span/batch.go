@@ -1,7 +1,6 @@
 package span
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -61,13 +60,12 @@ type Batch struct {
 	Traces    []Trace
 	Spans     []Skeleton
 	Variables []Variable
-	Packed    []byte   // what the spans were unpacked from, which has their digests
+	Digests   []uint64 // each at the place of the first variable that had it
 	Contents  []uint64 // see Content
 	Parents   []int32  // by span of a trace that HasParents: a place among the trace's spans, or -1
 
-	spelled spelledTexts
-	limit   int64
-	pairs   []*Pair // scratch
+	limit int64
+	pairs []*Pair // scratch
 }
 
 // Trace is the spans of a Batch that have one trace id.
@@ -84,9 +82,8 @@ func NewBatch(catalogBytes int64) *Batch { return &Batch{Catalog: newCatalog(), 
 // Reset empties the batch. Its Catalog stays, unless that is full.
 func (b *Batch) Reset() {
 	const keep = 1 << 16 // spans; room for a giant trace is given back
-	b.spelled.reset()
-	if b.Traces, b.Spans, b.Variables, b.Packed = b.Traces[:0], b.Spans[:0], b.Variables[:0], b.Packed[:0]; cap(b.Spans) > keep || cap(b.Packed) > 64*keep {
-		b.Spans, b.Variables, b.Packed, b.Contents, b.spelled.texts = nil, nil, nil, nil, nil
+	if b.Traces, b.Spans, b.Variables, b.Digests = b.Traces[:0], b.Spans[:0], b.Variables[:0], b.Digests[:0]; cap(b.Spans) > keep {
+		b.Spans, b.Variables, b.Digests, b.Contents = nil, nil, nil, nil
 	}
 	b.Contents = b.Contents[:0]
 	if b.bytes > b.limit || b.Values() > MaxValues/2 {
@@ -150,10 +147,11 @@ func (b *Batch) AddTrace(id TraceID, spans []Span) {
 		b.Variables = append(b.Variables, Numbered(b.NumberResource(resource)))
 		for _, a := range attrs {
 			var v Variable
-			if !a.Opaque {
+			if at := len(b.Variables); !a.Opaque {
 				v = b.Variable(b.NumberPair(a.Pair))
 			} else if a.Digest != 0 {
-				v, b.Packed = OpaqueVariable(len(b.Packed), 8), binary.LittleEndian.AppendUint64(b.Packed, a.Digest)
+				v, b.Digests = OpaqueVariable(at), reuse.Extend(b.Digests, at+1)
+				b.Digests[at] = a.Digest
 			}
 			b.Variables, b.pairs = append(b.Variables, v), append(b.pairs, a.Pair)
 		}
@@ -190,12 +188,7 @@ func (b *Batch) Expand(s *Skeleton) Span {
 				v = b.Variables[at].Value()
 			}
 		}
-		if v.Spelled() {
-			key := b.Pair(form[i])
-			attrs[i].Pair = NewPair(key.Key, key.Type, string(b.AppendSpelled(nil, v)))
-		} else {
-			attrs[i].Pair = b.Pair(v)
-		}
+		attrs[i].Pair = b.Pair(v)
 	}
 	return Span{ID: s.ID, Parent: s.Parent, Start: s.Start, End: s.End, Op: row.Op, Row: row,
 		Resource: b.Resource(b.Variables[s.First].Value()), Attrs: attrs, Status: s.Status, Flags: s.Flags}

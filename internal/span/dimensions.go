@@ -74,7 +74,6 @@ var (
 	topic       = slices.Concat(read(nil, "messaging.destination.template"), read(foldTopic, DimTopic, "messaging.source.name", "messaging.destination"))
 	messaging   = slices.Concat(read(nil, DimMessaging, "messaging.operation"), read(handlingOnly, keyMessagingName))
 	sampling    = read(nil, DimSampling)
-	connection  = read(serverOf, "db.connection_string")
 )
 
 // namespacesOfOneSystem were replaced by db.namespace, but each was only for one kind of database.
@@ -144,7 +143,7 @@ var fed = func() (of [64]string) {
 func Feeds(key string) string { return cmp.Or(fed[sources[key]], key) }
 
 // alsoFedBy has the sources from which a dimension may take a part of its value, or take it as a last resort.
-var alsoFedBy = map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url, socket, socketPort, connection, broker), DimDatabase: dbSystem, DimTopic: broker}
+var alsoFedBy = map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url, socket, socketPort), DimDatabase: dbSystem, DimTopic: broker}
 
 // MayFeed reports whether any part of an attribute's value may be in a dimension. It knows more ways than Feeds does.
 func MayFeed(key, dimension string) bool {
@@ -160,7 +159,7 @@ var uses = func() (of [64]Use) {
 	for s := 1; s < len(of); s++ {
 		of[s] = UseAlways
 	}
-	for use, r := range map[Use]reading{UseRoute: route, UsePeer: slices.Concat(peer, port), UsePath: path, UseAddress: slices.Concat(socket, socketPort, connection), UseURL: url} {
+	for use, r := range map[Use]reading{UseRoute: route, UsePeer: slices.Concat(peer, port), UsePath: path, UseAddress: slices.Concat(socket, socketPort), UseURL: url} {
 		for _, s := range r {
 			of[s] = use
 		}
@@ -180,7 +179,7 @@ func (have Use) Needed(kind Kind) Use {
 		set |= UsePath
 	case kind.Calls() && have&UsePeer == 0:
 		set |= UsePeer | UseAddress
-	case kind.Calls(), kind == KindConsumer:
+	case kind.Calls():
 		set |= UsePeer
 	}
 	return set
@@ -287,7 +286,7 @@ func DeriveRow(op *Op, resource *Resource, attrs []*Pair) (row *Row, failed bool
 	for _, p := range slices.Backward(added) {
 		set(p.Key, p.RowText())
 	}
-	row = newRowOfCopy(op, dimensions)
+	row = NewRow(op, append([]*Pair(nil), dimensions...))
 	if len(lacks) > 0 { // the record is older than rows, or its resource had no room
 		row.Unknown, row.Hash = true, row.Hash+UnknownHash
 	}
@@ -314,11 +313,6 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 		}))
 	case (calls || kind == KindConsumer) && f.get(topic, broker) != "":
 		set(DimTopic, f.get(topic, broker))
-		if server := f.get(peerService, peerHost); server != "" {
-			set(DimPeer, peerName(server))
-		} else if f.get(topic) != "" {
-			set(DimPeer, f.get(broker))
-		}
 		if calls {
 			set(DimMessaging, f.get(messaging))
 		}
@@ -357,10 +351,7 @@ func (f *facts) databaseServer() string {
 	if address := f.get(socket); host == "" && address != "" {
 		return withPort(address, f.get(socketPort, port))
 	}
-	if host == "" {
-		return f.get(connection)
-	}
-	if f.get(peerService) != "" || !isAddress(host) && strings.Contains(host, ":") { // the last has its port
+	if host == "" || f.get(peerService) != "" || !isAddress(host) && strings.Contains(host, ":") { // the last has its port
 		return host
 	}
 	if first, _, _ := strings.Cut(host, "."); f.get(database) == "" && !isAddress(host) {

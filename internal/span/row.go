@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
-
-	"tracefold/internal/base/reuse"
 )
 
 // The default dimensions. Each stands for the old and new attribute names that the semantic conventions have for it.
@@ -21,7 +19,7 @@ const (
 	DimHTTPStatus  = "http.response.status_code"
 	DimRPCStatus   = "rpc.response.status_code"
 	DimError       = "error.type"                 // or the type of the span's last exception
-	DimPeer        = "peer.service"               // the host or service that a client calls, its database's server, or its topic's broker
+	DimPeer        = "peer.service"               // the host or service that a client calls, or its database's server
 	DimDatabase    = "db.namespace"               // the database that a client calls; without a name, its system
 	DimDBSystem    = "db.system.name"             // such as postgresql
 	DimMessaging   = "messaging.operation.type"   // such as send or receive, for a client or producer span that has a topic
@@ -29,32 +27,12 @@ const (
 	DimSampling    = "sampling.threshold"         // the "th" of the trace state, as it was sent
 )
 
-// DefaultDimensions lists those keys.
-var DefaultDimensions = []string{
-	DimNamespace, DimEnvironment, DimVersion, DimMethod, DimRoute, DimHTTPStatus,
-	DimRPCStatus, DimError, DimPeer, DimDatabase, DimTopic, DimSampling, DimDBSystem, DimMessaging,
-}
-
-// DimNested is a dimension that no attribute gives and no query sees. A shard sets it to tell the center how a
-// span counts, where that depends on times or attributes that a model does not keep for each span.
+// DimNested is a dimension that no attribute gives and no query sees. A shard sets it for a server span that
+// serves the same request as another, though it is not under that one. Such a span counts as nested.
 const DimNested = "tracefold.nested"
 
-// The values of DimNested. They are stored.
-var (
-	// NestedPair is for a server span that serves the same request as another, though it is not under that one.
-	NestedPair = NewPair(DimNested, TypeString, "true")
-	// OwnQueryPair is for a database client that is a call of its own, though it is under another.
-	OwnQueryPair = NewPair(DimNested, TypeString, "own")
-	// UnsureQueryPair is for one that may be either that or a second library's span for the call above it.
-	UnsureQueryPair = NewPair(DimNested, TypeString, "unsure")
-	// FullPollPair and EmptyPollPair are for a receive span that says whether it brought any message.
-	FullPollPair  = NewPair(DimNested, TypeString, "full")
-	EmptyPollPair = NewPair(DimNested, TypeString, "empty")
-	// PollPair is for a receive span of the kind consumer that does not say. Its row has no DimMessaging.
-	PollPair = NewPair(DimNested, TypeString, "poll")
-	// DeliveryPair is for one of that kind which has children or a parent elsewhere. It always counts, as consumer spans under it are nested.
-	DeliveryPair = NewPair(DimNested, TypeString, "delivery")
-)
+// NestedPair is the one value of DimNested.
+var NestedPair = NewPair(DimNested, TypeString, "true")
 
 // Row is an operation with its values of the dimensions. Counts and percentiles are kept for
 // each row and status. Like an Op, it is immutable, and equal content has an equal Hash.
@@ -69,17 +47,7 @@ type Row struct {
 
 // NewRow returns the row with its hash set. It sorts and keeps dimensions, whose keys must differ.
 func NewRow(op *Op, dimensions []*Pair) *Row {
-	return new(Row).set(op, dimensions)
-}
-
-// newRowOfCopy is NewRow for dimensions that it must not keep.
-func newRowOfCopy(op *Op, dimensions []*Pair) *Row {
-	r, kept := reuse.WithList[Row](dimensions)
-	return r.set(op, kept)
-}
-
-func (r *Row) set(op *Op, dimensions []*Pair) *Row {
-	*r = Row{Op: op, Dimensions: dimensions, Hash: op.Hash}
+	r := &Row{Op: op, Dimensions: dimensions, Hash: op.Hash}
 	if len(dimensions) > 0 {
 		slices.SortFunc(dimensions, func(a, b *Pair) int { return strings.Compare(a.Key, b.Key) })
 		b := make([]byte, 0, 128)
@@ -110,9 +78,6 @@ func (r *Row) Value(key string) string {
 	}
 	return ""
 }
-
-// Has reports whether a pair is among the row's dimensions.
-func (r *Row) Has(p *Pair) bool { return r.Value(p.Key) == p.Value }
 
 // Weight returns how many spans each of the row's stands for, by the sampling rate that they state.
 func (r *Row) Weight() float64 { return Weight(r.Value(DimSampling)) }

@@ -1,6 +1,6 @@
 # C10: resends count twice once fingerprints are lost
 
-**Status:** no bug, but a limit. For a resend in another batch no fix is possible once every copy is gone, and the windows are marked. The same request is recognised by its digest, of which the center has a copy.
+**Status:** no bug, but a limit. For a resend in another batch no fix is possible once every copy is gone, and the windows are marked. The same request could be recognised by digests kept at the center; that is part of C8.
 
 **Found by** a model's reading of this journal ([recovery-by-replay](../recovery-by-replay.md)).
 

@@ -24,7 +24,7 @@ Two more hashes had the same fault. A shard kept 32 bits of each span's id, so a
 
 **Cost.** At 10,000 spans/s, the reference load's reserve grew from 1.7 to 2.1 MB a minute and its answers from 29 to 39 kB. A shard remembers about 10 million spans in 96 MB, where it had 11 million in 64.
 
-**Tests.** `TestSpansWhoseKeysCollideAreNotJoined` in `internal/center/query`. None shows two shapes that share a hash.
+**Tests.** `TestSpansWhoseKeysCollideAreNotJoined` in `internal/center/query`, and `TestALateChildIsNotTakenForThatOfALikeID` in `internal/model/regen`. None shows two shapes that share a hash.
 
 ## Stacks and value digests: fixed
 

@@ -17,21 +17,11 @@ In the test, each window is now committed 19 to 26 s after its seal. And a node 
 A death while the leader checks a finished model no longer undoes that either: new owners wait for the commit.
 
 A leader whose disk is short decodes each model before the commit, which took up to 18 s at full load. Two finished models were lost to deaths in that time. Once a commit is 20 s late it now
-leaves that to the center, if the center keeps up. The cost is that its segments stay until the center has confirmed the model. [D51](D51-refusing-starves-the-commit.md) kept a region behind too, and so did [D47](D47-segments-count-twice.md).
+leaves that to the center, if the center keeps up. The cost is that its segments stay until the center has confirmed the model. [D51](D51-refusing-starves-the-commit.md) kept a region behind too, and [D47](D47-segments-count-twice.md) still does.
 
 **What is left.** Some node must live through one replay, and the leader through one merge. A node that is short of disk or memory makes no checkpoint.
 The first death after a seal still costs a replay. A region with little to spare reads that backlog, and what its senders have queued, only slowly.
 So data passes three minutes while faults go on at full load, and stays so for over 180 s. [The plan of 32 faults](../drills.md) has not passed.
-
-With [one controller](../one-controller.md), the simulated region with a fifth to spare is fresh again 180 s after the last kill. But it pushes back for about 100 s more, while its shards read at full speed.
-Admission cannot mend that, since the work was lost in replays. While a checkpoint stands in, nobody reads its partitions for the next window; a tenure that could start from a checkpoint's fingerprints would.
-
-That would gain only about 10 s here, by the test's log: the first dead node's partitions take 55 s to replay, no node lives for over 42, and they are then the furthest behind.
-[Allowing a longer backlog](../level-goodput.md#the-limit-swung-tenfold) ended the push-back 235 s after the last kill, where it had taken 300. With five nodes replaying after a first death it takes about 330.
-The test's shards read a cut in the same time whatever their share, so they gain nothing by that, and real ones do. To pass, a replay would have to outlast its node, by checkpoints within a window.
-
-In [the latest run of the plan](../drills.md#with-windows-on-disk-near-06a67982), six edges at 300,000 spans/s committed every window within 57 s of its seal, and recovered at once.
-But five windows missed the 180 s while the center stalled, and those edges had much to spare. The test below still shows the push-back.
 
 **What we tried.** Once a commit was 20 s late, all orphaned partitions went to the node that had the most, so that fewer deaths would matter. The test of six edges then passed, with a commit every 54 to 135 s.
 But its shards read a cut in the same time whatever their share. With time by share, as on real cores, nothing was committed, and the rule would lengthen the replay after two ordinary faults. We did not keep it.

@@ -1,6 +1,6 @@
 # D19: some things only grow
 
-**Status:** fixed.
+**Status:** partly fixed. Some tables are still outside the memory budget.
 
 **Found by** an independent test of disk faults, run by a model; also a model's reading of this journal ([memory-budget](../memory-budget.md)).
 
@@ -13,21 +13,14 @@ further ones of that kind fail at once (`vfs.Guard`), until the disk answers.
 
 **Cost.** A lock and a reading of the clock for each call to the disk; not measured.
 
-**The dictionaries.** They and the writer's memory of values had fixed bounds, which did not shrink with `memory_bytes` ([memory-budget](../memory-budget.md)).
+**What is left.** The dictionaries and the writer's memory of values have fixed bounds, which do not shrink with `memory_bytes` ([memory-budget](../memory-budget.md)).
 An edge of 256 MiB that took 96 MB of long values held 309 MiB once all was counted.
 
 **Tried, and undone.** Two thirds of that is the values, once in the writer's dictionary and once in the shard's. We gave values' codes 3/64 of `memory_bytes`, which is the present 96 MiB at 2 GiB, and wrote the rest inline.
 On a real edge of 256 MiB, in one run each, the live heap fell from 260 MiB to 142. With 24 MB of values that came 16 times each, segments grew from 129 MiB to 243, though services were no longer flagged with `attribute counts`.
 
 But a value without a code counts as new in each period, and so closes its key. In a test of the encoder, eight services filled the 12 MiB, and another, whose tenants grew by 300 a period to 1,500, then had 95% of its uses opaque, up from 10%.
-That trades memory for other services' values. Nor is it a bound: a shard holds every writer's dictionary, and equal entries of past generations up to 96 MiB. We thought that a fix needed a shard that can forget entries and ask for them again.
+That trades memory for other services' values. Nor is it a bound: a shard holds every writer's dictionary, and equal entries of past generations up to 96 MiB. A fix needs a shard that can forget entries and ask for them again.
 
-**Their fix.** The same scaling, with two rules that answer those objections (`span/record/memory.go`).
-
-- A value of over 256 bytes gets no code from the last quarter of a dictionary. So the tenants keep their codes beside any number of long statements.
-- Every node's shard reads all writers, so each node can measure what all dictionaries together take. Once that is twice one writer's room, its writer gives codes only to entries that its readers have already. It starts a new dictionary after five minutes, which frees the old one.
-
-A node of 2 GiB or more keeps the old sizes. The cost on a smaller one is that long values without a code close their key sooner, which is flagged. The second rule acts only once a shard has read the entries, so writers can overshoot it by what is unread.
-
-**Tests.** `TestASmallEdgeKeepsItsDictionariesWithinItsMemory` in `test`, which failed before, and the two of `internal/span/record/memory_test.go`. For the rest: `TestCopiesThatWereCountedCountNoMoreInANewEpoch` in `test/sim`,
+**Tests.** Expected to fail: `TestASmallEdgeKeepsItsDictionariesWithinItsMemory` in `test`. For the rest: `TestCopiesThatWereCountedCountNoMoreInANewEpoch` in `test/sim`,
 `TestCallsToAHungDiskDoNotPileUp` in `internal/base/vfs`, and the case `disks/failed_sync_leaks_segments`. The threads were not counted on a real hung disk.

@@ -1,6 +1,6 @@
 # D21: stalls on a silent name server or an idle link
 
-**Status:** partly fixed: eight stalls are open. The last two, of a center's etcd and of an export, are in [the drills](../drills.md).
+**Status:** partly fixed: six stalls are open.
 
 **Found by** a model's reading of this journal ([voter-recovery](../voter-recovery.md), [fault-check](../fault-check.md)).
 
@@ -15,14 +15,10 @@ Two more were seen only on starved cores:
   The region committed each window within seconds, so it is not [D15](D15-kills-in-turn.md). Its final counts were never seen.
 - In [the plan of 32 faults](../drills.md#at-37b61416), an export of one window passed the audit's 20 s at each of the three centers. One export did so in the drill on small disks too.
   An export may wait as long for a region's keys ([K1](K1-loosened-tests.md), T18), but we do not know that these did.
-  It happened again in [the next run](../drills.md#with-windows-on-disk-near-06a67982), for the window in which the region was split. The center's etcd also stalled in that run, on a shared disk.
 
 **Cause** of the name server's and the NAT's. etcd dials for 2 s and a look-up waits 5 for a silent server. The look-up was then cancelled, so it never asked the next one. The link reused a connection after 75 s, and has no keep-alives, as it cannot count them.
 
 **Fix.** A cancelled look-up goes on, and so teaches the resolver. With a silent and an answering server, look-ups of 2 s never succeeded before, and now do after 6 s. The link's connections take turns, so heartbeats keep a dozen in use, and the rest are replaced after 25 s.
-
-One more way for a model to wait a minute with the link up was found [while the shipper was rebuilt](../stored-slots.md): a delivery whose chunks would never come kept the region's turn at the center for that long.
-It now gives way to the next after 3 s. We do not know that this was the wait of 74 s.
 
 **Cost.** A link with over a dozen connections makes the others anew for each window.
 

@@ -14,7 +14,7 @@ The center also keeps each such key in the model's guide and with its sums.
 
 **Cost.** The bound that `status` shows moves with the spool's keys. Spool entries have one more field.
 
-**What is left.** A `spool_bytes` that is set bounds the models with their keys. Each such client takes about 17 bytes of the model's budget. By the formats, it takes about 130 at the center. The 80 of those that used to stay as long as the sums are now [deleted after about two hours](../one-index.md), and the rest go with the model. The two tests below last under an hour, so they still fail. A center at its byte limit then keeps less history, and shows the rest as expired.
+**What is left.** A `spool_bytes` that is set bounds the models with their keys. Each such client takes about 12 bytes of the model's budget. By the formats, it takes about 100 at the center, half of them for as long as the sums. A center at its byte limit then keeps less history, and shows the rest as expired.
 
 **Considered.** A root client whose root server is in another region looks like any root client, and the server like any root server. So something of every such client must reach the other regions.
 
@@ -26,4 +26,3 @@ The center also keeps each such key in the model's guide and with its sums.
 | Ship only the 4 bytes of the ask | The client's own region would answer it, so the center would store as much. It takes a second round of asks, for the servers that were found, which is a new protocol |
 
 **Tests.** `TestKeysInModelsTakeTheKeysRoom` in `test/sim`. Expected to fail, with their first workloads: `TestKeysThatCannotBeSentPushBack` there, and `TestACachedSearchSeesKeysThatComeLater` in `internal/center/query`.
-The second fails because its traces are whole before the keys are asked for, which shows that the keys were in the model. No answer is stale or wrong, as `TestTracesOfRootClientsAreWholeWhileTheirLinkIsCut` checks.

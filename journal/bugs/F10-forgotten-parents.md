@@ -34,7 +34,7 @@ Its span does not say when its message was sent. Joining it would take every reg
 Marking every consumer without a parent would mark the graph in each window in which one sender dropped one producer span.
 So would marking only those of topics that have producer spans. That was thought through, and not built.
 
-**Tests.** `TestASmallBusyShardJoinsSpansThatComeWindowsApart` in `internal/model/regen`; `TestCallsWhoseEndsAreFarApart` and `TestACallWithNoSpanOfItsOwnIsJoinedAcrossRegions` in `internal/center/query`.
+**Tests.** `TestABusyShardStillKnowsWhichParentsAreWanted` and `TestAChildWhoseParentMayBeForgottenFlagsItsService` in `internal/model/regen`; `TestCallsWhoseEndsAreFarApart` and `TestACallWithNoSpanOfItsOwnIsJoinedAcrossRegions` in `internal/center/query`.
 Expected to fail: `TestAConsumerThatLagsPastTheReachIsJoinedOrMarked` there.
 
 ## A node for callers that were not seen

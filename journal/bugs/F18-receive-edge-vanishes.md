@@ -16,4 +16,4 @@
 
 **Tests.** `TestOnlyItsOwnConsumersKeepAReceiveSpanFromCounting` in `internal/center`.
 
-**Since then.** The guess that a new version is like the others is gone, with its test. A version's polls count as calls until its first consumer span. See [three rules for the service graph](../service-graph.md). [F21](F21-receive-counts-twice.md) then brought back a narrower form of it, and the test.
+**Since then.** The guess that a new version is like the others is gone, with its test. A version's polls count as calls until its first consumer span. See [three rules for the service graph](../service-graph.md).

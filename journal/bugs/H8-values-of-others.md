@@ -24,5 +24,5 @@ The one rule also covers a pile with one value, a pile of one operation, and a c
 
 **Cost.** In such windows a search by a pooled value shows no regenerated trace. It already said that it cannot know. Models expire after 48 hours by default.
 
-**Tests.** `TestAnOldModelGivesAnOperationOnlyItsOwnValues` and `TestAnOldModelShowsTheValuesThatItVouchesFor` in `internal/model/legacy/attrs`. The second replaces a test that pinned the first release's output by a digest, wrong values included.
+**Tests.** `TestAnOldModelGivesAnOperationOnlyItsOwnValues` and `TestAnOldModelShowsTheValuesThatItVouchesFor` in `internal/model/attrs`. The second replaces a test that pinned the first release's output by a digest, wrong values included.
 `TestSpansThatFoundNoRoomGetNoValuesOfOthers` in `internal/model/values` shows the fix for a shard with no room.

@@ -1,17 +1,15 @@
 # K1: tests or gates were loosened
 
-**Status:** fixed. Six checks were still listed as looser. A model that wrote none of the product judged each again, and changed five of them.
+**Status:** partly fixed. Six checks still ask for less than they once did:
 
-| | Check | Verdict |
-|---|---|---|
-| T4 | Data age in the drills at full load | **Strict again.** Every window must show within 180 s, during the faults too. Only the time for which the link, the whole center or the whole region was down is not counted. This review did not run the drills; [D15](D15-kills-in-turn.md) says how the system does |
-| T18 | Exports while a node is damaged | **Timed again.** The old bound of 15 s cannot return, since an export may now wait 20 s for a region's keys. A new test in virtual time wants exactly that wait. `TestOneDamagedNode` allows 55 s without a whole export: the old 15 s, and one wait on each side |
-| T35 | The race detector | **As strict as release 732badbd,** which also gave packages in virtual time one processor. `center/query` has joined them; the detector goes by the order of events, so that hides few races. The three simulations of months are new, and take 13 to 31 minutes under the detector, so CI runs them without it. Each was run once with it, and found no race. Shorter tests of the same compaction and bucket code do run under it |
-| T40 | Ten windows on a small disk | **As strict for today's formats.** The release needed 39,000 to 39,500 bytes and was allowed 40,000. Today's code needs 42,500 to 43,000 and is now allowed 43,500, down from 44,000. So this traffic does take 9% more disk, which no test can undo |
-| T41 | Flagged durations in the service graph | **Strict again, but for two named edges.** Of 196 edges that were excused, one was flagged, and one more is in another test's drawing. Only those may be now. Other seeds than the default ones keep the wider excuse |
-| T71 | What a flooded service gives up | **As strict.** The test is newer than the release, and wants an exact list of flags and none on the light service. The two added flags are by design, and must now pay: the model has to shrink to a sixth, where a quarter was enough |
+- The fault runs at full load do not fail when data is over three minutes old (T4).
+- Intake may stay limited for 21 s after a load has fallen, where it was 10 s (T16).
+- While a node is damaged, nothing checks how long an export takes (T18).
+- Under the race detector, tests in virtual time get one processor, since the detector itself can crash on several (T35).
+- A center must fit ten windows into 44,000 bytes, where it was 40,000 (T40).
+- Some durations in the service graph may be flagged as coarsened, where none could be (T41).
 
-The gate on pairs of values (T1) is not applied to generated workloads, and is a limit in `docs/reference/promises.md`. The tables below are the earlier reviews, whose verdicts on these six are replaced.
+The first two wait for the redesign of the region. The gate on pairs of values (T1) is still not applied to generated workloads, and is now a limit in `docs/promises.md`.
 
 **Found by** a model's reading of the documents and the tests.
 
@@ -26,7 +24,7 @@ After release 732badbd, a model that wrote none of the changes judged the six th
 | T1 | `fidelity`'s gate on pairs of values | **Looser**, and now a limit: it is not applied to workloads, which miss it. Their searches are tested instead |
 | T2 | `check`, a service with unknown dimensions | As strict as the promise. Totals are still compared, and queried rows have upper bounds. In a regenerated span, a dimension that its row lacks is dealt like any attribute |
 | T3 | The audit's `NothingInvented` | As strict. A wrong value always fails. A missing one passes only on a flagged span in the one test whose spool is too small |
-| T4 | Data age in `check` | Back to three minutes in `test`. **Still lifted** in the [fault runs](../../docs/reference/faults.md#figures) at full load, which miss it ([D15](D15-kills-in-turn.md)). Their cuts of the link alone hold data up for 86 s |
+| T4 | Data age in `check` | Back to three minutes in `test`. **Still lifted** in the [fault runs](../../docs/faults.md#figures) at full load, which miss it ([D15](D15-kills-in-turn.md)). It waits for the redesign of the region |
 | T5 | `TestWorkloadsKeepWhatMustBeExact` | All gates are back, for the fleet since [H6](H6-timing-gates.md#the-fleet). It still has one seed |
 | T6 | `TestOverloadIsTakenAtTheSpeedOfTheShard` | Back to the first bounds: a lag of 20 after 620 s, and the limit ends within 20 s. The later floor of 75% in any second is kept, and a second run lasts over 5,000 s. For that the pace keeps 12 s of work, not 25, and a limit lasts while senders press on it. The test's region tells the pace of its refusals again |
 | T7 | `TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan` | Back to a lag of 25, by the same change |
@@ -38,7 +36,7 @@ After release 732badbd, a model that wrote none of the changes judged the six th
 | T13 | The simulation's seeds in `scripts/test` | Back to 8 a core |
 | T14 | The tests of `internal/tools/load` | As strict. They compare what was sent, and the time limit only decided whether a slow machine sent it twice |
 | T15 | `TestATrickleIsReadTwiceABeat` | As strict. Senders are now read twice a beat by design, and a read for each byte still fails |
-| T16 | `TestAShardWithCPUToSpareTakesWhatFitsItsMemory` | The limit had been given 21 s to end. In its successor (T64) that is 10 s again |
+| T16 | `TestAShardWithCPUToSpareTakesWhatFitsItsMemory` | **Looser**: the limit ends within 21 s, not 10, which was tried again and still fails. Nothing may be refused meanwhile. It waits for the redesign of the region |
 | T17 | The audit's graphs, since [G29](G29-graphs-withhold-applied-windows.md) | As strict as the promise since [G44](G44-graphs-held-back.md). This table said 3 minutes while the audit allowed 10, and G44's first 3 minutes were counted from an applied window. They are now 180 s by the clock. Each window that a graph leaves out is still judged |
 | T18 | `TestOneDamagedNode`'s pause of 15 s | **Looser** in one way: only `windows` and `operations` are timed. An export may wait 20 s for a region's keys by design, so the old bound cannot come back while it does. Stricter in another: the run's first and last seconds count |
 | T19 | `TestAnExemplarWithoutItsConsumerSaysSo`, and [G7](G7-real-traces-not-whole.md)'s marked test | As strict. Their late spans come after the 15 minutes of following. The first delay of 2 minutes is back beside that, and must give the whole trace |
@@ -69,7 +67,7 @@ A review of that release found these.
 | T33 | `fillDisks` in `test/sim`: 45 s of refusals, not 3 minutes | As strict. It is a set-up, and the test then asserts that the disks are full. With 3 minutes it had not ended after 100 s, since intake is now paced and keeps taking a little |
 | T34 | `TestFingerprintsAndSegmentsAreDeleted`, which crowds the disks | It follows the longer life of fingerprints, and now allows exactly one file of digests for each window. Their going after two days is tested in `internal/edge/leader`, though not on a disk |
 | T35 | The race detector | Two simulations of the center are back under it, and took 35 s each. **Looser** in that packages in virtual time get one processor ([K6](K6-race-detector-crashes.md)). The detector goes by the order of events, so one processor hides few races |
-| T36 | The long mix in `docs/reference/faults.md`: 70 minutes, not 40 | As strict. That is the time limit of `go test`, and no bound on the system |
+| T36 | The long mix in `docs/faults.md`: 70 minutes, not 40 | As strict. That is the time limit of `go test`, and no bound on the system |
 | T37 | The oracle of `internal/edge/segment`: a lost segment may shrink | As strict. A loss still fails every run that may not lose, and frames may not vanish without one |
 | T38 | `TestOnlyTheOffenderIsCoarsened` | Back to one flagged service while the budget has room for the others. A smaller budget may flag its callee, and every tree without the offender must keep its shape. It runs only without timed trees |
 | T39 | `TestAPageKeepsTheStartOfALongIncident` | Minutes 90 and 110 are back |
@@ -105,7 +103,7 @@ Every deleted or changed line of a test, of a harness and of `scripts/test` was 
 | T50 | The clocks (D18) | Two tests now want a jump not followed, which D18 asks for. A long step also runs without a center, which is stricter. A sleep now shows on the boot clock, and one that does not has a test of its own |
 | T51 | `TestASnapshotOfEveryDeviceIsNoticed` (B8), and the marked tests of C10, G7, B7 and G10 | They never passed. Their successors are ordinary tests of what can be known |
 | T52 | Five tests of guessed callees, and `TestTheCallsToACalleeThatIsDownCountForIt` | They asked for the guess. `TestAnUnansweredCallCountsForWhatItsSpanNames` has their kinds of peer. One deletion lost a right answer: `TestANewVersionsEmptyPollsAreNoMessages` now gets 11 messages for 1, with no mark. That is part of [F21](F21-receive-counts-twice.md), which is open |
-| T53 | The other tests of calls | Stricter: they name each call from `(caller not seen)`. F6's marked test passes only because its server gained a tag. A bare one is still not joined, as `docs/internals/model.md` says |
+| T53 | The other tests of calls | Stricter: they name each call from `(caller not seen)`. F6's marked test passes only because its server gained a tag. A bare one is still not joined, as `docs/model.md` says |
 | T54 | Three tests of another installation's files (B19) | Folders are now refused, which real processes test. A single file that is copied into a node's own folder was caught before, and is not now |
 | T55 | `internal/model/attrs` (H8) | The digest pinned wrong values, so it had to go. Exact values are now compared with the model's counts. No test pins which span gets which value, and a search of a pooled value must now find nothing |
 | T56 | Resends (C8), lost windows (N1), values by window (N3), `selects` in `internal/model/regen` (P2), functions (N5), profiles without a time (N2), credentials (N4), tokens and listening (E6), offenders and traits (G10, H2) | Each follows its fix. A bound on durations now takes a span's whole bucket, and the fuzz test of intake takes a request with credentials as it was blanked |
@@ -116,45 +114,8 @@ Every deleted or changed line of a test, of a harness and of `scripts/test` was 
 - `scripts/test` and `scripts/races` run every test that the release's script ran, with the detector wherever it had it. `internal/center/query` now gets one processor under it, and packages in real time get four, where both had all.
   For an hour, a pattern that was not anchored left out every package whose tests import the voters. Its author found that, and reading the script had not shown it; the lists of packages were then compared.
 - The scripts of faults and the drills changed only to use TLS.
-- `TestRealCapturesThroughCollectorsWhileNodesAreKilled` is new. Its first draft denied every flag, which was wrong: `docs/internals/model.md` says that a shard that restarts flags `joins of cut trees`. It allows that flag alone, and wants exact counts.
+- `TestRealCapturesThroughCollectorsWhileNodesAreKilled` is new. Its first draft denied every flag, which was wrong: `docs/model.md` says that a shard that restarts flags `joins of cut trees`. It allows that flag alone, and wants exact counts.
   It would not notice that flag in a window before the first kill, and `check` skips the edges of a flagged service.
-
-## Changes since c298602d
-
-These came with the redesigns of the commit, admission, shared values, joins, history and search. A model that wrote none of them read every deleted or changed line, and every line that was added to an existing test.
-
-**Still looser.**
-
-| | Test | Change, and what the old lines do now |
-|---|---|---|
-| T57 | `TestALateSpanInItsFlatParentsServiceMarksNoOtherCaller` | Its flat late spans now have the flag that says that their parent is local. Without it, an unrelated service's calls are marked. The shard used to remember the parent, and a flat fragment has no key by which the center could find it. Counts are right. **Strict again** since [F29](F29-flat-late-span-marks-all.md), which keeps that key |
-
-T40 was tried again, and 40,000 bytes still keep nine windows.
-
-**Looser without need, and strict again.**
-
-| | Test | What had been dropped |
-|---|---|---|
-| T58 | The oracle of `internal/edge/segment` | It forgot a lost segment at its drop. The old lines fail, since such a segment may now return longer ([A25](A25-node-returns-after-declare-lost.md)). It now allows only that: the segment must be reopened, keep the frames that were read, and say how far they went. 100 seeds pass, and a keeper that forgets the offset fails |
-| T59 | `TestSegmentsThatWereDeclaredLostCountWhenTheirNodesReturn` | It is new, and its allowance of a twentieth is stricter than the simulation's oracle, which has no upper bound for such windows. But it passed when returned segments were read from their start. An exact test without resends was added, and found [C16](C16-reread-after-lost-fingerprints.md) |
-| T60 | `TestOnlyTheOffenderIsCoarsened` | Its budgets are shares of a model whose parts changed size, and the old formulas fail. The first budget fell from 255,286 to 235,553 bytes, but the second rose from 179,856 to 187,788. It is now 178,398 |
-| T61 | `TestTheKeysOfAFleetsMinuteDoNotCollide`, and two tests of what a busy shard remembers | They went with the shard's memory of spans. The first is back, line for line. The others' workloads are in `TestASmallBusyShardJoinsSpansThatComeWindowsApart`, which wants a join where a flag was enough |
-| T62 | `TestCallsWhoseKeysWereGivenUpAreMarkedAtBothEnds` | It had gained a minute's wait. Without that it passed 400 runs of 400 |
-
-**Changed with the design.**
-
-| | Tests | Verdict |
-|---|---|---|
-| T63 | `TestSumsThatOutlivedTheirModelsAreRecovered` | As strict for answers. T43's wait is back, but after the counts are compared. It only lets a model that was recovered too expire again. Without it, 5 runs of 30 find that model |
-| T64 | `TestABurstIsTakenWholeAndALimitEndsSoonAfterAFlood`, in place of T16's test | Stricter. It has the same loads and bounds, on a shard that is a fifth as fast, and the limit must end in 10 s. The limit by memory that the old test asked for is gone by design. `TestAWindowOfAnySizeFitsTheIndexsMemory` and `TestAShardOutOfMemoryPushesBackUntilItsSeal` cover memory. The controller's other tests keep their bounds |
-| T65 | `deliverFlat`'s filler, `fitTenants`' baggage, and `fragments` in `internal/link` | As strict. The first two grew so that a shard still runs out of room: with the old sizes nothing is given up, and the tests fail for lack of a flag. The third keeps a model's bytes, by which the time limits go |
-| T66 | `querytest.Fit`, which keeps keys only if a trace looks cut | As strict. Its models have no reserve, so they would now hold a key for every span, which no edge's model does. With those keys, two tests of retention by size fail |
-| T67 | `CrossRegion` in the tests of `internal/model/regen`, and the deleted tests of claims and doubts | As strict. Every edge sets it. Seven cases that wanted a flag or a mark now want the join. `TestSpansWhoseKeysCollideAreNotJoined` covers ids that hash alike |
-| T68 | `leadOf` in the naive count of calls (P12), brokers as a dimension (P12), `takenBy` in `internal/center/webui` (P13), roll-ups that are now ignored, and A12's marked test | Each follows its fix, and compares the same answers. By the new `leadOf`, a query from another query's callback counts with it, as `docs/reference/promql.md` says. A12's asked for a refusal, and `TestMonthsOfHistory` wants the history kept |
-| T69 | `FuzzDamagedStages` | As strict. It damages a slot's report, which is all that the leader now reads. The rest is damaged in the finished file |
-| T70 | `TestTheSameRequestCountsOnceAfterItsRegionLostEveryDisk`, which is new | Its first version waited 30 s after cutting the link, and it now waits 45. A region now refuses such a request for 20 s before it takes the link for cut, and the test also restarts the shipper. It gained two resends that must count once |
-
-The tests of C8, D19, D22, D47, F21, F26 and H6 lost only their marks as known bugs. `commit.pml` only renamed a clause, and no case in `test/models/run` went. No gate of `fidelity` changed.
 
 ## What became limits
 
@@ -165,21 +126,11 @@ The same model was asked whether any system could fix these.
 | Snapshots of every device, with one region (B8) | None could. Every byte is as after a power cut |
 | Work that comes after a real trace was fetched | None could. A trace has no end marker |
 | A resend in another batch after two days | Every system with a finite disk has such a horizon. Two days is our choice |
-| A resend after every copy of its fingerprints was lost (C10) | None could for another batch. The same request could be known, and now is, by the digests at the center |
+| A resend after every copy of its fingerprints was lost (C10) | None could for another batch. **The same request could be known**, if the digests of requests went to the center with each model, at about 0.1 Mbit/s. That was proposed and not built |
 | Pairs of values that are counted apart | None could within the link's budget, when many keys are independent. It is the price of shipping a model, and a system that ships spans does not pay it |
-| A model with both replayed and new data (A10) | It could be fixed, and [has been](A24-model-with-replayed-and-new-data.md) |
+| A model with both replayed and new data (A10) | **It could be fixed**, by sealing the two kinds apart wherever the region knows that it replays. Until then it hides acknowledged spans, in marked windows |
 | A segment that is older than the fingerprints reach (A7) | None could count it exactly. The file is kept and the windows are marked |
-| A segment whose node returns after `declare-lost` (A7) | It could be fixed, and [has been](A25-node-returns-after-declare-lost.md) |
-| A resend that only the center could recognise, while the link is cut (C8) | A choice. The region could refuse every request of that age until the link is back, and would then lose those whose senders give up |
-| The latency of a cause with under 200 spans (H6) | The gate was always for larger causes. Smaller ones were once listed with the bug, and no fix was tried |
+| A segment whose node returns after `declare-lost` (A7) | **It could be fixed** while the fingerprints reach, as for a longer copy. The operator has given it up, and the windows are marked |
 
-**Tests.** None is expected to fail. T1 is a limit in `docs/reference/promises.md`: 36% of a workload's regenerated spans have a pair of values that never came together, where the gate allows 0.5%.
+**Tests.** None is expected to fail. T1 is a limit in `docs/promises.md`: 36% of a workload's regenerated spans have a pair of values that never came together, where the gate allows 0.5%.
 `TestNoSearchVouchesForValuesThatNeverCameTogether` in `internal/model/values` checks that no search returns a span for such a pair.
-
-**A set-up that had become marginal.** `TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile` halved a node's budget so that its fingerprints would fill it, and failed 15 runs of 27.
-In one failure the budget was 98.7 KB, stored files took 77, and idle segments 21 to 25. So the node took new data in a dip, long before any fingerprint had expired, and was over its budget again at the end.
-The budget is now a third, and 30 runs of 30 pass with the same assertions and limits. We first tried a margin that a node must have before it takes data again; with that, all 12 runs failed. We did not find which change made the set-up marginal.
-It has half the budget again since [D65](D65-node-at-its-disk-budget.md) was fixed.
-
-**Later changes.** `TestAFloodOfFragmentsKeepsBoundedKeys` now expects a flooded service to give up its bands and shared values too, flagged. Three simulations of months of history run without the race detector.
-The drills start each process in a session of its own, which gives their threads of low priority more CPU on a busy machine.

@@ -24,5 +24,5 @@ An older one that covers such a window is passed over and made again.
 
 **Cost.** Under load, the first and last windows of a gap nearly always get a few spans from their neighbours. They are now drawn as low traffic with a warning, as an outage is, and not as a gap.
 
-**Tests.** `TestSpansThatWereQueuedDuringARebuildShowInTheirWindows` and `TestARollUpThatLacksALostWindowIsIgnoredAndDeleted` in `internal/center/ledger`,
+**Tests.** `TestSpansThatWereQueuedDuringARebuildShowInTheirWindows` and `TestARollUpThatLacksALostWindowIsMadeAgain` in `internal/center/ledger`,
 and `TestSpansThatWereQueuedInALostWindowAreDrawnWithAWarning` in `internal/center/prom`.

@@ -58,7 +58,5 @@ In one of the two runs, the window before the flood lost attribute counts, which
 **What is left.** Intake still outranks the merge, which got 7 to 10 s of each flooded minute. Admission acts a window late, so the first window had 45 million spans, and nearly every service was flagged.
 Fingerprints, the memory for joins and the dictionaries are still all in memory, and the live heap still came within a tenth of the limit. Floods of over three minutes were not run.
 
-**Later.** [Owners now store their own slots](../stored-slots.md), so the leader holds no bodies and no model, and the shipper only names.
-
 **Tests.** `TestWhatWaitsForACommitGoesToTheDisk` in `test/sim`, with a disk that works, that cannot be written and that cannot be read back. `TestTheTracesThatOutlastAPeakDoNotKeepItsMemory` in `internal/edge/shard`,
 `TestTheCollectorHasRoomWhileTheWholeLimitIsLive` in `internal/node`, and those of `internal/base/scratch`. No test in the suite floods real processes.

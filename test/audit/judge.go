@@ -97,15 +97,15 @@ func (r *Record) index() map[cell][]*Item {
 	return cells
 }
 
-// lostShared is the one loss that touches no count, percentile or call, and so excuses nothing.
-const lostShared = "values shared within a trace"
+// lostTraits is the one loss that touches no count, percentile or call, and so excuses nothing.
+const lostTraits = "values shared within a trace"
 
 func (r *Record) declaredErrors() map[cell]float64 {
 	declared := map[cell]float64{}
 	for _, p := range r.Polls {
 		for _, w := range p.Windows {
 			for _, c := range w.Coarsened {
-				if slices.Equal(c.GaveUp, []string{lostShared}) {
+				if slices.Equal(c.GaveUp, []string{lostTraits}) {
 					continue
 				}
 				at := cell{region: w.Region, service: c.Service, start: w.Start.UnixNano()}

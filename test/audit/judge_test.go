@@ -171,9 +171,9 @@ func TestDoctoredViews(t *testing.T) {
 		"unjoined calls in a flagged window": {"", func(r *Record) { joined(178)(r); r.Polls[final].Windows[0].Coarsened = []Coarsening{{Service: "shop"}} }},
 		"a row twice":                        {NeverMore, func(r *Record) { r.answer(1, 0, operationsView).Rows = slices.Repeat(honestRows(operationsView), 2) }},
 		"p50 off beside an absent span":      {BoundedError, func(r *Record) { addSpan(r, time.Time{}); r.row(0, exportView).P50 /= 2 }},
-		"unjoined calls in a window that lost only shared values": {NothingLost, func(r *Record) {
+		"unjoined calls in a window that lost only traits": {NothingLost, func(r *Record) {
 			joined(178)(r)
-			r.Polls[final].Windows[0].Coarsened = []Coarsening{{Service: "shop", GaveUp: []string{lostShared}}}
+			r.Polls[final].Windows[0].Coarsened = []Coarsening{{Service: "shop", GaveUp: []string{lostTraits}}}
 		}},
 		"an error that a window declares": {"", func(r *Record) {
 			r.Polls[final].Windows[0].Coarsened, r.row(0, exportView).P50 = []Coarsening{{Service: "shop", Error: 0.1}}, 28*time.Millisecond

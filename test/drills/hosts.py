@@ -9,23 +9,13 @@ LINK = [(EDGES + ".0/24", CENTERS + ".0/24")]
 RECOVERY = 180  # seconds after the last fault, and the oldest that data may then be
 
 
-def too_old(start, applied, last_fault, outages):
-    """Says whether a window showed too late. outages has the start and the end of each fault during which no system could have delivered,
-    such as a cut of the link. Their time does not count, unless the window was applied long after the last fault."""
-    excused = sum(max(0, min(end, applied) - max(begin, start)) for begin, end in outages) if applied <= last_fault + RECOVERY else 0
-    return applied - start - excused > RECOVERY
-
-
-def arguments(doc, more=lambda parser: None):
+def arguments(doc):
     p = argparse.ArgumentParser(description=doc, formatter_class=argparse.RawDescriptionHelpFormatter)
     p.add_argument("--tracefold", required=True, type=os.path.abspath, help="the binary")
     p.add_argument("--audit", required=True, type=os.path.abspath, help="the binary of test/audit/cmd")
     p.add_argument("--cores", required=True, nargs="+", help="each edge's cores, such as 0,1 2,3 4,5")
     p.add_argument("--out", required=True, type=os.path.abspath, help="a new folder for logs and records")
     p.add_argument("--in-memory", type=int, default=0, help="how many edges have their disk in memory, if the machine's own is too small or slow for all")
-    p.add_argument("--set", action="append", default=[], metavar="LINE", help="a line for each edge's node.yaml, such as 'recall_bytes: 128MiB', which keeps its ring from filling a disk in memory")
-    p.add_argument("--pprof", action="store_true", help="keep each edge's CPU and heap profiles of each minute")
-    more(p)
     args = p.parse_args()
     if not os.environ.get("IN_DRILL"):
         os.execvpe("unshare", ["unshare", "-nm", sys.executable, "-u", *sys.argv], dict(os.environ, IN_DRILL="1"))
@@ -80,17 +70,9 @@ class Node(Host):
         self.role, self.prefix, self.disk, self.dir = role, prefix, disk, f"{site.out}/site/{name}"
         self.data, self.image = self.dir + "/data", f"{site.out}/{'memory' if in_memory else 'disks'}/{name}"
         self.url = f"https://{ip}:{4318 if role == 'edge' else 7400}"
-        if role == "edge":
-            self.configure(site.args.set)
         os.mkdir(self.data)
         self.format()
         self.boot()
-
-    def configure(self, settings):
-        names = tuple(line.split(":")[0] + ":" for line in settings)
-        kept = [line for line in open(self.dir + "/node.yaml").read().splitlines() if not line.startswith(names)]
-        with open(self.dir + "/node.yaml", "w") as out:
-            print(*kept, *settings, sep="\n", file=out)
 
     def format(self):
         open(self.image, "w").close()
@@ -163,19 +145,18 @@ class Site:
         sys.exit("the nodes did not start")
 
     def spawn(self, log, words, **options):
-        """Linux divides busy cores among sessions first, so in its own a node's low-priority threads do not starve behind other programs."""
         with open(f"{self.out}/{log}.log", "a") as out:
-            self.children.append(subprocess.Popen([str(w) for w in words], stdout=out, stderr=out, start_new_session=True, **options))
+            self.children.append(subprocess.Popen([str(w) for w in words], stdout=out, stderr=out, **options))
         return self.children[-1]
 
     def token(self, name):
         return open(f"{self.out}/site/clients/{name}.token").read().strip()
 
-    def get(self, node, path, token="monitor", timeout=5):
+    def get(self, node, path, token="monitor"):
         request = urllib.request.Request(node.url + path, headers={"Authorization": "Bearer " + self.token(token)})
         try:
             secure = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.ca))
-            return urllib.request.build_opener(urllib.request.ProxyHandler({}), secure).open(request, timeout=timeout).read()
+            return urllib.request.build_opener(urllib.request.ProxyHandler({}), secure).open(request, timeout=5).read()
         except OSError:
             return None
 
@@ -216,9 +197,9 @@ class Site:
     def wipe(self, nodes, seconds):
         self.power(nodes, seconds, wipe=True)
 
-    def load(self, name, seconds, parts, *flags, edges=None):
+    def load(self, name, seconds, parts, *flags):
         """Starts one load as several processes, since each generates its traffic on one core. Together they have the usual requests in flight."""
-        return [self.spawn(f"{name}{i}", [*self.senders.enter, self.args.tracefold, "load", *(f"--edge=r1={n.ip}" for n in edges or self.edges), "--token", self.token("ingest-r1"), "--ca", self.ca,
+        return [self.spawn(f"{name}{i}", [*self.senders.enter, self.args.tracefold, "load", *(f"--edge=r1={n.ip}" for n in self.edges), "--token", self.token("ingest-r1"), "--ca", self.ca,
                                           f"--part={i}", f"--parts={parts}", f"--in-flight={2048 // parts}", f"--duration={seconds}s", "--seconds",
                                           f"--record={self.out}/{name}{i}.rec", *flags]) for i in range(parts)]
 
@@ -236,39 +217,20 @@ class Site:
                     with open(f"{self.out}/{node.name}.jsonl", "a") as out:
                         print(json.dumps(dict(at=time.time(), **node.use(), **ours)), file=out)
                 time.sleep(10)
-
-        def profile(node):
-            time.sleep(60 - time.time() % 60)
-            while True:
-                name = f"{self.out}/{time.strftime('%H%M', time.gmtime())}-{node.name}"
-                for path, ending in (("profile?seconds=58", ".pprof"), ("heap", ".heap")):
-                    if pprof := self.get(node, "/debug/pprof/" + path, timeout=90):
-                        with open(name + ending, "wb") as out:
-                            out.write(pprof)
-                time.sleep(-time.time() % 60 * (time.time() % 60 > 5) + 0.1)
-
         for node in self.edges:
-            for job in (run, profile) if self.args.pprof else (run,):
-                threading.Thread(target=job, args=[node], daemon=True).start()
+            threading.Thread(target=run, args=[node], daemon=True).start()
 
-    def windows(self):
-        """Prints and returns those that are applied, each with its age by then."""
-        applied = [w for w in json.loads(self.get(self.centers[0], "/tracefold/v1/windows", "query"))["windows"] if w["state"] == "applied"]
-        for w in applied:
-            w["age"] = unix(w["applied_at"]) - unix(w["start"])
-            flags = collections.Counter(what for s in w.get("coarsened_services") or [] for what in s["gave_up"])
-            say(w["start"], f"{w['spans']} spans, {w['model_bytes'] / 1e6:.1f} MB, {w['age']:.0f} s old", w.get("incomplete") or "", dict(flags) or "")
-        return applied
-
-    def check(self, *flags):
-        """Holds the center to the senders' records, and returns the exit status."""
-        return self.spawn("check", [self.args.tracefold, "check", "--center", self.centers[0].url, "--token", self.token("query"), "--ca", self.ca,
-                                    "--max-error=0.011", *flags, *glob.glob(self.out + "/*.rec")]).wait()
-
-    def judge(self, last_fault, senders, outages):
+    def judge(self, last_fault, senders):
         """Waits for the senders, and returns what failed."""
         failed = [f"sender {i + 1}" for i, sender in enumerate(senders) if sender.wait()]
-        failed += ["the age of " + w["start"] for w in self.windows() if too_old(unix(w["start"]), unix(w["applied_at"]), last_fault, outages)]
+        for w in json.loads(self.get(self.centers[0], "/tracefold/v1/windows", "query"))["windows"]:
+            if w["state"] == "applied":
+                age = unix(w["applied_at"]) - unix(w["start"])
+                say(w["start"], f"{w['spans']} spans, {w['model_bytes'] / 1e6:.1f} MB, {age:.0f} s old", w.get("incomplete", ""))
+                if age > RECOVERY and unix(w["applied_at"]) > last_fault + RECOVERY:
+                    failed.append("the age of " + w["start"])
         ended = datetime.datetime.fromtimestamp(last_fault, datetime.timezone.utc).isoformat()
-        failed += ["judge"] * bool(self.spawn("judge", [self.args.audit, "judge", "--last-fault", ended, self.out + "/audit.json.gz"]).wait())
-        return failed + ["check"] * bool(self.check("--other-senders", "--max-age=1h"))  # age is judged above
+        judges = dict(judge=[self.args.audit, "judge", "--last-fault", ended, self.out + "/audit.json.gz"],
+                      check=[self.args.tracefold, "check", "--center", self.centers[0].url, "--token", self.token("query"), "--ca", self.ca, "--other-senders",
+                             "--max-error=0.011", "--max-age=1h", *glob.glob(self.out + "/*.rec")])  # age is judged above
+        return failed + [name for name, words in judges.items() if self.spawn(name, words).wait()]

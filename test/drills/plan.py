@@ -12,19 +12,16 @@ SECONDS = 1390
 
 with Site(arguments(__doc__), centers=3, disk=8 << 30) as site:
     site.watch()
-    began, outages = time.time(), []
+    began = time.time()
     senders = site.load("load", SECONDS, 3, "--rate=300000", "--seed=32", "--retry-for=15m") + [site.audit(SECONDS)]
 
     def strike(offset, second, kind, who, length):
         time.sleep(began + offset + int(second) - time.time())
         say(kind, who, length)
-        struck = time.time()
         getattr(site, kind)([(site.edges if who[0] == "e" else site.centers)[int(n) - 1] for n in who[1:]], int(length))
-        if kind == "link" or who in ("e123456", "c123"):
-            outages.append((struck, time.time()))
         return time.time()
 
     faults = [(600 * i, *fault.split()) for i, half in enumerate(HALVES) for fault in half.split(";")]
-    failed = site.judge(max(ThreadPool(len(faults)).starmap(strike, faults, chunksize=1)), senders, outages)
+    failed = site.judge(max(ThreadPool(len(faults)).starmap(strike, faults, chunksize=1)), senders)
     say("failed:" if failed else "passed", *failed)
 sys.exit(bool(failed))

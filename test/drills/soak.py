@@ -27,6 +27,6 @@ with Site(arguments(__doc__), centers=1, disk=3 << 29) as site:
     last_fault = time.time()
     at(37, "link healed")
     at(43, "at rest")
-    failed = site.judge(last_fault, senders, [(last_fault - 20 * 60, last_fault)])
+    failed = site.judge(last_fault, senders)
     say("failed:" if failed else "passed", *failed)
 sys.exit(bool(failed))

@@ -76,7 +76,6 @@ func TestARegionRecoversFromALongClockStepWithinThreeMinutes(t *testing.T) {
 
 // Once the center has spoken, the region needs it no more, even across a power loss.
 func TestAClockStepThatTheCenterDeniesIsNotFollowed(t *testing.T) {
-	t.Parallel()
 	t.Run("link cut", func(t *testing.T) { restartAfterADeniedStep(t, true) })
 	t.Run("link up", func(t *testing.T) { restartAfterADeniedStep(t, false) })
 }

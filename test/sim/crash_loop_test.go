@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/store"
 	"tracefold/internal/testenv"
@@ -46,12 +46,12 @@ func (w *world) killInTurn(kills int, each func()) {
 }
 
 // records returns the region's records as the first edge sees them.
-func (w *world) records() *position.Snapshot {
+func (w *world) records() *cut.Snapshot {
 	ctx, stop := context.WithTimeout(w.t.Context(), time.Minute)
 	defer stop()
-	view := position.NewView()
+	view := cut.NewView()
 	go view.Follow(ctx, w.edges[0].member.Load()) //nolint:errcheck // then Await fails
-	snap, err := view.Await(ctx, func(*position.Snapshot) bool { return true })
+	snap, err := view.Await(ctx, func(*cut.Snapshot) bool { return true })
 	w.must(err)
 	return snap
 }
@@ -97,13 +97,13 @@ func TestACheckpointThatCannotBeReadIsReplayed(t *testing.T) {
 		ctx, stop := context.WithCancel(w.t.Context())
 		defer stop()
 		var stoodIn atomic.Bool
-		view, etcd := position.NewView(), w.edges[0].member.Load()
-		go view.Follow(ctx, etcd)                            //nolint:errcheck // then nothing stands in
-		go view.Await(ctx, func(s *position.Snapshot) bool { //nolint:errcheck // only ctx ends it
+		view, etcd := cut.NewView(), w.edges[0].member.Load()
+		go view.Follow(ctx, etcd)                       //nolint:errcheck // then nothing stands in
+		go view.Await(ctx, func(s *cut.Snapshot) bool { //nolint:errcheck // only ctx ends it
 			for _, c := range s.Checkpoints {
 				_, _ = etcd.Txn(ctx, nil, store.DeleteOp(c.Name))
 			}
-			if slices.ContainsFunc(s.State.Assignments, func(t position.Assignment) bool { return t.Session == position.FromCheckpoint }) {
+			if slices.ContainsFunc(s.State.Tenures, func(t cut.Tenure) bool { return t.Session == cut.FromCheckpoint }) {
 				stoodIn.Store(true)
 			}
 			return false
@@ -125,13 +125,9 @@ func TestACheckpointThatCannotBeReadIsReplayed(t *testing.T) {
 // The death that calls for checkpoints may be that of etcd's leader.
 func TestCheckpointsAreMadeThoughEtcdFailsAtFirst(t *testing.T) {
 	simulate(t, 70, 4, func(c *config.Node) { minuteWindows(c); c.ShardRate = 2000 }, func(w *world) {
-		death := time.Now().Truncate(time.Minute).Add(3*time.Minute + w.cfg.Grace - time.Second)
-		time.Sleep(20 * time.Second)
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(2*time.Minute + w.cfg.Grace - time.Second)))
 		leading := w.holder(leader.Role)
 		others := slices.DeleteFunc(slices.Clone(w.edges[1:]), func(m *machine) bool { return m == leading })
-		others[1].crash() // a first death calls for none
-		others[1].start()
-		time.Sleep(time.Until(death))
 		others[0].crash()
 		leading.etcd.SetFault(func(name string, _ bool) error {
 			if name != leading.cfg.Name {

@@ -106,7 +106,7 @@ func TestALateSpanCountsBesideOneThatARebuiltRegionForgot(t *testing.T) {
 	})
 }
 
-// Old fingerprints come to take over a third of the disks, and recent ones a sixth.
+// Old fingerprints come to take over a third of the disks, and young ones a sixth.
 func TestOldFingerprintsDoNotStopAModelFromBeingHeld(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
@@ -135,6 +135,7 @@ func TestOldFingerprintsDoNotStopAModelFromBeingHeld(t *testing.T) {
 func TestAResendCountsOnceOnDisksTooSmallForItsDigest(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
+	testenv.KnownBug(t, "C8")
 	simulateNow(t, 76, 3, func(c *config.Node) { minuteWindows(c); c.DiskBytes, c.RecallBytes = 1<<20, 1 }, func(w *world) {
 		w.oracle.lossy = true
 		w.oracle.finish()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -30,7 +29,6 @@ import (
 // sentSpan is the oracle's whole knowledge of a span.
 type sentSpan struct {
 	trace, id, parent uint64
-	service           string // "shop" if it is empty; the same for all of a batch
 	name              string
 	start, end        time.Time
 	failed            bool
@@ -169,7 +167,7 @@ func (o *oracle) offer(ctx context.Context, m *machine, spans []*sentSpan) (acke
 func marshal(spans []*sentSpan) []byte {
 	td := ptrace.NewTraces()
 	rs := td.ResourceSpans().AppendEmpty()
-	rs.Resource().Attributes().PutStr("service.name", cmp.Or(spans[0].service, "shop"))
+	rs.Resource().Attributes().PutStr("service.name", "shop")
 	list := rs.ScopeSpans().AppendEmpty().Spans()
 	for _, s := range spans {
 		out := list.AppendEmpty()
@@ -202,9 +200,9 @@ type window struct {
 	Services []model.Coarsened `json:"coarsened_services"`
 }
 
-// lostOnlyShared reports whether all that the window gave up, if anything, has no bearing on its percentiles.
-func (w window) lostOnlyShared() bool {
-	return !slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyShared() })
+// lostOnlyTraits reports whether all that the window gave up, if anything, has no bearing on its percentiles.
+func (w window) lostOnlyTraits() bool {
+	return !slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyTraits() })
 }
 
 func (w window) marked(reason string) bool {
@@ -374,7 +372,7 @@ func (o *oracle) checkFinal(w window) int {
 		if _, sent := most[op.Operation]; !sent {
 			t.Errorf("%+v: %s was never sent", w, op.Operation)
 		}
-		if !admits && w.lostOnlyShared() && !o.mayCountTwice(w) {
+		if !admits && w.lostOnlyTraits() && !o.mayCountTwice(w) {
 			o.checkPercentiles(w, op.Operation, op.Count, map[float64]float64{0.5: op.P50, 0.99: op.P99})
 		}
 	}

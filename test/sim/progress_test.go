@@ -10,9 +10,9 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/leader"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
@@ -33,7 +33,6 @@ func (w *world) requireFresh(within time.Duration) {
 }
 
 func TestAHungDiskStopsNoRegion(t *testing.T) {
-	t.Parallel()
 	for name, hangs := range map[string]func(vfs.Op, string) bool{
 		"reads of segments": func(op vfs.Op, name string) bool { return op == vfs.OpRead && strings.HasPrefix(name, "segments") },
 		"everything":        func(vfs.Op, string) bool { return true },
@@ -68,7 +67,7 @@ func TestSegmentsThatAreAwayStopNoIntake(t *testing.T) {
 		refuseWrites("segments/", stay...)
 		time.Sleep(3 * time.Minute)
 		w.awaitSeal()
-		time.Sleep(30 * time.Second) // so the new assignments replay what only those nodes hold
+		time.Sleep(30 * time.Second) // so the new tenures replay what only those nodes hold
 		crashAll(gone...)
 		for _, m := range stay {
 			m.disk.SetFault(nil)
@@ -136,7 +135,7 @@ func TestAbsentFingerprintsKeepNoSegments(t *testing.T) {
 func poisonedProfile(w *world, samples int64) []byte {
 	p, err := stacks.ParseFolded(fmt.Appendf(nil, "main;work %d\n", samples), stacks.Meta{Labels: map[string]string{"service_name": "poison"}})
 	w.must(err)
-	format := codec.Format{Magic: "TFpr", Version: codec.VersionOf(p.Body)}
+	format := codec.Format{Magic: "TFpr", Version: 3}
 	body, err := format.Unwrap(p.Body)
 	w.must(err)
 	body[len(body)-1]++
@@ -144,7 +143,6 @@ func poisonedProfile(w *world, samples int64) []byte {
 }
 
 func TestAServiceThatCannotBeEncodedKeepsItsCounts(t *testing.T) {
-	t.Parallel()
 	// The model first merges a service's profiles at its owner, at the shard's seal, or as they come.
 	for _, profiles := range []int{1, 2, 14} {
 		t.Run(fmt.Sprint(profiles, " profiles"), func(t *testing.T) {
@@ -192,9 +190,9 @@ func offeredBytes(t *testing.T, seed uint64) (rate float64) {
 		time.Sleep(80 * time.Second)
 		ctx, cancel := context.WithTimeout(context.Background(), measure)
 		defer cancel()
-		view, sizes := position.NewView(), map[uint64]int64{}
+		view, sizes := cut.NewView(), map[uint64]int64{}
 		go view.Follow(ctx, w.edges[0].member.Load()) //nolint:errcheck // then nothing is counted
-		_, _ = view.Await(ctx, func(s *position.Snapshot) bool { sizes[s.Last().Seq] = s.Last().Bytes(); return false })
+		_, _ = view.Await(ctx, func(s *cut.Snapshot) bool { sizes[s.Last().Seq] = s.Last().Bytes(); return false })
 		for _, size := range sizes {
 			rate += float64(size) / float64(len(sizes))
 		}
@@ -292,14 +290,14 @@ func TestAModelThatLacksSpansIsNeverCommitted(t *testing.T) {
 func TestANodeWhoseShardIsStuckLosesItsPartitions(t *testing.T) {
 	simulate(t, 27, 4, minuteWindows, func(w *world) {
 		time.Sleep(2 * time.Minute)
-		view, stuck := position.NewView(), w.edges[3]
+		view, stuck := cut.NewView(), w.edges[3]
 		go func() { _ = view.Follow(w.edges[0].member.Load().Context(), w.edges[0].member.Load()) }()
 		holds := func(stalled time.Duration) bool {
 			leader.ServeReports(stuck.peer, func() leader.Report {
 				return leader.Report{Progress: shard.Progress{Stalled: stalled}, Heard: view.Current().Seq()}
 			})
 			time.Sleep(10 * time.Second)
-			return slices.ContainsFunc(view.Current().State.Assignments, func(t position.Assignment) bool { return t.Node == stuck.cfg.Name })
+			return slices.ContainsFunc(view.Current().State.Tenures, func(t cut.Tenure) bool { return t.Node == stuck.cfg.Name })
 		}
 		if slow, hung := holds(30*time.Second), holds(time.Minute); !slow || hung {
 			w.t.Errorf("it has partitions while it is slow: %v; and while it is stuck: %v", slow, hung)

@@ -19,7 +19,6 @@ import (
 	"tracefold/internal/base/memory"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center"
-	"tracefold/internal/center/bucket"
 	"tracefold/internal/edge"
 	"tracefold/internal/node"
 	"tracefold/internal/node/config"
@@ -50,7 +49,7 @@ func someSeeds(n int) (list []uint64) {
 	return list
 }
 
-// world is one region and its center, and perhaps a second region.
+// world is one region and its center.
 type world struct {
 	t       *testing.T
 	rng     *rand.Rand // for the test's own goroutine, whose draws must not depend on what the system does
@@ -58,9 +57,7 @@ type world struct {
 	network *peer.Mem
 	ca      *pki.Authority
 	edges   []*machine
-	abroad  []*machine // the edges of the second region
 	center  *machine
-	bucket  bucket.Bucket // the center's, or nil
 	oracle  *oracle
 	script  []string    // the faults, with their times
 	mayStop atomic.Bool // nodes may stop by themselves
@@ -98,7 +95,7 @@ func simulateNow(t *testing.T, seed uint64, edges int, tune func(*config.Node), 
 			tune(&w.cfg)
 		}
 		time.Sleep(time.Duration(w.rng.Int64N(int64(time.Minute))))
-		w.build(edges, 0)
+		w.build(edges)
 		defer w.stop()
 		for _, m := range append(w.edges, w.center) {
 			m.start()
@@ -108,7 +105,7 @@ func simulateNow(t *testing.T, seed uint64, edges int, tune func(*config.Node), 
 	})
 }
 
-func (w *world) build(edges, abroad int) {
+func (w *world) build(edges int) {
 	host := func(name string) cluster.Host {
 		return cluster.Host{Peer: name + ":1", HTTP: name + ":2", Link: name + ":3"}
 	}
@@ -116,24 +113,15 @@ func (w *world) build(edges, abroad int) {
 	for i := range edges {
 		layout.Regions[0].Edges = append(layout.Regions[0].Edges, host(fmt.Sprint("e", i)))
 	}
-	if abroad > 0 {
-		layout.Regions = append(layout.Regions, cluster.Region{Name: "r2"})
-	}
-	for i := range abroad {
-		layout.Regions[1].Edges = append(layout.Regions[1].Edges, host(fmt.Sprint("f", i)))
-	}
 	var err error
 	w.ca, err = pki.NewAuthority()
 	w.must(err)
-	etcd := map[string]*coord.Mem{pki.Center: coord.NewMem(1), pki.Edge: coord.NewMem(edges), "r2": coord.NewMem(abroad)}
+	etcd := map[string]*coord.Mem{pki.Center: coord.NewMem(1), pki.Edge: coord.NewMem(edges)}
 	for _, cfg := range layout.Nodes() {
 		m := &machine{w: w, cfg: cfg, etcd: etcd[cfg.Role], disk: vfs.NewMem()}
-		switch {
-		case cfg.Role == pki.Center:
+		if cfg.Role == pki.Center {
 			w.center = m
-		case cfg.Region == "r2":
-			m.etcd, w.abroad = etcd["r2"], append(w.abroad, m)
-		default:
+		} else {
 			w.edges = append(w.edges, m)
 		}
 	}
@@ -143,8 +131,6 @@ func (w *world) build(edges, abroad int) {
 	}
 	etcd[pki.Edge].NeedQuorum(voters...)
 }
-
-func (w *world) machines() []*machine { return append(slices.Concat(w.edges, w.abroad), w.center) }
 
 func (w *world) voters() []*machine { return w.edges[:len(w.edges[0].cfg.Voters)] }
 
@@ -164,7 +150,7 @@ func (w *world) must(err error) {
 
 func (w *world) stop() {
 	w.oracle.abort()
-	for _, m := range w.machines() {
+	for _, m := range append(w.edges, w.center) {
 		m.crash()
 	}
 	w.network.Heal()
@@ -216,7 +202,7 @@ func (m *machine) start() {
 
 func (m *machine) serve(ctx context.Context, env node.Env) error {
 	if m.cfg.Role == pki.Center {
-		return center.ServeWith(ctx, env, m.w.bucket)
+		return center.Serve(ctx, env)
 	}
 	e := edge.New(env)
 	m.edge.Store(e)

@@ -79,7 +79,7 @@ func (h *history) fit(region int) (windows []spool.Window) {
 			w.Notes = []spool.Note{{Reason: "the region pushed back", From: at(minute), To: at(minute + 1)}}
 		}
 		var err error
-		w.Model, w.SpanIndex, err = new(model.Link).Finish(cfg, budget, f.Seal())
+		w.Model, w.Reserve, err = new(model.Link).Finish(cfg, budget, f.Seal())
 		windows = append(windows, must(w, err))
 	}
 	return windows
@@ -119,28 +119,27 @@ type node struct {
 	routes *http.ServeMux
 }
 
-func (n node) Deliver(ctx context.Context, region string, sentWindows []link.SentWindow) error {
-	for i, p := range sentWindows {
+func (n node) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
+	for i, p := range parcels {
 		if n.has(lostModel, int(region[1]-'0'), int(p.Start.Sub(at(0))/time.Minute)) {
-			sentWindows[i].Model = nil
+			parcels[i].Model = nil
 		}
 	}
-	return n.Ledger.Deliver(ctx, region, sentWindows)
+	return n.Ledger.Deliver(ctx, region, parcels)
 }
 
 type cluster struct {
 	*history
-	limits  ledger.Limits // of the center nodes that start from now on
 	center  *linktest.Group
 	regions []linktest.Region
 	wans    []*linktest.WAN
 }
 
 func (h *history) start(t *testing.T) *cluster {
-	w, c := linktest.NewWorld(t), &cluster{history: h, limits: ledger.Limits{RetainModels: h.keeps(modelsExpire), RetainSums: h.keeps(sumsExpire)}}
+	settings := querytest.Within(ledger.Limits{RetainModels: h.keeps(modelsExpire), RetainSums: h.keeps(sumsExpire)})
+	settings.Window, settings.Regions = time.Minute, []string{"r0", "r1", "r2"}
+	w, c := linktest.NewWorld(t), &cluster{history: h}
 	c.center = w.NewGroup(pki.Identity{Role: pki.Center, Name: "center"}, 3, func(n *linktest.Node) {
-		settings := querytest.Within(c.limits)
-		settings.Window, settings.Regions = time.Minute, []string{"r0", "r1", "r2"}
 		own := node{ledger.New(n.Cluster, n.Store, settings), h, http.NewServeMux()}
 		engine := query.New(own.Ledger, n.Store, query.Limits{})
 		metrics := prom.New(engine, prom.Config{Window: time.Minute, Grace: grace})

@@ -1,4 +1,4 @@
-// What the routes of internal/center/analysis and internal/center/webui answer.
+// What the routes of internal/center/webui answer.
 
 /** RFC 3339. */
 export type Time = string;
@@ -339,10 +339,6 @@ export interface Profile {
   root: Frame;
   functions: FunctionTime[];
   versions: string[];
-  /** Empty if the whole service is shown, as when its samples name no operation. */
-  operation: string;
-  operations: string[];
-  caveats: string[];
 }
 
 export interface Answers {
@@ -360,8 +356,6 @@ export interface Answers {
   windows: Status & {
     bad_clocks: { service: string }[];
     strips: Strip[];
-    /** The steps to which the range is widened, for sums and for profiles and values. */
-    widened: { sums?: string; details?: string };
     calls: { region: string; start: Time; end: Time; reason?: string }[];
   };
   services: Lacks & { rows: Row[] };

@@ -6,7 +6,6 @@ import { clock, seconds } from "./format";
 import { AttributesPage } from "./pages/attributes";
 import { Overview } from "./pages/overview";
 import { ProfilePage } from "./pages/profile";
-import { SearchPage } from "./pages/search";
 import { ServicePage } from "./pages/service";
 import { TracePage } from "./pages/trace";
 import { Traces } from "./pages/traces";
@@ -14,7 +13,6 @@ import { TreesPage } from "./pages/trees";
 import { ValuesPage } from "./pages/values";
 import { Header } from "./parts/header";
 import { Notice } from "./parts/panel";
-import { SignedIn } from "./parts/user";
 import { cameBack, page, param, useNavigation, visit, type Page } from "./url";
 import { deliveries, progress, rangeProblem, ViewContext, viewOf } from "./view";
 import "uplot/dist/uPlot.min.css";
@@ -29,7 +27,6 @@ const pages: Record<Page, { title: string; Body: FunctionComponent; live?: boole
   values: { title: "By value", Body: ValuesPage },
   profile: { title: "Profile", Body: ProfilePage },
   traces: { title: "Traces", Body: Traces },
-  search: { title: "Search", Body: SearchPage },
   trace: { title: "Trace", Body: TracePage },
 };
 
@@ -117,7 +114,6 @@ function Shell({ status, error, silence }: Heard & { status: Status }) {
         <Body key={[page(), param("service"), page() === "trace" && visit()].join("\n")} />
       </main>
       <footer>
-        <SignedIn />
         <a href="ui/licenses.txt">Licences</a>
       </footer>
     </ViewContext.Provider>

@@ -30,7 +30,7 @@ export interface View extends Range {
   refreshes: number;
 }
 
-export const presets = ["5m", "15m", "30m", "1h", "3h", "6h", "24h", "7d", "30d", "365d"];
+export const presets = ["5m", "15m", "30m", "1h", "3h", "6h", "24h", "7d"];
 
 /** Reads a length such as "15m" as seconds, or NaN. */
 export function length(text: string): number {

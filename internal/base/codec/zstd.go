@@ -2,7 +2,6 @@ package codec
 
 import (
 	"runtime"
-	"testing"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -17,10 +16,7 @@ func Zstd(level zstd.EncoderLevel, window int, most uint64) (*zstd.Encoder, *zst
 		panic(err)
 	}
 	// The first use makes a channel, which must not belong to one test's synctest bubble.
-	// It also takes up to 20 MB, which a short command should not pay for unless it compresses.
-	if testing.Testing() {
-		e.EncodeAll([]byte{0}, nil)
-	}
+	e.EncodeAll([]byte{0}, nil)
 	d, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(most), zstd.WithDecoderConcurrency(0))
 	if err != nil {
 		panic(err)

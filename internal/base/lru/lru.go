@@ -40,11 +40,5 @@ func (c *Cache[K, V]) Add(key K, value V, weight int) {
 	}
 }
 
-// Weight returns that of all its values.
-func (c *Cache[K, V]) Weight() int { return c.weight }
-
-// Clear forgets every key.
-func (c *Cache[K, V]) Clear() { c.entries.Purge() }
-
 // Remove forgets a key.
 func (c *Cache[K, V]) Remove(key K) { c.entries.Remove(key) }

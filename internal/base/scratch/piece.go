@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/reuse"
 )
 
 // ErrLost means that a piece cannot be read back, so its data must be made again. It says nothing against the data itself.
@@ -19,7 +18,7 @@ var ErrLost = errors.New("scratch data is lost")
 // ErrDamaged is an ErrLost for which the disk is to blame. Any other piece was given up.
 var ErrDamaged = fmt.Errorf("%w on the disk", ErrLost)
 
-const blockBytes = 8 << 10 // for each checksum
+const blockBytes = 32 << 10 // for each checksum
 
 // entry is what one Put added.
 type entry struct {
@@ -59,10 +58,7 @@ func (p Piece) Len() int { return p.to - p.from }
 func (p Piece) Slice(from, to int) Piece { return Piece{p.entry, p.from + from, p.from + to} }
 
 // Bytes returns the piece's bytes, which must not be changed. Its only error is ErrLost.
-func (p Piece) Bytes() ([]byte, error) { return p.BytesIn(new([]byte)) }
-
-// BytesIn is Bytes with memory to read into, which it enlarges if need be. The result is valid until that is used again.
-func (p Piece) BytesIn(memory *[]byte) ([]byte, error) {
+func (p Piece) Bytes() ([]byte, error) {
 	if p.Len() == 0 {
 		return nil, nil
 	}
@@ -76,8 +72,7 @@ func (p Piece) BytesIn(memory *[]byte) ([]byte, error) {
 	}
 	defer f.release()
 	first, end := p.from/blockBytes, (p.to+blockBytes-1)/blockBytes
-	*memory = reuse.Resize(*memory, min(end*blockBytes, e.size)-first*blockBytes)
-	b := *memory
+	b := make([]byte, min(end*blockBytes, e.size)-first*blockBytes)
 	n, err := f.handle.ReadAt(b, e.offset+int64(first*blockBytes))
 	if n < len(b) || !slices.Equal(checksums(b), e.sums[first:end]) {
 		f.space.failed.Store(new(time.Now()))
@@ -95,19 +90,6 @@ func (c Content) Len() (n int64) {
 		n += int64(p.Len())
 	}
 	return n
-}
-
-// Bytes returns a copy of all the pieces. Its only error is ErrLost.
-func (c Content) Bytes() ([]byte, error) {
-	all := make([]byte, 0, c.Len())
-	for _, p := range c {
-		data, err := p.Bytes()
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, data...)
-	}
-	return all, nil
 }
 
 // Open returns a reader that has only one piece in memory at a time. It must be closed, and reads on after the pieces' Files are.
@@ -128,10 +110,9 @@ func (c Content) Open() io.ReadCloser {
 }
 
 type reader struct {
-	at     []byte
-	memory []byte
-	rest   Content
-	close  func()
+	at    []byte
+	rest  Content
+	close func()
 }
 
 func (r *reader) Read(b []byte) (_ int, err error) {
@@ -139,7 +120,7 @@ func (r *reader) Read(b []byte) (_ int, err error) {
 		if len(r.rest) == 0 {
 			return 0, io.EOF
 		}
-		if r.at, err = r.rest[0].BytesIn(&r.memory); err != nil {
+		if r.at, err = r.rest[0].Bytes(); err != nil {
 			return 0, err
 		}
 		r.rest = r.rest[1:]

@@ -1,7 +1,7 @@
 // Package scratch holds large data that waits for a commit, and that can be made again if the node dies.
 //
 // A node keeps a fixed amount of it in memory, and moves the rest to its own disk. Those files are never synced, have checksums,
-// and are deleted when the node starts. Put does not wait for a write: data stays in memory until it is written, and for good if it cannot be.
+// and are deleted when the node starts. Nobody waits for a write: data stays in memory until it is written, and for good if it cannot be.
 package scratch
 
 import (
@@ -22,8 +22,6 @@ const (
 	dir = "scratch"
 	// distrustFor is how long nothing more is written to a disk that has failed, so that the work succeeds when it is done again.
 	distrustFor = 10 * time.Minute
-	// hungAfter is how long one write may take on a disk that is only slow.
-	hungAfter = 10 * time.Second
 )
 
 // Space is one node's scratch data. It is safe for concurrent use. A nil Space keeps everything in memory.
@@ -33,8 +31,6 @@ type Space struct {
 	room   func() int64
 
 	inMemory, onDisk atomic.Int64
-	queued           atomic.Int64
-	writing          atomic.Pointer[time.Time] // when the latest write began, until one ends
 	failed           atomic.Pointer[time.Time] // when data last could not be written or read back
 }
 
@@ -58,25 +54,6 @@ func (s *Space) Clear() error {
 // OnDisk is the size of all files.
 func (s *Space) OnDisk() int64 { return s.onDisk.Load() }
 
-// Behind reports whether more data waits to be written than the Space may keep in memory. Those who
-// can should then wait before they add more. A disk that hangs is not worth waiting for.
-func (s *Space) Behind() bool {
-	return s != nil && s.queued.Load() > s.memory && !s.hangs()
-}
-
-func (s *Space) hangs() bool {
-	began := s.writing.Load()
-	return began != nil && time.Since(*began) > hungAfter
-}
-
-// Room is how many more bytes the disk can be expected to take.
-func (s *Space) Room() int64 {
-	if s == nil || !s.canWrite(0) || s.hangs() {
-		return 0
-	}
-	return s.room()
-}
-
 func (s *Space) canWrite(bytes int64) bool {
 	failed := s.failed.Load()
 	return s.room() > bytes && (failed == nil || time.Since(*failed) > distrustFor)
@@ -95,7 +72,6 @@ type File struct {
 	name    string
 	handle  vfs.File // nil until the first write, and after the last user
 	size    int64
-	added   int64 // by Put, in all
 }
 
 // NewFile returns an empty File, which must be closed.
@@ -107,7 +83,7 @@ func (f *File) Put(data []byte) Piece {
 	p.entry.file = f
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.added += n; s == nil || f.closed || n == 0 {
+	if s == nil || f.closed || n == 0 {
 		return p
 	}
 	if s.inMemory.Load()+n <= s.memory {
@@ -115,7 +91,6 @@ func (f *File) Put(data []byte) Piece {
 		s.inMemory.Add(n)
 		return p
 	}
-	s.queued.Add(n)
 	if f.queue = append(f.queue, p.entry); !f.writing {
 		f.writing = true
 		f.users++
@@ -131,18 +106,11 @@ func (f *File) OnDisk() int64 {
 	return f.size
 }
 
-// InMemory is how many have not.
-func (f *File) InMemory() int64 {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.added - f.size
-}
-
 // Close gives up the pieces. A reader that is open can still read them all.
 func (f *File) Close() {
 	f.mu.Lock()
 	again := f.closed
-	f.closed = true
+	f.closed, f.queue = true, nil
 	f.mu.Unlock()
 	if !again {
 		f.release()
@@ -182,28 +150,27 @@ func (f *File) writeQueue() {
 	defer f.release()
 	for {
 		f.mu.Lock()
-		queue, closed := f.queue, f.closed
+		queue := f.queue
 		f.queue, f.writing = nil, len(queue) > 0
 		f.mu.Unlock()
 		if len(queue) == 0 {
 			return
 		}
 		for _, e := range queue {
-			if s := f.space; !closed && s.canWrite(int64(e.size)) {
-				if err := f.write(e); err != nil {
-					slog.Warn("Data that waits for a commit stays in memory", "error", err)
-					s.failed.Store(new(time.Now()))
-				}
+			if err := f.write(e); err != nil {
+				slog.Warn("Data that waits for a commit stays in memory", "error", err)
+				f.space.failed.Store(new(time.Now()))
+				break
 			}
-			f.space.queued.Add(-int64(e.size))
 		}
 	}
 }
 
 func (f *File) write(e *entry) error {
 	s, data := f.space, *e.data.Load()
-	s.writing.Store(new(time.Now()))
-	defer s.writing.Store(nil)
+	if !s.canWrite(int64(len(data))) {
+		return nil
+	}
 	if f.handle == nil {
 		name := path.Join(dir, rand.Text())
 		if err := s.disk.MkdirAll(dir); err != nil {
@@ -217,9 +184,6 @@ func (f *File) write(e *entry) error {
 	}
 	if _, err := f.handle.WriteAt(data, f.size); err != nil {
 		return fmt.Errorf("write %s: %w", f.name, err)
-	}
-	if end := f.size + int64(len(data)); end/vfs.SyncEvery > f.size/vfs.SyncEvery {
-		f.handle.WriteBack()
 	}
 	e.offset, e.sums = f.size, checksums(data)
 	e.data.Store(nil)

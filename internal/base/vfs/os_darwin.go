@@ -1,9 +1,6 @@
 package vfs
 
-import (
-	"os"
-	"syscall"
-)
+import "syscall"
 
 func blockSize(s *syscall.Statfs_t) uint64 { return uint64(s.Bsize) }
 
@@ -12,9 +9,3 @@ func (osFile) Evict() error { return nil }
 
 // Direct does nothing either.
 func (osFile) Direct() {}
-
-func (osFile) WriteBack() {}
-
-func remove(path string) error { return os.Remove(path) }
-
-func beingFreed(*syscall.Statfs_t) int64 { return 0 }

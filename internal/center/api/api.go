@@ -1,9 +1,5 @@
-// Package api is the base of the center's stable API, under /tracefold/v1/. It serves the routes for windows, counts,
-// profiles and exports, and has the handling of parameters and errors that packages analysis and archive use for theirs.
-// openapi.yaml describes every route, and docs/reference/api.md explains them.
-//
-// A route refuses a parameter that it does not take, since an answer that ignored a filter would mislead. Released routes
-// and fields keep their names and meanings. The package keeps no state.
+// Package api serves the center's own routes, under /tracefold/v1/.
+// docs/api.md describes them.
 package api
 
 import (
@@ -22,7 +18,7 @@ import (
 )
 
 // Mount adds the routes to mux.
-func Mount(mux Mux, e *query.Engine) {
+func Mount(mux *http.ServeMux, e *query.Engine) {
 	s := server{e}
 	for route, h := range map[string]Handler{
 		"regions":    JSON(s.regions).Taking("region"),
@@ -30,14 +26,13 @@ func Mount(mux Mux, e *query.Engine) {
 		"operations": JSON(s.operations).Only("operation", "kind", "where", "by"),
 		"timeline":   JSON(s.timeline).Only("kind"),
 		"dimensions": JSON(s.dimensions).Only(),
-		"edges":      Handler(s.writeEdges).Only("callers", "peers", "where", "by"),
-		"profile":    Handler(s.profile).Only("type", "version", "operation"),
+		"edges":      JSON(s.edges).Only("callers", "peers", "where", "by"),
+		"profile":    Handler(s.profile).Only("type", "version"),
 		"profiles":   JSON(s.profiles).Only(),
 		"export":     Handler(s.export).Only(TraceParameters...),
 	} {
 		mux.Handle("GET /tracefold/v1/"+route, h.OwnKeys(e))
 	}
-	mux.Handle("GET /tracefold/v1/openapi.yaml", Handler(serveDescription).Taking())
 }
 
 // Handler is a route that takes the parameters of query.ParseFilter. It
@@ -45,26 +40,18 @@ func Mount(mux Mux, e *query.Engine) {
 type Handler func(w http.ResponseWriter, r *http.Request, f query.Filter) error
 
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	SetHeaders(w)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
 	if err := query.ParseForm(r); err != nil {
 		writeError(w, err)
 		return
 	}
 	f, err := query.ParseFilter(r.Form)
 	if err == nil {
-		err = h(w, r.WithContext(query.OneSnapshot(r.Context())), f)
+		err = h(w, r.WithContext(query.OneMoment(r.Context())), f)
 	}
 	if err != nil {
 		writeError(w, err)
-	}
-}
-
-// SetHeaders sets the headers that every answer to a query has, and adds a WarningHeader for each warning.
-func SetHeaders(w http.ResponseWriter, warnings ...string) {
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Cache-Control", "no-store")
-	for _, line := range warnings {
-		w.Header().Add(WarningHeader, Printable(line))
 	}
 }
 
@@ -98,7 +85,7 @@ func (h Handler) Only(more ...string) Handler {
 }
 
 // lists is the parameters that may be repeated.
-var lists = []string{"region", "where", "by", "attr"}
+var lists = []string{"region", "where", "by"}
 
 // Taking returns h, which refuses any other parameter, and a second value of one that is no list. An answer that ignored a filter would mislead.
 func (h Handler) Taking(known ...string) Handler {

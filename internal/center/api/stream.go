@@ -39,16 +39,13 @@ func Warnings(c query.Coverage) (lines []string) {
 			state = "incomplete"
 		}
 		line := fmt.Sprintf("%.80s from %s to %s is %s", r.Region, r.Start.Format(time.RFC3339), r.End.Format(time.RFC3339), state)
-		if r.Reason.Code != "" {
+		if r.Reason != "" {
 			line += fmt.Sprintf(": %.150s", r.Reason)
 		}
 		lines = append(lines, Printable(line))
 	}
 	if more := len(runs) - maxWarnings; more > 0 {
 		lines = append(lines, fmt.Sprintf("and %d more runs of windows; see /tracefold/v1/windows", more))
-	}
-	for _, r := range c.Notes[:min(len(c.Notes), maxWarnings)] {
-		lines = append(lines, Printable(fmt.Sprintf("in %.80s from %s to %s, %s", r.Region, r.Start.Format(time.RFC3339), r.End.Format(time.RFC3339), r.Reason)))
 	}
 	for clocks := c.BadClocks; len(clocks) > 0; {
 		n := 1
@@ -88,12 +85,11 @@ func Printable(s string) string {
 }
 
 func (s server) profile(w http.ResponseWriter, r *http.Request, f query.Filter) error {
-	q := query.ProfileQuery{Filter: f, Type: r.Form.Get("type"), Version: r.Form.Get("version"), Operation: r.Form.Get("operation")}
-	result, err := s.Pprof(r.Context(), q, Warnings)
+	result, err := s.Pprof(r.Context(), query.ProfileQuery{Filter: f, Type: r.Form.Get("type"), Version: r.Form.Get("version")}, Warnings)
 	if err != nil {
 		return err
 	}
-	w.Header()[WarningHeader] = append(Warnings(result.Coverage), result.Caveats...)
+	w.Header()[WarningHeader] = Warnings(result.Coverage)
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Disposition", `attachment; filename="profile.pb.gz"`)
 	_, _ = w.Write(result.File) // it fails only if the client has gone

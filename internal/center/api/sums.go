@@ -1,16 +1,12 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
@@ -31,9 +27,6 @@ type Spans struct {
 	Estimate *Spans `json:"estimate,omitempty"`
 }
 
-// Quantiles is those that SpansOf reads.
-var Quantiles = []float64{0.5, 0.99}
-
 // SpansOf sums up v.
 func SpansOf(v *sums.Value) Spans {
 	s := Spans{Count: v.Count, Errors: v.Errors, P50: v.Durations.Quantile(0.5), P99: v.Durations.Quantile(0.99), MayBeLow: v.MayBeLow}
@@ -51,7 +44,6 @@ type total struct {
 
 // totals answers a query without steps, with estimates where they differ.
 func (s server) totals(ctx context.Context, q query.SumsQuery) ([]total, query.Coverage, error) {
-	q.Quantiles = Quantiles
 	exact, err := s.Sums(ctx, q)
 	if err != nil {
 		return nil, query.Coverage{}, err
@@ -156,8 +148,6 @@ type Edge struct {
 	// These say what an end is, unless it is a service: host, database or topic.
 	CallerType string `json:"caller_type,omitempty"`
 	CalleeType string `json:"callee_type,omitempty"`
-	// PeerSystem is the kind of that database, or the broker of that topic.
-	PeerSystem string `json:"peer_system,omitempty"`
 	Group
 	Spans // the callee's, or if it sends none, the caller's
 	// Calls also has those that no span of the callee took, and Failed those that failed on either side.
@@ -185,44 +175,31 @@ var (
 )
 
 // edges lists the calls that a service makes, or with callers=true, those it gets.
-func (s server) edges(r *http.Request, f query.Filter) (*Edges, error) {
+func (s server) edges(r *http.Request, f query.Filter) (any, error) {
 	callers, callersErr := boolParam(r, "callers")
 	peers, peersErr := boolParam(r, "peers")
 	if err := cmp.Or(callersErr, peersErr); err != nil {
 		return nil, err
 	}
-	q := query.SumsQuery{Filter: f, Table: sums.Calls, By: byRow | query.ByKind | query.BySystem, ByDimensions: byParam(r, nil), Peers: peers, AsPeer: peers && f.Service == ""}
-	if q.Unshared = f.Service == ""; callers { // running sums have it
+	q := query.SumsQuery{Filter: f, Table: sums.Calls, By: byRow | query.ByKind, ByDimensions: byParam(r, nil), Peers: peers, AsPeer: peers && f.Service == ""}
+	if callers {
 		q.Table = sums.Callers
 	}
 	byOrigin, sentBy := q, q
 	byOrigin.ByDimensions = append(slices.Clone(q.ByDimensions), sums.CallerRegion)
 	sentBy.ByDimensions, sentBy.Regions, sentBy.CallerSide, q.CalleeSide = byOrigin.ByDimensions, nil, true, true
-	var clients map[query.Labels]*Spans
-	var servers map[query.Labels]Spans
-	var sides errgroup.Group
-	sides.Go(func() error {
-		sent, _, err := s.totals(r.Context(), sentBy)
-		clients = make(map[query.Labels]*Spans, len(sent))
-		for i, t := range sent {
-			t.Region = ""
-			clients[t.Labels] = &sent[i].Spans
-		}
-		return err
-	})
-	sides.Go(func() error {
-		answered, _, err := s.totals(r.Context(), q)
-		servers = make(map[query.Labels]Spans, len(answered))
-		for _, t := range answered {
-			servers[t.Labels] = t.Spans
-		}
-		return err
-	})
-	calls, coverage, err := s.totals(r.Context(), byOrigin)
-	if err = cmp.Or(err, sides.Wait()); err != nil {
-		return nil, err
+	calls, coverage, callsErr := s.totals(r.Context(), byOrigin)
+	sent, _, sentErr := s.totals(r.Context(), sentBy)
+	answered, _, answeredErr := s.totals(r.Context(), q)
+	clients, servers := map[query.Labels]*Spans{}, map[query.Labels]Spans{}
+	for i, t := range sent {
+		t.Region = ""
+		clients[t.Labels] = &sent[i].Spans
 	}
-	rows, places := make([]Edge, 0, len(servers)), make(map[query.Labels]int, len(servers))
+	for _, t := range answered {
+		servers[t.Labels] = t.Spans
+	}
+	rows, places := []Edge{}, map[query.Labels]int{}
 	for _, t := range calls {
 		row := t.Labels
 		row.Dimensions, t.Region = "", ""
@@ -236,42 +213,11 @@ func (s server) edges(r *http.Request, f query.Filter) (*Edges, error) {
 		e.Calls, e.Failed, e.Coarsened = e.Calls+t.Count, e.Failed+t.Errors, e.Coarsened || t.Coarsened
 		e.CallerRegions[t.Dimensions.Value(sums.CallerRegion)] = Origin{t.Spans, clients[t.Labels]}
 	}
-	return &Edges{rows, coverage}, nil
-}
-
-// writeEdges encodes the rows side by side, since the whole graph of many regions has tens of megabytes.
-func (s server) writeEdges(w http.ResponseWriter, r *http.Request, f query.Filter) error {
-	if _, err := s.Regions(r.Context()); err != nil { // this fixes the moment of the ledger that its queries share
-		return err
-	}
-	answer, err := s.edges(r, f)
-	if err != nil {
-		return err
-	}
-	const perTask = 2048
-	chunks := slices.Collect(slices.Chunk(answer.Edges, perTask))
-	if len(chunks) < 2 {
-		WriteJSON(w, http.StatusOK, answer)
-		return nil
-	}
-	lists := make([][]byte, len(chunks))
-	coverage, err := json.Marshal(answer.Coverage)
-	if err = cmp.Or(err, s.WorkOnEach(r.Context(), len(chunks), func(i int) (err error) { lists[i], err = json.Marshal(chunks[i]); return err })); err != nil {
-		return err
-	}
-	for i, list := range lists {
-		lists[i] = list[1 : len(list)-1] // without its brackets
-	}
-	w.Header().Set("Content-Type", "application/json")
-	for _, part := range [][]byte{[]byte(`{"edges":[`), bytes.Join(lists, []byte(",")), []byte("],"), append(coverage[1:], '\n')} {
-		_, _ = w.Write(part) // the client may have gone
-	}
-	return nil
+	return Edges{rows, coverage}, cmp.Or(callsErr, sentErr, answeredErr)
 }
 
 func newEdge(l query.Labels, spans Spans, callers bool) Edge {
-	e := Edge{Region: l.Region, Caller: l.Service, Callee: l.Name, CallerType: callerTypes[l.Kind], CalleeType: calleeTypes[l.Kind], PeerSystem: l.System,
-		Group: groupOf(l), Spans: spans, CallerRegions: map[string]Origin{}}
+	e := Edge{Region: l.Region, Caller: l.Service, Callee: l.Name, CallerType: callerTypes[l.Kind], CalleeType: calleeTypes[l.Kind], Group: groupOf(l), Spans: spans, CallerRegions: map[string]Origin{}}
 	if callers {
 		e.Caller, e.Callee = e.Callee, e.Caller
 	}

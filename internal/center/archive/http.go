@@ -24,10 +24,9 @@ const Path = "/tracefold/v1/real/traces"
 type Unheard func(context.Context, query.Filter) ([]string, error)
 
 // Mount adds the routes to mux.
-func (a *Archive) Mount(mux api.Mux, e *query.Engine, unheard Unheard) {
+func (a *Archive) Mount(mux *http.ServeMux, e *query.Engine, unheard Unheard) {
 	search := func(r *http.Request, f query.Filter) (any, error) { return a.serveSearch(r, f, unheard) }
 	mux.Handle("GET "+Path, api.JSON(search).OwnKeys(e).Only(append([]string{"limit"}, api.TraceParameters...)...))
-	mux.Handle("GET "+SearchPath, a.searchRoute(e))
 	mux.Handle("GET "+Path+"/{id}", api.Answering(e, api.Handler(a.serveTrace).Taking("recall", "format")))
 }
 

@@ -20,16 +20,15 @@ func secondLayers(trace []Part) map[pcommon.SpanID]bool {
 	for _, p := range trace {
 		var spans []span.Skeleton
 		var processes []uint64
-		var libraries []string
 		for _, rs := range p.Traces.ResourceSpans().All() {
 			service, process := ServiceOf(rs.Resource()), processOf(rs.Resource())
 			for _, ss := range rs.ScopeSpans().All() {
 				for _, s := range ss.Spans().All() {
-					spans, processes, libraries = append(spans, skeletonOf(service, s)), append(processes, process), append(libraries, ss.Scope().Name())
+					spans, processes = append(spans, skeletonOf(service, s)), append(processes, process)
 				}
 			}
 		}
-		for _, number := range model.SecondLayers(spans, processes, libraries) {
+		for _, number := range model.SecondLayers(spans, processes) {
 			var id pcommon.SpanID
 			binary.BigEndian.PutUint64(id[:], number)
 			inner[id] = true

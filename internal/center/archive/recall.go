@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"tracefold/internal/node/peer"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
-	"tracefold/internal/span/search"
 )
 
 const (
@@ -28,11 +26,11 @@ var errNoCenter = errors.New("its link is down, or ends at a center node that ca
 
 var errSilent = peer.Sentinel("archive/silent", "it did not answer in time: its link is down or busy, or the trace is large. What it still sends is kept, so ask again")
 
-// reply is one region's answer to a recall, or its report on a task.
+// reply is one region's answer to a recall.
 type reply struct {
 	regionPieces
-	search.Report // of which an exact.Answer has the Gaps
-	err           error
+	lapses []exact.Lapse
+	err    error
 }
 
 // Get asks every region for a trace, and returns within 5 s what they and the
@@ -40,9 +38,6 @@ type reply struct {
 // It counts as a query's memory until it returns, and fails if other queries leave it none. It waits for no turn,
 // since a silent region would then hold up every look-up.
 func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
-	if err := a.allow(ctx, fmt.Sprintf("recall %x", id[:])); err != nil {
-		return nil, err
-	}
 	if id == (span.TraceID{}) {
 		return nil, &Miss{id, []Reason{{centerName, "an id of zeros names no trace"}}}
 	}
@@ -55,7 +50,7 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	replies := make([]reply, len(regions))
 	var wg sync.WaitGroup
 	for i, region := range regions {
-		wg.Go(func() { replies[i] = a.askRegion(limited, askRequest{Region: region, Trace: id}, held) })
+		wg.Go(func() { replies[i] = a.askRegion(limited, region, id, held) })
 	}
 	b := newBuilder(id, held)
 	var sources []source
@@ -105,11 +100,9 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 }
 
 // askRegion asks through every center node, of which one has the region's link.
-func (a *Archive) askRegion(ctx context.Context, ask askRequest, held *query.Reservation) reply {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
+func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID, held *query.Held) reply {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	region := ask.Region
-	ask.Within = askLimit
 	live := a.cluster.Live()
 	replies := make(chan reply, len(live))
 	admit := func(bytes int64) error { return held.Add(2 * bytes) } // the node with the link has a copy
@@ -117,8 +110,10 @@ func (a *Archive) askRegion(ctx context.Context, ask askRequest, held *query.Res
 		go func() {
 			r := reply{regionPieces: regionPieces{region: region}}
 			var body []byte
-			if body, r.err = peer.CallAdmitted(ctx, a.peer, m.Addr, askPath, ask, admit); r.err == nil {
-				r.pieces, r.err = exact.Unpack(body, &r.Report)
+			var answer exact.Answer
+			if body, r.err = peer.CallAdmitted(ctx, a.peer, m.Addr, askPath, askRequest{region, id, askLimit}, admit); r.err == nil {
+				r.pieces, r.err = exact.Unpack(body, &answer)
+				r.lapses = answer.Lapses
 			}
 			replies <- r
 		}()
@@ -139,32 +134,32 @@ func (a *Archive) askRegion(ctx context.Context, ask askRequest, held *query.Res
 	return failed
 }
 
-// recall is what one recall covered: in each of its regions, all that arrived before Asked, but for the gaps.
+// recall is what one recall covered: in each of its regions, all that arrived before Asked, but for the lapses.
 type recall struct {
-	Asked int64
-	Gaps  map[string][]exact.Gap `json:"Lapses"`
+	Asked  int64
+	Lapses map[string][]exact.Lapse
 }
 
-// recallOf folds each region's gaps that end before start into one, which keeps an entry small.
+// recallOf folds each region's lapses that end before start into one, which keeps an entry small.
 func recallOf(replies []reply, asked time.Time, start int64) *recall {
-	c := &recall{asked.UnixNano(), map[string][]exact.Gap{}}
+	c := &recall{asked.UnixNano(), map[string][]exact.Lapse{}}
 	for _, r := range replies {
-		var gaps []exact.Gap
-		var early exact.Gap
-		for _, l := range r.Gaps {
+		var lapses []exact.Lapse
+		var early exact.Lapse
+		for _, l := range r.lapses {
 			if l.To >= start {
-				gaps = append(gaps, l)
+				lapses = append(lapses, l)
 			} else if l.To > early.To {
 				early.To, early.Why = l.To, l.Why
 			}
 		}
 		if early.To > 0 {
-			gaps = append(gaps, early)
+			lapses = append(lapses, early)
 		}
 		if r.err != nil {
-			gaps = append(gaps, always(r.err.Error()))
+			lapses = append(lapses, always(r.err.Error()))
 		}
-		c.Gaps[r.region] = gaps
+		c.Lapses[r.region] = lapses
 	}
 	return c
 }
@@ -198,7 +193,7 @@ func miss(id span.TraceID, center Reason, replies []reply) *Miss {
 		if len(r.pieces) > 0 {
 			why = []string{"its spans are too large to send"}
 		}
-		for _, l := range r.Gaps {
+		for _, l := range r.lapses {
 			if l.Why != "" {
 				why = append(why, l.Why)
 			}

@@ -26,9 +26,6 @@ const (
 // Search finds stored traces. It asks no region. Its errors are those of package query.
 // It calls query.Show for the traces that it holds, and ends early when the answer has no room.
 func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
-	if err := a.allow(ctx, "search the center"); err != nil {
-		return nil, err
-	}
 	if q.Limit = cmp.Or(q.Limit, query.DefaultTraces); q.Limit < 0 || q.Limit > MaxTraces {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d real traces", query.ErrInvalid, q.Limit, MaxTraces)
 	}
@@ -48,7 +45,7 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &storedSearch{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread, room: query.Room(ctx)}
+	s := &search{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread, room: query.Room(ctx)}
 	files := slices.DeleteFunc(slices.Clone(r.view.entries), func(e *entry) bool { return !s.promising(e) })
 	slices.Reverse(files)
 	slices.SortStableFunc(files, func(x, y *entry) int { return cmp.Compare(y.LastEnd, x.LastEnd) }) // they arrive in any order
@@ -64,7 +61,7 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 	return s.results(), nil
 }
 
-type storedSearch struct {
+type search struct {
 	*reading
 	Query
 	seen   map[span.TraceID]bool
@@ -78,7 +75,7 @@ type storedSearch struct {
 }
 
 // goesOn reports whether to read a trace that has a span with this end, and so starts no later.
-func (s *storedSearch) goesOn(ctx context.Context, end int64) bool {
+func (s *search) goesOn(ctx context.Context, end int64) bool {
 	if len(s.found) == s.Limit && end <= s.found[s.Limit-1].Start.UnixNano() {
 		return false
 	}
@@ -86,7 +83,7 @@ func (s *storedSearch) goesOn(ctx context.Context, end int64) bool {
 	return !s.short && s.err == nil && ctx.Err() == nil
 }
 
-func (s *storedSearch) results() *Results {
+func (s *search) results() *Results {
 	notes := unreadNotes(s.failed)
 	if s.short {
 		notes = append(notes, "the traces are large, so the search ended early")
@@ -135,7 +132,7 @@ func (q *Query) matches(ix *index) (rows []*row) {
 	return rows
 }
 
-func (s *storedSearch) file(ctx context.Context, e *entry) {
+func (s *search) file(ctx context.Context, e *entry) {
 	ix, err := s.index(ctx, e)
 	if err != nil {
 		s.failed++
@@ -156,7 +153,7 @@ func (s *storedSearch) file(ctx context.Context, e *entry) {
 }
 
 // keep puts a trace among those found, if it is new enough and there is room.
-func (s *storedSearch) keep(ctx context.Context, t *Trace) {
+func (s *search) keep(ctx context.Context, t *Trace) {
 	at := sort.Search(len(s.found), func(i int) bool { return s.found[i].Start.Before(t.Start) })
 	if at == s.Limit {
 		return

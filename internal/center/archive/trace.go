@@ -24,7 +24,7 @@ func decode(p exact.Piece) (ptrace.Traces, bool) {
 	if err != nil {
 		return ptrace.NewTraces(), false
 	}
-	return td, p.Marks&exact.Truncated == 0
+	return td, p.Marks&exact.Cut == 0
 }
 
 // ServiceOf returns the service that models count a resource's spans under.
@@ -77,7 +77,7 @@ type builder struct {
 	cut   exact.Kinds
 	bytes int
 	// held counts what a look-up holds. Once that fails, nothing more is added. A search has none, as it takes a turn.
-	held *query.Reservation
+	held *query.Held
 	// dropKeys is by region. A region takes them out of what it sends now, so they matter only for stored pieces.
 	dropKeys map[string][]string
 }
@@ -85,7 +85,7 @@ type builder struct {
 // decodedBytes is what a byte of OTLP counts for while it is decoded. Short attributes take about that.
 const decodedBytes = 10
 
-func newBuilder(id span.TraceID, held *query.Reservation) *builder {
+func newBuilder(id span.TraceID, held *query.Held) *builder {
 	return &builder{id: id, seen: map[identity]sighting{}, held: held}
 }
 

@@ -1,28 +1,32 @@
 // Package jaeger serves Jaeger's HTTP query APIs, the legacy one and v3, from the
-// center's regenerated and real traces. docs/reference/jaeger.md describes them.
-//
-// The package only translates requests and answers, and keeps no state.
+// center's regenerated and real traces. docs/jaeger.md describes them.
 package jaeger
 
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tracefold/internal/center/api"
+	"tracefold/internal/center/archive"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/center/viewer"
+	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
 
 // Archive is the part of archive.Archive that is used here.
-type Archive = viewer.Archive
+type Archive interface {
+	Search(context.Context, archive.Query) (*archive.Results, error)
+	Get(context.Context, span.TraceID) (*archive.Trace, error)
+}
 
 type server struct {
 	data    *query.Engine
@@ -63,14 +67,18 @@ type request struct {
 type handler func(*request) (any, error)
 
 func (h handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
-	r := &request{Request: in.WithContext(query.OneSnapshot(in.Context()))}
+	r := &request{Request: in.WithContext(query.OneMoment(in.Context()))}
 	r.err = query.ParseForm(r.Request)
 	var answer any
 	err := r.err
 	if err == nil {
 		answer, err = h(r)
 	}
-	api.SetHeaders(w, r.warnings...)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	for _, line := range r.warnings {
+		w.Header().Add(api.WarningHeader, api.Printable(line))
+	}
 	switch status := query.HTTPStatus(err); {
 	case err == nil:
 		api.WriteJSON(w, http.StatusOK, answer)
@@ -101,7 +109,18 @@ func (s *server) services(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.data.Services(ctx, f)
+	// The names are all in the indexes. Refusing each keeps its rows from being read.
+	var mu sync.Mutex
+	seen := map[string]bool{}
+	_, err = s.data.Sums(ctx, query.SumsQuery{Filter: f, MatchService: func(name string) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if !seen[name] {
+			seen[strings.Clone(name)] = true
+		}
+		return false
+	}})
+	return append([]string{}, slices.Sorted(maps.Keys(seen))...), err
 }
 
 // kindNames are Jaeger's names of each span.Kind.

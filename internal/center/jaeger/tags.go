@@ -175,14 +175,14 @@ func modelKey(key string) string {
 // matches reports whether a span of a trace passes the filters, and has every tag.
 func (q *search) matches(t *trace) bool {
 	filters := archive.QueryOf(q.TraceQuery)
-	if t.Synthetic { // its durations were drawn from their buckets
+	if t.synthetic { // its durations were drawn from their buckets
 		shortest, _ := hist.Bounds(hist.Index(int64(q.MinDuration)))
 		_, longest := hist.Bounds(hist.Index(int64(q.MaxDuration)))
 		filters.MinDuration, filters.MaxDuration = time.Duration(shortest), time.Duration(longest)
 	}
-	passes := filters.SpanFilter(t.Parts)
+	passes := filters.SpanFilter(t.parts)
 	for at := range t.spans {
-		if !slices.Contains(q.NotStatus, at.status()) && passes(at.Region, at.Resource, at.Span) && at.hasAll(q.tags) {
+		if !slices.Contains(q.NotStatus, at.status()) && passes(at.region, at.resource, at.span) && at.hasAll(q.tags) {
 			return true
 		}
 	}
@@ -194,7 +194,7 @@ func (at located) status() span.Status {
 	switch {
 	case at.failed():
 		return span.StatusError
-	case at.Span.Status().Code() == ptrace.StatusCodeOk:
+	case at.span.Status().Code() == ptrace.StatusCodeOk:
 		return span.StatusOK
 	}
 	return span.StatusUnset
@@ -204,7 +204,7 @@ func (at located) status() span.Status {
 func (at located) hasAll(wanted map[string]string) bool {
 	process := append([]tag{textTag(keyService, at.service())}, at.process().Tags...)
 	all := slices.Concat(at.tags(), process)
-	for _, l := range logs(at.Span) {
+	for _, l := range logs(at.span) {
 		all = append(all, l.Fields...)
 	}
 	for key, value := range wanted {
@@ -217,7 +217,7 @@ func (at located) hasAll(wanted map[string]string) bool {
 		own, ofResource := strings.CutPrefix(key, resourcePrefix)
 		dimension, want := span.AsDimension(key, value)
 		has := among(all, key) || otherKeys[key] != "" && among(all, otherKeys[key]) || ofResource && among(process, own) ||
-			value != "" && archive.Dimension(at.Resource, at.Span, dimension) == want
+			value != "" && archive.Dimension(at.resource, at.span, dimension) == want
 		if !has {
 			return false
 		}

@@ -3,21 +3,22 @@ package ledger
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/node/coord"
 )
 
-// A fragment's parent may be in any region's model. Each region keeps a span index for each of its models, and the ledger
-// asks it to look up the keys of all fragments. For each parent that it finds, the region returns an anchor: the key, and
-// the parent's place in the model. The ledger stores those beside the model, which never changes. Each answer that brings
-// new anchors gets a number, so that the region's owner joins them exactly once.
+// A region keeps the anchors of calls that may have crossed a border, in a reserve for each model. The ledger
+// asks it with the keys of every model's fragments, and stores what comes beside the model, which never changes.
+// Each answer that brings new anchors gets a number, by which the keeper joins them once.
 
 const (
 	// roundWait is how long a region's poll waits for work.
@@ -32,19 +33,11 @@ const (
 type asked struct {
 	Cursor  link.Cursor
 	Answers uint32 // the number of the last
-	// Missed is the windows, of any region, with fragments whose parents may have been in a span index or a model of its own that was gone.
+	// Missed is the windows, of any region, with fragments whose parents may have been in a reserve or a model of its own that was gone.
 	Missed missed `json:",omitempty"`
-	// Recoveries has one for each salvage that brought back joins, in order.
-	Recoveries []recovery `json:",omitempty"`
 }
 
-// with returns a changed copy.
-func (a asked) with(change func(*asked)) asked {
-	change(&a)
-	return a
-}
-
-func (r *Record) asks() bool { return r.endsFile().Callees > 0 }
+func (r *Record) asks() bool { return r.Sums.Callees > 0 }
 
 // reach is how far apart two windows may start, and have their ends joined.
 func (r *Region) reach() time.Duration { return stitch.Reach + r.Length }
@@ -58,7 +51,7 @@ func within(records []*Record, from, to time.Time) []*Record {
 	return records[min(at(from), at(to)):at(to)]
 }
 
-// unanswered returns the first window, of any region, that has asks or a span index which r has yet to put together.
+// unanswered returns the first window, of any region, that has asks or a reserve which r has yet to put together.
 func (v *View) unanswered(r *Region) (first time.Time, found bool) {
 	note := func(t time.Time) {
 		if !found || t.Before(first) {
@@ -99,7 +92,7 @@ func (v *View) round(r *Region) *link.Round {
 			round.To[other.Name] = clock.Later(round.From[other.Name], clock.Earlier(other.Next, end))
 			round.Asks[other.Name] = starts(other.Records, other, (*Record).asks)
 		}
-		round.SpanIndexes = starts(r.withheld, r, func(*Record) bool { return true })
+		round.Reserves = starts(r.withheld, r, func(*Record) bool { return true })
 	}
 	for _, other := range v.Regions {
 		round.Release = clock.Earlier(round.Release, other.Next)
@@ -109,17 +102,13 @@ func (v *View) round(r *Region) *link.Round {
 }
 
 // inTouch reports whether a region was heard from just now.
-func (r *Region) inTouch() bool {
-	return r.Heartbeat != nil && r.now().Sub(r.Heartbeat.At) < 6*time.Second
-}
+func (r *Region) inTouch() bool { return r.Pulse != nil && r.now().Sub(r.Pulse.At) < 6*time.Second }
 
 // silent reports whether a region has missed more heartbeats than a busy link or a new leader explains.
-func (r *Region) silent() bool {
-	return r.Heartbeat != nil && r.now().Sub(r.Heartbeat.At) > 20*time.Second
-}
+func (r *Region) silent() bool { return r.Pulse != nil && r.now().Sub(r.Pulse.At) > 20*time.Second }
 
-// Round implements link.Asker. A round costs a region about as much for one other region's keys as for those of all. So
-// it waits up to a sixth of a window for the regions that are connected and one window behind.
+// Round implements link.Asker. A round costs about as much for one region's ask as for all, so
+// it waits up to a sixth of a window for those that are in touch and one window behind.
 func (l *Ledger) Round(ctx context.Context, region string) (*link.Round, error) {
 	v, err := l.View(ctx)
 	for timeout, held := time.After(roundWait), false; err == nil; v, err = l.Cached(), ctx.Err() {
@@ -167,45 +156,32 @@ func (l *Ledger) AwaitAnswers(ctx context.Context, before time.Time) {
 }
 
 // Ask implements link.Asker.
-func (l *Ledger) Ask(ctx context.Context, region string, window time.Time, byTrace bool) (stitch.Ask, error) {
-	name := fmt.Sprint(key(region, kindWindow, timeName(window)), byTrace)
-	read := l.asking.DoChan(name, func() (any, error) {
-		l.asksMu.Lock()
-		ask, ok := l.asks.Get(name)
-		l.asksMu.Unlock()
-		if ok {
-			return ask, nil
-		}
-		ask, err := l.readAsk(ctx, region, window, byTrace)
-		if err == nil {
-			l.asksMu.Lock()
-			l.asks.Add(name, ask, len(ask.Steps)+100)
-			l.asksMu.Unlock()
-		}
-		return ask, err
-	})
-	select {
-	case r := <-read:
-		return r.Val.(stitch.Ask), r.Err
-	case <-ctx.Done():
-		return stitch.Ask{}, ctx.Err()
+func (l *Ledger) Ask(ctx context.Context, region string, window time.Time) ([]byte, error) {
+	l.asking <- struct{}{}
+	defer func() { <-l.asking }()
+	name := key(region, kindWindow, timeName(window))
+	if ask, ok := l.asks.Get(name); ok {
+		return ask, nil
 	}
-}
-
-func (l *Ledger) readAsk(ctx context.Context, region string, window time.Time, byTrace bool) (none stitch.Ask, _ error) {
 	r, err := l.region(ctx, region)
 	if err != nil {
-		return none, err
+		return nil, err
 	}
 	rec := r.Record(window)
 	if rec == nil {
-		return none, errors.New("no such window")
+		return nil, errors.New("no such window")
 	}
-	callees, err := l.openCallees(ctx, rec)
+	ends, err := l.readEnds(ctx, rec)
 	if err != nil {
-		return none, err
+		return nil, err
 	}
-	return callees.Ask(byTrace)
+	var keys []stitch.Key
+	for key := range ends.Callees.Keys() {
+		keys = append(keys, key)
+	}
+	ask := stitch.Ask(slices.Compact(keys))
+	l.asks.Add(name, ask, len(ask)+100)
+	return ask, nil
 }
 
 // Reply implements link.Asker. The cursor moves last, so a reply that fails halfway is sent again.
@@ -224,14 +200,14 @@ func (l *Ledger) Reply(ctx context.Context, region string, reply *link.Reply) er
 			return err
 		}
 		c := &change{region: region}
-		c.put(kindAsked, "", r.asked.with(func(a *asked) { a.Cursor, a.Missed = reply.To, r.missedWith(misses) }))
+		c.put(kindAsked, "", asked{reply.To, r.asked.Answers, r.missedWith(misses)})
 		if done, err := l.edit(ctx, r, c, r.Horizon); done || err != nil {
 			return err
 		}
 	}
 }
 
-// takeAnswer stores what is new in an answer. If the span index or its model is gone, it returns the windows that may lack calls for that.
+// takeAnswer stores what is new in an answer. If the reserve or its model is gone, it returns the windows that may lack calls for that.
 func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Reply, a link.Answer) (missed, error) {
 	for {
 		v, err := l.View(ctx)
@@ -240,24 +216,20 @@ func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Repl
 		}
 		r := v.Region(region)
 		rec, askers := r.Record(a.Window), v.askers(r, reply, a.Window)
-		if rec != nil && a.ModelHash == "" && rec.SpanIndex.Name != "" {
+		if rec != nil && a.ModelHash == "" && rec.Reserve.Name != "" {
 			if err := l.answerFor(ctx, rec, askers, &a); err != nil {
 				return nil, err
 			}
 		}
 		switch {
-		case a.ModelHash == "" || rec != nil && (!rec.Withheld || rec.ModelHash != a.ModelHash || rec.Start.Before(r.Horizon.Ends)):
+		case a.ModelHash == "" || rec != nil && (!rec.Withheld || rec.ModelHash != a.ModelHash):
 			return r.missedKeys(askers, a.Window), nil
 		case len(a.Anchors) == 0:
 			return nil, nil
-		case rec == nil || rec.joinModel().Name == "" && (!rec.ModelLost || rec.structureBytes() == 0):
+		case rec == nil || rec.joinModel().Name == "":
 			return l.missedAnchors(ctx, r, rec, askers, a.Anchors)
 		}
-		done, err := l.takeAnchors(ctx, r, rec, a.Anchors)
-		if errors.Is(err, model.ErrNotInExcerpt) {
-			return l.missedAnchors(ctx, r, rec, askers, a.Anchors)
-		}
-		if done || err != nil {
+		if done, err := l.takeAnchors(ctx, r, rec, a.Anchors); done || err != nil {
 			return nil, err
 		}
 	}
@@ -269,7 +241,7 @@ type asker struct {
 	*Record
 }
 
-// askers returns the models whose asks a reply has put to r's span index of a window.
+// askers returns the models whose asks a reply has put to r's reserve of a window.
 func (v *View) askers(r *Region, reply *link.Reply, window time.Time) (askers []asker) {
 	for _, other := range v.Regions {
 		from := window.Add(-r.reach())
@@ -283,4 +255,96 @@ func (v *View) askers(r *Region, reply *link.Reply, window time.Time) (askers []
 		}
 	}
 	return askers
+}
+
+// takeAnchors adds to rec those anchors that it lacks. It reports false if another answer came first.
+func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchors []stitch.End) (done bool, err error) {
+	number := r.asked.Answers + 1
+	files, err := l.answerFiles(ctx, rec, anchors, number)
+	if err != nil || files == nil {
+		return err == nil, err
+	}
+	var staged [2]coord.Op
+	stored := *rec
+	stored.LastAnswer = number
+	if stored.Anchors, staged[0], err = l.stageBeside(ctx, anchorsKind, r.Name, &stored, files[0]); err != nil {
+		return false, err
+	}
+	if stored.Answers, staged[1], err = l.stageBeside(ctx, answersKind, r.Name, &stored, files[1]); err != nil {
+		return false, err
+	}
+	for !done && err == nil { // the keeper may have changed the record meanwhile
+		if r, err = l.region(ctx, r.Name); err != nil {
+			return false, err
+		}
+		latest := r.Record(rec.Start)
+		if latest == nil || latest.joinModel() != rec.joinModel() || !latest.Withheld || r.asked.Answers+1 != number {
+			return false, nil
+		}
+		c, next := &change{region: r.Name, ops: staged[:]}, *latest
+		c.deleteFile(next.Anchors)
+		c.deleteFile(next.Answers)
+		next.Anchors, next.Answers, next.LastAnswer = stored.Anchors, stored.Answers, number
+		c.put(kindWindow, next.name, &next)
+		c.put(kindAsked, "", asked{r.asked.Cursor, number, r.asked.Missed})
+		done, err = l.edit(ctx, r, c, r.Horizon)
+	}
+	return done, err
+}
+
+// answerFiles returns rec's Anchors and Answers with some more anchors, or nil if none of those is new.
+func (l *Ledger) answerFiles(ctx context.Context, rec *Record, anchors []stitch.End, number uint32) (files [][]byte, _ error) {
+	before, err := l.readAnswers(ctx, rec)
+	if err != nil {
+		return nil, err
+	}
+	numbers := maps.Collect(before.Keys())
+	anchors = slices.DeleteFunc(slices.Clone(anchors), func(a stitch.End) bool { return numbers[a.Key] != 0 })
+	if len(anchors) == 0 {
+		return nil, nil
+	}
+	for _, a := range anchors {
+		numbers[a.Key] = number
+	}
+	if rec.Anchors.Name != "" {
+		b, err := l.files.Get(ctx, rec.Anchors.Name)
+		if err != nil {
+			return nil, err
+		}
+		old, err := model.ReadAnswered(b)
+		if err != nil {
+			return nil, err
+		}
+		all, err := old.All()
+		if err != nil {
+			return nil, err
+		}
+		anchors = append(anchors, all...)
+	}
+	decks, err := l.readDecks(ctx, rec)
+	if err != nil {
+		return nil, err
+	}
+	m, err := l.openModel(ctx, rec.joinModel())
+	if err != nil {
+		return nil, err
+	}
+	background.Do(func() {
+		files = [][]byte{model.EncodeAnswered(anchors), nil}
+		var callers []model.Cut
+		if callers, err = m.Callers(anchors); err == nil {
+			files[1], err = sums.EncodeAnswers(callers, decks, numbers)
+		}
+	})
+	return files, err
+}
+
+func (l *Ledger) readAnswers(ctx context.Context, rec *Record) (_ *sums.Ends, err error) {
+	var b []byte
+	if rec.Answers.Name != "" {
+		if b, err = l.files.Get(ctx, rec.Answers.Name); err != nil {
+			return nil, err
+		}
+	}
+	return sums.ReadAnswers(b)
 }

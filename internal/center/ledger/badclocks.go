@@ -21,22 +21,8 @@ type BadClock struct {
 // BadClocks lists, by name, the services that had a bad clock in a model with data for an aligned range. With a service, it lists only what may be that one.
 // A model does not say which of its windows took that data, so all of them count.
 func (r *Region) BadClocks(from, to time.Time, service string) []BadClock {
-	return r.badClocksOf(r.touching(from, to), r.pastRuns(pastBadClock, from, to), from, to, service)
-}
-
-// badClocksOf is BadClocks for some records, and some runs that were written down.
-func (r *Region) badClocksOf(records []*Record, past []Range, from, to time.Time, service string) []BadClock {
 	found := map[string]BadClock{}
-	note := func(name string, start, end time.Time) {
-		before := found[name]
-		found[name] = BadClock{r.Name, name, clock.Earlier(start, cmp.Or(before.Start, start)), clock.Later(end, before.End)}
-	}
-	for _, run := range past {
-		if name := run.Reason.Detail; service == "" || name == "" || name == service {
-			note(name, run.Start, run.End)
-		}
-	}
-	for _, rec := range records {
+	for _, rec := range r.Records {
 		if len(rec.BadClocks) == 0 {
 			continue
 		}
@@ -47,7 +33,10 @@ func (r *Region) badClocksOf(records []*Record, past []Range, from, to time.Time
 		if end.IsZero() {
 			continue
 		}
-		add := func(name string) { note(name, start, end) }
+		add := func(name string) {
+			before := found[name]
+			found[name] = BadClock{r.Name, name, clock.Earlier(start, cmp.Or(before.Start, start)), clock.Later(end, before.End)}
+		}
 		for _, name := range rec.BadClocks {
 			if service == "" || name == service {
 				add(name)

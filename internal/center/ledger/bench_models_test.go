@@ -22,7 +22,7 @@ var (
 	spanRate = flag.Float64("rate", workload.ReferenceRate, "the spans a second of those models")
 )
 
-// The hour that is asked for is not aligned to any block. Later minutes arrive meanwhile.
+// The hour that is asked for is not aligned to any roll-up. Later minutes arrive meanwhile.
 const regions, firstMinute, lastMinute, arriving = 12, 3, 62, 2
 
 func minuteAt(n int) time.Time { return time.Unix(1_772_445_600+60*int64(n), 0).UTC() }

@@ -14,7 +14,6 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/vfs"
-	"tracefold/internal/center/analysis"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/jaeger"
@@ -22,7 +21,6 @@ import (
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
-	"tracefold/internal/center/standing"
 	"tracefold/internal/center/webui"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node"
@@ -61,7 +59,7 @@ func BenchmarkStoredHour(b *testing.B) {
 		})
 	}
 	fmt.Printf("serving http://%s\n", public.Addr())
-	if err := node.ServeHTTP(ctx, public, newNode(ctx, c)); err != nil {
+	if err := node.ServeHTTP(ctx, public, newNode(c)); err != nil {
 		b.Error(err)
 	}
 }
@@ -114,23 +112,16 @@ func storeHour(b *testing.B) *querytest.Center {
 }
 
 // newNode returns the routes with empty caches, and the default limits of a machine with 4 cores and 16 GiB.
-func newNode(ctx context.Context, c *querytest.Center) http.Handler {
+func newNode(c *querytest.Center) http.Handler {
 	const memory = 8 << 30
 	mux, e := http.NewServeMux(), query.New(c.Ledger, c.Store, query.Limits{MemoryBytes: memory / 4, CacheBytes: memory / 4})
 	metrics := prom.New(e, prom.Config{Window: time.Minute, Grace: 20 * time.Second, MaxSamples: memory / 512})
 	api.Mount(mux, e)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	webui.Mount(mux, e, analysis.New(e), nil)
+	webui.Mount(mux, e, nil)
 	metrics.Mount(mux)
 	jaeger.Mount(mux, e, noRealTraces{}, metrics)
-	var views standing.Views
-	go views.Run(ctx, e, mux)
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := views.Ready(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		}
-	})
 	return mux
 }
 
@@ -138,8 +129,4 @@ type noRealTraces struct{ jaeger.Archive }
 
 func (noRealTraces) Search(context.Context, archive.Query) (*archive.Results, error) {
 	return &archive.Results{}, nil
-}
-
-func (noRealTraces) SearchRings(context.Context, archive.RingQuery) (*archive.RingResults, error) {
-	return &archive.RingResults{}, nil
 }

@@ -3,43 +3,32 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"maps"
-	"reflect"
 	"slices"
-	"time"
 
-	"tracefold/internal/base/clock"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
 
-// When the ledger is rebuilt from its files, the latest calls are joined again. By then the regions have deleted their
-// span indexes, and cannot answer a second time. So the files of their answers have labels too, which say how far each
-// region had answered.
+// After a salvage the keeper joins all calls again. By then the regions have freed their reserves, and models
+// have expired. So what came out of those is labelled too, and a label says how far the region had answered.
 
 // The kinds of file that a window gets after it was applied.
 const (
-	anchorsKind   = "anchors"
-	answersKind   = "answers"
-	spanIndexKind = "reserve"
-	parentsKind   = "parents"
+	anchorsKind = "anchors"
+	answersKind = "answers"
+	reserveKind = "reserve"
+	parentsKind = "parents"
 )
 
-var labelledKinds = []string{modelKind, sumsKind, endsKind, joinsKind, anchorsKind, answersKind, spanIndexKind, parentsKind}
+var labelledKinds = []string{modelKind, sumsKind, anchorsKind, answersKind, reserveKind, parentsKind}
 
-// stageBeside stores such a file of rec. Its label has the answers that go with it, and the file is the last of those.
+// stageBeside stores such a file of rec. Its label has the Anchors and the LastAnswer that go with it.
 func (l *Ledger) stageBeside(ctx context.Context, kind, region string, rec *Record, data []byte) (File, coord.Op, error) {
-	file, ref, err := l.stageLabelled(ctx, kind, besideLabel(region, rec), sums.File{Data: data})
+	of := Record{Start: rec.Start, Hash: rec.Hash, Anchors: rec.Anchors, LastAnswer: rec.LastAnswer}
+	file, ref, err := l.stageLabelled(ctx, kind, label{Region: region, Entry: spool.Entry{Start: rec.Start, Length: rec.Length}, Record: of}, sums.File{Data: data})
 	return file, ref.Op(), err
-}
-
-func besideLabel(region string, rec *Record) label {
-	of := Record{Start: rec.Start, Hash: rec.Hash, Answered: rec.Answered, Later: rec.Later}
-	of.Answers, of.Later.Answers = File{}, File{}
-	return label{Region: region, Entry: spool.Entry{Start: rec.Start, Length: rec.Length}, Record: of}
 }
 
 // answered is how far a region had answered when a label was made.
@@ -52,13 +41,13 @@ type answered struct {
 
 func (r *Region) answered() *answered {
 	const latest = 64
-	if r.asked.Cursor == nil && r.asked.Recoveries == nil {
+	if r.asked.Cursor == nil {
 		return nil
 	}
 	a := &answered{r.asked, map[int64]uint32{}}
 	for _, rec := range r.withheld {
-		if last := rec.lastAnswer(); last > 0 && last+latest > r.asked.Answers {
-			a.Latest[rec.Start.UnixMilli()] = last
+		if rec.LastAnswer > 0 && rec.LastAnswer+latest > r.asked.Answers {
+			a.Latest[rec.Start.UnixMilli()] = rec.LastAnswer
 		}
 	}
 	return a
@@ -70,44 +59,29 @@ type nameless struct {
 	label
 }
 
-// find returns the fullest of the window's files of a kind, or nil. fits, if set, chooses among them.
-func (w *orphanFiles) find(kind string, fits func(*nameless) bool) (best *nameless) {
-	for i := range w.beside {
-		if f := &w.beside[i]; f.Kind == kind && (fits == nil || fits(f)) &&
-			(best == nil || cmp.Or(cmp.Compare(f.Record.lastAnswer(), best.Record.lastAnswer()), cmp.Compare(f.File.Bytes, best.File.Bytes)) > 0) {
-			best = f
+// find returns the fullest of the window's files of a kind, or nil. name, if not empty, is the one that it must have.
+func (w *remains) find(kind, name string) (best *nameless) {
+	for i, f := range w.beside {
+		if f.Kind == kind && cmp.Or(name, f.Name) == f.Name &&
+			(best == nil || cmp.Or(cmp.Compare(f.Record.LastAnswer, best.Record.LastAnswer), cmp.Compare(f.File.Bytes, best.File.Bytes)) > 0) {
+			best = &w.beside[i]
 		}
 	}
 	return best
 }
 
-// answers returns the files of one kind of the window's Answered and of its Later, and the number of their last answer.
-func (w *orphanFiles) answers(kind string, fits func(*nameless) bool) (parts []*nameless, last uint32) {
-	for _, later := range [...]bool{false, true} {
-		part := w.find(kind, func(f *nameless) bool {
-			return f.Record.Later.LastAnswer > 0 == later && (!later || f.Record.LastAnswer == last) && (fits == nil || fits(f))
-		})
-		if part == nil {
-			break
+// answers returns the window's Answers, and the Anchors that go with them if its model is there.
+func (w *remains) answers() (answers, anchors *nameless) {
+	if answers = w.find(answersKind, ""); answers != nil && w.model != nil {
+		if anchors = w.find(anchorsKind, answers.Record.Anchors.Name); anchors == nil {
+			return nil, nil
 		}
-		parts, last = append(parts, part), part.Record.lastAnswer()
 	}
-	return parts, last
-}
-
-// anchorsOf returns those that go with a file of answers, or nil.
-func (w *orphanFiles) anchorsOf(answers *nameless) *nameless {
-	name := cmp.Or(answers.Record.Later.Anchors.Name, answers.Record.Anchors.Name)
-	return w.find(anchorsKind, func(f *nameless) bool { return f.Name == name })
-}
-
-// wholeAnswers is answers for those that joins need. They must have their anchors if the window's model is there.
-func (w *orphanFiles) wholeAnswers() (parts []*nameless, last uint32) {
-	return w.answers(answersKind, func(f *nameless) bool { return w.model == nil || w.anchorsOf(f) != nil })
+	return answers, anchors
 }
 
 // attach gives a revived window the files that it had got.
-func (w *orphanFiles) attach(a *arrival, needsEnds bool) {
+func (w *remains) attach(a *arrival) {
 	name := func(field *File, f *nameless) {
 		if f != nil {
 			*field, a.files = f.File, append(a.files, f.Op())
@@ -115,94 +89,63 @@ func (w *orphanFiles) attach(a *arrival, needsEnds bool) {
 		}
 	}
 	rec := a.record
-	to := [...]*Answered{&rec.Answered, &rec.Later}
-	parts, _ := w.wholeAnswers()
-	for i, part := range parts {
-		to[i].LastAnswer = part.Record.lastAnswer()
-		if name(&to[i].Answers, part); w.model != nil {
-			name(&to[i].Anchors, w.anchorsOf(part))
-		}
+	answers, anchors := w.answers()
+	if answers != nil {
+		rec.LastAnswer = answers.Record.LastAnswer
 	}
-	if parts == nil && w.model != nil && !needsEnds {
-		parts, _ = w.answers(anchorsKind, nil)
-		for i, part := range parts {
-			name(&to[i].Anchors, part)
-		}
-	}
-	if rec.Ends.Name == "" {
-		name(&rec.Ends, w.find(endsKind, nil))
-	}
-	name(&rec.Parents, w.find(parentsKind, nil))
+	name(&rec.Answers, answers)
+	name(&rec.Anchors, anchors)
+	name(&rec.Parents, w.find(parentsKind, ""))
 	if w.model != nil {
-		name(&rec.SpanIndex, w.find(spanIndexKind, nil))
+		name(&rec.Reserve, w.find(reserveKind, ""))
 	}
 }
 
 // resumeAsking sets how far a region has answered, before some of its windows are salvaged.
-func (l *Ledger) resumeAsking(ctx context.Context, region string, windows []*orphanFiles) error {
+func (l *Ledger) resumeAsking(ctx context.Context, region string, windows []*remains) error {
 	for {
 		r, err := l.region(ctx, region)
 		if err != nil {
 			return err
 		}
-		windows = slices.DeleteFunc(slices.Clone(windows), func(w *orphanFiles) bool { return w.Entry.Start.Before(r.Next) }) // another node has those
-		next := r.lastAsked(windows)
-		for _, w := range windows { // a later answer must not get the number of one that the keeper takes for joined
-			_, last := w.wholeAnswers()
-			next.Answers = max(next.Answers, last)
+		next := r.asked
+		if r.Epoch == 0 && next.Cursor == nil {
+			next = r.lastAsked(windows)
 		}
-		if reflect.DeepEqual(next, r.asked) {
+		for _, w := range windows { // a later answer must not get the number of one that the keeper takes for joined
+			if answers, _ := w.answers(); answers != nil {
+				next.Answers = max(next.Answers, answers.Record.LastAnswer)
+			}
+		}
+		if next.Answers == r.asked.Answers && len(next.Cursor) == len(r.asked.Cursor) {
 			return nil
 		}
 		c := &change{region: region}
 		c.put(kindAsked, "", next)
-		h := r.Horizon
-		if n := len(next.Recoveries); n > 0 {
-			h.Ends = clock.Later(h.Ends, r.endsGoneBefore(&next, windows))
-		}
-		if done, err := l.edit(ctx, r, c, h); done || err != nil {
+		if done, err := l.edit(ctx, r, c, r.Horizon); done || err != nil {
 			return err
 		}
 	}
 }
 
-// lastAsked returns r's asked for some windows that are salvaged. Without a cursor of its own, it takes that of their newest label.
-// The calls of any whose ends or answers are missing are Missed.
-func (r *Region) lastAsked(windows []*orphanFiles) asked {
-	last, had := r.asked, map[int64]uint32{}
+// lastAsked returns what the newest of some windows' labels says. The calls of any whose answers are missing are Missed.
+func (r *Region) lastAsked(windows []*remains) (last asked) {
+	had := map[int64]uint32{}
 	for _, w := range windows {
 		if w.Answered != nil {
-			if r.asked.Cursor == nil && r.asked.Recoveries == nil {
-				last = w.Answered.asked
-			}
+			last = w.Answered.asked
 			for start, number := range w.Answered.Latest {
 				had[start] = max(had[start], number)
 			}
 		}
 	}
 	last.Missed = slices.Clone(last.Missed)
-	r.planRecovery(&last, windows)
 	for _, w := range windows {
-		if _, found := w.wholeAnswers(); (found < had[w.Entry.Start.UnixMilli()] || w.lacksEnds()) && r.needsEnds(&last, w.Entry.Start) {
-			for _, other := range append(slices.Collect(maps.Keys(last.Cursor)), r.Name) {
-				last.Missed = last.Missed.with(missedRun(r.Name, other, w.Entry.Start.Add(-r.reach()), w.Entry.End().Add(r.reach()), mark.AnswersGone), 0)
+		if answers, _ := w.answers(); had[w.Entry.Start.UnixMilli()] > 0 && (answers == nil || answers.Record.LastAnswer < had[w.Entry.Start.UnixMilli()]) {
+			for other := range last.Cursor {
+				last.Missed = last.Missed.with(missedRun(r.Name, other, w.Entry.Start.Add(-r.reach()), w.Entry.End().Add(r.reach()), answersGone), 0)
 			}
 		}
 	}
 	return last
-}
-
-func (w *orphanFiles) lacksEnds() bool {
-	return w.Record.Ends != (File{}) && w.find(endsKind, nil) == nil
-}
-
-// endsGoneBefore returns the end of the first few of some salvaged windows, which neither have their ends nor need them.
-func (r *Region) endsGoneBefore(a *asked, windows []*orphanFiles) (t time.Time) {
-	for _, w := range windows {
-		if r.needsEnds(a, w.Entry.Start) || w.find(endsKind, nil) != nil || w.find(answersKind, nil) != nil {
-			break
-		}
-		t = w.Entry.End()
-	}
-	return t
 }

@@ -31,11 +31,11 @@ func TestARegionThatNeverDeliveredIsPendingThroughout(t *testing.T) {
 func TestAnEmptyWindowIsSalvagedAfterTheModelsExpire(t *testing.T) {
 	cfg := querytest.Within(ledger.Limits{RetainModels: time.Minute})
 	run(t, cfg, func(t *testing.T, c center) {
-		sentWindows := c.chain(0, "a", c.window(0, 0), c.window(1), c.window(2, 1, 2), c.window(3, 3), c.window(4, 4), c.window(5, 5))
-		c.send(sentWindows[:5]...)
+		parcels := c.chain(0, "a", c.window(0, 0), c.window(1), c.window(2, 1, 2), c.window(3, 3), c.window(4, 4), c.window(5, 5))
+		c.send(parcels[:5]...)
 		time.Sleep(time.Hour)
 		c = c.withoutEtcd(cfg)
-		c.send(sentWindows[5])
+		c.send(parcels[5])
 		if c.expect("1 1 1 1 1 1"); c.region().Epoch != 1 {
 			t.Errorf("the chain broke: %+v", c.region())
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
@@ -40,23 +39,23 @@ func (f *findings) file(step *change, r *Region, host *Record) {
 		}
 	}
 	if len(f.missed) > 0 {
-		step.put(kindAsked, "", r.asked.with(func(a *asked) { a.Missed = r.missedWith(f.missed) }))
+		step.put(kindAsked, "", asked{r.asked.Cursor, r.asked.Answers, r.missedWith(f.missed)})
 	}
 }
 
 // claimedFirst is claimed for all the claims of a model that is new to its region's joins.
-func (l *Ledger) claimedFirst(ctx context.Context, r *Region, rec *Record, claims *sums.Claims, found *findings) error {
+func (l *Ledger) claimedFirst(ctx context.Context, r *Region, rec *Record, claims *sums.Claims, read func() (sums.Cuts, error), found *findings) error {
 	gone, err := l.claimed(ctx, r, rec, claims)
 	if err != nil {
 		return err
 	}
-	callees, err := l.openCallees(ctx, rec)
+	cuts, err := read()
 	if err != nil {
 		return err
 	}
-	windows, err := callees.WindowsOfClaims(gone)
+	windows, err := cuts.Callees.WindowsOfClaims(gone)
 	for _, w := range windows {
-		found.missed = found.missed.add(r, r, w, mark.ModelGone)
+		found.missed = found.missed.add(r, r, w, modelGone)
 	}
 	if b := claims.Encode(); b != nil && err == nil {
 		parents := stagedFile{start: rec.Start}
@@ -79,7 +78,7 @@ func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims *su
 	windows, lacking, found := map[int64]bool{}, map[int64]bool{}, make([]bool, len(claims.List))
 	for _, c := range claims.List {
 		windows[c.Window] = true
-		lacking[c.Window] = time.Unix(0, c.Window*int64(rec.Length)).Before(r.recordsFrom())
+		lacking[c.Window] = time.Unix(0, c.Window*int64(rec.Length)).Before(r.Horizon.Sums)
 	}
 	for _, held := range r.Records[firstAfter(r.Records, rec.Start.Add(-stitch.Reach)):firstAfter(r.Records, rec.End)] {
 		wanted, file := false, held.joinModel()
@@ -94,14 +93,14 @@ func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims *su
 		if err != nil {
 			return nil, err
 		}
-		parents := make([]model.Boundary, len(claims.List))
+		parents := make([]model.Cut, len(claims.List))
 		if err := regen.Callers(ctx, m, claims.List, parents); err != nil {
 			return nil, err
 		}
 		for i := range parents {
 			found[i] = found[i] || parents[i].Row != nil
 		}
-		if err := claims.Found(parents, func() ([]byte, error) { return l.readPools(ctx, held) }); err != nil {
+		if err := claims.Found(parents, func() ([]byte, error) { return l.readDecks(ctx, held) }); err != nil {
 			return nil, err
 		}
 	}

@@ -43,21 +43,21 @@ var (
 // Deliver applies consecutive windows of a region. Some center must have
 // confirmed all that the region sealed before them, so a gap is a loss. A repeat
 // is ignored. A nil error means that the outcome is durable.
-func (l *Ledger) Deliver(ctx context.Context, region string, sentWindows []link.SentWindow) error {
+func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
-	for searched, most := len(sentWindows) == 0, len(sentWindows); ; {
+	for searched, most := len(parcels) == 0, len(parcels); ; {
 		r, err := l.region(ctx, region)
 		if err != nil {
 			return err
 		}
-		if !searched && sentWindows[0].Start.After(r.Next) { // a gap, or the region's first
-			if err := l.salvage(ctx, region, sentWindows[0].Start); err != nil {
+		if !searched && parcels[0].Start.After(r.Next) { // a gap, or the region's first
+			if err := l.salvage(ctx, region, parcels[0].Start); err != nil {
 				return err
 			}
 			searched = true
 			continue
 		}
-		arrivals := r.arrivals(sentWindows)
+		arrivals := r.arrivals(parcels)
 		n, err := l.apply(ctx, r, arrivals[:min(len(arrivals), most)])
 		if errors.Is(err, syscall.ENOSPC) && most > 1 { // a backlog may not fit at once, and only what is applied makes older windows expire
 			most = 1
@@ -67,14 +67,14 @@ func (l *Ledger) Deliver(ctx context.Context, region string, sentWindows []link.
 			return err
 		}
 		if n > 0 {
-			sentWindows = sentWindows[slices.IndexFunc(sentWindows, func(p link.SentWindow) bool { return !p.Start.Before(arrivals[n].Start) }):]
+			parcels = parcels[slices.IndexFunc(parcels, func(p link.Parcel) bool { return !p.Start.Before(arrivals[n].Start) }):]
 		}
 	}
 }
 
-// arrival is a sent window that is not a repeat.
+// arrival is a parcel that is not a repeat.
 type arrival struct {
-	link.SentWindow
+	link.Parcel
 	conflict  bool      // its window was decided without it
 	counts    bool      // all the same: see second.go
 	confirmed time.Time // see label
@@ -83,10 +83,10 @@ type arrival struct {
 	staged    []store.Ref // those of files that are new
 }
 
-func (r *Region) arrivals(sentWindows []link.SentWindow) (arrivals []*arrival) {
+func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
 	next := r.Next
-	for _, p := range sentWindows {
-		a := &arrival{SentWindow: p, conflict: p.Start.Before(next), confirmed: sentWindows[0].Start}
+	for _, p := range parcels {
+		a := &arrival{Parcel: p, conflict: p.Start.Before(next), confirmed: parcels[0].Start}
 		if a.conflict && r.settled(p) {
 			deliveries.WithLabelValues(r.Name, "repeat").Inc()
 			continue
@@ -119,7 +119,7 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (n i
 		return 0, err
 	}
 
-	b := &transaction{change: change{region: r.Name}, before: r, head: r.Head}
+	b := &booking{change: change{region: r.Name}, before: r, head: r.Head}
 	b.head.Writers = r.writers()
 	for ; n < len(arrivals) && coord.Fits(b.ops); n++ {
 		b.add(arrivals[n])
@@ -149,21 +149,18 @@ func (l *Ledger) discard(arrivals []*arrival) {
 	_ = drops.Wait() // none fails
 }
 
-// settled reports whether nothing is to be done with a sent window for a decided
+// settled reports whether nothing is to be done with a parcel for a decided
 // window: it came before, or holds nothing that could be shown.
-func (r *Region) settled(p link.SentWindow) bool {
+func (r *Region) settled(p link.Parcel) bool {
 	hash := p.Hash()
 	rec := r.Record(p.Start)
-	if folded := r.foldedRecord(p.Start); rec == nil && folded.start.Equal(p.Start) && folded.hash == shortHash(hash) {
-		return true
-	}
 	turnedUp := rec != nil && rec.Lost != "" && p.Model != nil
 	return rec != nil && rec.Hash == hash && !overtaken(p, rec) && !turnedUp || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
 		slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.Hash == hash })
 }
 
 // overtaken reports whether a model was applied after all, by another build, while its region withdrew it.
-func overtaken(p link.SentWindow, rec *Record) bool {
+func overtaken(p link.Parcel, rec *Record) bool {
 	return p.Replaces != "" && rec != nil && rec.Hash == p.Replaces && rec.Lost == "" && rec.ModelHash != p.ModelHash
 }
 
@@ -181,7 +178,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	}
 	rec.ModelHash, rec.Withheld = a.ModelHash, a.Withheld
 	var file sums.File
-	var queryIndex []byte
+	var guide []byte
 	counts := !a.conflict || a.counts
 	summed := err == nil && counts && len(m.Summary().Windows) > 0
 	if summed {
@@ -191,7 +188,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 			d, err = l.digest(ctx, r, before, m, rec.Start)
 			<-l.summing
 		}
-		m, file, queryIndex, rec.ProfilesTo = d.model, d.sums, d.queryIndex, d.profilesTo
+		m, file, guide, rec.ProfilesTo = d.model, d.sums, d.guide, d.profilesTo
 	}
 	if t := a.Taken; err == nil && counts && t.Spans > 0 && (file.Spans != t.Spans || file.Errors != t.Errors) {
 		err = fmt.Errorf("it holds %d spans and %d errors, but %d and %d went in", file.Spans, file.Errors, t.Spans, t.Errors)
@@ -206,26 +203,14 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	if err != nil {
 		rec.Lost, summed = fmt.Sprintf("its model cannot be read: %v", err), false
 	}
-	if !a.conflict {
-		rec.JoinedTo = l.Cached().joinedTo(r)
-	}
-	file, ends := splitEnds(file, rec.Withheld)
-	lab := label{Final: r.finalJoins(), Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Counts: a.counts, Record: *rec, Answered: r.answered()}
+	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Counts: a.counts, Record: *rec, Answered: r.answered()}
 	var storing errgroup.Group // the model, beside its sums
-	var modelFile, endsFile File
-	var refs [3]store.Ref
+	var modelFile File
+	var refs [2]store.Ref
 	storing.Go(func() (err error) {
-		modelFile, refs[1], err = l.stageLabelled(ctx, modelKind, lab, sums.File{Data: slices.Concat(a.Model, queryIndex)})
+		modelFile, refs[1], err = l.stageLabelled(ctx, modelKind, lab, sums.File{Data: slices.Concat(a.Model, guide)})
 		return err
 	})
-	if summed && !a.conflict && len(ends.Data) > 0 {
-		rec.Ends = File{Callees: ends.Callees, Callers: ends.Callers}
-		beside := besideLabel(r.Name, rec)
-		storing.Go(func() (err error) {
-			endsFile, refs[2], err = l.stageLabelled(ctx, endsKind, beside, ends)
-			return err
-		})
-	}
 	var sumsErr error
 	if summed {
 		rec.setShares(m.Summary().Windows)
@@ -235,7 +220,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 		rec.Sums, refs[0], sumsErr = l.stageLabelled(ctx, sumsKind, whole, file)
 	}
 	err = errors.Join(storing.Wait(), sumsErr)
-	rec.Model, rec.Ends = modelFile, endsFile
+	rec.Model = modelFile
 	for _, ref := range refs {
 		if ref.Name != "" {
 			a.files, a.staged = append(a.files, ref.Op()), append(a.staged, ref)
@@ -250,18 +235,16 @@ type digest struct {
 	model      *model.Model
 	profilesTo time.Time
 	sums       sums.File
-	queryIndex []byte
+	guide      []byte
 }
 
 // Prepare digests the model of a region's next window while it crosses the link, if a slot is free.
 func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read func(offset, n int64) ([]byte, error)) any {
-	for _, slots := range []chan struct{}{l.crossing, l.summing} {
-		select {
-		case slots <- struct{}{}:
-			defer func() { <-slots }()
-		default:
-			return nil
-		}
+	select {
+	case l.crossing <- struct{}{}:
+		defer func() { <-l.crossing }()
+	default:
+		return nil
 	}
 	r, err := l.region(ctx, region)
 	if err != nil || e.Start.Before(r.Next) {
@@ -284,7 +267,7 @@ func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *mo
 	return d, model.Guard(func() error {
 		var finish func() sums.File
 		err := background.All(func() (err error) {
-			finish, d.queryIndex, err = sums.Begin(m, r.Name, start, l.learn(ctx))
+			finish, d.guide, err = sums.Begin(m, r.Name, start, l.learn(ctx))
 			return err
 		}, func() error {
 			return m.DecodeDetails() // the region can still make the model again
@@ -324,7 +307,7 @@ func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f su
 		IndexBytes: f.IndexBytes,
 		Callees:    f.Callees,
 		Callers:    f.Callers,
-		Pools:      f.Pools,
+		Decks:      f.Decks,
 	}
 	var encoded []byte
 	if !lab.Entry.Start.IsZero() {

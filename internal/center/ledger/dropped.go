@@ -13,13 +13,13 @@ import (
 
 // Dropped returns the keys that answers must leave out of the region's data. r may be nil.
 func (r *Region) Dropped() span.Dropped {
-	if r == nil || r.Heartbeat == nil {
+	if r == nil || r.Pulse == nil {
 		return nil
 	}
-	return r.Heartbeat.Dropped
+	return r.Pulse.Dropped
 }
 
-// nowDropped returns Heartbeat.Dropped for a heartbeat that names some keys. Those are nil if its release names none.
+// nowDropped returns Pulse.Dropped for a heartbeat that names some keys. Those are nil if its release names none.
 func (l *Ledger) nowDropped(ctx context.Context, region string, keys []string) (span.Dropped, error) {
 	cached := l.Cached().Region(region).Dropped()
 	if keys == nil || cached != nil && slices.Equal(cached.Keys(), slices.Sorted(slices.Values(keys))) {

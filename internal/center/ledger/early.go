@@ -6,19 +6,19 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
 
-// A sender with a fast clock gives a model early spans, which end in windows after the model's own. The model still
-// expires with its own window. Otherwise one fast clock would keep it for ever, or make the center expire windows up to
-// the present. The sums of those later windows are small, and stay in a record that is Trimmed.
+// A model may have early spans, which end in windows after its own. It expires with its own window all the
+// same, or one fast clock would make the center choose between never freeing it and hiding the present.
+// The sums of those later windows are small, and stay in a record that is Trimmed.
 
 const (
-	earlySumsGone = "spans that came early have expired"
+	earlyModelGone = "spans that came early were in a model that has expired"
+	earlySumsGone  = "spans that came early have expired"
 	// trimBatch is the most records of a region that one step trims.
 	trimBatch = 4
 )
@@ -43,7 +43,7 @@ func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Ti
 			return nil, err
 		}
 		f := rec.Sums
-		file, err := sums.From(sums.File{Data: data, IndexBytes: f.IndexBytes, Callees: f.Callees, Callers: f.Callers, Pools: f.Pools}, first)
+		file, err := sums.From(sums.File{Data: data, IndexBytes: f.IndexBytes, Callees: f.Callees, Callers: f.Callers, Decks: f.Decks}, first)
 		if err != nil {
 			return nil, err
 		}
@@ -69,8 +69,8 @@ func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Ti
 // earlyGaps returns the runs of windows in an aligned range that lack some traces or profiles, since their model has expired.
 func (r *Region) earlyGaps(from, to time.Time) (gaps []Range) {
 	var windows []time.Time
-	for _, rec := range r.touching(from, to) {
-		if (rec.second() || !rec.End.After(r.horizon(true))) && rec.Model.Name == "" && !rec.ModelLost {
+	for _, rec := range slices.Concat(r.Records[:firstAfter(r.Records, r.horizon(true))], r.seconds) {
+		if rec.Model.Name == "" && !rec.ModelLost {
 			for share := range r.shares(rec, from, to) {
 				windows = append(windows, share.Window)
 			}
@@ -79,7 +79,7 @@ func (r *Region) earlyGaps(from, to time.Time) (gaps []Range) {
 	slices.SortFunc(windows, time.Time.Compare)
 	for _, w := range windows {
 		if len(gaps) == 0 || w.After(gaps[len(gaps)-1].End) {
-			gaps = append(gaps, Range{Region: r.Name, Start: w, State: Expired, Reason: mark.EarlyModelGone.Reason()})
+			gaps = append(gaps, Range{Region: r.Name, Start: w, State: Expired, Reason: earlyModelGone})
 		}
 		gaps[len(gaps)-1].End = w.Add(r.Length)
 	}

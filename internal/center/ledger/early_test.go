@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tracefold/internal/center/ledger"
@@ -72,7 +71,6 @@ func TestEarlySpansThatFindNoRoomAreMarked(t *testing.T) {
 	run(t, querytest.Within(ledger.Limits{Bytes: 1}), func(t *testing.T, c center) {
 		for i := range 12 {
 			c.Deliver("r1", c.busy(i, 40))
-			synctest.Wait() // so that the first window is applied, and could expire, before any heartbeat
 			if _, err := c.Ledger.Heard(t.Context(), "r1", link.Status{}); err != nil {
 				t.Fatal(err)
 			}
@@ -106,7 +104,7 @@ func TestABacklogKeepsItsNewestModel(t *testing.T) {
 }
 
 func TestAHorizonIsAWindowsBoundary(t *testing.T) {
-	const length = 3 * time.Minute // which does not divide a block's
+	const length = 3 * time.Minute // which does not divide a roll-up's
 	run(t, querytest.Within(ledger.Limits{RetainSums: 25 * time.Minute}), func(t *testing.T, c center) {
 		for i := range 30 {
 			call := querytest.Call(1, "op", at(3*i).Add(time.Second), time.Millisecond, 0)
@@ -114,7 +112,7 @@ func TestAHorizonIsAWindowsBoundary(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			c.send(link.SentWindow{Entry: e, Model: querytest.Fit(t, length, call)})
+			c.send(link.Parcel{Entry: e, Model: querytest.Fit(t, length, call)})
 			time.Sleep(length)
 			if h := c.Ledger.Cached().Region("r1").Horizon.Sums; !h.IsZero() && !ledger.Floor(h, length).Equal(h) {
 				t.Fatalf("the horizon is %s", h)

@@ -2,15 +2,13 @@ package ledger
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
-	"tracefold/internal/node/coord"
 )
 
-// PlantRollup stores a model's sums as a roll-up of a release up to 732badbd.
+// PlantRollup puts a model's sums in the place of a region's roll-up. Like one of an earlier release, they list their keys only in the index.
 func (l *Ledger) PlantRollup(ctx context.Context, region string, start time.Time, length time.Duration, m *model.Model) error {
 	r, err := l.region(ctx, region)
 	if err != nil {
@@ -20,15 +18,22 @@ func (l *Ledger) PlantRollup(ctx context.Context, region string, start time.Time
 	if err != nil {
 		return err
 	}
-	file, op, err := l.stageFile(ctx, "rollup", region, start, finish())
-	if err != nil {
-		return err
-	}
-	c := &change{region, []coord.Op{op}}
-	c.put(kindRollup, fmt.Sprintf("%020d-%d-false", start.UnixNano(), length), map[string]any{"Start": start, "Length": length, "Through": r.Next, "Sums": file})
-	_, err = l.edit(ctx, r, c, r.Horizon)
+	_, err = l.swapIn(ctx, r, &Rollup{Start: start, Length: length, Through: r.Next}, finish(), r.sameHead())
 	return err
 }
 
-// Unused returns how many of a region's files wait to be deleted.
-func (r *Region) Unused() int { return len(r.unused) }
+// DateRollups makes a region's roll-ups pass for those of release 732badbd.
+func (l *Ledger) DateRollups(ctx context.Context, region string) error {
+	r, err := l.region(ctx, region)
+	if err != nil {
+		return err
+	}
+	c := &change{region: region}
+	for id, u := range r.rollups {
+		old := *u
+		old.WithLost = false
+		c.put(kindRollup, id.String(), old)
+	}
+	_, err = l.edit(ctx, r, c, r.Horizon)
+	return err
+}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -16,9 +15,9 @@ import (
 
 // These let a benchmark fill an hour without applying 720 models.
 
-// Settled reports whether the owners have no block or join left to make.
+// Settled reports whether the keeper has no roll-up or join left to make.
 func (v *View) Settled() bool {
-	return !slices.ContainsFunc(v.Regions, func(r *Region) bool { return v.dueJoin(r) || len(r.due()) > 0 })
+	return !slices.ContainsFunc(v.Regions, func(r *Region) bool { return v.dueJoin(r) || r.dueRollup(false) != nil || r.dueRollup(true) != nil })
 }
 
 // Backdate gives a region the earlier windows that start at starts. Their sums are those of its first window, re-dated.
@@ -37,7 +36,7 @@ func (l *Ledger) Backdate(ctx context.Context, region string, starts []time.Time
 		if err != nil {
 			return err
 		}
-		queryIndex, err := m.QueryIndex()
+		guide, err := m.Guide()
 		if err != nil {
 			return err
 		}
@@ -46,7 +45,7 @@ func (l *Ledger) Backdate(ctx context.Context, region string, starts []time.Time
 			return err
 		}
 		var op coord.Op
-		if rec.Model, op, err = l.stageFile(ctx, "model", region, start, sums.File{Data: append(data, queryIndex...)}); err != nil {
+		if rec.Model, op, err = l.stageFile(ctx, "model", region, start, sums.File{Data: append(data, guide...)}); err != nil {
 			return err
 		}
 		c.ops, head.First = append(c.ops, op), clock.Earlier(head.First, start)
@@ -82,7 +81,7 @@ func (l *Ledger) redate(ctx context.Context, c *change, rec Record, start time.T
 	return &rec, err
 }
 
-// Share gives a region the blocks and earlier windows of another. Their files have new names for the same bytes on disk.
+// Share gives a region the roll-ups and earlier windows of another. Their files have new names for the same bytes on disk.
 func (l *Ledger) Share(ctx context.Context, from, to string) error {
 	v, err := l.View(ctx)
 	if err != nil {
@@ -90,11 +89,11 @@ func (l *Ledger) Share(ctx context.Context, from, to string) error {
 	}
 	c, head := &change{region: to}, v.Region(to).Head
 	rename := func(f *File) {
-		old := f.parts()
-		f.Name += "-" + to
-		for i, name := range old {
-			e, getErr := l.cluster.Get(ctx, "store/file/"+name)
-			c.ops, err = append(c.ops, coord.Put("store/file/"+f.partName(int64(i)), e.Value)), cmp.Or(err, getErr)
+		if e, getErr := l.cluster.Get(ctx, "store/file/"+f.Name); getErr != nil {
+			err = getErr
+		} else {
+			f.Name += "-" + to
+			c.ops = append(c.ops, coord.Put("store/file/"+f.Name, e.Value))
 		}
 	}
 	for _, old := range v.Region(from).Records[:firstAfter(v.Region(from).Records, head.First)] {
@@ -106,10 +105,10 @@ func (l *Ledger) Share(ctx context.Context, from, to string) error {
 		}
 		c.put(kindWindow, rec.name, &rec)
 	}
-	for old := range v.Region(from).blocks.all {
-		b := *old
-		rename(&b.File)
-		c.putBlock(&b)
+	for id, old := range v.Region(from).rollups {
+		u := *old
+		rename(&u.Sums)
+		c.put(kindRollup, id.String(), &u)
 	}
 	head.First = v.Region(from).First
 	if c.put(kindHead, "", head); err == nil {
@@ -118,8 +117,5 @@ func (l *Ledger) Share(ctx context.Context, from, to string) error {
 	return err
 }
 
-// Own does the work of a region's owner under a fence of the test's choice.
-func (l *Ledger) Own(ctx context.Context, region string, fence coord.Cond) { l.own(ctx, region, fence) }
-
-// JoinsDue reports whether any region has a step of its joins to take.
-func (v *View) JoinsDue() bool { return slices.ContainsFunc(v.Regions, v.dueJoin) }
+// Keep does the keeper's work under a fence of the test's choice.
+func (l *Ledger) Keep(ctx context.Context, fence coord.Cond) { l.keep(ctx, fence) }

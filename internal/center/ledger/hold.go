@@ -12,13 +12,13 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// A key or a claim says only where its caller is in a model, so a join needs that model, and for a key its span index.
+// A key or a claim says only where its caller is in a model, so a join needs that model, and for a key its reserve.
 // Both are kept for as long as the other end may come, whatever their age. Only a lack of bytes ends that sooner.
 
 // patience is how far behind a region may be, and still have others' keys kept for it.
 const patience = 48 * time.Hour
 
-// awaited returns the first window, of any region, whose fragments have yet to meet r's span indexes.
+// awaited returns the first window, of any region, whose fragments have yet to meet r's reserves.
 func (v *View) awaited(r *Region) time.Time {
 	first := r.Next
 	if open, due := v.unanswered(r); due {
@@ -36,13 +36,13 @@ func (v *View) awaited(r *Region) time.Time {
 	return first
 }
 
-// retainedFrom returns the first of r's windows whose model a join may still need.
-func (v *View) retainedFrom(r *Region) time.Time {
+// heldFrom returns the first of r's windows whose model a join may still need.
+func (v *View) heldFrom(r *Region) time.Time {
 	unjoined, _ := r.firstUnjoined(r)
 	return clock.Earlier(v.awaited(r), unjoined).Add(-r.reach())
 }
 
-// needed returns the first of r's windows whose span index is worth sending to the center, if r has no room for it.
+// needed returns the first of r's windows whose reserve is worth sending to the center, if r has no room for it.
 func (v *View) needed(r *Region) time.Time {
 	first := v.awaited(r).Add(-stitch.Near - r.Length)
 	for _, rec := range within(r.Records, first, r.Horizon.Models) {
@@ -51,7 +51,7 @@ func (v *View) needed(r *Region) time.Time {
 		}
 		first = rec.End
 	}
-	return clock.Later(first, r.recordsFrom().Add(-r.Length))
+	return clock.Later(first, r.Horizon.Sums.Add(-r.Length))
 }
 
 // hold says which of a region's models stay for joins: those from a window on, but for any that are due by the time full.
@@ -61,24 +61,21 @@ func (h hold) covers(rec *Record) bool { return !rec.Start.Before(h.from) && rec
 
 // joinModel returns the model's file, if the center still has it.
 func (r *Record) joinModel() File {
-	if r.Retained.Name != "" {
-		return r.Retained
+	if r.Held.Name != "" {
+		return r.Held
 	}
 	return r.Model
 }
 
 // letGo drops the files that only joins need.
 func (r *Record) letGo() {
-	if r.Model.Name == "" {
-		r.Full = File{}
-	}
-	if r.Retained, r.SpanIndex = (File{}), (File{}); r.Model.Name == "" {
-		r.Anchors, r.Later.Anchors = File{}, File{}
+	if r.Held, r.Reserve = (File{}), (File{}); r.Model.Name == "" {
+		r.Anchors = File{}
 	}
 }
 
-// TakeSpanIndex implements link.Asker.
-func (l *Ledger) TakeSpanIndex(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error {
+// TakeReserve implements link.Asker.
+func (l *Ledger) TakeReserve(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error {
 	var staged coord.Op
 	var stored File
 	for {
@@ -87,17 +84,17 @@ func (l *Ledger) TakeSpanIndex(ctx context.Context, region string, window time.T
 			return err
 		}
 		rec := r.Record(window)
-		if rec == nil || !rec.Withheld || rec.ModelHash != modelHash || rec.joinModel().Name == "" || rec.SpanIndex.Name != "" {
+		if rec == nil || !rec.Withheld || rec.ModelHash != modelHash || rec.joinModel().Name == "" || rec.Reserve.Name != "" {
 			return nil
 		}
 		if stored.Name == "" {
-			if stored, staged, err = l.stageBeside(ctx, spanIndexKind, region, rec, file); err != nil {
+			if stored, staged, err = l.stageBeside(ctx, reserveKind, region, rec, file); err != nil {
 				return err
 			}
 			continue // that took a while
 		}
 		step, next := &change{region, []coord.Op{staged}}, *rec
-		next.SpanIndex = stored
+		next.Reserve = stored
 		step.put(kindWindow, next.name, &next)
 		if done, err := l.edit(ctx, r, step, r.Horizon); done || err != nil {
 			return err
@@ -105,18 +102,20 @@ func (l *Ledger) TakeSpanIndex(ctx context.Context, region string, window time.T
 	}
 }
 
-// answerFor fills in an answer from the span index that rec's region passed on, unless that turns out to be useless.
-func (l *Ledger) answerFor(ctx context.Context, rec *Record, askers []asker, a *link.Answer) error {
-	spanIndex, err := model.OpenSpanIndex(rec.SpanIndex.Bytes, l.reader(ctx, rec.SpanIndex))
-	if err == nil {
-		asks := make([]stitch.Ask, len(askers))
-		for i, by := range askers {
-			if asks[i], err = l.Ask(ctx, by.region.Name, by.Start, spanIndex.ByTrace()); err != nil {
-				return err
-			}
+// answerFor fills in an answer from the reserve that rec's region passed on, unless that turns out to be useless.
+func (l *Ledger) answerFor(ctx context.Context, rec *Record, askers []asker, a *link.Answer) (err error) {
+	asks := make([][]byte, len(askers))
+	for i, by := range askers {
+		if asks[i], err = l.Ask(ctx, by.region.Name, by.Start); err != nil {
+			return err
 		}
-		background.Do(func() { a.Anchors, err = spanIndex.Answer(asks...) })
 	}
+	background.Do(func() {
+		var reserve *model.Reserve
+		if reserve, err = model.OpenReserve(rec.Reserve.Bytes, l.reader(ctx, rec.Reserve)); err == nil {
+			a.Anchors, err = reserve.Answer(asks...)
+		}
+	})
 	if link.Useless(err) {
 		return nil
 	}

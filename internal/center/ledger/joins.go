@@ -5,38 +5,47 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/lru"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
 
-// A seal or a region's border can split a call, so that the caller is in one model and the callee in another. Each model
-// lists such loose ends. A region's owner reads every model's ends once, and works out how they change that region's
-// sums. It stores the changes on whichever of the region's records is then the newest.
+// A call that a seal or a region's border cut has its callee in one model and
+// its caller in another. For each region, the keeper takes in every model's ends once, and
+// files what they change in that region's sums on the record that is then its newest.
 
 const (
 	// One step takes in at most so many new models of each region, and no more once it has so many bytes of their ends.
 	joinBatch      = 8
 	joinBatchBytes = 8 << 20
+	// joinCacheBytes holds the ends that a step has read, as it may need a model's several times.
+	joinCacheBytes = 64 << 20
+	// joinsAtOnce is the most regions that take a step side by side.
+	joinsAtOnce = 4
 )
 
-// joinedUpTo says which of a region's calls have been joined. It has a time for each region. The region's models before
-// its own time have been joined with each region's models before that region's time.
+// joinedUpTo says how far a region's ends have been joined: those of its models
+// before its own time, with the ends of each region's models before that one's.
 type joinedUpTo map[string]time.Time
 
-func (r *Record) endBytes() int64 {
-	return r.keptEnds().Callers + r.keptEnds().Callees + r.Answers.Bytes
-}
+func (r *Record) hasEnds() bool { return r.Sums.Callers+r.Sums.Callees > 0 || r.Withheld }
 
-// unjoined returns the records of other from which r has split calls to take in.
+func (r *Record) endBytes() int64 { return r.Sums.Callers + r.Sums.Callees + r.Answers.Bytes }
+
+// unjoined returns the records of other from which r has cut calls to take in.
 func (r *Region) unjoined(other *Region) (records []*Record) {
 	var bytes int64
 	for _, rec := range other.Records[firstAfter(other.Records, r.joined[other.Name]):] {
-		if rec.HasEnds() {
+		if rec.hasEnds() {
 			if records, bytes = append(records, rec), bytes+rec.endBytes(); len(records) == joinBatch || bytes > joinBatchBytes {
 				break
 			}
@@ -49,7 +58,7 @@ func (r *Region) unjoined(other *Region) (records []*Record) {
 func (r *Region) firstUnjoined(other *Region) (time.Time, bool) {
 	todo := r.unjoined(other)
 	if taken := r.taken[other.Name]; taken < other.asked.Answers {
-		if at := slices.IndexFunc(other.withheld, func(rec *Record) bool { return rec.lastAnswer() > taken }); at >= 0 {
+		if at := slices.IndexFunc(other.withheld, func(rec *Record) bool { return rec.LastAnswer > taken }); at >= 0 {
 			todo = append(todo, other.withheld[at])
 		}
 	}
@@ -59,57 +68,39 @@ func (r *Region) firstUnjoined(other *Region) (time.Time, bool) {
 	return clock.Earlier(todo[0].Start, todo[len(todo)-1].Start), true
 }
 
-// join takes a step of a region's joins, and reports whether there was any to take.
-func (l *Ledger) join(ctx context.Context, region string, fence coord.Cond) (more bool, _ error) {
-	if v := l.Cached(); !v.dueJoin(v.Region(region)) {
-		return false, nil
-	}
-	l.awaitRound(ctx, region)
-	defer l.takeTurn(ctx)()
-	v, err := l.View(ctx)
-	if err != nil || !v.dueJoin(v.Region(region)) {
-		return false, err
-	}
-	return true, l.joinRegion(ctx, v, v.Region(region), fence)
-}
-
-// awaitRound waits up to a quarter of a window for the deliveries and answers that are about to come. A window's calls are not
-// whole without them, and one step for all costs far less than one for each. A region whose joins are behind does not wait.
-func (l *Ledger) awaitRound(ctx context.Context, region string) {
-	v := l.Cached()
-	timeout := time.After(min(v.Region(region).Length/4, answerWait))
-	for ; v.Region(region) != nil && v.roundComing(v.Region(region)); v = l.Cached() {
-		select {
-		case <-v.replaced:
-		case <-timeout:
-			return
-		case <-ctx.Done():
-			return
+// join takes a step for each region, and reports whether there was any to take.
+// Twelve full regions need more than one core for that.
+func (l *Ledger) join(ctx context.Context, fence coord.Cond) (more bool, err error) {
+	var steps errgroup.Group
+	steps.SetLimit(min(max(background.Cores()/2, 1), joinsAtOnce))
+	var took atomic.Bool
+	for _, cached := range l.Cached().Regions {
+		if !l.Cached().dueJoin(cached) {
+			continue
 		}
+		steps.Go(func() error {
+			v, err := l.View(ctx)
+			if err != nil || !v.dueJoin(v.Region(cached.Name)) {
+				return err
+			}
+			took.Store(true)
+			return l.joinRegion(ctx, v, v.Region(cached.Name), fence)
+		})
 	}
+	err = steps.Wait()
+	return took.Load(), err
 }
 
-func (v *View) roundComing(r *Region) (coming bool) {
-	for _, other := range v.Regions {
-		if models := r.unjoined(other); len(models) > 0 && models[0].End.Before(other.Next) {
-			return false
-		}
-		_, due := v.unanswered(other)
-		coming = coming || due && other.inTouch()
-	}
-	return coming
-}
-
-// joinsHost returns the record that takes the region's joins now, if any. Blocks have those of all earlier ones.
+// joinsHost returns the record that takes the region's joins now, if any. Roll-ups have those of all earlier ones.
 func (r *Region) joinsHost() *Record {
-	if n := len(r.Records); n > 0 && r.Records[n-1].Lost == "" && r.Records[n-1].End.Equal(r.Next) && !r.asked.recovering(r.Records[n-1].Start) {
+	if n := len(r.Records); n > 0 && r.Records[n-1].Lost == "" && r.Records[n-1].End.Equal(r.Next) {
 		return r.Records[n-1]
 	}
 	return nil
 }
 
 func (v *View) dueJoin(r *Region) bool {
-	return r != nil && r.joinsHost() != nil && slices.ContainsFunc(v.Regions, func(other *Region) bool { _, due := r.firstUnjoined(other); return due })
+	return r.joinsHost() != nil && slices.ContainsFunc(v.Regions, func(other *Region) bool { _, due := r.firstUnjoined(other); return due })
 }
 
 // nextJoined returns how far r's next step goes. It takes in no model from after r's own windows while earlier ones wait.
@@ -135,9 +126,8 @@ func (v *View) nextJoined(r *Region) (next joinedUpTo, ahead time.Time) {
 	return next, ahead
 }
 
-// joinsOf returns the field of the record host in which a step of joins is stored. Joining a call between regions adds it
-// in one region, and takes back a guess at it in the other. Alert rules read data by its delivery, so both changes must
-// count with the same window, whichever region delivers that first.
+// joinsOf returns where a step is filed on a host. A call between regions is added in one and withdrawn
+// in the other. Rules read by delivery, so both must count with one window, whichever region delivers that first.
 func joinsOf(host *Record, ahead time.Time) **Record {
 	if ahead.After(host.End) && !ahead.After(host.End.Add(host.Length)) {
 		return &host.Ahead
@@ -156,7 +146,7 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 	if err != nil {
 		return ignoreReplaced(err)
 	}
-	// The step stands whatever came meanwhile, unless another owner's did. It goes on the record that is the newest by now.
+	// The step stands whatever came meanwhile, unless another keeper's did. It goes on the record that is the newest by now.
 	var staged change
 	var host, made *Record
 	for {
@@ -192,31 +182,42 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 
 // parties returns the models that a step of r may need, if it takes in those up to next. What comes of their claims goes into found.
 func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpTo, found *findings) (parties []*sums.Party) {
-	first := r.Next
+	first, cache := r.Next, lru.New[*Record, sums.Cuts](joinCacheBytes)
 	for _, other := range v.Regions {
 		if since, due := r.firstUnjoined(other); due {
 			first = clock.Earlier(first, since)
 		}
 	}
+	const hops = 3 // from a new end to its caller, to that one's other callees, and to their other callers
 	for _, other := range v.Regions {
-		for _, rec := range within(other.Records, first.Add(-joinHops*r.reach()), next[other.Name]) {
-			if !rec.HasEnds() || other == r && rec.Length != r.Length {
+		for _, rec := range within(other.Records, first.Add(-hops*r.reach()), next[other.Name]) {
+			if !rec.hasEnds() || other == r && rec.Length != r.Length {
 				continue
 			}
-			p := &sums.Party{Start: rec.Start, Reach: r.reach(), LastAnswer: rec.lastAnswer()}
+			p := &sums.Party{Start: rec.Start, Reach: r.reach(), LastAnswer: rec.LastAnswer}
 			if !rec.End.After(r.joined[other.Name]) {
 				p.FirstNew = r.taken[other.Name] + 1
 			}
-			p.Open = func() (sums.Boundaries, error) { return l.openCuts(ctx, rec) }
+			p.Read = func() (cuts sums.Cuts, err error) {
+				cuts, ok := cache.Get(rec)
+				if ok {
+					return cuts, nil
+				}
+				if cuts, err = l.readEnds(ctx, rec); err == nil {
+					cuts.Answers, err = l.readAnswers(ctx, rec)
+				}
+				if err == nil {
+					cache.Add(rec, cuts, int(rec.endBytes()))
+				}
+				return cuts, err
+			}
 			if other != r {
 				p.Region = other.Name
 			}
-			p.Keep = func(window time.Time) bool {
-				return !r.Apart(rec.Start, window) && !r.asked.recovered(rec.Start, window)
-			}
+			p.Keep = func(window time.Time) bool { return !r.Apart(rec.Start, window) }
 			p.Claimed = func(claims *sums.Claims) error {
 				if other == r && p.FirstNew == 0 && rec.Parents.Name == "" {
-					return l.claimedFirst(ctx, r, rec, claims, found)
+					return l.claimedFirst(ctx, r, rec, claims, p.Read, found)
 				}
 				_, err := l.claimed(ctx, other, rec, claims)
 				return err
@@ -235,48 +236,21 @@ func ignoreReplaced(err error) error {
 	return err
 }
 
-// openCuts opens all of a record's lists of ends. They read under ctx.
-func (l *Ledger) openCuts(ctx context.Context, rec *Record) (c sums.Boundaries, err error) {
-	if c.Callees, err = l.openCallees(ctx, rec); err != nil {
-		return c, err
+func (l *Ledger) readEnds(ctx context.Context, rec *Record) (c sums.Cuts, err error) {
+	var b []byte
+	f := rec.Sums
+	if f.Callers+f.Callees > 0 {
+		b, err = l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees, f.Callers+f.Callees)
 	}
-	if c.Callers, err = l.openEnds(ctx, rec, false); err != nil {
-		return c, err
+	if err == nil {
+		c, err = sums.ReadEnds(b, int(f.Callees), rec.Start)
 	}
-	for _, a := range rec.answered() {
-		c.LastAnswers = append(c.LastAnswers, a.LastAnswer)
-	}
-	c.Answers, _, err = l.openAnswers(ctx, rec)
 	return c, err
 }
 
-func (l *Ledger) openCallees(ctx context.Context, rec *Record) (*sums.Ends, error) {
-	return l.openEnds(ctx, rec, true)
-}
-
-// openEnds opens a record's list of callees or of callers. Its file ends with the two, in that order.
-func (l *Ledger) openEnds(ctx context.Context, rec *Record, callees bool) (*sums.Ends, error) {
-	f := rec.keptEnds()
-	start, size := f.Bytes-f.Callers, f.Callers
-	if callees {
-		start, size = start-f.Callees, f.Callees
-	}
-	within := func(read sums.ReadFunc) sums.ReadFunc {
-		return func(offset, n int64) ([]byte, error) { return read(start+offset, n) }
-	}
-	list, err := sums.OpenEnds(size, within(l.keyReader(ctx, rec.Start, f)), callees, rec.Start)
-	if err == nil {
-		list.ReadEntriesWith(within(l.reader(ctx, f)))
-	}
-	return list, err
-}
-
-func (l *Ledger) readPools(ctx context.Context, rec *Record) ([]byte, error) {
-	f := rec.keptEnds()
-	if f.Pools == 0 {
-		return nil, nil
-	}
-	return l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees-f.Pools, f.Pools)
+func (l *Ledger) readDecks(ctx context.Context, rec *Record) ([]byte, error) {
+	f := rec.Sums
+	return l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees-f.Decks, f.Decks)
 }
 
 // stageJoins returns host's old Joins or Ahead, which may be nil, with more changes.
@@ -301,10 +275,10 @@ func (l *Ledger) stageJoins(ctx context.Context, c *change, host, old *Record, m
 	for i, w := range windows {
 		shares[i].Start = w
 	}
-	stored, ref, err := l.stageLabelled(ctx, joinsKind, besideLabel(c.region, &Record{Start: host.Start, Length: host.Length, Hash: host.Hash}), file)
+	stored, op, err := l.stageFile(ctx, "joins", c.region, host.Start, file)
 	joins := &Record{Start: host.Start, End: host.End, Length: host.Length, Sums: stored, AppliedAt: l.Now()}
 	joins.setShares(shares)
-	c.ops = append(c.ops, ref.Op())
+	c.ops = append(c.ops, op)
 	return joins, err
 }
 

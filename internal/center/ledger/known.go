@@ -36,7 +36,7 @@ func (l *Ledger) learn(ctx context.Context) *sums.Known {
 		newest = clock.Later(newest, r.Next)
 	}
 	for _, r := range regions {
-		for _, p := range r.hourlyPieces(Floor(clock.Later(newest.Add(-knownFor), r.First), time.Hour)) {
+		for _, p := range r.JoinedPieces(Floor(clock.Later(newest.Add(-knownFor), r.First), time.Hour), r.Next, 0) {
 			if read[p.Sums.Name] = k.read[p.Sums.Name]; read[p.Sums.Name] || ctx.Err() != nil {
 				continue
 			}
@@ -51,15 +51,8 @@ func (l *Ledger) learn(ctx context.Context) *sums.Known {
 	return &k.Known
 }
 
-// hourlyPieces returns the sums from a time on, in files of an hour at most. A service counts as seen at the start of its file.
-func (r *Region) hourlyPieces(from time.Time) []Piece {
-	p := planner{Region: r}
-	p.planLevel(1, from, r.Next)
-	return r.around(p.covers, from, r.Next, r.Next.Add(1))
-}
-
 func (l *Ledger) learnFrom(ctx context.Context, region string, f File) error {
-	b, err := l.ReadAt(ctx, f, 0, int64(f.IndexBytes))
+	b, err := l.files.ReadAt(ctx, f.Name, 0, int64(f.IndexBytes))
 	if err != nil {
 		return err
 	}
@@ -69,7 +62,7 @@ func (l *Ledger) learnFrom(ctx context.Context, region string, f File) error {
 	}
 	var table []byte
 	if from, to := x.Offset(sums.Deployments, 0), x.Offset(sums.Deployments, x.Len()); from < to {
-		if table, err = l.ReadAt(ctx, f, from, to-from); err != nil {
+		if table, err = l.files.ReadAt(ctx, f.Name, from, to-from); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,13 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/lru"
-	"tracefold/internal/center/bucket"
 	"tracefold/internal/link"
-	"tracefold/internal/model/stitch"
+	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -39,10 +35,6 @@ type Config struct {
 	// Limits is asked before each expiry. Nothing expires while it fails, or if it is nil.
 	Limits func(context.Context) (Limits, error)
 
-	// Bucket, if set, gets a copy of the ledger and all its files. See upload.go.
-	Bucket bucket.Bucket
-	// KeyCacheBytes is the memory for the keys of split calls that are only in the bucket. It may differ between nodes.
-	KeyCacheBytes int64
 	// PassUnreadable has a model that cannot be decoded stored, and its window shown as lost, so that its region
 	// can go on. It is off, since a mended build could apply the model. Turn it on if the region's spool will
 	// fill before there is one. See journal/commit-check.md.
@@ -60,36 +52,23 @@ func (c Config) now() time.Time {
 type Ledger struct {
 	cfg     Config
 	cluster *coord.Cluster
-	files   tieredFiles
+	files   *store.Store
 	view    atomic.Pointer[View]
-	// summing has a slot for each model that is being decoded. One keeps about three cores busy, and takes up to 2 GB.
-	// One that is still crossing a link needs a slot of crossing too. Those are fewer, as a link can be slow.
+	// summing has a slot for each model that is being decoded. One keeps about three cores busy.
+	// Those that are still crossing a link have slots of their own, as a link can be slow.
 	summing, crossing chan struct{}
-	compacting        chan struct{} // likewise, for each block that is being made
-	outOfRoom         atomic.Bool   // the disks had none for the last of those
 
-	turns chan struct{} // see takeTurn
+	asking chan struct{}              // held while asks is used
+	asks   *lru.Cache[string, []byte] // by the key of their record
 
-	chunks *rangeCache // see readahead.go
-	keys   *keyCache
-
-	asking singleflight.Group // reads each ask once, however many regions want it
-	asksMu sync.Mutex
-	asks   *lru.Cache[string, stitch.Ask] // by the key of their record
-
-	learning   learning
-	lastTarget atomic.Pointer[knownTarget]
+	learning learning
 }
 
 // New returns a ledger, which works while Run does.
 func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 	slots := max(background.Cores()/2, 2)
-	l := &Ledger{cfg: cfg, cluster: cluster, summing: make(chan struct{}, slots+1), crossing: make(chan struct{}, slots)}
-	l.turns, l.asks = make(chan struct{}, min(slots+1, 6)), lru.New[string, stitch.Ask](askCacheBytes)
-	l.compacting = make(chan struct{}, slots/2)
-	l.files = newTieredFiles(files, l)
-	l.chunks = newRangeCache(chunkCacheBytes)
-	l.keys = &keyCache{limit: cmp.Or(cfg.KeyCacheBytes, chunkCacheBytes), byWindow: map[int64]map[string][]byte{}}
+	l := &Ledger{cfg: cfg, cluster: cluster, files: files, summing: make(chan struct{}, slots), crossing: make(chan struct{}, slots)}
+	l.asking, l.asks = make(chan struct{}, 1), lru.New[string, []byte](askCacheBytes)
 	l.learning.turn = make(chan struct{}, 1)
 	empty := emptyView(cfg)
 	empty.rev = -1
@@ -97,15 +76,13 @@ func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 	return l
 }
 
-// Run follows the ledger until ctx ends, and does the work of the regions that this node owns.
+// Run follows the ledger until ctx ends. On one node at a time it also makes
+// roll-ups and removes what has expired.
 func (l *Ledger) Run(ctx context.Context) {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(func() { l.tendOrphans(ctx) })
-	if l.cfg.Bucket != nil {
-		tasks.Go(func() { l.tendBucket(ctx) })
-	}
-	tasks.Go(func() { l.ownRegions(ctx) })
+	var keeper sync.WaitGroup
+	defer keeper.Wait()
+	keeper.Go(func() { l.tendOrphans(ctx) })
+	keeper.Go(func() { l.cluster.Lead(ctx, "ledger", l.keep) })
 	l.cluster.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
 		old := l.view.Load()
 		base := old
@@ -154,11 +131,8 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 	if err != nil {
 		return "", err
 	}
-	heartbeat := Heartbeat{At: l.Now(), Center: l.cluster.Self().Name, Status: status, Dropped: dropped}
-	if heartbeat.Began, err = l.began(ctx, region, status.OpenWindow); err != nil {
-		return "", err
-	}
-	if _, err := l.cluster.Txn(ctx, nil, coord.Put(key(region, kindHeartbeat, ""), format.WrapJSON(heartbeat))); err != nil {
+	pulse := Pulse{At: l.Now(), Center: l.cluster.Self().Name, Status: status, Dropped: dropped}
+	if _, err := l.cluster.Txn(ctx, nil, coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))); err != nil {
 		return "", behind(err)
 	}
 	r, err := l.region(ctx, region)
@@ -168,16 +142,18 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 	return r.Hash, nil
 }
 
-// began returns Heartbeat.Began for a heartbeat that names an open window.
-func (l *Ledger) began(ctx context.Context, region string, open time.Time) (time.Time, error) {
-	if r := l.Cached().Region(region); r != nil && r.Epoch > 0 {
-		return time.Time{}, nil
+// Elsewhere deals the regions out to the center's nodes in order of name, and those of a node that is away to the others.
+func (l *Ledger) Elsewhere(region string) bool {
+	i := slices.IndexFunc(l.Cached().Regions, func(r *Region) bool { return r.Name == region })
+	known, live := l.cluster.Known(), l.cluster.Live()
+	if i < 0 || len(known) == 0 || len(live) == 0 {
+		return false
 	}
-	r, err := l.region(ctx, region)
-	if err != nil || r.Heartbeat == nil || r.Heartbeat.Began.IsZero() {
-		return open, err
+	home := known[i%len(known)]
+	if home.Session == "" {
+		home = live[i/len(known)%len(live)]
 	}
-	return r.Heartbeat.Began, nil
+	return home.ID != l.cluster.Self().ID
 }
 
 // Model returns a region's model by its hash.
@@ -189,7 +165,7 @@ func (l *Ledger) Model(ctx context.Context, region, hash string) ([]byte, error)
 	for _, records := range [][]*Record{r.Records, r.Conflicts} {
 		for _, rec := range slices.Backward(records) {
 			if rec.ModelHash == hash && rec.Model.Name != "" {
-				return l.bareModel(ctx, rec.Model)
+				return l.bareModel(ctx, rec.Model.Name)
 			}
 		}
 	}
@@ -197,12 +173,12 @@ func (l *Ledger) Model(ctx context.Context, region, hash string) ([]byte, error)
 }
 
 // bareModel returns a stored model as its region sent it.
-func (l *Ledger) bareModel(ctx context.Context, f File) ([]byte, error) {
-	m, err := l.openModel(ctx, f)
+func (l *Ledger) bareModel(ctx context.Context, name string) ([]byte, error) {
+	data, err := l.files.Get(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	return l.ReadAt(ctx, f, 0, m.BareSize())
+	return model.Bare(data)
 }
 
 // region returns the latest state of a region, which may never have been heard of.
@@ -232,16 +208,21 @@ func (c *change) delete(kind, name string) {
 }
 
 func (c *change) deleteFile(f File) {
-	for _, name := range f.parts() {
-		c.ops = append(c.ops, store.DeleteOp(name))
+	if f.Name != "" {
+		c.ops = append(c.ops, store.DeleteOp(f.Name))
 	}
+}
+
+func (c *change) deleteRollup(u *Rollup) {
+	c.delete(kindRollup, u.id().String())
+	c.deleteFile(u.Sums)
 }
 
 func (l *Ledger) commit(ctx context.Context, c *change, conds ...coord.Cond) (bool, error) {
 	return l.cluster.Txn(ctx, conds, append(c.ops, coord.Put(tickKey, []byte{1}))...)
 }
 
-// edit commits a change to r's existing records or blocks, with a new
+// edit commits a change to r's existing records or roll-ups, with a new
 // horizon. It fails if there has been another since r was read.
 func (l *Ledger) edit(ctx context.Context, r *Region, c *change, h Horizon, conds ...coord.Cond) (bool, error) {
 	c.put(kindHorizon, "", h)

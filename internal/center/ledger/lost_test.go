@@ -1,17 +1,14 @@
 package ledger_test
 
 import (
-	"cmp"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 )
 
@@ -51,16 +48,16 @@ func TestSpansThatWereQueuedDuringARebuildShowInTheirWindows(t *testing.T) {
 }
 
 // Releases up to 732badbd left the spans of lost windows out of their roll-ups.
-func TestARollUpThatLacksALostWindowIsIgnoredAndDeleted(t *testing.T) {
+func TestARollUpThatLacksALostWindowIsMadeAgain(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		windows := make([]spool.Window, 13)
 		for i := range windows {
 			windows[i] = c.window(i, i)
 		}
 		windows[4] = c.window(4, 3, 4)
-		sentWindows := c.chain(0, "a", windows...)
-		sentWindows[3].Model = nil
-		c.send(sentWindows...)
+		parcels := c.chain(0, "a", windows...)
+		parcels[3].Model = nil
+		c.send(parcels...)
 		time.Sleep(time.Hour)
 		check := func(pieces int) {
 			t.Helper()
@@ -74,16 +71,11 @@ func TestARollUpThatLacksALostWindowIsIgnoredAndDeleted(t *testing.T) {
 		}
 		check(1)
 		time.Sleep(time.Millisecond) // the keeper now rests
-		m, err := model.Open(c.window(0, 0, 0, 0, 0, 0, 0, 0, 0, 0).Model)
-		if err = cmp.Or(err, c.Ledger.PlantRollup(t.Context(), "r1", at(0), 10*time.Minute, m)); err != nil {
+		if err := c.Ledger.DateRollups(t.Context(), "r1"); err != nil {
 			t.Fatal(err)
 		}
-		check(1)
-		synctest.Wait()
-		files := c.Store.Stats().Files
+		check(9)
 		time.Sleep(time.Minute)
-		if check(1); c.Ledger.Cached().Region("r1").Unused() > 0 || c.Store.Stats().Files != files-1 {
-			t.Error("the roll-up is still stored")
-		}
+		check(1)
 	})
 }

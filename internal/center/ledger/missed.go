@@ -2,25 +2,35 @@ package ledger
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stitch"
+)
+
+// Why a fragment's parent could not be looked up.
+const (
+	keysGone    = "it no longer had their keys"
+	oldKeysGone = "it no longer had keys that old"
+	windowsGone = "its earlier windows had expired"
+	modelGone   = "the center no longer had the model of their callers"
+	answersGone = "the center lost their keys"
 )
 
 // missed is runs of windows, each of the callees' region, that may lack calls from one region for good.
 type missed []Range
 
 // add adds a window of the region "to".
-func (ms missed) add(from, to *Region, window time.Time, why mark.Code) missed {
+func (ms missed) add(from, to *Region, window time.Time, why string) missed {
 	return ms.with(missedRun(from.Name, to.Name, window, window.Add(to.Length), why), 0)
 }
 
-func missedRun(from, to string, start, end time.Time, why mark.Code) Range {
-	return Range{Region: to, Start: start, End: end, State: Applied, Reason: why.In(from)}
+func missedRun(from, to string, start, end time.Time, why string) Range {
+	return Range{to, start, end, Applied, "calls from " + from + " may be missing, as " + why}
 }
 
 // with adds a run, and joins it to one that is at most so far from it.
@@ -46,15 +56,24 @@ func (r *Region) missedWith(more missed) missed {
 
 // onlyTrailing reports whether a missed run matters only where there are Trailing orphans.
 func onlyTrailing(m Range) bool {
-	return m.Reason.Code == mark.OldKeysGone || m.Reason.Code == mark.WindowsGone
+	return strings.HasSuffix(m.Reason, oldKeysGone) || strings.HasSuffix(m.Reason, windowsGone)
 }
 
-// missedKeys returns the windows of some askers, whose asks have met no span index for r's window.
+// fromCaller returns a missed run's reason as the callers' region gives it.
+func fromCaller(m Range) string {
+	_, why, _ := strings.Cut(m.Reason, " may be missing, as ")
+	if why == keysGone {
+		why = "this region no longer had their keys"
+	}
+	return "calls to " + m.Region + " may be missing, as " + why
+}
+
+// missedKeys returns the windows of some askers, whose asks have met no reserve for r's window.
 func (r *Region) missedKeys(askers []asker, window time.Time) (ms missed) {
 	for _, by := range askers {
-		why := mark.KeysGone
+		why := keysGone
 		if by.Start.Sub(window).Abs() > stitch.Near+r.Length {
-			why = mark.OldKeysGone
+			why = oldKeysGone
 		}
 		for share := range by.Shares(by.Oldest, by.lastUse()) { // late spans count in their own windows
 			ms = ms.add(r, by.region, share.Window, why)
@@ -67,12 +86,8 @@ func (r *Region) missedKeys(askers []asker, window time.Time) (ms missed) {
 func (v *View) missedWindows(r *Region) (ms missed) {
 	for _, rec := range r.unjoined(r) {
 		for _, other := range v.Regions {
-			if rec.asks() && other.recordsFrom().After(clock.Later(other.First, rec.Start.Add(-stitch.Reach))) {
-				ms = ms.with(missedRun(other.Name, r.Name, rec.Oldest, rec.Newest.Add(rec.Length), mark.WindowsGone), 0)
-			}
-			if other.Horizon.Ends.After(clock.Later(other.First, rec.Start.Add(-r.reach()))) && !r.asked.recovered(rec.Start, rec.Newest) {
-				ms = ms.with(missedRun(other.Name, r.Name, rec.Oldest, rec.Newest.Add(rec.Length), mark.KeysGone), 0)
-				ms = ms.with(missedRun(r.Name, other.Name, rec.Start.Add(-r.reach()), other.Horizon.Ends, mark.KeysGone), 0)
+			if rec.asks() && other.Horizon.Sums.After(clock.Later(other.First, rec.Start.Add(-stitch.Reach))) {
+				ms = ms.with(missedRun(other.Name, r.Name, rec.Oldest, rec.Newest.Add(rec.Length), windowsGone), 0)
 			}
 		}
 	}
@@ -82,31 +97,31 @@ func (v *View) missedWindows(r *Region) (ms missed) {
 // missedAnchors returns the windows of the fragments that want some anchors of a model that is gone, unless those came before,
 // and those of that model's open calls. rec may be nil.
 func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, askers []asker, anchors []stitch.End) (missed, error) {
+	keys := map[stitch.Key]bool{}
+	for _, a := range anchors {
+		keys[a.Key] = true
+	}
 	if rec != nil {
-		before, _, err := l.openAnswers(ctx, rec)
-		if err == nil {
-			anchors, err = before.Lacks(anchors)
-		}
+		before, err := l.readAnswers(ctx, rec)
 		if err != nil {
 			return nil, err
 		}
-	}
-	keys := make([]stitch.Key, len(anchors))
-	for i, a := range anchors {
-		keys[i] = a.Key
+		for key := range before.Keys() {
+			delete(keys, key)
+		}
 	}
 	var ms missed
-	for ; len(keys) > 0 && len(askers) > 0; askers = askers[1:] {
-		callees, err := l.openCallees(ctx, askers[0].Record)
+	for sorted := slices.Sorted(maps.Keys(keys)); len(sorted) > 0 && len(askers) > 0; askers = askers[1:] {
+		ends, err := l.readEnds(ctx, askers[0].Record)
 		if err != nil {
 			return nil, err
 		}
-		windows, err := callees.WindowsOfKeys(keys)
+		windows, err := ends.Callees.WindowsOfKeys(sorted)
 		if err != nil {
 			return nil, err
 		}
 		for _, w := range windows {
-			ms = ms.add(r, askers[0].region, w, mark.ModelGone)
+			ms = ms.add(r, askers[0].region, w, modelGone)
 		}
 	}
 	if len(ms) == 0 || rec == nil || rec.Sums.Name == "" {
@@ -119,7 +134,7 @@ func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, aske
 	}
 	open, err := sums.OpenWindows(data, rec.Sums.IndexBytes)
 	for _, w := range open {
-		ms = ms.add(r, r, w, mark.ModelGone)
+		ms = ms.add(r, r, w, modelGone)
 	}
 	return ms, err
 }

@@ -9,15 +9,25 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
-// A call can be missing from the graph only where a fragment has found no parent. The region's owner counts such
-// fragments for each window. When something may have kept a parent away, such as another region's outage, only the
-// windows that have such fragments are marked.
+// A call is missing only where a fragment has found no parent. The keeper counts those by window. So what
+// may have kept a parent away, anywhere in reach, marks the windows that have such fragments, and no others.
+
+const (
+	calleesTooLate = "calls may be missing, as some spans came too late to be joined with their callers"
+	callersDoubted = "calls may be missing, as a shard that restarted, moved or was full could not look up the callers of some spans"
+	callsMisplaced = "calls may be counted for the wrong caller" + fittedApart
+	callersTooLate = "some of its spans came too late to be joined"
+	spansMisplaced = "spans may be under the wrong parent" + fittedApart
+	fittedApart    = ", as a client and its server share an id and were fitted apart"
+
+	// NestingHidden is the reason of the windows that Misnested returns.
+	NestingHidden = "a nested span may be counted as a request" + fittedApart
+)
 
 // unpackOrphans adds a Record's Orphans to some counts, which are by window in Unix milliseconds.
 func unpackOrphans(counts map[int64]sums.Orphans, packed []byte) {
@@ -59,8 +69,7 @@ func (r *Region) orphans(from, to time.Time) iter.Seq2[time.Time, sums.Orphans] 
 	}
 }
 
-// WithOrphans returns two lists of windows in a range. Those in orphaned have fragments whose parents were not found.
-// Those in exposed have requests that might count differently if the parents were.
+// WithOrphans returns those that have fragments with no parent, and those with requests on which what such a fragment lacks may bear.
 func (r *Region) WithOrphans(from, to time.Time) (orphaned, exposed []time.Time) {
 	for window, o := range r.orphans(from, to) {
 		if o.All > 0 {
@@ -70,17 +79,17 @@ func (r *Region) WithOrphans(from, to time.Time) (orphaned, exposed []time.Time)
 			exposed = append(exposed, window)
 		}
 	}
-	return r.withPast(pastOrphaned, from, to, orphaned), r.withPast(pastExposed, from, to, exposed)
+	return orphaned, exposed
 }
 
 // Misplaced returns the runs of r's windows in an aligned range whose trees may have a span under the wrong parent.
 func (r *Region) Misplaced(from, to time.Time) (runs []Range) {
 	for window, o := range r.orphans(from, to) {
 		if o.Misplaced > 0 {
-			runs = append(runs, Range{Region: r.Name, Start: window, End: window.Add(r.Length), State: Applied, Reason: mark.SpansMisplaced.Reason()})
+			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, spansMisplaced})
 		}
 	}
-	return mark.Join(runs)
+	return joinRuns(runs)
 }
 
 // Misnested returns those of these windows in which such a span may be nested in its true parent.
@@ -90,23 +99,7 @@ func (r *Region) Misnested(from, to time.Time) (windows []time.Time) {
 			windows = append(windows, window)
 		}
 	}
-	return r.withPast(pastMisnested, from, to, windows)
-}
-
-// Unnested returns the windows in a range that may count a request twice. They have a request that may be nested in a
-// span which could not be looked up, because its span index or its model was gone.
-func (r *Region) Unnested(from, to time.Time) (windows []time.Time) {
-	if len(r.asked.Missed) > 0 {
-		for window, o := range r.orphans(from, to) {
-			covers := func(m Range) bool {
-				return m.Region == r.Name && !window.Before(m.Start) && window.Before(m.End) && (o.Trailing > 0 || !onlyTrailing(m))
-			}
-			if o.Exposed > 0 && slices.ContainsFunc(r.asked.Missed, covers) {
-				windows = append(windows, window)
-			}
-		}
-	}
-	return r.withPast(pastUnnested, from, to, windows)
+	return windows
 }
 
 // orphaned returns the runs of r's windows in an aligned range with fragments that may lack a parent from one of some regions.
@@ -114,7 +107,7 @@ func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range)
 	var all, trailing []time.Time
 	for window, o := range r.orphans(from, to) {
 		if o.Misplaced > 0 {
-			runs = append(runs, Range{Region: r.Name, Start: window, End: window.Add(r.Length), State: Applied, Reason: mark.CallsMisplaced.Reason()})
+			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, callsMisplaced})
 		}
 		if o.All > 0 {
 			all = append(all, window)
@@ -123,37 +116,37 @@ func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range)
 			trailing = append(trailing, window)
 		}
 		if o.TooLate > 0 {
-			runs = append(runs, Range{Region: r.Name, Start: window, End: window.Add(r.Length), State: Applied, Reason: mark.CalleesTooLate.Reason()})
+			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, calleesTooLate})
 		}
 		if o.Doubted > 0 {
-			runs = append(runs, Range{Region: r.Name, Start: window, End: window.Add(r.Length), State: Applied, Reason: mark.CallersDoubted.Reason()})
+			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, callersDoubted})
 		}
 	}
-	add := func(windows []time.Time, cause Range) {
+	mark := func(windows []time.Time, cause Range) {
 		first, _ := slices.BinarySearchFunc(windows, Floor(cause.Start, r.Length), time.Time.Compare)
 		for _, w := range windows[first:] {
 			if !w.Before(cause.End) {
 				break
 			}
-			runs = append(runs, Range{Region: r.Name, Start: w, End: w.Add(r.Length), State: Applied, Reason: cause.Reason})
+			runs = append(runs, Range{r.Name, w, w.Add(r.Length), Applied, cause.Reason})
 		}
 	}
 	for i := 0; i < len(callers) && len(all) > 0; i++ {
 		other := callers[i]
 		for _, cause := range slices.Concat(other.losses(from, to, r.reach(), false), other.lateCallers(from, to)) {
-			add(all, cause)
+			mark(all, cause)
 		}
 		if other.Epoch > 0 && r.Next.Sub(other.Next) > max(r.Length, other.Length) || other.silent() { // it is held up, and a caller may end long after its callee
-			add(all, Range{Start: other.Next.Add(-r.reach()), End: other.Next, Reason: mark.NotJoinedYet.Reason()})
+			mark(all, Range{Start: other.Next.Add(-r.reach()), End: other.Next, Reason: notJoinedYet})
 		}
 		for _, m := range other.asked.Missed {
 			if m.Region == r.Name && onlyTrailing(m) {
-				add(trailing, m)
+				mark(trailing, m)
 			}
 		}
 	}
-	slices.SortFunc(runs, mark.Compare)
-	return mark.Join(runs)
+	slices.SortFunc(runs, compareRanges)
+	return joinRuns(runs)
 }
 
 // lateCallers returns the times around a range for which r brought spans that were out of reach of their callees' models.
@@ -163,7 +156,7 @@ func (r *Region) lateCallers(from, to time.Time) (late []Range) {
 			continue
 		}
 		for share := range rec.Shares(from.Add(-r.Length), clock.Earlier(to.Add(r.Length), rec.Start.Add(-stitch.Reach))) {
-			late = append(late, missedRun(r.Name, "", share.Window.Add(-r.Length), share.Window.Add(2*r.Length), mark.CallersTooLate))
+			late = append(late, missedRun(r.Name, "", share.Window.Add(-r.Length), share.Window.Add(2*r.Length), callersTooLate))
 		}
 	}
 	return late

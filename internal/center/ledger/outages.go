@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"time"
-
-	"tracefold/internal/center/mark"
-)
+import "time"
 
 // Outages returns the runs of windows in an aligned range that have no spans at all, from an incomplete one on.
 // They say no more of the region's traffic than a gap does: its senders may still be waiting to try again.
@@ -19,5 +15,5 @@ func (r *Region) Outages(from, to time.Time) (runs []Range) {
 			runs = append(runs, Range{Region: r.Name, Start: w.Start, End: w.End, State: Applied})
 		}
 	}
-	return mark.Join(runs)
+	return joinRuns(runs)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
@@ -57,7 +56,7 @@ func (c center) expectProfile(n, files int) {
 			want += uint64(1000 + i*i)
 		}
 	}
-	if read := len(c.Ledger.Cached().Region("r1").DetailPieces(at(0), at(n), 0)); got != want || read != files {
+	if read := len(c.Ledger.Cached().Region("r1").ProfilePieces(at(0), at(n))); got != want || read != files {
 		c.t.Errorf("%d samples from %d files, want %d from %d", got, read, want, files)
 	}
 }
@@ -97,17 +96,17 @@ func TestLateProfilesThatMakeAFoldedServiceBusyFlagItsWindow(t *testing.T) {
 					onTime = append(onTime, folded{fmt.Sprint("busy", i), 0, ballast})
 				}
 				late := c.withProfiles(1, folded{"lifted", 0, []byte("main 12000")}, folded{"light", 0, []byte("main 1")}, folded{"swamped", 0, []byte("main 90000")})
-				sentWindows := c.chain(0, "a", c.withProfiles(0, onTime...), late)
+				parcels := c.chain(0, "a", c.withProfiles(0, onTime...), late)
 				if !together {
-					c.send(sentWindows[0])
+					c.send(parcels[0])
 				}
-				c.send(sentWindows...)
+				c.send(parcels...)
 				if got := c.windows(0, 1)[0].CoarsenedServices; len(got) != 1 || got[0].Service != "lifted" || got[0].GaveUp[0] != model.GaveUpStacks {
 					t.Errorf("flagged: %+v", got)
 				}
 				for service, want := range map[string]int{"lifted": 1, "": 1, "light": 0} {
 					p, err := c.Pprof(t.Context(), query.ProfileQuery{Filter: query.Filter{From: at(0), To: at(2), Service: service}}, func(query.Coverage) []string { return nil })
-					if err != nil || len(p.Incomplete) != want || want > 0 && p.Incomplete[0].Reason.Code != mark.CoarseStacks {
+					if err != nil || len(p.Incomplete) != want || want > 0 && p.Incomplete[0].Reason != query.CoarseStacks {
 						t.Errorf("the profile of %q: %v, %v", service, p, err)
 					}
 				}

@@ -1,22 +1,7 @@
-// Package ledger is the center's record of what every region has delivered. For each window it stores the model and its
-// sums, and writes a Record that names those files (deliver.go, transaction.go). In the background, one node for each
-// region joins its calls with other models' (joins.go), compacts its windows into blocks (compact.go, fold.go) and
-// deletes what is too old (retention.go). docs/internals/formats/ledger.md has the formats.
-//
-// # Invariants
-//
-//   - A region's windows are applied once and in order, by a compare-and-swap on its next window. A repeat is ignored,
-//     and a gap is recorded as lost.
-//   - A window is confirmed to its region only after its files are stored and its record is committed.
-//   - Stored files never change. Late spans and joins add files, so a window's figures are the total of all the files
-//     that have spans of it.
-//   - A View never changes either, so a query that holds one sees one state of the ledger.
-//
-// # After a crash
-//
-// The records are in etcd and the files in the replicated store. Each node follows the records in memory, and reads them
-// again when it starts. If etcd's data is lost, the ledger is rebuilt from the labels on the stored files (salvage.go,
-// checkpoint.go), or from a bucket (upload.go).
+// Package ledger is the center's record of what every region has delivered. It
+// applies each window once and in order, and keeps the models, their sums and
+// roll-ups in the store. Its state is in etcd, and every node follows it in
+// memory. See docs/formats/ledger.md.
 package ledger
 
 import (
@@ -44,19 +29,16 @@ const (
 	// its latest revision is up to date.
 	tickKey = prefix + "tick"
 
-	kindHead      = "head"
-	kindHorizon   = "horizon"
-	kindHeartbeat = "pulse"
-	kindWindow    = "window"
-	kindConflict  = "conflict"
-	kindBlock     = "block"
-	kindPast      = "past"
-	kindUnused    = "unused"
-	kindRollup    = "rollup" // of releases up to 732badbd
-	kindJoined    = "joined"
-	kindAsked     = "asked"
-	kindTaken     = "taken"
-	kindNotes     = "notes"
+	kindHead     = "head"
+	kindHorizon  = "horizon"
+	kindPulse    = "pulse"
+	kindWindow   = "window"
+	kindConflict = "conflict"
+	kindRollup   = "rollup"
+	kindJoined   = "joined"
+	kindAsked    = "asked"
+	kindTaken    = "taken"
+	kindNotes    = "notes"
 )
 
 func key(region, kind, name string) string {
@@ -94,34 +76,20 @@ type Head struct {
 }
 
 // Horizon is how far back a region's data is kept. Every change to existing
-// records or to blocks rewrites it, and depends on its revision.
+// records or to roll-ups rewrites it, and depends on its revision.
 type Horizon struct {
 	Sums    time.Time `json:",omitzero"`  // earlier windows are expired
 	Models  time.Time `json:",omitzero"`  // earlier windows have sums only
 	Repairs int       `json:",omitempty"` // files that were found lost
-
-	// Ends is the time before which windows can no longer be joined.
-	Ends time.Time `json:",omitzero"`
-	// Details is the time before which profiles and counts by value have expired. If it is zero, they go with the models.
-	Details time.Time `json:",omitzero"`
-	// ModelsSoon tells compaction that earlier models are about to expire.
-	ModelsSoon time.Time `json:",omitzero"`
-	// Folded is the time before which windows may lack their records, so that only blocks answer for them. See fold.go.
-	Folded time.Time `json:",omitzero"`
-	// Checkpoint has what those records left behind. Recovered is what Folded was when the ledger was last rebuilt from one.
-	Checkpoint File      `json:",omitzero"`
-	Recovered  time.Time `json:",omitzero"`
 }
 
-// Heartbeat is a region's last heartbeat.
-type Heartbeat struct {
+// Pulse is a region's last heartbeat.
+type Pulse struct {
 	At     time.Time   `json:"at"`
 	Center string      `json:"center"`
 	Status link.Status `json:"status"`
 	// Dropped is nil if a release wrote this whose regions did not name the keys that they drop.
 	Dropped span.Dropped `json:"dropped,omitzero"`
-	// Began is the first open window that a heartbeat named. It is kept until the region's first delivery, which shows whether that window was lost.
-	Began time.Time `json:"began,omitzero"`
 }
 
 // File is a file in the store. The zero File is none.
@@ -130,9 +98,8 @@ type File struct {
 	Bytes            int64
 	IndexBytes       int   `json:",omitempty"` // of a sums file
 	Callees, Callers int64 `json:",omitempty"` // see sums.File
-	Pools            int64 `json:"Decks,omitempty"`
+	Decks            int64 `json:",omitempty"`
 	LabelBytes       int64 `json:",omitempty"` // stored with it
-	PartBytes        int64 `json:",omitempty"` // if it is a block in several parts; see parts.go
 }
 
 func (f File) stored() int64 { return f.Bytes + f.LabelBytes }
@@ -159,9 +126,6 @@ type Record struct {
 	Newest time.Time `json:",omitzero"`
 	Packed []byte    `json:",omitempty"`
 
-	// Full is the model's whole file for a while after CutAt, when Model became lean. See lean.go.
-	Full  File      `json:",omitzero"`
-	CutAt time.Time `json:",omitzero"`
 	// Trimmed means that the window has expired, and Sums has only the early spans that it brought for later ones.
 	Trimmed bool `json:",omitempty"`
 
@@ -178,32 +142,27 @@ type Record struct {
 	// ProfilesTo is the newest of them with profiles.
 	ProfilesTo time.Time `json:",omitzero"`
 
-	// Withheld means that the model's keys stayed in the region, in a span index. Most of the parents that lookups have
-	// found there are in Answered. The latest are in Later, which is small and so cheap to write again.
-	Withheld bool `json:",omitempty"`
-	Answered
-	Later Answered `json:",omitzero"`
-	// Ends has the model's own ends of split calls. It and the lists of answers lose their names once they are deleted; see ends.go.
-	Ends File `json:",omitzero"`
-	// JoinedTo is the time before which the region's windows had all their joins when this one came.
-	JoinedTo time.Time `json:",omitzero"`
-	// Parents has those that the region's owner found for the model's claims.
+	// Withheld means that the region kept a reserve of the model's anchors. Those that came out of it
+	// are in Anchors for regeneration, and in Answers for the keeper. LastAnswer brought the latest.
+	Withheld   bool   `json:",omitempty"`
+	Anchors    File   `json:",omitzero"`
+	Answers    File   `json:",omitzero"`
+	LastAnswer uint32 `json:",omitempty"`
+	// Parents has those that the keeper found for the model's claims.
 	Parents File `json:",omitzero"`
-	// Retained is the model after it has expired. SpanIndex is its span index, if the region handed that to the center.
-	// Both stay only while joins may need them.
-	Retained  File `json:"Held,omitzero"`
-	SpanIndex File `json:"Reserve,omitzero"`
+	// Held is the model once it has expired, and Reserve the reserve if the region passed it on. Both stay only while joins may need them.
+	Held    File `json:",omitzero"`
+	Reserve File `json:",omitzero"`
 
 	// Orphans is what changed, while this was the newest record, in each window's fragments that have no parent.
 	Orphans []byte `json:",omitempty"`
-	// Joins has the Sums and the windows of the split calls that were joined while this was the newest record.
+	// Joins has the Sums and the windows of the cut calls that were joined while this was the newest record.
 	// Its AppliedAt is when the last of them were.
 	Joins *Record `json:",omitempty"`
 	// Ahead is like Joins, for those that other regions' models of the next window brought. They count as delivered with that window.
 	Ahead *Record `json:",omitempty"`
 
-	name                  string        // in its key; names sort by Start
-	reachBack, reachAhead time.Duration // how far from Start it has data
+	name string // in its key; names sort by Start
 }
 
 // Share is a model's share of one window.
@@ -264,7 +223,7 @@ func (r *Record) lastUse() time.Time {
 func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
 
 func (r *Record) files() []File {
-	return []File{r.Model, r.Full, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Ends, r.Anchors, r.Answers, r.Later.Anchors, r.Later.Answers, r.Retained, r.SpanIndex, r.Parents}
+	return []File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Held, r.Reserve, r.Parents}
 }
 
 // due is the time up to which a region's windows expire with the record.
@@ -274,6 +233,33 @@ func (r *Record) due() time.Time {
 	}
 	return clock.Earlier(r.lastUse(), r.End.Add(r.Length))
 }
+
+// Rollup is the sums of the windows that start in [Start, Start+Length), from
+// the models of the windows before Through, and the Joins of all but the last of them.
+type Rollup struct {
+	Start   time.Time
+	Length  time.Duration
+	Through time.Time
+	Sums    File
+	// Profiles means that it has the models' profiles in place of their sums. It expires with the models.
+	Profiles bool `json:",omitempty"`
+	// WithLost means that it has the spans of windows whose own model is lost. Releases up to 732badbd left those out.
+	WithLost bool `json:",omitempty"`
+}
+
+func (u *Rollup) end() time.Time { return u.Start.Add(u.Length) }
+
+func (u *Rollup) id() rollupID { return rollupID{u.Start.UnixNano(), u.Length, u.Profiles} }
+
+type rollupID struct {
+	start    int64
+	length   time.Duration
+	profiles bool
+}
+
+const rollupName = "%020d-%d-%t"
+
+func (id rollupID) String() string { return fmt.Sprintf(rollupName, id.start, id.length, id.profiles) }
 
 // notes is reasons for which windows are incomplete for good.
 type notes []spool.Note

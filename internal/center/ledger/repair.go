@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -13,7 +14,7 @@ import (
 const lostCalls = "the center lost some calls between regions or windows"
 
 // Repair deals with a region's file of which the store has no copy left. A
-// block is dropped (see loseBlock), and sums are made again from their model. Without the
+// roll-up is dropped, and sums are made again from their model. Without the
 // model a window has sums only, and without either it is lost.
 func (l *Ledger) Repair(ctx context.Context, region, file string) error {
 	for {
@@ -36,26 +37,26 @@ func (l *Ledger) Repair(ctx context.Context, region, file string) error {
 
 // findLosses repairs the files that the store knows to be lost, so that their
 // windows show it before any query needs them.
-func (l *Ledger) findLosses(ctx context.Context, region string, _ coord.Cond) (more bool, err error) {
-	r := l.Cached().Region(region)
-	if r == nil || l.files.Stats().Lost == 0 {
+func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err error) {
+	if l.files.Stats().Lost == 0 {
 		return false, nil
 	}
-	var files []File
-	for _, rec := range slices.Concat(r.Records, r.Conflicts) {
-		files = append(files, rec.files()...)
-	}
-	for b := range r.blocks.all {
-		files = append(files, b.File)
-	}
-	for _, f := range files {
-		isLost := func(part string) bool {
-			_, err := l.files.ReadAt(ctx, part, 0, 1)
-			return errors.Is(err, store.ErrLost)
+	for _, r := range l.Cached().Regions {
+		var files []File
+		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
+			files = append(files, rec.files()...)
 		}
-		if slices.ContainsFunc(f.parts(), isLost) {
-			if repairErr := l.Repair(ctx, r.Name, f.Name); repairErr != nil {
-				err = repairErr
+		for _, u := range r.rollups {
+			files = append(files, u.Sums)
+		}
+		for _, f := range files {
+			if f.Name == "" {
+				continue
+			}
+			if _, readErr := l.files.ReadAt(ctx, f.Name, 0, 1); errors.Is(readErr, store.ErrLost) {
+				if repairErr := l.Repair(ctx, r.Name, f.Name); repairErr != nil {
+					err = repairErr
+				}
 			}
 		}
 	}
@@ -64,9 +65,9 @@ func (l *Ledger) findLosses(ctx context.Context, region string, _ coord.Cond) (m
 
 func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, error) {
 	c := &change{region: r.Name}
-	for b := range r.blocks.all {
-		if b.File.Name == file {
-			r.loseBlock(c, b)
+	for _, u := range r.rollups {
+		if u.Sums.Name == file {
+			c.deleteRollup(u)
 		}
 	}
 	for _, conflict := range r.Conflicts {
@@ -80,22 +81,15 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 		case rec.Model.Name:
 			rec.Model, rec.ModelLost = File{}, true
 			rec.letGo()
-			r.dropBlocks(c, old, true)
-		case rec.Retained.Name:
+			r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
+		case rec.Held.Name:
 			rec.letGo()
-		case rec.SpanIndex.Name:
-			rec.SpanIndex = File{}
+		case rec.Reserve.Name:
+			rec.Reserve = File{}
 		case rec.Parents.Name:
 			rec.Parents = File{}
-		case rec.Ends.Name:
-			if err := l.remake(ctx, r, c, &rec, true); errors.Is(err, store.ErrLost) {
-				c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Start, To: rec.End}})
-				rec.Ends = rec.Ends.gone()
-			} else if err != nil {
-				return nil, err
-			}
 		case rec.Sums.Name:
-			if err := l.remake(ctx, r, c, &rec, false); errors.Is(err, store.ErrLost) {
+			if err := l.remakeSums(ctx, r, c, &rec); errors.Is(err, store.ErrLost) {
 				rec = r.lose(c, old)
 			} else if err != nil {
 				return nil, err
@@ -106,9 +100,9 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 		case rec.Ahead.joinsFile().Name:
 			c.put(kindNotes, "ahead-"+rec.Hash, lostJoins(rec.Ahead))
 			rec.Ahead = nil
-		case rec.Anchors.Name, rec.Answers.Name, rec.Later.Anchors.Name, rec.Later.Answers.Name: // no more answers are taken, since it is not known which are new
+		case rec.Anchors.Name, rec.Answers.Name: // no more answers are taken, since it is not known which are new
 			c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Start, To: rec.End}})
-			rec.Withheld, rec.Answered, rec.Later = false, Answered{}, Answered{}
+			rec.Withheld, rec.Anchors, rec.Answers = false, File{}, File{}
 		default:
 			continue
 		}
@@ -121,12 +115,11 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 	return c, nil
 }
 
-// remake makes a record's ends again from its model, or else its sums.
-func (l *Ledger) remake(ctx context.Context, r *Region, c *change, rec *Record, onlyEnds bool) error {
+func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Record) error {
 	if rec.joinModel().Name == "" {
 		return store.ErrLost
 	}
-	data, err := l.bareModel(ctx, rec.joinModel())
+	data, err := l.bareModel(ctx, rec.joinModel().Name)
 	if err != nil {
 		return err
 	}
@@ -138,13 +131,6 @@ func (l *Ledger) remake(ctx context.Context, r *Region, c *change, rec *Record, 
 	if err != nil {
 		return err
 	}
-	if file, ends := splitEnds(d.sums, rec.Withheld); onlyEnds {
-		stored, ref, err := l.stageLabelled(ctx, endsKind, besideLabel(r.Name, rec), ends)
-		rec.Ends, c.ops = stored, append(c.ops, ref.Op())
-		return err
-	} else if rec.Sums.Pools+rec.Sums.Callees+rec.Sums.Callers == 0 {
-		d.sums = file
-	}
 	rec.ProfilesTo = d.profilesTo
 	var op coord.Op
 	rec.Sums, op, err = l.stageFile(ctx, "sums", c.region, rec.Start, d.sums)
@@ -154,13 +140,21 @@ func (l *Ledger) remake(ctx context.Context, r *Region, c *change, rec *Record, 
 
 // lose returns rec as a lost window, and removes its data from every view.
 func (r *Region) lose(c *change, rec *Record) Record {
-	r.dropBlocks(c, rec, false)
-	r.dropBlocks(c, rec, true)
+	r.dropRollups(c, rec, func(*Rollup) bool { return true })
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
 		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, AppliedAt: rec.AppliedAt,
 		Fresh: rec.Fresh, Resumed: rec.Resumed, Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans,
 		Lost: "the center lost every copy of its model and of its sums",
+	}
+}
+
+// dropRollups deletes the roll-ups that may hold rec's data, of those that match.
+func (r *Region) dropRollups(c *change, rec *Record, match func(*Rollup) bool) {
+	for _, u := range r.rollups {
+		if match(u) && u.Start.Before(rec.lastUse()) && u.end().After(clock.Earlier(rec.Start, rec.Oldest)) {
+			c.deleteRollup(u)
+		}
 	}
 }
 

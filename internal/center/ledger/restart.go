@@ -77,9 +77,6 @@ func (r *Region) Alike(a, b time.Time) bool {
 // firstFor returns the window of the first model that adds to a window, or that window itself if that is later.
 func (r *Region) firstFor(window time.Time) time.Time {
 	window, end := r.Align(window, window.Add(1))
-	if len(r.pastRuns(pastCounted, window, end)) > 0 {
-		return window
-	}
 	for _, rec := range r.Records[firstAfter(r.Records, window.Add(-span.MaxEarly-2*r.Length)):] {
 		for range rec.Shares(window, end) {
 			if !rec.Start.Before(window) {

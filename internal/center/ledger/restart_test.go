@@ -19,11 +19,11 @@ func TestLateSpansShowAfterOnlyTheCenterWasRestored(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, ledger.Config{}, func(_ *testing.T, center center) {
-				sentWindows := center.chain(0, "a", center.window(0, 0), center.window(1, 1), center.window(2), center.window(3, 1, 3))
-				sentWindows[1].Sealer, sentWindows[3].Sealer = "first", "second"
-				sentWindows[3].Earlier = map[string]int64{"first": at(c.sealedUntil).Unix()}
-				center.send(sentWindows[:2]...)
-				center.send(sentWindows[3])
+				parcels := center.chain(0, "a", center.window(0, 0), center.window(1, 1), center.window(2), center.window(3, 1, 3))
+				parcels[1].Sealer, parcels[3].Sealer = "first", "second"
+				parcels[3].Earlier = map[string]int64{"first": at(c.sealedUntil).Unix()}
+				center.send(parcels[:2]...)
+				center.send(parcels[3])
 				center.expect(c.want)
 			})
 		})

@@ -1,16 +1,18 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
-	"tracefold/internal/center/mark"
 	"tracefold/internal/span"
 )
 
 // If a region and the center are both put back by snapshots of their devices, neither can tell that from a power cut.
 // The region's chain is whole, and what it acknowledged after the snapshot is gone. But another region can tell:
 // the center lacks windows that it had confirmed to that one. So every region that started anew at that time is marked.
+
+const maybeRestored = "the center was restored from a backup before %s, and the region was down then. If it was restored too, what it acknowledged after its backup is lost"
 
 // Period is the time from one moment to another, both included.
 type Period struct{ From, To time.Time }
@@ -29,12 +31,12 @@ func (v *View) shareRestores() {
 	}
 }
 
-// markRestored calls add for the windows that lack data if the region was restored together with the center.
-func (r *Region) markRestored(add func(start, end time.Time, reason mark.Reason)) {
+// markRestored calls mark for the windows that lack data if the region was restored together with the center.
+func (r *Region) markRestored(mark func(start, end time.Time, reason string)) {
 	for _, restore := range r.centerRestores {
 		for _, rec := range r.resumed {
 			if !rec.Start.After(restore.To) && !rec.Resumed.Before(restore.From) {
-				add(rec.Start.Add(-span.MaxLate), rec.Resumed.Add(span.MaxEarly), mark.MaybeRestored.With(restore.To.Format(time.RFC3339)))
+				mark(rec.Start.Add(-span.MaxLate), rec.Resumed.Add(span.MaxEarly), fmt.Sprintf(maybeRestored, restore.To.Format(time.RFC3339)))
 			}
 		}
 	}

@@ -22,9 +22,7 @@ func TestASnapshotOfARegionAndTheCenterIsMarkedIfAnotherRegionCanTell(t *testing
 		for order, r2First := range map[string]bool{"r2 first": true, "r1 first": false} {
 			t.Run(name+", "+order, func(t *testing.T) {
 				run(t, ledger.Config{}, func(t *testing.T, c center) {
-					deliver := func(region string, sentWindows []link.SentWindow) {
-						must(t, c.Ledger.Deliver(t.Context(), region, sentWindows))
-					}
+					deliver := func(region string, parcels []link.Parcel) { must(t, c.Ledger.Deliver(t.Context(), region, parcels)) }
 					r1 := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2), c.window(3), c.window(4), c.window(5, 5))
 					r2 := sealedBy("steady", nil, c.chain(0, "b", c.idle(0, 6)...))
 					deliver("r1", sealedBy("first", nil, r1[:2]))

@@ -35,24 +35,22 @@ type label struct {
 	Counts    bool   `json:",omitempty"` // and counts
 	Record    Record // as far as it was known
 	File      File
-	Answered  *answered   `json:",omitempty"`
-	Final     *finalJoins `json:",omitempty"`
+	Answered  *answered `json:",omitempty"`
 }
 
-// orphanFiles is the nameless files of one window.
-type orphanFiles struct {
+// remains is the nameless files of one window.
+type remains struct {
 	label       // of the sums, if they are there
 	model, sums *store.Orphan
 	beside      []nameless
-	joins       *Record // see finalJoins
 }
 
-// groupOrphanFiles groups a region's orphans by the entry that they are of.
-func groupOrphanFiles(region string, orphans []store.Orphan) (all []*orphanFiles) {
-	byHash, beside := map[string]*orphanFiles{}, map[string][]nameless{}
+// groupRemains groups a region's orphans by the entry that they are of.
+func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
+	byHash, beside := map[string]*remains{}, map[string][]nameless{}
 	for _, o := range orphans {
 		var lab label
-		if format.UnwrapJSON(o.Label, &lab) != nil || lab.Region != region || isHistory(o) {
+		if format.UnwrapJSON(o.Label, &lab) != nil || lab.Region != region {
 			continue
 		}
 		if lab.Kind != modelKind && lab.Kind != sumsKind {
@@ -61,7 +59,7 @@ func groupOrphanFiles(region string, orphans []store.Orphan) (all []*orphanFiles
 		}
 		w := byHash[lab.Record.Hash]
 		if w == nil {
-			w = &orphanFiles{label: lab}
+			w = &remains{label: lab}
 			byHash[lab.Record.Hash] = w
 			all = append(all, w)
 		}
@@ -73,23 +71,16 @@ func groupOrphanFiles(region string, orphans []store.Orphan) (all []*orphanFiles
 	}
 	for hash, w := range byHash {
 		w.beside = beside[hash]
-		for i := 0; w.Final != nil && i < len(w.Final.Hosts); i++ {
-			host := w.Final.Hosts[i]
-			if of := byHash[host.Hash]; of != nil && (of.joins == nil || w.Entry.Start.After(of.joins.Start)) {
-				host.Start, of.joins = w.Entry.Start, host // the latest label counts, as a salvage may have joined its calls anew
-			}
-		}
 	}
 	return all
 }
 
-// orphanFilesOf returns, in order, the files without a name that belong to windows after a region's last. A delivery that
-// was never confirmed can leave such files too, so it returns only those from before a time that is known to be
-// confirmed. The files' labels give such a time, but they could be another installation's. So they are believed only if
-// the ledger has nothing of the region, or if one of them follows its last window. Otherwise only the region's own word
-// counts.
-func orphanFilesOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*orphanFiles {
-	all := slices.DeleteFunc(groupOrphanFiles(r.Name, orphans), func(w *orphanFiles) bool { return w.Conflict })
+// remainsOf returns the remains of the windows past a region's last, in order. Any unconfirmed delivery may
+// have left some, so it returns only those before a time that is known to be confirmed.
+// Labels tell that only to a ledger that has nothing of the region, or whose last window one of
+// them follows. Otherwise they may be another installation's, and only the region's word counts.
+func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remains {
+	all := slices.DeleteFunc(groupRemains(r.Name, orphans), func(w *remains) bool { return w.Conflict })
 	claimed, behind := confirmed, r.Epoch == 0
 	for _, w := range all {
 		claimed, behind = clock.Later(claimed, w.Confirmed), behind || w.Entry.Prev == r.Hash
@@ -97,41 +88,31 @@ func orphanFilesOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*or
 	if behind {
 		confirmed = claimed
 	}
-	all = spool.Lineage(all, func(w *orphanFiles) *spool.Entry { return &w.Entry })
-	return slices.DeleteFunc(all, func(w *orphanFiles) bool { return w.Entry.Start.Before(r.Next) || !w.Entry.Start.Before(confirmed) })
+	all = spool.Lineage(all, func(w *remains) *spool.Entry { return &w.Entry })
+	return slices.DeleteFunc(all, func(w *remains) bool { return w.Entry.Start.Before(r.Next) || !w.Entry.Start.Before(confirmed) })
 }
 
 // salvage applies the windows past a region's last whose files have outlived their
 // records. The region has been told that all windows before confirmed are safe.
 func (l *Ledger) salvage(ctx context.Context, region string, confirmed time.Time) error {
-	if err := l.checkBucketRead(ctx); err != nil {
-		return err
-	}
 	orphans, err := l.files.Orphans(ctx, labelledPrefixes("/"+region+"-")...)
 	if err != nil || len(orphans) == 0 {
-		return err
-	}
-	if err := l.salvageHistory(ctx, region, orphans); err != nil {
 		return err
 	}
 	r, err := l.region(ctx, region)
 	if err != nil {
 		return err
 	}
-	windows := orphanFilesOf(r, orphans, confirmed)
+	windows := remainsOf(r, orphans, confirmed)
 	if len(windows) > 0 {
 		slog.Warn("applying windows again from stored files that had lost their records", "region", region, "windows", len(windows))
 		if err := l.resumeAsking(ctx, region, windows); err != nil {
 			return err
 		}
-		if r, err = l.region(ctx, region); err != nil {
-			return err
-		}
-		windows = slices.DeleteFunc(windows, func(w *orphanFiles) bool { return w.Entry.Start.Before(r.Next) })
 	}
 	for len(windows) > 0 {
 		before := r.Next
-		if err := l.applyOrphanFiles(ctx, r, windows[:min(len(windows), staging)]); err != nil {
+		if err := l.applyRemains(ctx, r, windows[:min(len(windows), staging)]); err != nil {
 			return err
 		}
 		if r, err = l.region(ctx, region); err != nil { // other nodes may be at it too
@@ -140,13 +121,13 @@ func (l *Ledger) salvage(ctx context.Context, region string, confirmed time.Time
 		if !r.Next.After(before) {
 			return fmt.Errorf("%w: the stored files of %s were found too long ago to be named", ErrUnavailable, region)
 		}
-		windows = slices.DeleteFunc(windows, func(w *orphanFiles) bool { return w.Entry.Start.Before(r.Next) })
+		windows = slices.DeleteFunc(windows, func(w *remains) bool { return w.Entry.Start.Before(r.Next) })
 	}
 	return nil
 }
 
-// applyOrphanFiles applies as many of windows as fit one transaction, if r is still the latest.
-func (l *Ledger) applyOrphanFiles(ctx context.Context, r *Region, windows []*orphanFiles) (err error) {
+// applyRemains applies as many of windows as fit one transaction, if r is still the latest.
+func (l *Ledger) applyRemains(ctx context.Context, r *Region, windows []*remains) (err error) {
 	arrivals := make([]*arrival, len(windows))
 	for i, w := range windows {
 		if arrivals[i], err = l.revive(ctx, w); err != nil {
@@ -158,14 +139,7 @@ func (l *Ledger) applyOrphanFiles(ctx context.Context, r *Region, windows []*orp
 			}
 		}
 		if arrivals[i].record.Lost == "" {
-			w.attach(arrivals[i], r.needsEnds(&r.asked, w.Entry.Start))
-		}
-		if lost := w.attachJoins(r, arrivals[i]); lost != nil {
-			c := &change{region: r.Name}
-			c.put(kindNotes, "joins-"+w.Record.Hash, lost)
-			if _, err := l.commit(ctx, c); err != nil {
-				return err
-			}
+			w.attach(arrivals[i])
 		}
 	}
 	_, err = l.apply(ctx, r, arrivals)
@@ -173,8 +147,8 @@ func (l *Ledger) applyOrphanFiles(ctx context.Context, r *Region, windows []*orp
 }
 
 // revive names a window's files again. Without its sums, it is applied from its model.
-func (l *Ledger) revive(ctx context.Context, w *orphanFiles) (*arrival, error) {
-	a := &arrival{SentWindow: link.SentWindow{Entry: w.Entry, LinkBytes: w.Record.LinkBytes}, confirmed: w.Confirmed}
+func (l *Ledger) revive(ctx context.Context, w *remains) (*arrival, error) {
+	a := &arrival{Parcel: link.Parcel{Entry: w.Entry, LinkBytes: w.Record.LinkBytes}, confirmed: w.Confirmed}
 	if w.sums == nil {
 		data, err := l.files.ReadOrphan(ctx, *w.model)
 		if err == nil || errors.Is(err, store.ErrLost) {
@@ -198,7 +172,7 @@ func fileOf(model *store.Orphan) File {
 
 // labelledPrefixes returns each kind of file that has a label, with what follows it in a name.
 func labelledPrefixes(rest string) (prefixes []string) {
-	for _, kind := range append([]string{blockKind, checkpointKind}, labelledKinds...) {
+	for _, kind := range labelledKinds {
 		prefixes = append(prefixes, kind+rest)
 	}
 	return prefixes
@@ -221,14 +195,11 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 			if format.UnwrapJSON(o.Label, &lab) != nil {
 				continue
 			}
-			switch r := v.Region(lab.Region); {
-			case isHistory(o) && r != nil && r.outlivesHistory(o):
-				l.files.Abandon(o)
-			case isHistory(o) || r == nil || !lab.Entry.Start.Before(r.Next):
+			if r := v.Region(lab.Region); r == nil || !lab.Entry.Start.Before(r.Next) {
 				undecided[lab.Region] = true
-			case r.outlives(lab):
+			} else if r.outlives(lab) {
 				l.files.Abandon(o)
-			case r.lacks(lab):
+			} else if r.lacks(lab) {
 				lacking[lab.Region] = true
 			}
 		}
@@ -250,7 +221,7 @@ func (r *Region) outlives(lab label) bool {
 	if lab.Kind != modelKind && lab.Kind != sumsKind { // its window has been applied with it, or without
 		return true
 	}
-	horizon, isSums := r.recordsFrom(), lab.Kind == sumsKind
+	horizon, isSums := r.Horizon.Sums, lab.Kind == sumsKind
 	if !isSums {
 		horizon = clock.Later(horizon, r.Horizon.Models)
 	}

@@ -24,8 +24,8 @@ func TestTheLedgerIsRebuiltFromItsFiles(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		down := c.window(1)
 		down.Notes = []spool.Note{{Reason: "the region was down", From: at(1), To: at(2)}}
-		sentWindows := c.chain(0, "a", c.window(0, 0), down, c.window(2, 1, 2), c.window(3, 3, 0), c.window(4, 4, 3))
-		for _, p := range sentWindows[:4] {
+		parcels := c.chain(0, "a", c.window(0, 0), down, c.window(2, 1, 2), c.window(3, 3, 0), c.window(4, 4, 3))
+		for _, p := range parcels[:4] {
 			c.send(p)
 		}
 		c.expect("2 1? 1 1 p")
@@ -33,12 +33,12 @@ func TestTheLedgerIsRebuiltFromItsFiles(t *testing.T) {
 		c = c.withoutEtcd(ledger.Config{})
 		time.Sleep(time.Hour)
 		c.expect("1 1? 1 p p") // only the region knows that the last one was confirmed
-		c.send(sentWindows[4])
+		c.send(parcels[4])
 		c.expect("2 1? 1 2 1")
 		if r := c.region(); r.Epoch != 1 {
 			t.Errorf("the chain broke: %+v", r)
 		}
-		for _, p := range sentWindows {
+		for _, p := range parcels {
 			if _, err := c.Ledger.Model(t.Context(), "r1", p.ModelHash); err != nil {
 				t.Error(err)
 			}
@@ -53,13 +53,12 @@ func TestTheLedgerIsRebuiltFromItsFiles(t *testing.T) {
 func TestSumsThatOutlivedTheirModelsAreRecovered(t *testing.T) {
 	cfg := querytest.Within(ledger.Limits{RetainModels: 2 * time.Minute})
 	run(t, cfg, func(t *testing.T, c center) {
-		sentWindows := c.chain(0, "a", c.window(0, 0, 0), c.window(1, 1), c.window(2, 2), c.window(3, 3), c.window(4, 4))
-		c.send(sentWindows[:4]...)
+		parcels := c.chain(0, "a", c.window(0, 0, 0), c.window(1, 1), c.window(2, 2), c.window(3, 3), c.window(4, 4))
+		c.send(parcels[:4]...)
 		time.Sleep(time.Hour)
 		c = c.withoutEtcd(cfg)
-		c.send(sentWindows[4])
+		c.send(parcels[4])
 		c.expect("2 1 1 1 1")
-		time.Sleep(time.Minute) // a model that was held for joins is found too, and expires again
 		if w := c.windows(0, 1)[0]; !w.SumsOnly {
 			t.Errorf("%+v", w)
 		}
@@ -69,10 +68,10 @@ func TestSumsThatOutlivedTheirModelsAreRecovered(t *testing.T) {
 // A delivery that was never confirmed will come again, so its files must not make a gap of what they lack.
 func TestFilesOfAnUnconfirmedDeliveryAreNotApplied(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
-		sentWindows := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 2))
-		c.send(sentWindows[0])
+		parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 2))
+		c.send(parcels[0])
 		before := c.Disk.Files()
-		c.send(sentWindows[1:]...)
+		c.send(parcels[1:]...)
 		for lost := range len(c.Disk.Files()) - len(before) {
 			disk := c.Disk.Clone()
 			if err := disk.Remove(added(before, disk)[lost]); err != nil {
@@ -81,7 +80,7 @@ func TestFilesOfAnUnconfirmedDeliveryAreNotApplied(t *testing.T) {
 			again := center{querytest.OnDisk(t, disk, ledger.Config{}), disk, t}
 			time.Sleep(time.Hour)
 			again.expect("1 p p")
-			again.send(sentWindows[1:]...)
+			again.send(parcels[1:]...)
 			again.expect("1 1 1")
 		}
 	})
@@ -101,16 +100,16 @@ func TestWindowsWithManyNotesAreAppliedAndRecovered(t *testing.T) {
 			}
 			windows = append(windows, w)
 		}
-		sentWindows := c.chain(0, "a", windows...)
-		c.send(sentWindows[:6]...)
+		parcels := c.chain(0, "a", windows...)
+		c.send(parcels[:6]...)
 		c = c.withoutEtcd(ledger.Config{})
-		c.send(sentWindows[6])
+		c.send(parcels[6])
 		c.expect("1? 1? 1? 1? 1? 1? 1?")
 	})
 }
 
 // foreignFiles returns a disk with the files of another installation's r1, and six windows of this one's.
-func (c center) foreignFiles() (*vfs.Mem, []link.SentWindow) {
+func (c center) foreignFiles() (*vfs.Mem, []link.Parcel) {
 	for _, p := range c.chain(0, "theirs", c.window(0, 0), c.window(1, 1), c.window(2, 2, 2), c.window(3, 3, 3), c.window(4, 4, 4)) {
 		c.send(p)
 	}

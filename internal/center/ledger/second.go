@@ -33,14 +33,11 @@ func (r *Record) delivered() time.Time { return cmp.Or(r.With, r.Start) }
 func (r *Region) Models() []*Record { return r.models }
 
 // countsAsSecond reports whether a model for a decided window has only data that is not counted yet.
-func (r *Region) countsAsSecond(p link.SentWindow) bool {
+func (r *Region) countsAsSecond(p link.Parcel) bool {
 	if p.Model == nil || p.Replaces != "" {
 		return false
 	}
 	first := r.Record(p.Start)
-	if first == nil && p.Start.Before(r.Horizon.Folded) && !p.Start.Before(r.First) {
-		first = &Record{Length: cmp.Or(r.foldedRecord(p.Start).length, r.Length)}
-	}
 	if first == nil || first.Length != p.Length { // its spans would fit none of the windows
 		return false
 	}
@@ -48,7 +45,7 @@ func (r *Region) countsAsSecond(p link.SentWindow) bool {
 }
 
 // bookSecond books a model for a decided window.
-func (b *transaction) bookSecond(a *arrival) {
+func (b *booking) bookSecond(a *arrival) {
 	rec, reason := a.record, secondKept
 	switch {
 	case !rec.Oldest.IsZero():
@@ -58,7 +55,7 @@ func (b *transaction) bookSecond(a *arrival) {
 		for _, n := range a.Notes {
 			b.note(rec.Hash, n)
 		}
-	case overtaken(a.SentWindow, b.before.Record(a.Start)):
+	case overtaken(a.Parcel, b.before.Record(a.Start)):
 		reason = madeAgain
 	}
 	b.put(kindConflict, timeName(rec.Start)+"-"+rec.Hash, rec)
@@ -90,7 +87,7 @@ func (l *Ledger) salvageLate(ctx context.Context, region string) error {
 	if err != nil {
 		return err
 	}
-	for _, w := range groupOrphanFiles(region, orphans) {
+	for _, w := range groupRemains(region, orphans) {
 		r, err := l.region(ctx, region)
 		if err != nil {
 			return err
@@ -114,14 +111,14 @@ func (l *Ledger) restoreModel(ctx context.Context, r *Region, old *Record, model
 	rec.Model, rec.ModelLost = fileOf(model), false
 	c.ops = append(c.ops, model.Op())
 	c.replace(kindWindow, old, &rec)
-	r.dropBlocks(c, old, true)
+	r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
 	h.Repairs++
 	_, err := l.edit(ctx, r, c, h)
 	return err
 }
 
 // applySecond counts a stored model as a second one, if r is still the latest.
-func (l *Ledger) applySecond(ctx context.Context, r *Region, w *orphanFiles) error {
+func (l *Ledger) applySecond(ctx context.Context, r *Region, w *remains) error {
 	a, err := l.revive(ctx, w)
 	if err != nil || a.record == nil && a.Model == nil {
 		return err

@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/center/mark"
 )
 
 // A call needs the windows of both its ends, so what one region lacks, the calls of every region with cut ends may lack.
 
+const notJoinedYet = "calls from windows that are not delivered or not joined yet may be missing"
+
 // Joined returns the end of r's windows whose calls wait for no model to be delivered or joined.
 func (v *View) Joined(r *Region) time.Time { return v.joinedButBefore(r, time.Time{}) }
 
-// OnceJoined is Joined, but does not go back while the region's owner takes in the parents that a new window has found in earlier ones.
+// OnceJoined is Joined, but does not go back while the keeper takes in the parents that a new window has found in earlier ones.
 func (v *View) OnceJoined(r *Region) time.Time {
 	var newest time.Time
 	for _, other := range v.Regions {
@@ -22,7 +23,7 @@ func (v *View) OnceJoined(r *Region) time.Time {
 	return v.joinedButBefore(r, newest)
 }
 
-// joinedButBefore is Joined, but answers that wait for the region's owner hold back no window before a time.
+// joinedButBefore is Joined, but answers that wait for the keeper hold back no window before a time.
 func (v *View) joinedButBefore(r *Region, t time.Time) time.Time {
 	start := r.Next
 	for _, other := range v.Regions {
@@ -42,10 +43,10 @@ func (v *View) joinedButBefore(r *Region, t time.Time) time.Time {
 	return start
 }
 
-// UncutUntil returns the end of the run of windows, from a time on, whose models have no end of a split call.
+// UncutUntil returns the end of the run of windows, from a time on, whose models have no end of a cut call.
 func (r *Region) UncutUntil(from time.Time) time.Time {
 	later := r.Records[firstAfter(r.Records, from):]
-	if i := slices.IndexFunc(later, (*Record).HasEnds); i >= 0 {
+	if i := slices.IndexFunc(later, (*Record).hasEnds); i >= 0 {
 		return clock.Later(from, later[i].Start)
 	}
 	return r.Next
@@ -54,7 +55,7 @@ func (r *Region) UncutUntil(from time.Time) time.Time {
 // Unjoined returns the runs of r's windows in an aligned range that may lack some calls, to r or from it.
 func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 	if start, end := clock.Later(v.Joined(r), from), clock.Earlier(r.Next, to); start.Before(end) {
-		runs = append(runs, Range{Region: r.Name, Start: start, End: end, State: Applied, Reason: mark.NotJoinedYet.Reason()})
+		runs = append(runs, Range{r.Name, start, end, Applied, notJoinedYet})
 	}
 	var causes []Range
 	for _, other := range v.Regions {
@@ -65,45 +66,30 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 			if m.Region == r.Name {
 				runs = append(runs, m)
 			} else if other == r {
-				causes = append(causes, Range{Start: m.Start, End: m.End, Reason: m.Reason.AtCaller(m.Region)})
+				causes = append(causes, Range{Start: m.Start, End: m.End, Reason: fromCaller(m)})
 			}
 		}
 		causes = append(causes, other.losses(from, to, r.Length, other == r)...) // the two ends are mostly in one window, or adjoining ones
 	}
 	causes = append(r.withEnds(causes, from, to), r.orphaned(from, to, v.Regions...)...)
-	causes = append(causes, r.pastRuns(pastUnjoined, from, to)...)
-	slices.SortFunc(causes, mark.Compare)
-	return append(runs, mark.Join(causes)...)
-}
-
-// Torn returns the runs of r's windows in an aligned range whose traces may regenerate in pieces, as keys or other regions' models are missing.
-// Unlike calls, traces wait for no step of the joins.
-func (v *View) Torn(r *Region, from, to time.Time) []Range {
-	var waiting []Range
-	for _, other := range v.Regions {
-		if first, due := v.unanswered(other); due {
-			waiting = append(waiting, Range{Start: first.Add(-other.Length), End: to, Reason: mark.NotJoinedYet.Reason()})
-		}
-	}
-	return append(r.withEnds(waiting, from, to), slices.DeleteFunc(v.Unjoined(r, from, to), func(m Range) bool {
-		return m.Reason.Code == mark.NotJoinedYet || m.Reason.Code == mark.CallsMisplaced // Misplaced has the latter
-	})...)
+	slices.SortFunc(causes, compareRanges)
+	return append(runs, joinRuns(causes)...)
 }
 
 // losses returns the times, around a range, that are at most so far from r's lost and incomplete windows.
 // For r's own answers, which name the incomplete ones already, it has only the times beside those.
 func (r *Region) losses(from, to time.Time, far time.Duration, own bool) (losses []Range) {
 	from, to = r.Align(from.Add(-far), to.Add(far))
-	add := func(run Range, code mark.Code) {
-		losses = append(losses, Range{Start: run.Start.Add(-far), End: run.End.Add(far), Reason: code.In(r.Name)})
+	add := func(run Range, state string) {
+		losses = append(losses, Range{Start: run.Start.Add(-far), End: run.End.Add(far), Reason: "calls may be missing, as windows of " + r.Name + " are " + state})
 	}
 	for _, gap := range r.Gaps(from, to, false) {
 		if gap.State == Lost {
-			add(gap, mark.OtherLost)
+			add(gap, "lost")
 		}
 	}
 	for _, run := range r.Incomplete(from, to) {
-		if add(run, mark.OtherIncomplete); own {
+		if add(run, "incomplete"); own {
 			around := losses[len(losses)-1]
 			losses[len(losses)-1].End = run.Start
 			losses = append(losses, Range{Start: run.End, End: around.End, Reason: around.Reason})
@@ -118,8 +104,8 @@ func (r *Region) withEnds(causes []Range, from, to time.Time) (runs []Range) {
 		return nil
 	}
 	var windows []time.Time
-	for _, rec := range r.touching(from, to) {
-		if rec.HasEnds() && !rec.second() {
+	for _, rec := range r.Records {
+		if rec.hasEnds() {
 			for share := range r.shares(rec, from, to) {
 				windows = append(windows, share.Window)
 			}
@@ -129,11 +115,11 @@ func (r *Region) withEnds(causes []Range, from, to time.Time) (runs []Range) {
 	for _, c := range causes {
 		first, _ := slices.BinarySearchFunc(windows, Floor(c.Start, r.Length), time.Time.Compare)
 		if end, _ := slices.BinarySearchFunc(windows, c.End, time.Time.Compare); first < end {
-			runs = append(runs, Range{Region: r.Name, Start: windows[first], End: windows[end-1].Add(r.Length), State: Applied, Reason: c.Reason})
+			runs = append(runs, Range{r.Name, windows[first], windows[end-1].Add(r.Length), Applied, c.Reason})
 		}
 	}
-	slices.SortFunc(runs, mark.Compare)
-	return mark.Join(runs)
+	slices.SortFunc(runs, compareRanges)
+	return joinRuns(runs)
 }
 
 // Elsewhere returns the runs of r's windows in an aligned range whose calls other regions, in which they are kept, do not hold yet or any more.
@@ -144,16 +130,16 @@ func (v *View) Elsewhere(r *Region, from, to time.Time) []Range {
 			continue
 		}
 		if first, due := other.firstUnjoined(r); due {
-			causes = append(causes, Range{Start: first, End: r.Next, Reason: mark.NotJoinedYet.Reason()})
+			causes = append(causes, Range{Start: first, End: r.Next, Reason: notJoinedYet})
 		}
 		causes = append(causes, other.orphaned(from, to, r)...)
 		for _, gap := range other.Gaps(from, to, false) {
 			if gap.State == Expired {
-				causes = append(causes, Range{Start: gap.Start, End: gap.End, Reason: mark.OtherExpired.In(other.Name)})
+				causes = append(causes, Range{Start: gap.Start, End: gap.End, Reason: "calls to " + other.Name + " may be missing, as its windows have expired"})
 			}
 		}
 	}
-	return append(r.pastRuns(pastElsewhere, from, to), r.withEnds(causes, from, clock.Earlier(to, v.Joined(r)))...)
+	return r.withEnds(causes, from, clock.Earlier(to, v.Joined(r)))
 }
 
 // JoinedSince returns the start of the first of r's records whose Joins have changed after a time, or Next.

@@ -27,34 +27,30 @@ type Region struct {
 	Name string
 	Head
 	Horizon   Horizon
-	Heartbeat *Heartbeat `json:"Pulse"` // nil until the region is heard from
-	Records   []*Record  // by Start; they cover the windows that are neither expired nor folded
-	Conflicts []*Record  // by Start; models that came for windows already decided
+	Pulse     *Pulse    // nil until the region is heard from
+	Records   []*Record // by Start; they cover the windows that have not expired
+	Conflicts []*Record // by Start; models that came for windows already decided
 
-	lost                  []*Record     // the runs of windows that have no model, and no spans from other models
-	modelless             []*Record     // the windows that have no model, but spans from other models
-	seconds               []*Record     // the Conflicts that count
-	models                []*Record     // Records and seconds
-	replaying             []*Record     // the Records that mayReplaceEarlySpans
-	resumed               []*Record     // the Records that have Resumed
-	centerRestores        []Period      // of all regions
-	unchecked             []*Record     // the Records that have Forgotten
-	withheld              []*Record     // the Records that are Withheld
-	reachBack, reachAhead time.Duration // how far from its Start any record has data
-	blocks                blockIndex
-	dueBlocks             *dueBlocks
-	past                  map[string]pastMarks
-	unused                map[string]unusedFile // by whole key
-	joined                joinedUpTo
-	asked                 asked
-	taken                 map[string]uint32 // by region: the last answer whose anchors have been joined
-	notes                 map[string]notes
-	headRev, horizonRev   int64
-	now                   func() time.Time
+	lost                []*Record // the runs of windows that have no model, and no spans from other models
+	modelless           []*Record // the windows that have no model, but spans from other models
+	seconds             []*Record // the Conflicts that count
+	models              []*Record // Records and seconds
+	replaying           []*Record // the Records that mayReplaceEarlySpans
+	resumed             []*Record // the Records that have Resumed
+	centerRestores      []Period  // of all regions
+	unchecked           []*Record // the Records that have Forgotten
+	withheld            []*Record // the Records that are Withheld
+	rollups             map[rollupID]*Rollup
+	joined              joinedUpTo
+	asked               asked
+	taken               map[string]uint32 // by region: the last answer whose anchors have been joined
+	notes               map[string]notes
+	headRev, horizonRev int64
+	now                 func() time.Time
 }
 
 func newRegion(name string, cfg Config) *Region {
-	return &Region{Name: name, Head: Head{Length: cmp.Or(cfg.Window, time.Minute)}, now: cfg.now, dueBlocks: new(dueBlocks)}
+	return &Region{Name: name, Head: Head{Length: cmp.Or(cfg.Window, time.Minute)}, now: cfg.now}
 }
 
 func emptyView(cfg Config) *View {
@@ -118,9 +114,7 @@ type draft struct {
 
 func (d *draft) update(kind, name string, e coord.Entry) error {
 	first := !d.owned[kind]
-	if d.owned[kind] = true; first && kind != kindHeartbeat {
-		d.dueBlocks = new(dueBlocks)
-	}
+	d.owned[kind] = true
 	switch kind {
 	case kindHead:
 		d.Head, d.headRev = Head{}, e.Rev // or decoding would reuse a slice that earlier views hold
@@ -137,15 +131,15 @@ func (d *draft) update(kind, name string, e coord.Entry) error {
 	case kindTaken:
 		d.taken = nil
 		return format.UnwrapJSON(e.Value, &d.taken)
-	case kindHeartbeat:
-		d.Heartbeat = new(Heartbeat)
-		return format.UnwrapJSON(e.Value, d.Heartbeat)
-	case kindBlock:
-		return d.blocks.update(name, e.Value, d.owned)
-	case kindPast:
-		return updateMap(&d.past, first, name, e.Value)
-	case kindUnused, kindRollup:
-		return updateMap(&d.unused, first, e.Key, e.Value)
+	case kindPulse:
+		d.Pulse = new(Pulse)
+		return format.UnwrapJSON(e.Value, d.Pulse)
+	case kindRollup:
+		var id rollupID
+		if _, err := fmt.Sscanf(name, rollupName, &id.start, &id.length, &id.profiles); err != nil {
+			return err
+		}
+		return updateMap(&d.rollups, first, id, e.Value)
 	case kindNotes:
 		return updateMap(&d.notes, first, name, e.Value)
 	case kindWindow:
@@ -186,25 +180,19 @@ func updateRecords(changes *map[string]*Record, name string, value []byte) error
 	if err := format.UnwrapJSON(value, rec); err != nil {
 		return err
 	}
-	for a := range rec.addends {
-		rec.reachBack = max(rec.reachBack, rec.Start.Sub(cmp.Or(a.Oldest, rec.Start)))
-	}
-	rec.reachAhead = rec.lastUse().Sub(rec.End) + rec.Length
 	(*changes)[name] = rec
 	return nil
 }
 
 func (d *draft) finish() {
-	if len(d.windows)+len(d.conflicts) == 0 && !d.owned[kindPast] {
+	if len(d.windows)+len(d.conflicts) == 0 {
 		return
 	}
 	d.Records, d.Conflicts = merged(d.Records, d.windows), merged(d.Conflicts, d.conflicts)
 	d.seconds = slices.DeleteFunc(slices.Clone(d.Conflicts), func(rec *Record) bool { return !rec.second() })
 	d.models = append(slices.Clip(d.Records), d.seconds...)
 	d.unchecked, d.withheld, d.replaying, d.resumed = nil, nil, nil, nil
-	d.reachBack, d.reachAhead = 0, 0
 	for _, rec := range d.Records {
-		d.reachBack, d.reachAhead = max(d.reachBack, rec.reachBack), max(d.reachAhead, rec.reachAhead)
 		if d.mayReplaceEarlySpans(rec) {
 			d.replaying = append(d.replaying, rec)
 		}

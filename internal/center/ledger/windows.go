@@ -8,20 +8,19 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
 )
 
 // State is what became of a window.
-type State = mark.State
+type State string
 
 // The states. Only an applied window shows any data.
 const (
-	Applied = mark.Applied
-	Pending = mark.Pending
-	Lost    = mark.Lost
-	Expired = mark.Expired
+	Applied State = "applied"
+	Pending State = "pending"
+	Lost    State = "lost"
+	Expired State = "expired"
 )
 
 // Window is one window of one region.
@@ -44,40 +43,37 @@ type Window struct {
 }
 
 // Range is a run of windows of one region that need a warning.
-type Range = mark.Mark
+type Range struct {
+	Region string    `json:"region"`
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	State  State     `json:"state"`
+	Reason string    `json:"reason,omitempty"`
+}
 
-// Align widens a range to whole windows, or to whole steps where windows are no longer kept apart.
+// Align widens a range to whole windows.
 func (r *Region) Align(from, to time.Time) (time.Time, time.Time) {
-	from = Floor(from, r.lengthAt(from))
-	return Floor(from, max(r.stepAt(from), 1)), r.End(to) // a window may start in the step before it
+	return Floor(from, r.lengthAt(from)), r.End(to)
 }
 
 // End returns the first end of a window at or after t.
 func (r *Region) End(t time.Time) time.Time { return Ceil(t, r.lengthAt(t.Add(-1))) }
 
-// lengthAt returns the length of the window, or the coarse step, that holds t. A region that is rebuilt may take another.
+// lengthAt returns the length of the window that holds t. A region that is rebuilt may take another.
 func (r *Region) lengthAt(t time.Time) time.Duration {
-	if t.Before(r.Horizon.Folded) {
-		if length := cmp.Or(r.stepAt(t), r.foldedRecord(t).length); length > 0 {
-			return length
-		}
-	}
 	if i := firstAfter(r.Records, t); i < len(r.Records) {
 		return r.Records[i].Length
 	}
 	return r.Length
 }
 
-// Lengths returns those that the region's windows and coarse steps have had in a range, some more than once.
+// Lengths returns those that the region's windows have had in a range, some more than once.
 func (r *Region) Lengths(from, to time.Time) []time.Duration {
 	lengths := []time.Duration{r.lengthAt(to.Add(-1))}
 	for _, restart := range r.Restarts {
 		if restart.After(from) && restart.Before(to) {
 			lengths = append(lengths, r.lengthAt(restart.Add(-1)))
 		}
-	}
-	for _, run := range r.CoarseRuns(from, to) {
-		lengths = append(lengths, run.Step)
 	}
 	return lengths
 }
@@ -117,20 +113,9 @@ func (r *Region) shares(rec *Record, from, to time.Time) iter.Seq[Share] {
 // undelivered is the most past windows that are listed of a region that never delivered.
 const undelivered = 20_000
 
-// CountWindows returns about how many windows Windows lists, if the region has delivered any.
-func (r *Region) CountWindows(from, to, now time.Time) int {
-	from, to = clock.Later(from, r.First), clock.Earlier(to, clock.Later(now, r.Next))
-	n := to.Sub(from) / r.Length
-	for _, run := range r.CoarseRuns(from, to) {
-		length := run.End.Sub(clock.Later(run.Start, from))
-		n += length/run.Step - length/r.Length
-	}
-	return max(int(n), 0)
-}
-
 // Windows lists the region's windows in an aligned range, from its first to the
 // one that is open at the time now. For a region that never delivered,
-// a range that has no start has only that one. A coarse step is listed as one window.
+// a range that has no start has only that one.
 func (r *Region) Windows(from, to, now time.Time) []Window {
 	first, next := r.First, r.Next
 	if r.Epoch == 0 {
@@ -148,19 +133,17 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 	}
 	from, to = list[0].Start, list[len(list)-1].End
 	at := func(t time.Time) int { return sort.Search(len(list), func(i int) bool { return list[i].End.After(t) }) }
-	r.describeFolded(list)
-	for _, rec := range r.touching(from, to) {
-		for share := range r.shares(rec, clock.Later(from, r.Horizon.Folded), to) {
+	for _, rec := range r.models {
+		for share := range r.shares(rec, from, to) {
 			w := &list[at(share.Window)]
 			w.Spans += share.Spans
 			w.Coarsened = w.Coarsened || share.Coarsened
 		}
 	}
 	for _, n := range r.Incomplete(from, to) {
-		reason := n.Reason.String()
 		for i := at(n.Start); i < len(list) && list[i].Start.Before(n.End); i++ {
-			if w := &list[i]; w.State == Applied && !slices.Contains(w.Incomplete, reason) {
-				w.Incomplete = append(w.Incomplete, reason)
+			if w := &list[i]; w.State == Applied && !slices.Contains(w.Incomplete, n.Reason) {
+				w.Incomplete = append(w.Incomplete, n.Reason)
 			}
 		}
 	}
@@ -173,8 +156,6 @@ func (r *Region) window(start, next time.Time) Window {
 	switch {
 	case !start.Before(next):
 		w.State = Pending
-	case start.Before(r.Horizon.Folded) && !start.Before(r.Horizon.Sums):
-		r.foldedWindow(&w)
 	case rec == nil || start.Before(r.Horizon.Sums):
 		w.State = Expired
 		if start.Before(r.Horizon.Sums) { // windows may have had another length then
@@ -194,33 +175,33 @@ func (r *Region) window(start, next time.Time) Window {
 // With models, it is for answers that need the models and not only their sums.
 func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	var gaps []Range
-	add := func(start, end time.Time, state State, reason mark.Reason) {
+	add := func(start, end time.Time, state State, reason string) {
 		start, end = clock.Later(start, from), clock.Earlier(end, to)
 		if start.Before(end) {
 			gaps = append(gaps, Range{Region: r.Name, Start: start, End: end, State: state, Reason: reason})
 		}
 	}
 	if r.Epoch == 0 {
-		add(from, to, Pending, mark.NeverDelivered.Reason())
+		add(from, to, Pending, "the region has never delivered a window")
 		return gaps
 	}
 	horizon := r.horizon(models)
 	if !horizon.IsZero() {
-		add(r.First.Add(-span.MaxLate), clock.Earlier(horizon, r.Next), Expired, mark.Reason{})
+		add(r.First.Add(-span.MaxLate), clock.Earlier(horizon, r.Next), Expired, "")
 	}
 	for _, rec := range r.lost[firstAfter(r.lost, from):] {
-		add(clock.Later(rec.Start, horizon), rec.End, Lost, mark.WindowLost.With(rec.Lost))
+		add(clock.Later(rec.Start, horizon), rec.End, Lost, rec.Lost)
 	}
-	for _, rec := range r.touching(from, to) {
+	for _, rec := range r.models {
 		if models && rec.ModelLost {
-			add(clock.Later(rec.Oldest, horizon), clock.Earlier(rec.Newest.Add(rec.Length), r.Next), Lost, mark.ModelLost.Reason())
+			add(clock.Later(rec.Oldest, horizon), clock.Earlier(rec.Newest.Add(rec.Length), r.Next), Lost, "the center lost a model, and has only its sums")
 		}
 	}
 	if models {
 		gaps = append(gaps, r.earlyGaps(clock.Later(from, horizon), to)...)
 	}
-	add(r.Next, to, Pending, mark.Reason{})
-	slices.SortStableFunc(gaps, mark.Compare)
+	add(r.Next, to, Pending, "")
+	slices.SortStableFunc(gaps, compareRanges)
 	return gaps
 }
 
@@ -232,7 +213,7 @@ const unreadReason = "acknowledged data may be on nodes that were away at the se
 func (r *Region) Incomplete(from, to time.Time) []Range {
 	from, to = clock.Later(from, r.Horizon.Sums), clock.Earlier(to, r.Next)
 	var runs []Range
-	add := func(start, end time.Time, reason mark.Reason) {
+	mark := func(start, end time.Time, reason string) {
 		if !end.After(from) || !start.Before(to) {
 			return
 		}
@@ -243,34 +224,38 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 	for _, ns := range r.notes {
 		for _, n := range ns {
 			if n.Reason != unreadReason || r.Unread == nil {
-				add(n.From, n.To, reasonOf(n))
+				mark(n.From, n.To, n.Reason)
 			}
 		}
 	}
-	for _, run := range r.pastRuns(pastIncomplete, from, to) {
-		add(run.Start, run.End, run.Reason)
-	}
-	r.markModelless(add)
-	r.markRestored(add)
+	r.markModelless(mark)
+	r.markRestored(mark)
 	if r.Unread != nil && !r.Unread.IsZero() { // it may hold late spans
-		add(r.Unread.Add(-span.MaxLate), r.Next, mark.Unread.Reason())
+		mark(r.Unread.Add(-span.MaxLate), r.Next, unreadReason)
 	}
 	for _, rec := range r.unchecked {
 		for share := range r.shares(rec, from, clock.Earlier(to, rec.Forgotten)) {
-			add(share.Window, share.Window.Add(rec.Length), mark.Unchecked.Reason())
+			mark(share.Window, share.Window.Add(rec.Length), spool.Unchecked)
 		}
 	}
-	slices.SortFunc(runs, mark.Compare)
-	return mark.Join(runs)
+	slices.SortFunc(runs, compareRanges)
+	return joinRuns(runs)
 }
 
-// reasonOf returns a note's reason. Notes cross the link and are stored as text, and two texts have codes of their own.
-func reasonOf(n spool.Note) mark.Reason {
-	switch n.Reason {
-	case unreadReason:
-		return mark.Unread.Reason()
-	case spool.Unchecked:
-		return mark.Unchecked.Reason()
+// joinRuns makes one of sorted runs that overlap or adjoin, and have the same reason. Views show
+// only the first few, so repeats of one reason would hide the others.
+func joinRuns(runs []Range) (joined []Range) {
+	last := map[string]int{}
+	for _, r := range runs {
+		if i, ok := last[r.Reason]; ok && !r.Start.After(joined[i].End) {
+			joined[i].End = clock.Later(joined[i].End, r.End)
+			continue
+		}
+		last[r.Reason], joined = len(joined), append(joined, r)
 	}
-	return mark.Noted.With(n.Reason)
+	return joined
+}
+
+func compareRanges(a, b Range) int {
+	return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Reason, b.Reason))
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // withdrawn is p after its region has withdrawn it, when the window until was the next to be committed.
-func (c center) withdrawn(p link.SentWindow, until int) link.SentWindow {
+func (c center) withdrawn(p link.Parcel, until int) link.Parcel {
 	p.Replaces, p.Recount = p.Hash(), spool.Recount{Since: p.Start, Until: at(until)}
 	p.Model, p.Taken = c.window(0).Model, model.Totals{}
 	p.ModelHash = spool.Hash(p.Model)
@@ -23,14 +23,14 @@ func (c center) withdrawn(p link.SentWindow, until int) link.SentWindow {
 
 func TestAWithdrawnModelMarksItsWindowsUntilTheRegionKnowsOfIt(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
-		sentWindows := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 0))
-		sentWindows[0].Taken.Spans, sentWindows[1].Taken.Spans = 3, 2
-		if u, _ := errors.AsType[link.Unreadable](c.Ledger.Deliver(t.Context(), "r1", sentWindows)); !u.Start.Equal(at(0)) {
+		parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 0))
+		parcels[0].Taken.Spans, parcels[1].Taken.Spans = 3, 2
+		if u, _ := errors.AsType[link.Unreadable](c.Ledger.Deliver(t.Context(), "r1", parcels)); !u.Start.Equal(at(0)) {
 			t.Fatalf("a model that lacks a span: %v", u)
 		}
-		c.send(c.withdrawn(sentWindows[0], 2), sentWindows[1])
+		c.send(c.withdrawn(parcels[0], 2), parcels[1])
 		c.expect("0? 1?")
-		c.send(sentWindows[2])
+		c.send(parcels[2])
 		c.expect("1 1 0")
 	})
 }

@@ -23,16 +23,16 @@ func by(writers string, w spool.Window) spool.Window {
 	return w
 }
 
-// sealedBy has one run seal some sent windows, after others that it remembers.
-func sealedBy(run string, remembered []link.SentWindow, sentWindows []link.SentWindow) []link.SentWindow {
+// sealedBy has one run seal some parcels, after others that it remembers.
+func sealedBy(run string, remembered []link.Parcel, parcels []link.Parcel) []link.Parcel {
 	earlier := map[string]int64{}
 	for _, p := range remembered {
 		earlier[p.Sealer] = p.End().Unix()
 	}
-	for i := range sentWindows {
-		sentWindows[i].Sealer, sentWindows[i].Earlier = run, earlier
+	for i := range parcels {
+		parcels[i].Sealer, parcels[i].Earlier = run, earlier
 	}
-	return sentWindows
+	return parcels
 }
 
 // says reports whether window i has a mark with some words.
@@ -40,7 +40,7 @@ func (c center) says(i int, words string) bool {
 	return slices.ContainsFunc(c.windows(i, i+1)[0].Incomplete, func(reason string) bool { return strings.Contains(reason, words) })
 }
 
-// calls returns the count of windows 0 to 9 as one answer, which can come from a block.
+// calls returns the count of windows 0 to 9 as one answer, which can come from a roll-up.
 func (c center) calls() uint64 {
 	c.t.Helper()
 	answer, err := c.Sums(c.t.Context(), query.SumsQuery{Filter: query.Filter{From: at(0), To: at(10)}})
@@ -102,7 +102,7 @@ func TestLateSpansShowOnceARestoredRegionHasReplayedItsSegments(t *testing.T) {
 	})
 }
 
-// Early spans show until a model comes that may have them again. By then they can be in a block.
+// Early spans show until a model comes that may have them again. By then they can be in a roll-up.
 func TestReplayedDataTakesThePlaceOfEarlySpans(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		c.send(sealedBy("first", nil, c.chain(0, "a", by("old", c.window(0, 0)), by("old", c.window(1, 1, 2))))...)
@@ -162,7 +162,7 @@ func TestAWriterThatLeftTheListIsStillKnownToBeReplayed(t *testing.T) {
 
 // twoHistories delivers windows up to 11. Former voters have sealed those from 1 on, while the present one
 // was away with its own model of window 1. It returns that model, which has a late call too.
-func (c center) twoHistories(writers string) (present link.SentWindow, former []link.SentWindow) {
+func (c center) twoHistories(writers string) (present link.Parcel, former []link.Parcel) {
 	shared := sealedBy("present", nil, c.chain(0, "a", by("p", c.window(0, 0))))
 	former = sealedBy("former", nil, c.chain(0, "fork", append([]spool.Window{by("f", c.window(1, 1))}, c.idle(2, 13)...)...))
 	c.send(shared...)
@@ -177,7 +177,7 @@ func (c center) twoHistories(writers string) (present link.SentWindow, former []
 func TestASecondModelCountsOnceAsLateData(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		second, former := c.twoHistories("p")
-		time.Sleep(time.Hour) // so that there is a block without it
+		time.Sleep(time.Hour) // so that there is a roll-up without it
 		check := func(c center) {
 			t.Helper()
 			c.expect("2? 3? 0?")
@@ -215,7 +215,7 @@ func TestASecondModelIsInALaterRollUpOnce(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		second, former := c.twoHistories("p")
 		c.send(second)
-		for _, files := range []int{2, 1} { // it joins a block once the window that it came with is applied
+		for _, files := range []int{2, 1} { // it joins a roll-up once the window that it came with is applied
 			time.Sleep(time.Hour)
 			if calls, got := c.calls(), c.pieces(0, 10); calls != 5 || got > 2 || got < files {
 				t.Errorf("%d calls of 5, in %d files", calls, got)
@@ -242,13 +242,13 @@ func TestASecondModelIsRepairedAndExpires(t *testing.T) {
 
 func TestAModelThatItsRegionHadGivenUpCountsIfItTurnsUp(t *testing.T) {
 	run(t, ledger.Config{}, func(_ *testing.T, c center) {
-		sentWindows := sealedBy("first", nil, c.chain(0, "a", by("w", c.window(0, 0)), by("w", c.window(1, 1, 1)), by("w", c.window(2, 2))))
-		lost := sentWindows[1]
+		parcels := sealedBy("first", nil, c.chain(0, "a", by("w", c.window(0, 0)), by("w", c.window(1, 1, 1)), by("w", c.window(2, 2))))
+		lost := parcels[1]
 		lost.Model = nil
-		c.send(sentWindows[0], lost, sentWindows[2])
+		c.send(parcels[0], lost, parcels[2])
 		c.expect("1 l 1")
-		c.send(sentWindows[1])
-		c.send(sentWindows[1])
+		c.send(parcels[1])
+		c.send(parcels[1])
 		c.expect("1 2? 1")
 	})
 }
@@ -264,13 +264,13 @@ func TestFilesThatTurnUpAfterTheLedgersRecoveryAreUsed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, ledger.Config{}, func(t *testing.T, c center) {
-				sentWindows := sealedBy("first", nil, c.chain(0, "a",
+				parcels := sealedBy("first", nil, c.chain(0, "a",
 					by("w", c.window(0, 0)), by("w", c.window(1, 1, 1)), by("w", c.window(2, 2)), by("w", c.window(3, 3))))
-				c.send(sentWindows[0])
+				c.send(parcels[0])
 				before := c.Disk.Files()
-				c.send(sentWindows[1])
+				c.send(parcels[1])
 				files := added(before, c.Disk)
-				c.send(sentWindows[2])
+				c.send(parcels[2])
 
 				disk, away := c.Disk.Clone(), map[string][]byte{}
 				for _, file := range files {
@@ -281,7 +281,7 @@ func TestFilesThatTurnUpAfterTheLedgersRecoveryAreUsed(t *testing.T) {
 				}
 				etcd := coord.NewMem(1)
 				c = center{querytest.OnEtcd(t, disk, etcd, ledger.Config{}), disk, t}
-				c.send(sentWindows[3])
+				c.send(parcels[3])
 				if c.expect(tc.without); c.exported() != 3 {
 					t.Errorf("the export has %d calls without the files", c.exported())
 				}

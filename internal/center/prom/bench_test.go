@@ -64,7 +64,7 @@ func BenchmarkServiceHour(b *testing.B) {
 			c.Deliver(fmt.Sprint("r", r), w)
 		}
 	}
-	time.Sleep(10 * time.Second) // for the blocks
+	time.Sleep(10 * time.Second) // for the roll-ups
 	for _, q := range [][2]string{
 		{"rate", `sum(rate(traces_spanmetrics_calls_total{service=%q}[5m]))`},
 		{"rate-by-operation", `sum by (span_name) (rate(traces_spanmetrics_calls_total{service=%q}[5m]))`},

@@ -13,7 +13,6 @@ import (
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
@@ -105,14 +104,10 @@ func (s *selector) labels(m *metric, rows *rows, key query.Labels) *labels.Build
 // setAsideUnjudged removes the spans that a filter can neither take nor refuse. Beside them, no match does not mean zero.
 func (src *source) setAsideUnjudged(g group, tracks []*track) []*track {
 	return slices.DeleteFunc(tracks, func(tr *track) bool {
-		switch {
-		case len(tr.points) == 0:
-		case tr.Lacks.Explains():
-			src.note(&src.infos, tr.Lacks.Reason().String())
-		case tr.Lacks != "":
-			src.note(&src.warnings, tr.Lacks.Reason().String())
-		case tr.Unjudged:
-			src.note(&src.warnings, mark.Unjudged.Reason().String())
+		if tr.Lacks != "" && len(tr.points) > 0 {
+			src.note(&src.warnings, tr.Lacks)
+		} else if tr.Unjudged && len(tr.points) > 0 {
+			src.note(&src.warnings, query.Unjudged)
 			for i, st := range g.list {
 				at, _ := slices.BinarySearchFunc(tr.points, st.from, func(p query.Point, t time.Time) int { return p.Start.Compare(t) })
 				g.list[i].known = st.known && (at == len(tr.points) || !tr.points[at].Start.Before(st.to))
@@ -126,7 +121,7 @@ func (src *source) warnOfBadClocks(ctx context.Context, q query.SumsQuery, g gro
 	if len(g.list) == 0 {
 		return nil
 	}
-	q.From, q.To, q.Shifts = g.list[0].from, g.list[len(g.list)-1].to, g.shifts
+	q.From, q.To = g.list[0].from, g.list[len(g.list)-1].to
 	found, err := src.BadClocks(ctx, g.regions, q)
 	src.note(&src.warnings, api.Warnings(query.Coverage{BadClocks: found})...)
 	return err
@@ -187,7 +182,7 @@ func (t *table) warnOfFlags() {
 		t.note(&t.warnings, fmt.Sprintf("some of these spans are coarsened: their durations are within %.1f%%", 100*t.worstError))
 	}
 	if t.mayBeLow {
-		t.note(&t.warnings, mark.FoldedAway.Reason().String())
+		t.note(&t.warnings, query.FoldedAway)
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
@@ -85,20 +83,12 @@ func (src *source) delivered(s *selector, r *ledger.Region) time.Time {
 func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) error {
 	s.filled, s.filling, s.late = map[*ledger.Region]time.Time{}, map[*ledger.Region]time.Time{}, map[*ledger.Region]*query.Lateness{}
 	var latest time.Duration
-	var reading errgroup.Group
 	for _, r := range src.regions(s) {
 		s.filled[r], s.filling[r] = src.delivered(s, r), r.Next
 		if len(s.metrics) == 0 || s.metrics[0].dialect == nil || r.Epoch == 0 || !last.After(r.Next.Add(-query.LateReach)) {
 			continue
 		}
-		lateness := src.lateness(s, r)
-		s.late[r] = lateness
-		reading.Go(func() error { _, err := lateness.Filling(ctx); return err }) // which remembers the models that it reads
-	}
-	if err := reading.Wait(); err != nil {
-		return err
-	}
-	for r := range s.late {
+		s.late[r] = src.lateness(s, r)
 		late, err := s.late[r].Longest(ctx, r.Next)
 		if err != nil {
 			return err
@@ -244,7 +234,7 @@ func (src *source) busiest(ctx context.Context, s *selector, m *metric, rows *ro
 		if run.to = run.from.Add(length); !s.readsEdges() { // calls are filed on later models than their own
 			run.lateBefore, run.modelsTo = run.from, run.to
 		}
-		tracks, err := src.tracks(ctx, s, q, group{g.regions, []stretch{run}, g.alike, g.shifts})
+		tracks, err := src.tracks(ctx, s, q, group{g.regions, []stretch{run}})
 		if err != nil {
 			return nil, err
 		}

@@ -167,25 +167,6 @@ func TestEveryPartOfAGraphEndsWhereAllRegionsHaveDelivered(t *testing.T) {
 	})
 }
 
-func TestARuleOverRegionsReadsTheLastDeliveriesOfEach(t *testing.T) {
-	withLive(t, func(c *live) {
-		for m := range 8 {
-			for i, region := range []string{"r2", "r1", "r3"} {
-				c.deliverAfter(time.Duration(25+i)*time.Second, region, c.window(m, c.calls(m, 60*(m+1), "get", 0)))
-				if m < 3 {
-					continue
-				}
-				time.Sleep(time.Millisecond)
-				rate := "rate(" + calls + "[2m])"
-				want := float64(3*m+i) - 0.5 // a region's rate is m-0.5 before this delivery, and m+0.5 after it
-				if got := c.run(prom.Query{Text: "sum(" + rate + ")", Start: time.Now(), End: time.Now()}).Value.(promql.Vector); len(got) != 1 || math.Abs(got[0].F-want) > 1e-9 {
-					t.Errorf("after %s has delivered minute %d, the rate is %v, want %v", region, m, got, want)
-				}
-			}
-		}
-	})
-}
-
 func TestAWindowThatIsStillFillingIsNotDrawnAsADrop(t *testing.T) {
 	withLive(t, func(c *live) {
 		for m := range 6 {

@@ -1,7 +1,5 @@
 // Package prom answers PromQL from the center's sums, on Prometheus's engine and
-// over its HTTP API. docs/reference/promql.md describes the metrics and what they mean.
-//
-// No series is stored. Each query works its samples out from the sums, and returns the marks of what it read as warnings.
+// over its HTTP API. docs/promql.md describes the metrics and what they mean.
 package prom
 
 import (
@@ -32,8 +30,6 @@ type Config struct {
 	Window, Grace time.Duration
 	// MaxSamples is the most that the engine holds for one query, at 16 bytes each; 5 million.
 	MaxSamples int
-	// Examples finds the real spans that are given as exemplars. Without it there are none.
-	Examples Examples
 }
 
 // Server answers queries. It is safe for concurrent use.
@@ -43,13 +39,11 @@ type Server struct {
 	engine          *promql.Engine
 	parser          parser.Parser
 	running, graphs *semaphore.Weighted
-	light           *semaphore.Weighted // see isLight
 }
 
 // New returns a server of what data holds.
 func New(data *query.Engine, cfg Config) *Server {
 	s := &Server{cfg: cfg, data: data, parser: parser.NewParser(parser.Options{}), running: semaphore.NewWeighted(maxRunning), graphs: semaphore.NewWeighted(maxGraphs)}
-	s.light = semaphore.NewWeighted(maxRunning)
 	s.engine = promql.NewEngine(promql.EngineOpts{
 		Parser: s.parser, MaxSamples: cmp.Or(cfg.MaxSamples, 5_000_000), EnableAtModifier: true, EnableNegativeOffset: true,
 		Timeout: day, LookbackDelta: time.Millisecond, // package query limits the time
@@ -82,45 +76,16 @@ func (s *Server) Run(ctx context.Context, q Query) (*Result, error) {
 		return nil, err
 	}
 	evaluate := func(ctx context.Context, src *source) (*Result, error) { return s.evaluate(ctx, src, q) }
-	switch {
-	case s.isLight(q):
-		return read(ctx, s, evaluate, s.light)
-	case q.Step > 0:
-		return read(ctx, s, evaluate, s.graphs, s.running)
+	if q.Step > 0 {
+		return read(ctx, s, evaluate, s.graphs)
 	}
 	return read(ctx, s, evaluate)
 }
 
-// isLight reports whether a query is about one service and few windows. Such queries have a queue of their own, so they wait for no others.
-func (s *Server) isLight(q Query) bool {
-	const few = 360
-	expr, err := s.parser.ParseExpr(q.Text)
-	if err != nil || q.Step > 0 && q.End.Sub(q.Start) > few*min(s.cfg.Window, 4*q.Step) {
-		return false
-	}
-	light := true
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		switch n := node.(type) {
-		case *parser.SubqueryExpr:
-			light = false
-		case *parser.MatrixSelector:
-			light = light && n.Range <= few*s.cfg.Window
-		case *parser.VectorSelector:
-			names := func(label string) bool { return matchers(n.LabelMatchers).only(label) != "" }
-			light = light && slices.ContainsFunc([]string{collector.service, tempo.service, graph.service, graph.name}, names)
-		}
-		return nil
-	})
-	return light
-}
-
-// read calls fn with a source, when it is the query's turn in each of some queues, or without any, in the usual one.
+// read calls fn with a source, when it is the query's turn in each of queues and among all queries.
 func read[T any](ctx context.Context, s *Server, fn func(context.Context, *source) (T, error), queues ...*semaphore.Weighted) (T, error) {
-	if queues == nil {
-		queues = append(queues, s.running)
-	}
 	return query.Read(ctx, s.data, func(ctx context.Context, snapshot *query.Snapshot) (T, error) {
-		for _, queue := range queues {
+		for _, queue := range append(queues, s.running) {
 			if err := queue.Acquire(ctx, 1); err != nil {
 				return *new(T), err
 			}

@@ -187,7 +187,7 @@ func TestFieldCase4AMinuteReadsTheSameOnceRolledUp(t *testing.T) {
 	check()
 	c.steady("r1", 15, 63)
 	for len(c.Ledger.Cached().Region("r1").Pieces(c.at(0), c.at(60), 0)) > 1 {
-		check() // while the blocks are swapped in
+		check() // while the roll-ups are swapped in
 	}
 	check()
 	if got := c.value("increase("+calls+"[1h])", c.at(60)); got != 3600 {

@@ -156,10 +156,12 @@ func (src *source) warn(s *selector, r *ledger.Region, from, to time.Time) {
 	if present := ledger.Ceil(src.now, r.Length); to.After(present) && present.After(r.Next) {
 		to = present
 	}
-	c := src.Marks(r, from, to, s.readsEdges())
-	gaps := slices.DeleteFunc(c.Gaps, func(gap ledger.Range) bool { return gap.State == ledger.Pending && src.onTime(r) })
-	src.note(&src.warnings, api.Warnings(query.Coverage{Gaps: gaps, Incomplete: c.Incomplete})...)
-	src.note(&src.infos, api.Warnings(query.Coverage{Notes: c.Notes})...)
+	gaps := slices.DeleteFunc(r.Gaps(from, to, false), func(gap ledger.Range) bool { return gap.State == ledger.Pending && src.onTime(r) })
+	incomplete := r.Incomplete(from, to)
+	if s.readsEdges() {
+		incomplete = append(incomplete, src.Unjoined(r, from, to)...)
+	}
+	src.note(&src.warnings, api.Warnings(query.Coverage{Gaps: gaps, Incomplete: incomplete})...)
 }
 
 // warnOfHistory notes that a selector looks back further than a region's first window.

@@ -2,45 +2,34 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 	"time"
-	"unique"
 
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
 )
 
 // About what these take in memory.
-const seriesBytes, lineBytes, tallyBytes, targetBytes, pointBytes, bucketBytes = 250, 400, 70, 60, 120, 16
+const seriesBytes, targetBytes, pointBytes, bucketBytes = 250, 80, 120, 16
 
 // targets is the tally that each row of a service goes to, or nil for none, by its sums.Row.ID.
 type targets map[string]*tally
 
-// share is how the spans of some rows count in their series: so many times, and negatively if they are withdrawn.
+// share is the rows of a series whose spans count so many times. Withdrawn ones count negatively.
 type share struct {
+	Labels
 	times   float64
 	excused bool // their errors do not count
 }
 
-// compare puts withdrawn shares last, since spans can be taken away only down to none.
-func (s share) compare(other share) int {
-	if s.times != other.times || s.excused == other.excused {
-		return cmp.Compare(other.times, s.times)
-	}
-	if s.excused {
-		return 1
-	}
-	return -1
-}
-
-// tally is one adder's rows of one series and share.
+// tally is a series in the making.
 type tally struct {
-	share
-	adder   *adder
 	steps   []step
-	last    int  // the step that was added to last
-	changed bool // since it was last read
+	last    int   // the step that was added to last
+	buckets int64 // as last counted in the usage
 }
 
 type step struct {
@@ -48,175 +37,128 @@ type step struct {
 	sums.Sum
 }
 
-// dropEmpty deletes the steps whose rows were all taken away, and returns the memory that they had.
-func (t *tally) dropEmpty() (bytes int64) {
-	t.steps = slices.DeleteFunc(t.steps, func(s step) bool {
-		if s.Empty() {
-			bytes += pointBytes + int64(s.Bytes())
-		}
-		return s.Empty()
-	})
-	return bytes
-}
-
-// values calls fn with each step's sum, which is valid until it returns.
-func (t *tally) values(s *scratch, settle bool, fn func(start int64, v *sums.Value)) error {
-	var grown int
-	for i := range t.steps {
-		step := &t.steps[i]
-		grown -= step.Bytes()
-		v, err := t.adder.rows.Value(&step.Sum, &s.Scratch, settle)
-		if err != nil {
-			return err
-		}
-		grown += step.Bytes()
-		fn(step.start, v)
-	}
-	if grown != 0 {
-		t.adder.total.bytes.Add(int64(grown))
-	}
-	return nil
-}
-
-// adder adds rows to a total. Without one, it only judges them as its query does.
+// adder adds rows into series.
 type adder struct {
 	SumsQuery
-	engine   *Engine
-	total    *total
-	region   string
-	filters  map[string]func(value string) bool // by dimension
-	byOrigin bool                               // the caller's region matters
-	short    map[stepOf]*shortfall
-
-	targets   map[origin]targets
-	known     int // in all of them
-	keyBytes  int64
-	last      Labels
+	engine    *Engine
+	usage     *usage
+	region    string
+	filters   map[string]func(value string) bool // by dimension
+	byOrigin  bool                               // the caller's region matters
+	series    map[share]*tally
+	targets   map[[3]string]targets // by region, with byOrigin, service, and what the file implies
+	last      share
 	lastTally *tally
-
-	rows     sums.Adder
-	start    int64 // of the step of the rows at hand
-	unpacker sums.Unpacker
-	shown    [1]sums.Block
-	touched  []*tally // those with histograms that may wait
-	waiting  int64    // bytes of the blocks that rows keeps
-	grown    int64    // bytes not yet counted in the total
+	rows      sums.Adder
+	waiting   int64 // bytes of the blocks that rows keeps
+	short     map[stepOf]*shortfall
+	grown     int64 // bytes not yet counted in usage
 }
 
-func newAdder(e *Engine, q SumsQuery, scopes []scope) *adder {
-	a := &adder{
-		SumsQuery: q, engine: e, targets: map[origin]targets{},
+func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
+	return &adder{
+		SumsQuery: q, engine: e, usage: u, series: map[share]*tally{}, targets: map[[3]string]targets{},
 		short: map[stepOf]*shortfall{}, filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
 	}
+}
+
+func (a *adder) addAll(ctx context.Context, scopes []scope, pieces [][]ledger.Piece) ([]*Series, error) {
 	if a.By&ByRegion != 0 { // then it has one scope
 		a.region = scopes[0].Name
 	}
-	return a
+	var all []heldBy
+	for i, sc := range scopes {
+		for j := range pieces[i] {
+			all = append(all, heldBy{sc.Name, &pieces[i][j]})
+		}
+	}
+	if err := a.noteFolds(ctx, all); err != nil {
+		return nil, err
+	}
+	// Each reader takes a run of one service's blocks. Many services' blocks are too large to read ahead.
+	const run = 8
+	if runs := slices.Collect(slices.Chunk(all, run)); a.Service != "" && len(scopes) > 1 {
+		if err := inOrder(ctx, len(runs), func(i int) ([]block, error) { return a.read(ctx, runs[i]) }, a.addBlocks); err != nil {
+			return nil, err
+		}
+		return a.finish()
+	}
+	for i := range all {
+		blocks, err := a.read(ctx, all[i:i+1])
+		if err = cmp.Or(err, a.addBlocks(blocks)); err != nil {
+			return nil, err
+		}
+	}
+	return a.finish()
 }
 
-// forgetKeys empties the targets, and returns the memory that they had.
-func (a *adder) forgetKeys() (bytes int64) {
-	bytes, a.keyBytes, a.known, a.targets, a.lastTally = a.keyBytes, 0, 0, map[origin]targets{}, nil
-	return bytes
+// block is one service's rows in a piece.
+type block struct {
+	*sums.Index
+	heldBy
+	service string
+	rows    []byte
 }
 
-func (a *adder) addBlocks(blocks [][]block) error {
+func (a *adder) read(ctx context.Context, pieces []heldBy) (blocks []block, err error) {
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		s := &scanner{Engine: a.engine, region: pieces[i].region, table: a.Table, service: a.Service, match: a.MatchService}
+		err = s.blocks(ctx, pieces[i].piece, func(x *sums.Index, service string, rows []byte) error {
+			blocks = append(blocks, block{x, pieces[i], service, rows})
+			return nil
+		})
+	}
+	return blocks, err
+}
+
+func (a *adder) addBlocks(blocks []block) error {
 	var row sums.Row
-	var b *block
-	var sign int32
-	var aside bool
-	keep := func(window time.Time) bool {
-		sign, aside = b.sign(window), b.keepsRest && !window.Equal(b.piece().Record.Start)
-		if sign != 0 {
-			a.start = a.startOf(b.date(window, sign))
+	for _, b := range blocks {
+		if err := b.Scan(b.rows, &row, b.piece.Keep, a.open(b.region, b.service, b.Implied())); err != nil {
+			return err
 		}
-		return sign != 0 || aside
+		a.waiting += int64(len(b.rows))
 	}
-	for _, some := range blocks {
-		for i := range some {
-			b = &some[i]
-			shown, err := a.unpack(b)
-			for j := 0; j < len(shown) && err == nil; j++ {
-				known := a.targetsOf(b, shown[j].Service)
-				err = b.Scan(shown[j].Rows, &row, keep, func(r *sums.Row) {
-					if aside {
-						b.rest = append(b.rest, r.Stored()...)
-					}
-					if sign != 0 {
-						a.add(known, b, shown[j].Service, r, sign)
-					}
-				})
-				a.waiting += int64(len(shown[j].Rows))
-			}
-			if err != nil {
-				return err
-			}
-		}
+	err := a.usage.take(a.grown)
+	a.grown = 0
+	if err == nil && a.waiting > a.engine.limits.MemoryBytes/64 {
+		err = a.settle()
 	}
-	a.shown[0] = sums.Block{}
-	a.total.bytes.Add(a.grown)
-	if a.grown = 0; !a.CountsOnly && a.waiting > a.engine.limits.MemoryBytes/32/int64(len(a.total.adders)) {
-		return a.settle()
-	}
-	return nil
+	return err
 }
 
-// unpack returns a block's rows as the query may see them.
-func (a *adder) unpack(b *block) (_ []sums.Block, err error) {
-	rows, grain := &a.shown[0], grainOf(b.piece(), a.CountsOnly)
-	switch rows.Service, rows.Rows = b.service, b.rows; {
-	case !b.packed:
-		return a.shown[:], nil
-	case a.CountsOnly: // no histogram waits in them
-		rows.Rows, err = a.unpacker.Unpack(b.rows, grain)
-	default:
-		rows.Rows, err = sums.UnpackAs(b.rows, grain)
+func (a *adder) open(region, service string, implied sums.Dimensions) func(*sums.Row) {
+	if a.By&ByService == 0 {
+		service = ""
 	}
-	if b.dropped == nil || err != nil {
-		return a.shown[:], err
+	if !a.byOrigin {
+		region = ""
 	}
-	return a.total.scanner(b.region).shown(b.Index, *rows, b.dropped)
-}
-
-// origin is as much of where a row comes from as decides its target.
-type origin struct {
-	region, service string
-	implied         sums.Dimensions
-}
-
-func (a *adder) originOf(b *block, service string) (o origin) {
-	if a.By&ByService != 0 {
-		o.service = service
+	if a.Table != sums.Rows {
+		implied = ""
 	}
-	if a.byOrigin {
-		o.region = b.region
-	}
-	if a.Table == sums.Rows {
-		o.implied = b.Implied()
-	}
-	return o
-}
-
-func (a *adder) targetsOf(b *block, service string) targets {
-	o := a.originOf(b, service)
-	known := a.targets[o]
+	at := [...]string{region, service, string(implied)}
+	known := a.targets[at]
 	if known == nil {
-		known, o.service = targets{}, strings.Clone(o.service) // or it would keep a whole index
-		a.targets[o] = known
+		known = targets{}
+		a.targets[at] = known
 	}
-	return known
-}
-
-// learn finds the target of a row that is not among the known ones.
-func (a *adder) learn(known targets, b *block, service string, r *sums.Row) *tally {
-	k, o := r.Key(), a.originOf(b, service)
-	k.Dimensions += o.implied
-	if a.calls() && k.Marks&(sums.Polled|sums.Uncounted) != 0 {
-		return a.target(o.region, o.service, k, pollsOf(b.region, a.Table, service, k, r.Window))
+	return func(r *sums.Row) {
+		s, ok := known[string(r.ID())]
+		if !ok {
+			if a.calls() && r.Kind == sums.ToService && a.CallerSide != (r.Marks&sums.CallerSide != 0) {
+				return // the other view of the same calls
+			}
+			k := r.Key()
+			k.Dimensions += implied
+			s = a.target(region, service, k)
+			known[string(r.ID())] = s
+			a.grown += targetBytes + int64(len(r.ID()))
+		}
+		if s != nil {
+			a.add(s, r)
+		}
 	}
-	t, bytes := a.target(o.region, o.service, k, unique.Handle[polls]{}), targetBytes+int64(len(r.ID()))
-	known[string(r.ID())], a.known, a.keyBytes, a.grown = t, a.known+1, a.keyBytes+bytes, a.grown+bytes
-	return t
 }
 
 // takes applies the filters that are not about dimensions.
@@ -243,7 +185,7 @@ func (a *adder) takesSpans(k sums.Key) bool {
 	return a.Peers
 }
 
-func (a *adder) target(region, service string, k sums.Key, p unique.Handle[polls]) *tally {
+func (a *adder) target(region, service string, k sums.Key) *tally {
 	if !a.takes(k) {
 		return nil
 	}
@@ -252,7 +194,7 @@ func (a *adder) target(region, service string, k sums.Key, p unique.Handle[polls
 			return nil
 		}
 	}
-	l, s, judged := a.labels(region, service, k), share{1, a.CalleeSide && k.Marks&sums.CallerFailed != 0}, true
+	s, judged := share{a.labels(region, service, k), 1, a.CalleeSide && k.Marks&sums.CallerFailed != 0}, true
 	for key, takes := range a.filters {
 		value, known := a.dimension(region, k, key)
 		if judged = judged && known; known && !takes(value) {
@@ -260,21 +202,27 @@ func (a *adder) target(region, service string, k sums.Key, p unique.Handle[polls
 		}
 	}
 	if !judged {
-		l = Labels{Region: a.region, Unjudged: true}
+		s.Labels = Labels{Region: a.region, Unjudged: true}
 	}
-	if l.polls = p; a.Weighted {
+	if a.Weighted {
 		s.times = k.Dimensions.Weight()
 	} else if a.By&ByWeight != 0 && judged {
-		l.Weight = k.Dimensions.Weight()
+		s.Weight = k.Dimensions.Weight()
 	}
 	if k.Marks&sums.Withdrawn != 0 {
 		s.times = -s.times
 	}
-	if a.lastTally == nil || a.lastTally.share != s || a.last != l { // neighbouring rows mostly go together
-		l.Service = strings.Clone(l.Service)
-		a.last, a.lastTally = l, a.total.tally(a, l, s)
+	if s == a.last && a.lastTally != nil { // neighbouring rows mostly go together
+		return a.lastTally
 	}
-	return a.lastTally
+	t := a.series[s]
+	if t == nil {
+		s.Service, t = strings.Clone(s.Service), new(tally) // or it would keep a whole index
+		a.series[s] = t
+		a.grown += seriesBytes
+	}
+	a.last, a.lastTally = s, t
+	return t
 }
 
 func (a *adder) labels(region, service string, k sums.Key) Labels {
@@ -293,9 +241,6 @@ func (a *adder) labels(region, service string, k sums.Key) Labels {
 	}
 	if a.By&ByStatus != 0 {
 		l.Status = k.Status
-	}
-	if a.By&BySystem != 0 {
-		l.System = k.Dimensions.Value(sums.PeerSystem)
 	}
 	if a.By&ByVersion != 0 {
 		l.Dimensions = l.Dimensions.With(span.DimVersion, k.Dimensions.Value(span.DimVersion))
@@ -324,18 +269,8 @@ func (a *adder) timeOf(start int64) time.Time {
 	return time.Unix(0, start).UTC()
 }
 
-func (a *adder) add(known targets, b *block, service string, r *sums.Row, sign int32) {
-	if a.calls() && r.Kind == sums.ToService && a.CallerSide != (r.Marks&sums.CallerSide != 0) {
-		return // the other view of the same calls
-	}
-	t, ok := known[string(r.ID())]
-	if !ok {
-		t = a.learn(known, b, service, r)
-	}
-	if t == nil {
-		return
-	}
-	start := a.start
+func (a *adder) add(t *tally, r *sums.Row) {
+	start := a.startOf(r.Window)
 	at := func(i int) bool { return i < len(t.steps) && t.steps[i].start == start }
 	if at(t.last + 1) {
 		t.last++
@@ -345,27 +280,110 @@ func (a *adder) add(known targets, b *block, service string, r *sums.Row, sign i
 			t.steps, a.grown = slices.Insert(t.steps, t.last, step{start: start}), a.grown+pointBytes
 		}
 	}
-	if a.rows.Add(&t.steps[t.last].Sum, r, sign, !a.CountsOnly); !t.changed {
-		t.changed, a.touched = true, append(a.touched, t)
-	}
+	a.rows.Add(&t.steps[t.last].Sum, r, !a.CountsOnly)
 }
 
 // settle decodes the histograms that wait.
 func (a *adder) settle() error {
-	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
-	for _, t := range a.touched {
+	for _, t := range a.series {
+		before := t.buckets
+		t.buckets = 0
 		for i := range t.steps {
-			sum := &t.steps[i].Sum
-			before := sum.Bytes()
-			if err := a.rows.Settle(sum, &s.Scratch); err != nil {
+			v, err := a.rows.Finish(&t.steps[i].Sum)
+			if err != nil {
 				return err
 			}
-			a.grown += int64(sum.Bytes() - before)
+			t.buckets += int64(cap(v.Durations))
+		}
+		if err := a.usage.take(bucketBytes * (t.buckets - before)); err != nil {
+			return err
 		}
 	}
 	a.rows.Reset()
-	a.total.bytes.Add(a.grown)
-	a.waiting, a.grown = 0, 0
+	a.waiting = 0
 	return nil
+}
+
+func (a *adder) finish() ([]*Series, error) {
+	if err := a.settle(); err != nil {
+		return nil, err
+	}
+	all, byLabels := make([]*Series, 0, len(a.series)), map[Labels]*Series{}
+	excess := a.excess()
+	for _, withdrawn := range []bool{false, true} {
+		for sh, t := range a.series {
+			if sh.times < 0 != withdrawn {
+				continue
+			}
+			s := byLabels[sh.Labels]
+			if s == nil {
+				s = &Series{sh.Labels, make([]Point, 0, len(t.steps))}
+				all, byLabels[sh.Labels] = append(all, s), s
+			}
+			for i := range t.steps {
+				v, _ := a.rows.Finish(&t.steps[i].Sum) // it is settled
+				if sh.excused {
+					v.Errors = 0
+				}
+				over := max(excess[sh.Labels], 1)
+				v.MayBeLow = v.MayBeLow || over > 1
+				s.add(a.timeOf(t.steps[i].start), v, sh.times/over)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b *Series) int {
+		if a.Service != b.Service {
+			return cmp.Compare(a.Service, b.Service)
+		}
+		if a.Name != b.Name {
+			return cmp.Compare(a.Name, b.Name)
+		}
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Dimensions, b.Dimensions), cmp.Compare(a.flags(), b.flags()),
+			cmp.Compare(a.Weight, b.Weight))
+	})
+	return a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), nil
+}
+
+// maxEstimate is the most that a weighted series counts. One that would pass it is scaled down whole, which keeps its shares and percentiles.
+const maxEstimate = 1 << 62
+
+// excess returns how many times maxEstimate each series has, if the query is weighted.
+func (a *adder) excess() map[Labels]float64 {
+	if !a.Weighted {
+		return nil
+	}
+	excess := map[Labels]float64{}
+	for sh, t := range a.series {
+		for i := range t.steps {
+			v, _ := a.rows.Finish(&t.steps[i].Sum) // it is settled
+			excess[sh.Labels] += max(sh.times, 0) * float64(v.Count) / maxEstimate
+		}
+	}
+	return excess
+}
+
+func (l *Labels) flags() (bits int) {
+	for i, set := range [...]bool{l.Nested, l.Refused, l.Unknown, l.Unjudged} {
+		if set {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+// add adds v so many times to the point at start, and may keep it.
+func (s *Series) add(start time.Time, v *sums.Value, times float64) {
+	i, found := len(s.Points), false
+	if i > 0 && !s.Points[i-1].Start.Before(start) {
+		i, found = slices.BinarySearchFunc(s.Points, start, func(p Point, start time.Time) int { return p.Start.Compare(start) })
+	}
+	if !found {
+		if s.Points = slices.Insert(s.Points, i, Point{Start: start}); times == 1 {
+			s.Points[i].Value = *v
+			return
+		}
+	}
+	if s.Points[i].AddTimes(v, times); times < 0 && s.Points[i].Count == 0 && s.Points[i].Errors == 0 {
+		s.Points = slices.Delete(s.Points, i, i+1)
+	}
 }

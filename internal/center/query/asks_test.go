@@ -47,7 +47,7 @@ func newAskingWithin(t *testing.T, limits ledger.Limits, room func() int64) *ask
 		n.Tasks.Go(func() { l.Run(n.Ctx) })
 		n.Tasks.Go(func() { _ = server.Serve(n.Ctx, listener) })
 	})
-	cfg := link.Config{BitsPerSecond: 200e6, Answer: true, SpanIndexRoom: room} // so that each model is one upload
+	cfg := link.Config{BitsPerSecond: 200e6, Answer: true, ReserveRoom: room} // so that each model is one upload
 	for _, name := range a.center.Names {
 		cfg.Centers = append(cfg.Centers, name+":link")
 	}
@@ -136,7 +136,7 @@ func TestCallsAreJoinedByAsking(t *testing.T) {
 			}
 			a.settled()
 			for _, r := range a.regions {
-				if kept, err := r.Up(r.Names[0]).Value.(*spool.Spool).SpanIndexes(t.Context()); len(kept) > 0 || err != nil {
+				if kept, err := r.Up(r.Names[0]).Value.(*spool.Spool).Reserves(t.Context()); len(kept) > 0 || err != nil {
 					t.Errorf("%d reserves are kept after their reach: %v", len(kept), err)
 				}
 			}
@@ -150,13 +150,13 @@ func TestCallsWhoseKeysAreGoneAreMarked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAsking(t)
 		for minute := range minutes {
-			windows[1][minute].SpanIndex = []byte("damaged")
+			windows[1][minute].Reserve = []byte("damaged")
 			for region := range windows {
 				a.seal(region, windows[region][minute])
 			}
 		}
 		got := edges(t, a.settled(), query.SumsQuery{Filter: query.Filter{Regions: []string{"r0"}}, Table: sums.Callers})
-		if len(got.Incomplete) != 1 || !strings.Contains(got.Incomplete[0].Reason.String(), "calls from r1 may be missing") {
+		if len(got.Incomplete) != 1 || !strings.Contains(got.Incomplete[0].Reason, "calls from r1 may be missing") {
 			t.Errorf("incomplete: %v", got.Incomplete)
 		}
 	})

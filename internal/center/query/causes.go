@@ -71,10 +71,7 @@ type comparison struct {
 
 func (e *Engine) compare(ctx context.Context, f Filter, operation string, most int) (comparison, error) {
 	return run(ctx, e, f, func(ctx context.Context, s *selection) (c comparison, err error) {
-		c.Comparison = values.NewComparison()
-		if c.Coverage, err = s.marks(ctx, about{models: true, names: true, operation: operation}); err != nil {
-			return c, err
-		}
+		c = comparison{Comparison: values.NewComparison(), Coverage: s.coverage(true)}
 		if err := s.checkDimensions(ctx, &SumsQuery{Filter: f}); err != nil {
 			return c, err
 		}

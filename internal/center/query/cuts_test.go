@@ -99,11 +99,11 @@ func (how drawing) draw(t *testing.T) (windows [3][]spool.Window, truth tallies)
 			if how.flat && minute > 0 && lateness.IntN(4) == 0 {
 				budget.Paths = 1
 			}
-			file, spanIndex, err := new(model.Link).Finish(cfg, budget, f.Seal())
+			file, reserve, err := new(model.Link).Finish(cfg, budget, f.Seal())
 			if err != nil {
 				t.Fatal(err)
 			}
-			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, SpanIndex: spanIndex})
+			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve})
 		}
 	}
 	return windows, truth
@@ -116,12 +116,6 @@ func told(t *testing.T, c *querytest.Center) tallies {
 		t.Fatalf("%+v", marked)
 	}
 	return got
-}
-
-// withSharedDurations names the fixed drawings that have an edge whose durations may be flagged. Each has one such edge.
-var withSharedDurations = map[string]bool{
-	"TestNoAnswerDependsOnWhereATraceWasCut/seed=2,cut=true": true,
-	"TestALateSpanIsNotItsOwnParent/seed=5003,cut=true":      true,
 }
 
 // toldOrMarked also returns the marks, each by the first words of the tallies that it covers.
@@ -148,9 +142,6 @@ func toldOrMarked(t *testing.T, c *querytest.Center) (got tallies, marked map[st
 			// Open calls share their durations with the calls of their row that were joined. That is flagged where those went
 			// to several services: for calls that name nobody, and at an address where shared ids show a second service.
 			dealt := s.Name == sums.CalleeNotSeen || strings.HasSuffix(s.Name, ".internal")
-			if *firstCutSeed+*cutSeeds <= 4 { // the default seeds
-				dealt = withSharedDurations[t.Name()] && s.Region == "r1" && s.Service == "s0" && s.Name == "s1.internal"
-			}
 			if fn(s.Region[1:], s, int(p.Count), int(p.Errors)); p.Coarsened && !dealt || q.Table != sums.Calls && p.Durations.Count() != p.Count {
 				t.Errorf("%+v: %d durations of %d spans, coarsened: %v", s.Labels, p.Durations.Count(), p.Count, p.Coarsened)
 			}
@@ -244,7 +235,7 @@ func TestNoUnmarkedAnswerDependsOnWhereAStrangerWasCut(t *testing.T) {
 			drawing{seed: seed, traces: 30, cut: cut, strangers: true}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
 				got, marked := toldOrMarked(t, c)
 				for answer, run := range marked {
-					if !strings.Contains(run.Reason.String(), "share an id") {
+					if !strings.Contains(run.Reason, "share an id") {
 						t.Errorf("%s: %+v", answer, run)
 					}
 					excused := func(what string, _ int) bool { return strings.HasPrefix(what, "["+answer+" ") }

@@ -11,7 +11,6 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
 )
@@ -71,6 +70,19 @@ func (q *SumsQuery) keys() []string {
 	return slices.Concat(slices.Collect(maps.Keys(q.Dimensions)), slices.Collect(maps.Keys(q.MatchDimensions)), q.ByDimensions)
 }
 
+// unmixed returns a scope's region without the roll-ups that cannot tell which rows were split by q's keys. See ledger.Region.Mixed.
+func (e *Engine) unmixed(ctx context.Context, q *SumsQuery, sc scope) (*ledger.Region, error) {
+	if q.calls() || !slices.ContainsFunc(q.keys(), func(key string) bool { return !sums.SplitBy("", key) }) {
+		return sc.Region, nil
+	}
+	return sc.Without(sc.from, sc.to, q.Step, func(u *ledger.Rollup) (bool, error) {
+		return cached(ctx, e.answers, answerKey("mixed "+u.Sums.Name, nil), func() (bool, int64, error) {
+			mixed, err := sc.Mixed(u, func(f ledger.File) (*sums.Index, error) { return e.index(ctx, sc.Name, f) })
+			return mixed, 1, err
+		})
+	})
+}
+
 // checkDimensions refuses a key that no row could have. To ignore it would give a wrong answer, and to match nothing would hide a typo.
 func (s *selection) checkDimensions(ctx context.Context, q *SumsQuery) (err error) {
 	known, what := sums.DefaultDimensions, "spans"
@@ -113,9 +125,6 @@ func (q *SumsQuery) dimension(region string, k sums.Key, key string) (value stri
 	case !q.calls():
 	case key == sums.CallerRegion:
 		return cmp.Or(k.Dimensions.Value(key), region), true
-	case key == sums.PeerSystem: // a database or a topic has one, but its spans or an earlier release's sums may not say which
-		value = k.Dimensions.Value(key)
-		return value, value != "" || k.Kind != sums.ToDatabase && k.Kind != sums.ToTopic && k.Kind != sums.FromTopic && k.Name != sums.OtherPeers
 	case !slices.Contains(sums.EndDimensions, key):
 	case q.Table == sums.Calls:
 		key = sums.AtCaller + key
@@ -126,6 +135,9 @@ func (q *SumsQuery) dimension(region string, k sums.Key, key string) (value stri
 	return value, value != "" || k.Marks&sums.Unknown == 0 && (q.calls() || sums.SplitBy(k.Dimensions.Value(span.DimAdded), key))
 }
 
+// Unjudged is the reason why an answer lacks some spans.
+const Unjudged = "the filter cannot be applied to spans whose dimensions were folded, or did not yet include its key"
+
 func (s *selection) unjudged(found *Series, step time.Duration) (runs []ledger.Range) {
 	for _, sc := range s.scopes {
 		from, to := clock.Later(sc.from, sc.First), clock.Earlier(sc.to, sc.Next)
@@ -133,7 +145,7 @@ func (s *selection) unjudged(found *Series, step time.Duration) (runs []ledger.R
 			from, to = found.Points[0].Start, found.Points[len(found.Points)-1].Start.Add(max(step, sc.Length))
 		}
 		if found.Region == "" || found.Region == sc.Name {
-			runs = append(runs, ledger.Range{Region: sc.Name, Start: from, End: to, State: ledger.Applied, Reason: mark.Unjudged.Reason()})
+			runs = append(runs, ledger.Range{Region: sc.Name, Start: from, End: to, State: ledger.Applied, Reason: Unjudged})
 		}
 	}
 	return runs

@@ -77,11 +77,11 @@ func cutWorkload(t *testing.T, minutes int, withhold bool) (models [3][]spool.Wi
 			for _, p := range pieces[[2]int{region, minute}] {
 				f.AddTrace(p.ID, p.Spans)
 			}
-			file, spanIndex, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
+			file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
 			if err != nil {
 				t.Fatal(err)
 			}
-			models[region] = append(models[region], spool.Window{Start: at(minute), Model: file, SpanIndex: spanIndex})
+			models[region] = append(models[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve})
 		}
 	}
 	return models, truth, sent, durations
@@ -96,7 +96,7 @@ func TestEdgesCountCallsAcrossRegionsAndSeals(t *testing.T) {
 		e.window = time.Time{}.Unix()
 		whole[e] = calls{whole[e].count + c.count, whole[e].errors + c.errors}
 	}
-	// The last region is in step, or its link is cut until the others have made their blocks.
+	// The last region is in step, or its link is cut until the others have made their roll-ups.
 	for _, lag := range []int{0, minutes} {
 		synctest.Test(t, func(t *testing.T) {
 			c := querytest.New(t, ledger.Config{Regions: []string{"r0", "r1", "r2"}})

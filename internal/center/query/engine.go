@@ -1,17 +1,6 @@
-// Package query answers questions about what the center holds. Every interface, from PromQL to the web pages, reads
-// through its Engine. Counts and percentiles come from the sums (sums.go), traces are regenerated from the models
-// (traces.go), and profiles and attribute values have their own files.
-//
-// # Invariants
-//
-//   - Every answer comes from one snapshot of the ledger, which is no older than the call. A node that cannot be sure of
-//     that returns an error.
-//   - Every answer comes with its marks, which say what it lacks (marks.go). A window that is missing never counts as
-//     zero.
-//   - A query that passes its limits of time or memory fails, and is never cut short in silence (usage.go).
-//
-// The engine stores nothing. Its caches and running sums are in memory, and are made from files that never change. A
-// restart costs only the time to fill them again.
+// Package query answers questions about what the center holds. Every answer
+// comes from one moment of the ledger, no earlier than the call, and says which
+// windows it lacks. A node that cannot do that returns an error.
 package query
 
 import (
@@ -45,9 +34,6 @@ type Limits struct {
 	CacheBytes  int64         // shared by all; 768 MiB
 }
 
-// defaultTime is the default of Limits.Time.
-const defaultTime = 30 * time.Second
-
 // maxExports is how many exports run at once. More wait.
 const maxExports = 4
 
@@ -57,15 +43,12 @@ type Engine struct {
 	files  *store.Store
 	limits Limits
 
-	sums, models, answers  *cache
-	wide, narrow           chan struct{} // a slot for each query that admit lets in
-	exports                chan struct{} // and for each export, which may last for hours
-	wideProfile            chan struct{} // and one for a profile of all services, which may take all of a query's memory
-	heavy                  background.Queue
-	smallReads, largeReads chan struct{} // see reading
-	turns                  turns
-	running                runningSums
-	taken                  atomic.Int64 // memory, by all queries
+	sums, models, answers *cache
+	wide, narrow          chan struct{} // a slot for each query that admit lets in
+	exports               chan struct{} // and for each export, which may last for hours
+	wideProfile           chan struct{} // and one for a profile of all services, which may take all of a query's memory
+	heavy                 background.Queue
+	taken                 atomic.Int64 // memory, by all queries
 }
 
 // Now returns the center's time, which all its nodes share.
@@ -73,29 +56,18 @@ func (e *Engine) Now() time.Time { return e.ledger.Now() }
 
 // New returns an engine on a running ledger and its store.
 func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
-	limits.Time = cmp.Or(limits.Time, defaultTime)
+	limits.Time = cmp.Or(limits.Time, 30*time.Second)
 	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, 512<<20)
 	limits.CacheBytes = cmp.Or(limits.CacheBytes, 768<<20)
 	small, cores := limits.CacheBytes/4, max(background.Cores(), 4)
 	e := &Engine{
 		ledger: l, files: files, limits: limits,
-		sums: newCache(small), models: newCache(small * 3 / 2), answers: newCache(small / 2), running: runningSums{limit: small},
-		smallReads: make(chan struct{}, cores), largeReads: make(chan struct{}, cores), turns: turns{cores: background.Cores(), applying: l.Applying},
+		sums: newCache(small), models: newCache(limits.CacheBytes - 2*small), answers: newCache(small),
 		wide: make(chan struct{}, cores), narrow: make(chan struct{}, 4*cores), exports: make(chan struct{}, maxExports),
 		wideProfile: make(chan struct{}, 1), heavy: background.NewQueue(background.Cores()),
 	}
 	e.answers.version = e.droppedVersion
 	return e
-}
-
-// SumsVersion returns ledger.View.SumsVersion as this node last saw it, the longest window of any region,
-// and a channel that is closed when either may have changed. It asks no other node.
-func (e *Engine) SumsVersion() (version string, window time.Duration, changed <-chan struct{}) {
-	v := e.ledger.Cached()
-	for _, r := range v.Regions {
-		window = max(window, r.Length)
-	}
-	return v.SumsVersion(), window, v.Replaced()
 }
 
 // ShortFiles returns how many of the center's stored files lack a copy.
@@ -116,6 +88,14 @@ type Filter struct {
 // The bounds of an open range.
 var beginning, end = time.Unix(0, 0).UTC(), time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// Coverage says what an answer lacks, or has at the wrong time. Gaps and Incomplete are never nil.
+type Coverage struct {
+	Gaps       []ledger.Range `json:"gaps"`       // pending, lost or expired: no data, which is not zero
+	Incomplete []ledger.Range `json:"incomplete"` // there is data, but maybe not all
+	// BadClocks is the answer's services that have data in it which may be of a quite different time.
+	BadClocks []ledger.BadClock `json:"bad_clocks,omitempty"`
+}
+
 // scope is one region's part of a filter, in whole windows.
 type scope struct {
 	*ledger.Region
@@ -130,27 +110,27 @@ type selection struct {
 	usage
 }
 
-type snapshotKey struct{}
+type momentKey struct{}
 
-// OneSnapshot returns a context whose queries share a moment of the ledger, no earlier than
+// OneMoment returns a context whose queries share a moment of the ledger, no earlier than
 // the first of them. Making sure of one takes a round trip to the node's peers.
-func OneSnapshot(ctx context.Context) context.Context {
-	return context.WithValue(withEffort(ctx), snapshotKey{}, new(atomic.Pointer[ledger.View]))
+func OneMoment(ctx context.Context) context.Context {
+	return context.WithValue(ctx, momentKey{}, new(atomic.Pointer[ledger.View]))
 }
 
-func snapshot(ctx context.Context) *atomic.Pointer[ledger.View] {
-	if shared, ok := ctx.Value(snapshotKey{}).(*atomic.Pointer[ledger.View]); ok {
+func moment(ctx context.Context) *atomic.Pointer[ledger.View] {
+	if shared, ok := ctx.Value(momentKey{}).(*atomic.Pointer[ledger.View]); ok {
 		return shared
 	}
 	return new(atomic.Pointer[ledger.View])
 }
 
 func (e *Engine) latest(ctx context.Context) (v *ledger.View, err error) {
-	if v = snapshot(ctx).Load(); v != nil {
+	if v = moment(ctx).Load(); v != nil {
 		return v, nil
 	}
 	if v, err = e.ledger.View(ctx); err == nil {
-		snapshot(ctx).Store(v)
+		moment(ctx).Store(v)
 	}
 	return v, err
 }
@@ -183,6 +163,28 @@ func (e *Engine) selection(ctx context.Context, f Filter) (*selection, error) {
 
 func clamp(t time.Time) time.Time { return clock.Later(beginning, clock.Earlier(t, end)).UTC() }
 
+// coverage is for an answer from sums, or with models, from the models themselves.
+func (s *selection) coverage(models bool) Coverage {
+	c := Coverage{[]ledger.Range{}, []ledger.Range{}, s.badClocks(s.Service)}
+	for _, sc := range s.scopes {
+		to := sc.to
+		if s.To.IsZero() {
+			to = clock.Later(ledger.Ceil(s.engine.Now(), sc.Length), sc.Next)
+		}
+		c.Gaps = append(c.Gaps, sc.Gaps(sc.from, to, models)...)
+		c.Incomplete = append(c.Incomplete, sc.Incomplete(sc.from, to)...)
+	}
+	for _, name := range s.Regions {
+		if s.view.Region(name) == nil {
+			c.Gaps = append(c.Gaps, ledger.Range{
+				Region: name, Start: clamp(s.From), End: clamp(cmp.Or(s.To, s.engine.Now())),
+				State: ledger.Pending, Reason: "the center knows no region of this name",
+			})
+		}
+	}
+	return c
+}
+
 // fileError is a failure to read one of a region's files.
 type fileError struct {
 	region, name string
@@ -195,7 +197,7 @@ func (e *fileError) Unwrap() error { return e.err }
 
 // read returns part of a region's file.
 func (e *Engine) read(ctx context.Context, region string, f ledger.File, offset, n int64) ([]byte, error) {
-	b, err := e.ledger.ReadAt(ctx, f, offset, n)
+	b, err := e.files.ReadAt(ctx, f.Name, offset, n)
 	if err == nil && int64(len(b)) != n {
 		err = fmt.Errorf("it ends before byte %d", offset+n)
 	}
@@ -210,7 +212,7 @@ const maxTries = 8
 
 // run calls fn on the latest selection, within the time limit.
 func run[T any](ctx context.Context, e *Engine, f Filter, fn func(context.Context, *selection) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeoutCause(withEffort(ctx), e.limits.Time,
+	ctx, cancel := context.WithTimeoutCause(ctx, e.limits.Time,
 		fmt.Errorf("%w: it ran for over %s; ask for a shorter range, or one service or region", ErrLimit, e.limits.Time))
 	defer cancel()
 	for try := 1; ; try++ {
@@ -228,7 +230,7 @@ func run[T any](ctx context.Context, e *Engine, f Filter, fn func(context.Contex
 		if again, err := e.recover(ctx, err); !again || try == maxTries {
 			return *new(T), err
 		}
-		snapshot(ctx).Store(nil)
+		moment(ctx).Store(nil)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/model/regen"
 )
 
@@ -22,22 +21,23 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 	if err != nil {
 		return err
 	}
-	coverage, err := s.marks(ctx, about{trees: true, names: true, operation: q.Operation})
-	if err != nil {
-		return err
-	}
+	coverage := s.treeCoverage()
 	if len(q.Dimensions) > 0 { // the sums know beforehand which spans the filter cannot judge
 		judged, err := e.Sums(ctx, SumsQuery{Filter: q.Filter, By: ByRegion, CountsOnly: true})
 		if err != nil {
 			return err
 		}
-		coverage.put(slices.DeleteFunc(judged.Incomplete, func(m mark.Mark) bool { return m.Reason.Code != mark.Unjudged })...)
+		coverage.Incomplete = slices.Concat(judged.Incomplete, s.misplaced())
 	}
 	if q.selects() {
-		coverage.put(s.gapsAround()...)
+		coverage.Gaps = append(coverage.Gaps, s.gapsAround()...)
+	}
+	folded, err := s.foldedAway(ctx, q.Operation)
+	if coverage.Incomplete = append(coverage.Incomplete, folded...); err != nil {
+		return err
 	}
 	cut, err := s.cutWindows(ctx)
-	if coverage.put(cut...); err != nil {
+	if coverage.Incomplete = append(coverage.Incomplete, cut...); err != nil {
 		return err
 	}
 	select {
@@ -47,11 +47,9 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 		return ctx.Err()
 	}
 	begin(coverage)
-	// Windows are read together up to this size. Their traces lead into the other regions' models too.
-	batch := e.limits.MemoryBytes / 8 * int64(len(s.scopes)) / int64(max(len(s.view.Regions), 1))
 	for windows := s.windows(); len(windows) > 0; {
 		n, bytes := 1, windows[0].bytes
-		for ; n < len(windows) && bytes+windows[n].bytes < batch && !s.differ(windows[0].from, windows[n].from); n++ {
+		for ; n < len(windows) && bytes+windows[n].bytes < e.limits.MemoryBytes/8 && !s.differ(windows[0].from, windows[n].from); n++ {
 			bytes += windows[n].bytes
 		}
 		if err := e.export(ctx, s, q, windows[:n], fn); err != nil {
@@ -74,7 +72,7 @@ func (s *selection) gapsAround() (gaps []ledger.Range) {
 	var open bool  // the last window's traces may go on in the next
 	for _, sc := range s.scopes {
 		for _, rec := range sc.Holding(sc.from, sc.to) {
-			if rec.HasEnds() {
+			if rec.Sums.Callers+rec.Sums.Callees > 0 || rec.Withheld {
 				cut.add(sc.from, clock.Earlier(sc.to, sc.Next))
 				open = open || !rec.End.Before(sc.to)
 			}
@@ -101,14 +99,7 @@ func (s *selection) differ(a, b time.Time) bool {
 
 func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {
 	rq := q.regen(windows[0].from, windows[len(windows)-1].to, func(string) {})
-	memory, counted := &Reservation{usage: usage{engine: e}}, int64(0)
-	defer memory.Release()
-	rq.Clip, rq.Room = true, func(held int64) int64 { // the exports that are running share one query's memory
-		room := e.limits.MemoryBytes / int64(len(e.exports))
-		memory.Count(min(held, room) - counted)
-		counted = min(held, room)
-		return room
-	}
+	rq.Clip = true
 	var buffer []regen.Span
 	clip := func(t *regen.Trace) error {
 		buffer = append(buffer[:0], t.Spans...)
@@ -118,6 +109,6 @@ func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows
 		}
 		return fn(&shown)
 	}
-	_, err := e.withSources(ctx, s.view, rq.From, rq.To, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, clip) })
+	_, err := e.withSources(ctx, s.view, rq.From, rq.To, true, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, clip) })
 	return err
 }

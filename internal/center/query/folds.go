@@ -10,11 +10,13 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/names"
 	"tracefold/internal/span"
 )
+
+// FoldedAway is the reason why an answer lacks some spans. See sums.Catch.
+const FoldedAway = "some of these spans may be counted under a folded name"
 
 // Named has q take only one name, unless that is empty.
 func (q *SumsQuery) Named(name string) {
@@ -217,11 +219,11 @@ func (a *adder) flagFolds(all []*Series) []*Series {
 			}
 		}
 	}
-	return append(all, a.lacking(unseen, mark.FoldedAway)...)
+	return append(all, a.lacking(unseen, FoldedAway)...)
 }
 
 // lacking returns, for each region of some steps, a series that Lacks something in them.
-func (a *adder) lacking(steps map[stepOf]bool, reason mark.Code) (all []*Series) {
+func (a *adder) lacking(steps map[stepOf]bool, reason string) (all []*Series) {
 	for _, at := range slices.SortedFunc(maps.Keys(steps), func(x, y stepOf) int { return cmp.Or(cmp.Compare(x.region, y.region), cmp.Compare(x.start, y.start)) }) {
 		labels := Labels{Region: at.region, Unjudged: true, Lacks: reason}
 		if len(all) == 0 || all[len(all)-1].Labels != labels {
@@ -233,7 +235,7 @@ func (a *adder) lacking(steps map[stepOf]bool, reason mark.Code) (all []*Series)
 }
 
 // runsOf returns the runs of windows of a series, as incomplete for a reason.
-func (s *selection) runsOf(found *Series, step time.Duration, reason mark.Code) (runs []ledger.Range) {
+func (s *selection) runsOf(found *Series, step time.Duration, reason string) (runs []ledger.Range) {
 	r := s.view.Region(found.Region)
 	for _, p := range found.Points {
 		from, to := p.Start, p.Start.Add(max(step, r.Length))
@@ -243,7 +245,7 @@ func (s *selection) runsOf(found *Series, step time.Duration, reason mark.Code) 
 		if n := len(runs); n > 0 && runs[n-1].End.Equal(from) {
 			runs[n-1].End = to
 		} else {
-			runs = append(runs, ledger.Range{Region: r.Name, Start: from, End: to, State: ledger.Applied, Reason: reason.Reason()})
+			runs = append(runs, ledger.Range{Region: r.Name, Start: from, End: to, State: ledger.Applied, Reason: reason})
 		}
 	}
 	return runs
@@ -267,7 +269,7 @@ func (s *selection) foldedAway(ctx context.Context, operation string) (runs []le
 			continue
 		}
 		if found.Lacks != "" || found.Points[0].MayBeLow {
-			runs = append(runs, s.runsOf(found, 0, mark.FoldedAway)...)
+			runs = append(runs, s.runsOf(found, 0, FoldedAway)...)
 		}
 	}
 	return runs, err

@@ -41,7 +41,7 @@ func flooded(t *testing.T, flood func(n int) (service, name string)) *querytest.
 		}
 		c.Deliver("r1", spool.Window{Start: at(minute), Model: file})
 	}
-	time.Sleep(time.Minute) // for the block
+	time.Sleep(time.Minute) // for the roll-up
 	return c
 }
 
@@ -59,7 +59,7 @@ func TestWhatWasFoldedAwayIsMarkedAndNothingElse(t *testing.T) {
 			c := flooded(t, each.flood)
 			e := query.New(c.Ledger, c.Store, query.Limits{})
 			for name, service := range map[string]string{"busy": "shop", "refund": "shop", "order 17": "shop", "tick": "cron"} {
-				for _, minutes := range [][2]int{{3, 4}, {2, 5}, {0, 10}, {4, 15}} { // the third is a block
+				for _, minutes := range [][2]int{{3, 4}, {2, 5}, {0, 10}, {4, 15}} { // the third is a roll-up
 					f := query.Filter{Service: service, From: at(minutes[0]), To: at(minutes[1])}
 					want, what := slices.Contains(each.low, name) && minutes[0] <= 3, fmt.Sprint(kind, ": ", name, minutes)
 					named := query.SumsQuery{Filter: f, By: query.ByName}

@@ -96,22 +96,17 @@ func ParseFilter(v url.Values) (f Filter, err error) {
 	return f, nil
 }
 
-// CutPair splits KEY=VALUE as a person types it, and reports whether it has the equals sign.
-func CutPair(text string) (key, value string, ok bool) {
-	key, value, ok = strings.Cut(text, "=")
-	if strings.HasSuffix(key, " ") { // as in "key = value"; otherwise a value's spaces are its own
-		value = strings.TrimSpace(value)
-	}
-	return strings.TrimSpace(key), value, ok
-}
-
 // parseWhere reads the parameter where. A key that is not among some dimensions may stand for a default one, unless that is taken.
 func parseWhere(v url.Values, dimensions []string) (where map[string]string, _ error) {
 	for _, text := range v["where"] {
 		if text == "" {
 			continue
 		}
-		key, value, ok := CutPair(text)
+		key, value, ok := strings.Cut(text, "=")
+		if strings.HasSuffix(key, " ") { // as in "key = value"; otherwise a value's spaces are its own
+			value = strings.TrimSpace(value)
+		}
+		key = strings.TrimSpace(key)
 		if _, twice := where[key]; !ok || key == "" || twice {
 			return nil, fmt.Errorf("%w: write where like %s=429, once for each key", ErrInvalid, span.DimHTTPStatus)
 		}
@@ -151,16 +146,11 @@ func (e *Engine) WithOwnKeys(ctx context.Context, f Filter, v url.Values) (Filte
 	return f, err
 }
 
-// ErrForbidden is what a user who may not see real traces gets in their place.
-var ErrForbidden = errors.New("real traces are only for the role investigator")
-
 // HTTPStatus returns the status code for an error of this package.
 func HTTPStatus(err error) int {
 	switch {
 	case errors.Is(err, ErrInvalid):
 		return http.StatusBadRequest
-	case errors.Is(err, ErrForbidden):
-		return http.StatusForbidden
 	case errors.Is(err, ErrNotFound):
 		return http.StatusNotFound
 	case errors.Is(err, ErrLimit):

@@ -52,14 +52,17 @@ func fitTimed(t *testing.T, minutes int, spans ...timed) (windows [3][]spool.Win
 			}
 			for id, own := range traces {
 				if len(own) > 0 {
+					if lost {
+						f.Doubt(span.TraceID{1, byte(id)})
+					}
 					f.AddTrace(span.TraceID{1, byte(id)}, own)
 				}
 			}
-			file, spanIndex, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
+			file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
 			if err != nil {
 				t.Fatal(err)
 			}
-			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, SpanIndex: spanIndex})
+			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve})
 		}
 	}
 	return windows
@@ -85,7 +88,7 @@ func graphOf(t *testing.T, c *querytest.Center, minutes int, reason string) (cal
 	for minute := range minutes {
 		for _, run := range answer.Incomplete {
 			if !run.Start.After(at(minute)) && run.End.After(at(minute)) && !slices.Contains(marked, minute) {
-				if marked = append(marked, minute); !strings.Contains(run.Reason.String(), reason) {
+				if marked = append(marked, minute); !strings.Contains(run.Reason, reason) {
 					t.Errorf("minute %d: %s", minute, run.Reason)
 				}
 			}
@@ -117,28 +120,13 @@ func TestACalleeIsJoinedAfterItsCallersModelHasExpired(t *testing.T) {
 	})
 }
 
-func TestACalleeIsJoinedAfterItsCallersModelWasLost(t *testing.T) {
-	windows := lateCallees(t, 9)
-	synctest.Test(t, func(t *testing.T) {
-		a := newAsking(t)
-		l := a.play(windows, 0, 8).Ledger
-		if err := l.Repair(t.Context(), "r0", l.Cached().Region("r0").Records[0].Model.Name); err != nil {
-			t.Fatal(err)
-		}
-		if calls, marked := graphOf(t, a.play(windows, 8, 9), 9, ""); calls != "?>web:1 front>back:1 front>worker:1" || marked != nil {
-			t.Errorf("%q, marked in %v", calls, marked)
-		}
-	})
-}
-
-// The model has expired, and the copy that was kept for joins is lost. The first window keeps an open call that a join would have withdrawn.
+// The first window keeps an open call that a join would have withdrawn.
 func TestAModelThatIsGoneMarksOnlyTheWindowsOfItsCalls(t *testing.T) {
 	windows := lateCallees(t, 9)
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(at(60)))
-		a := newAskingWithin(t, ledger.Limits{RetainModels: time.Minute}, nil)
+		a := newAsking(t)
 		c := a.play(windows, 0, 8)
-		if err := c.Ledger.Repair(t.Context(), "r0", c.Ledger.Cached().Region("r0").Records[0].Retained.Name); err != nil {
+		if err := c.Ledger.Repair(t.Context(), "r0", c.Ledger.Cached().Region("r0").Records[0].Model.Name); err != nil {
 			t.Fatal(err)
 		}
 		if calls, marked := graphOf(t, a.play(windows, 8, 9), 9, "no longer had the model"); calls != "?>back:1 ?>web:1 ?>worker:1" || !slices.Equal(marked, []int{0, 1, 3}) {

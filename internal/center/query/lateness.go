@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// Some services always send their spans late. A service counts as one if over tailShare of its spans, and at least
-	// lateSpans, were late in each of the last lateModels models, and that has lasted for lateFor. A backlog after an
-	// outage ends sooner.
+	// A service is late if over tailShare and at least lateSpans of its spans were, in each of the last lateModels
+	// models and in all of the last lateFor. A backlog after an outage is briefer.
 	lateModels, lateFor, lateSpans = 3, time.Minute, 10
 	// tailShare of a late service's spans may be later still than its lateness.
 	tailShare = 0.02
@@ -37,39 +36,30 @@ type lateIn struct {
 
 // Lateness returns that of the spans of q. Unless q is ByService, all services are one, with no name.
 func (n *Snapshot) Lateness(r *ledger.Region, q SumsQuery) *Lateness {
-	q.Step, q.CountsOnly, q.Unshared = PerWindow, true, true
+	q.Step, q.CountsOnly = PerWindow, true
 	return &Lateness{n, r, q, map[time.Time][]lateIn{}}
 }
 
 // model reads that of the window that ends at a time.
-func (l *Lateness) model(ctx context.Context, end time.Time) (services []lateIn, err error) {
+func (l *Lateness) model(ctx context.Context, end time.Time) ([]lateIn, error) {
 	if known, ok := l.models[end]; ok {
 		return known, nil
 	}
 	q, start := l.q, end.Add(-l.r.Length)
 	q.From, q.To, q.ModelsFrom, q.ModelsTo = ledger.Floor(start.Add(-LateReach), l.r.Length), end, start, end
-	read := func() ([]lateIn, int64, error) {
-		const lateInBytes = 64
-		series, err := l.n.Sums(ctx, []*ledger.Region{l.r}, q)
-		services := make([]lateIn, len(series))
-		for i, each := range series {
-			services[i] = lateIn{service: each.Service, late: start.Sub(lateWindow(each.Points, start))}
-			for _, p := range each.Points {
-				services[i].spans += p.Count
-			}
+	series, err := l.n.Sums(ctx, []*ledger.Region{l.r}, q)
+	if err != nil {
+		return nil, err
+	}
+	services := make([]lateIn, len(series))
+	for i, each := range series {
+		services[i] = lateIn{service: each.Service, late: start.Sub(lateWindow(each.Points, start))}
+		for _, p := range each.Points {
+			services[i].spans += p.Count
 		}
-		return services, lateInBytes * int64(len(services)), err
 	}
-	if question := q.question(); question == "" {
-		services, _, err = read()
-	} else {
-		key := answerKey("lateness "+start.String()+question, l.r.Brought(start, end, clamp(q.From), end))
-		services, err = cached(ctx, l.n.s.engine.answers, key, read)
-	}
-	if err == nil {
-		l.models[end] = services
-	}
-	return services, err
+	l.models[end] = services
+	return services, nil
 }
 
 // Longest returns the most that any service was usually late when the region had delivered up to next.
@@ -111,8 +101,7 @@ func (l *Lateness) measure(ctx context.Context, next time.Time) (usual map[strin
 		})
 		found := map[string]time.Duration{}
 		for _, each := range services {
-			// Nearly all are on time. Without an outage, one that is left out here is as decided as one that is found so.
-			if (each.late > 0 || outage) && undecided(each.service) && (!outage || each.spans >= lateSpans) {
+			if undecided(each.service) && (!outage || each.spans >= lateSpans) {
 				found[each.service] = each.late
 			}
 		}

@@ -7,19 +7,19 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
-// lostKeys finds the calls that may be missing because a model gave up its spans' keys, and so could not be joined. It
-// returns a series with Lacks set for each region in which q's calls may be affected. A model names only the service at
-// its own end. The other end may be any service, in any region, that has spans for which no call accounts. An old model
-// names neither end, so any tree that it counted flat or did not join is suspect.
+// KeysLost is the reason why an answer lacks some calls.
+const KeysLost = "calls across regions or windows may be missing, as a coarsened model gave up their keys"
+
+// lostKeys returns a series that Lacks calls for each region whose models gave up keys that q's calls may have needed.
+// A model names the service at one end. The other end may be any service, in any region, with spans that no call accounts for.
+// An old model names neither end: any tree that it counted flat or did not join may have had keys.
 func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Series, error) {
 	ownEnd := model.GaveUpCallerKeys
 	if q.Table == sums.Callers {
@@ -28,27 +28,16 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 	own, others, a := map[stepOf]bool{}, map[stepOf]bool{}, &adder{SumsQuery: q}
 	ownCallers, otherCallers := map[time.Time]bool{}, map[time.Time]bool{} // the windows in which callers lost keys
 	var unnamed []time.Time                                                // the windows in which old models may have
-	var callees []time.Time                                                // the windows in which fragments lost keys
 	flagged := map[string]bool{}                                           // the services of others
 	var all []scope
 	for _, r := range s.view.Regions {
 		sc := scope{Region: r}
 		sc.from, sc.to = r.Align(clamp(q.From), clamp(cmp.Or(q.To, end)))
 		all = append(all, sc)
-		unplaced := map[int64]int64{} // by step, the fragments that q's service may have called
 		note := func(p *ledger.Piece, service string, marks sums.Marks) func(*sums.Row) {
 			return func(row *sums.Row) {
-				if n, counts := row.UnplacedUnder(q.Service); counts {
-					if q.Table == sums.Calls && !row.Window.Before(sc.from) && row.Window.Before(sc.to) {
-						unplaced[a.startOf(row.Window)] += n
-					}
-					return
-				}
 				steps, callers, what := others, otherCallers, string(row.Name)
 				old := (row.Marks|marks)&sums.Unknown != 0 && (what == model.GaveUpShapes || what == model.GaveUpJoins)
-				if old || what == model.GaveUpCalleeKeys || what == model.GaveUpCallers {
-					callees = append(callees, row.Window)
-				}
 				switch {
 				case old:
 					if unnamed, flagged[service] = append(unnamed, outerWindows(r, p, row.Window, q.Step)...), true; q.Service == "" {
@@ -85,17 +74,9 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 				return nil, err
 			}
 		}
-		for start, n := range unplaced {
-			if n > 0 {
-				own[stepOf{r.Name, "", start}] = true
-			}
-		}
 	}
 	a.markCallees(own, ownCallers, all)
 	a.markCallees(others, otherCallers, all)
-	if err := e.markCallers(ctx, a, own, callees, all, &s.usage); err != nil {
-		return nil, err
-	}
 	beside := others
 	if q.Service == "" {
 		beside = own
@@ -115,7 +96,7 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 			maps.Copy(own, others)
 		}
 	}
-	return a.lacking(own, mark.KeysGivenUp), nil
+	return a.lacking(own, KeysLost), nil
 }
 
 // markCallees adds the steps with unjoined fragments that may be called from some windows. A call counts in its callee's window.
@@ -131,62 +112,16 @@ func (a *adder) markCallees(steps map[stepOf]bool, callers map[time.Time]bool, s
 	}
 }
 
-// markCallers adds the steps with open calls that a fragment of some windows may have answered. An open call counts in its caller's window.
-func (e *Engine) markCallers(ctx context.Context, a *adder, steps map[stepOf]bool, callees []time.Time, scopes []scope, u *usage) error {
-	calls := SumsQuery{Filter: Filter{Service: a.Service}, Table: a.Table, By: ByKind, Step: a.Step, Peers: a.Peers || a.CallerSide, AsPeer: a.AsPeer, CountsOnly: true}
-	if a.CallerSide && a.Table == sums.Callers { // the caller's span counts for the wrong callee
-		calls.Service, calls.Table = "", sums.Calls
-	}
-	answered := calls
-	answered.CalleeSide, answered.Peers, answered.AsPeer = true, false, false
-	slices.SortFunc(callees, time.Time.Compare)
-	for _, sc := range scopes {
-		for _, near := range sc.inReachOf(callees) {
-			open := map[int64]int64{}
-			for sign, q := range map[int64]SumsQuery{1: calls, -1: answered} {
-				series, err := e.addUp(ctx, q, []scope{near}, u)
-				if err != nil {
-					return err
-				}
-				for _, s := range series {
-					for i := 0; i < len(s.Points) && (s.Kind == sums.ToService || s.Kind == sums.ToHost); i++ {
-						open[a.startOf(s.Points[i].Start)] += sign * int64(s.Points[i].Count)
-					}
-				}
-			}
-			for start, n := range open {
-				if n > 0 {
-					steps[stepOf{sc.Name, "", start}] = true
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// inReachOf returns the parts of a scope whose spans can be joined with those of some windows, which are in order.
-func (sc scope) inReachOf(windows []time.Time) (parts []scope) {
-	for _, w := range windows {
-		from, to := sc.Align(clock.Later(w.Add(-stitch.Reach), sc.from), clock.Earlier(w.Add(stitch.Reach+1), sc.to))
-		if n := len(parts); n > 0 && !from.After(parts[n-1].to) {
-			parts[n-1].to = to
-		} else if from.Before(to) {
-			parts = append(parts, scope{sc.Region, from, to})
-		}
-	}
-	return parts
-}
-
-// outerWindows returns the window of a flag. A block does not say which that was, so it returns those coarsened ones of its step that adjoin another.
+// outerWindows returns the window of a flag. A roll-up does not say which that was, so it returns those coarsened ones of its step that adjoin another.
 func outerWindows(r *ledger.Region, p *ledger.Piece, window time.Time, step time.Duration) []time.Time {
-	if p.Record != nil || step <= PerWindow || p.ByStep && step%(10*time.Minute) != 0 {
+	if p.Record != nil || step == 0 {
 		return []time.Time{window}
 	}
 	first := ledger.Floor(window, step)
 	return slices.DeleteFunc([]time.Time{first, first.Add(step - r.Length)}, func(w time.Time) bool { return !r.IsCoarsened(w, w.Add(r.Length)) })
 }
 
-// markEarlierCallees is markCallees for the windows whose unjoined fragments no owner counted. It looks only next
+// markEarlierCallees is markCallees for the windows whose unjoined fragments no keeper counted. It looks only next
 // to the callers' windows, where most calls have their other end, and only in steps that have no mark yet.
 func (e *Engine) markEarlierCallees(ctx context.Context, a *adder, steps map[stepOf]bool, callers []time.Time, scopes []scope, u *usage) error {
 	slices.SortFunc(callers, time.Time.Compare)
@@ -196,13 +131,6 @@ func (e *Engine) markEarlierCallees(ctx context.Context, a *adder, steps map[ste
 	}
 	for i := 0; i < len(scopes) && len(callers) > 0; i++ {
 		r := scopes[i].Region
-		for _, caller := range callers { // a block does not say whether a window had such fragments
-			for _, w := range [...]time.Time{caller.Add(-r.Length), caller, caller.Add(r.Length)} {
-				if w.Before(r.Horizon.Folded) && !w.Before(scopes[i].from) && w.Before(scopes[i].to) {
-					steps[stepOf{r.Name, "", a.startOf(w)}] = true
-				}
-			}
-		}
 		for _, p := range r.Pieces(scopes[i].from, scopes[i].to, PerWindow) {
 			for _, w := range p.Windows() {
 				at, _ := slices.BinarySearchFunc(callers, w.Add(-r.Length), time.Time.Compare)
@@ -228,13 +156,15 @@ func (e *Engine) lacksEarlierCallers(ctx context.Context, rec *ledger.Record, wi
 	if x, err := e.index(ctx, window.Name, f); err != nil || !x.Earlier() {
 		return false, err
 	}
-	callees, err := sums.OpenEnds(f.Callees, func(offset, n int64) ([]byte, error) {
-		return e.read(ctx, window.Name, f, f.Bytes-f.Callers-f.Callees+offset, n)
-	}, true, rec.Start)
+	b, err := e.read(ctx, window.Name, f, f.Bytes-f.Callers-f.Callees, f.Callees)
 	if err != nil {
 		return false, err
 	}
-	services, err := callees.Services(window.from)
+	cuts, err := sums.ReadEnds(b, len(b), rec.Start)
+	if err != nil {
+		return false, err
+	}
+	services, err := cuts.Callees.Services(window.from)
 	if err != nil {
 		return false, err
 	}
@@ -249,10 +179,9 @@ func (e *Engine) lacksEarlierCallers(ctx context.Context, rec *ledger.Record, wi
 	return slices.ContainsFunc(served, func(s *Series) bool { return services[s.Service] && s.Points[0].Count > calls[s.Service] }), cmp.Or(servedErr, err)
 }
 
-// hasLooseEnds reports whether a service may have calls that were not joined. That is so if it has more spans at q's end
-// of a call than it has calls whose other end is known. Fewer spans prove nothing, as a service may call without a client
-// span, or make several calls with one. For that reason a caller also has loose ends if it, or one of its callees, is
-// flagged.
+// hasLooseEnds reports whether a service has more spans at q's end of calls than calls whose other end is known.
+// If it has fewer, they say nothing: it makes calls without client spans, or several with one. As a
+// client may have more callees than were joined, a caller also has loose ends if it or a callee is flagged.
 func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, flagged map[string]bool, u *usage) (bool, error) {
 	f := Filter{Service: q.Service}
 	ends := SumsQuery{Filter: f, Table: sums.Totals, By: ByKind | ByNested, CountsOnly: true}
@@ -279,9 +208,8 @@ func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, 
 		return loose != 0 || touched, err
 	}
 	// A flat piece may lie between a call and the attempt that was joined. The call may then count as an open one too, or have the wrong status while none is open.
-	// The joined call is in the region that counts the exposed span.
 	calls.CalleeSide = false
-	all, err := e.addUp(ctx, calls, slices.DeleteFunc(slices.Clone(scopes), func(sc scope) bool { return !hasExposed(sc) }), u)
+	all, err := e.addUp(ctx, calls, scopes, u)
 	return slices.ContainsFunc(all, func(s *Series) bool { return flagged[s.Name] }), err
 }
 
@@ -302,9 +230,8 @@ func (e *Engine) hasOpenCalls(ctx context.Context, sc scope, q SumsQuery, u *usa
 	}), cmp.Or(allErr, err)
 }
 
-// flagNesting marks the requests served by each service that lost a fragment's key. The fragment may have linked two of
-// the service's requests in other models, of which one is then nested in the other. Those models have no mark of their
-// own. In other windows, such requests are in or under fragments that were not joined.
+// flagNesting flags the requests served of each service that lost a fragment's key. That fragment may have
+// lain between two of its requests in other models, which have no flag of their own. In other windows those are in or under unjoined fragments.
 func (e *Engine) flagNesting(ctx context.Context, scopes []scope, q SumsQuery, all []*Series) error {
 	lost, a := flagSet{}, &adder{SumsQuery: q}
 	for _, sc := range scopes {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/model/regen"
 )
 
@@ -13,16 +12,20 @@ import (
 
 // misnested returns a series that Lacks exact counts of requests for each region where that may hide a span's nesting.
 func misnested(scopes []scope, q SumsQuery) []*Series {
-	steps, unjoined, a := map[stepOf]bool{}, map[stepOf]bool{}, &adder{SumsQuery: q}
+	steps, a := map[stepOf]bool{}, &adder{SumsQuery: q}
 	for _, sc := range scopes {
 		for _, w := range sc.Misnested(sc.from, sc.to) {
 			steps[stepOf{sc.Name, "", a.startOf(w)}] = true
 		}
-		for _, w := range sc.Unnested(sc.from, sc.to) {
-			unjoined[stepOf{sc.Name, "", a.startOf(w)}] = true
-		}
 	}
-	return append(a.lacking(steps, mark.NestingHidden), a.lacking(unjoined, mark.NestingUnknown)...)
+	return a.lacking(steps, ledger.NestingHidden)
+}
+
+// treeCoverage is the coverage of an answer that shows which span is under which.
+func (s *selection) treeCoverage() Coverage {
+	c := s.coverage(true)
+	c.Incomplete = append(c.Incomplete, s.misplaced()...)
+	return c
 }
 
 // Misplaced returns the windows of a regenerated trace's spans in which a span may be under the wrong parent.
@@ -35,6 +38,13 @@ func (e *Engine) Misplaced(t *regen.Trace) (runs []ledger.Range) {
 				seen[window], runs = true, slices.Concat(runs, r.Misplaced(window, window.Add(r.Length)))
 			}
 		}
+	}
+	return runs
+}
+
+func (s *selection) misplaced() (runs []ledger.Range) {
+	for _, sc := range s.scopes {
+		runs = append(runs, sc.Misplaced(sc.from, sc.to)...)
 	}
 	return runs
 }

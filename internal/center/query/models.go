@@ -45,11 +45,13 @@ func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add
 	var coverage Coverage
 	state, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
 		state := begin()
-		var err error
-		if coverage, err = s.marks(ctx, about{models: true, names: true}); err != nil {
+		folded, err := s.foldedAway(ctx, "")
+		if err != nil {
 			return state, err
 		}
 		all, _, err := s.sample(ctx, 0)
+		coverage = s.coverage(true)
+		coverage.Incomplete = append(coverage.Incomplete, folded...)
 		if err != nil {
 			return state, err
 		}
@@ -85,12 +87,8 @@ func (s *selection) sample(ctx context.Context, most int) (chosen []heldBy, mode
 }
 
 func (e *Engine) each(ctx context.Context, s *selection, models []heldBy, add func(Model) error) error {
-	open := e.open
-	if s.Service == "" {
-		open = e.openWhole
-	}
 	for _, h := range models {
-		m, done, err := open(ctx, h.region, h.piece.Record)
+		m, done, err := e.open(ctx, h.region, h.piece.Record)
 		if err == nil {
 			err = add(Model{
 				Model:   m,
@@ -175,7 +173,7 @@ func (e *Engine) open(ctx context.Context, region string, rec *ledger.Record) (m
 	if err := ctx.Err(); err != nil {
 		return nil, nil, err
 	}
-	file, dropped := e.ledger.ModelFile(region, rec), e.dropped(region)
+	file, dropped := rec.Model, e.dropped(region)
 	key := part{file: file.Name}
 	if len(dropped) > 0 {
 		key.file += fmt.Sprint(dropped)
@@ -191,25 +189,6 @@ func (e *Engine) open(ctx context.Context, region string, rec *ledger.Record) (m
 	return m, func() { e.models.put(key, m, m.Bytes()) }, err
 }
 
-// openWhole is open for a query that reads every service. From a bucket, that would be thousands of requests in turn.
-func (e *Engine) openWhole(ctx context.Context, region string, rec *ledger.Record) (*model.Model, func(), error) {
-	file := e.ledger.ModelFile(region, rec)
-	read := e.ledger.ReadAhead(ctx, file)
-	if read == nil {
-		return e.open(ctx, region, rec)
-	}
-	m, err := model.OpenAt(file.Bytes, func(offset, n int64) ([]byte, error) {
-		if b, err := read(offset, n); err == nil && int64(len(b)) == n {
-			return b, nil
-		}
-		return e.read(ctx, region, file, offset, n) // it may have shared the read of a query that has ended
-	})
-	if err == nil {
-		m.Hide(e.dropped(region), rec.Start)
-	}
-	return m, func() {}, err
-}
-
 // reader reads a file for something that is cached.
 func (e *Engine) reader(region string, file ledger.File) func(offset, n int64) ([]byte, error) {
 	return func(offset, n int64) ([]byte, error) {
@@ -220,49 +199,30 @@ func (e *Engine) reader(region string, file ledger.File) func(offset, n int64) (
 	}
 }
 
-// openAnswered is open for the anchors that came out of a model's span index. They stay the same if a later answer replaces their files.
-func (e *Engine) openAnswered(ctx context.Context, region string, rec *ledger.Record) (a *model.Answered, done func(), err error) {
-	var dones []func()
-	present := rec
-	open := func() (*model.Answered, error) {
-		var both [2]*model.Answered
-		for i, file := range []ledger.File{present.Anchors, present.Later.Anchors} {
-			if file.Name == "" {
-				continue
-			}
-			key := part{file: file.Name}
-			a, err := cached(ctx, e.models, key, func() (*model.Answered, int64, error) {
-				a, err := model.OpenAnswered(file.Bytes, e.reader(region, file))
-				return a, 0, err
-			})
-			if err != nil {
-				return nil, err
-			}
-			both[i], dones = a, append(dones, func() { e.models.put(key, a, a.Bytes()) })
-		}
-		return both[0].With(both[1]), nil
+// openAnswered is open for the anchors that came out of a model's reserve. A later answer replaces
+// their file, so a query that cannot start again has it read whole, and takes the later one if it must.
+func (e *Engine) openAnswered(ctx context.Context, region string, rec *ledger.Record, whole bool) (a *model.Answered, done func(), err error) {
+	file := rec.Anchors
+	if file.Name == "" {
+		return nil, func() {}, nil
 	}
-	replaced := func(err error) bool {
-		if !errors.Is(err, store.ErrNotFound) {
-			return false
-		}
-		v, err := e.ledger.View(ctx)
-		if err != nil {
-			return false
-		}
-		latest := v.Region(region).Record(rec.Start)
-		if latest == nil || latest.Hash != rec.Hash || latest.Anchors.Name == "" || lastAnswer(latest) <= lastAnswer(present) {
-			return false
-		}
-		present, dones = latest, nil
-		return true
+	if !whole {
+		a, err = cached(ctx, e.models, part{file: file.Name}, func() (*model.Answered, int64, error) {
+			a, err := model.OpenAnswered(file.Bytes, e.reader(region, file))
+			return a, 0, err
+		})
+		return a, func() { e.models.put(part{file: file.Name}, a, a.Bytes()) }, err
 	}
-	a, err = model.OpenOutlasting(lastAnswer(rec), open, replaced)
-	return a, func() {
-		for _, done := range dones {
-			done()
+	b, err := e.read(ctx, region, file, 0, file.Bytes)
+	if errors.Is(err, store.ErrNotFound) {
+		if v, viewErr := e.ledger.View(ctx); viewErr == nil {
+			if latest := v.Region(region).Record(rec.Start); latest != nil && latest.Anchors != file {
+				return e.openAnswered(ctx, region, latest, true)
+			}
 		}
-	}, err
+	}
+	if err == nil {
+		a, err = model.ReadAnswered(b)
+	}
+	return a, func() {}, err
 }
-
-func lastAnswer(rec *ledger.Record) uint32 { return max(rec.LastAnswer, rec.Later.LastAnswer) }

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 )
+
+// PartOfWindow is why regenerated traces may not be of the range that was asked for.
+const PartOfWindow = "the range cuts a window, in which regenerated times are not exact, so some traces may be from outside the range"
 
 // cutWindows returns the selection's windows that may have spans outside the range that was asked for.
 func (s *selection) cutWindows(ctx context.Context) (cut []ledger.Range, _ error) {
@@ -30,7 +32,7 @@ func (s *selection) cutWindows(ctx context.Context) (cut []ledger.Range, _ error
 				done()
 			}
 			if outside {
-				cut = append(cut, ledger.Range{Region: sc.Name, Start: start, End: end, State: ledger.Applied, Reason: mark.PartOfWindow.Reason()})
+				cut = append(cut, ledger.Range{Region: sc.Name, Start: start, End: end, State: ledger.Applied, Reason: PartOfWindow})
 			}
 		}
 	}
@@ -58,7 +60,7 @@ func (s *selection) doubtTimes(ctx context.Context, answer *Traces) error {
 		return s.shows(&sp) && (!inCut || sp.OnTime && s.within(&sp, -model.Tick))
 	}
 	if len(cut) > 0 && slices.ContainsFunc(answer.Traces, func(t *regen.Trace) bool { return !slices.ContainsFunc(t.Spans, sure) }) {
-		answer.Unknown = append(answer.Unknown, mark.PartOfWindow.Reason().String())
+		answer.Unknown = append(answer.Unknown, PartOfWindow)
 	}
 	return err
 }

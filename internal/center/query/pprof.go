@@ -8,15 +8,13 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
 )
 
 // Pprof is a merged profile as a gzipped file.
 type Pprof struct {
-	File    []byte
-	Caveats []string // as a Profile has them
+	File []byte
 	Coverage
 }
 
@@ -47,12 +45,15 @@ func (e *Engine) Pprof(ctx context.Context, q ProfileQuery, comments func(Covera
 			if !p.From.IsZero() {
 				merged.TimeNanos, merged.DurationNanos = p.From.UnixNano(), int64(p.To.Sub(p.From))
 			}
-			merged.Comments = append(comments(p.Coverage), p.Caveats...)
+			merged.Comments = comments(p.Coverage)
 			return merged.Write(&file)
 		})
-		return &Pprof{file.Bytes(), p.Caveats, p.Coverage}, err
+		return &Pprof{file.Bytes(), p.Coverage}, err
 	})
 }
+
+// CoarseStacks is the reason on the windows in which a profile's service gave up stacks.
+const CoarseStacks = "stacks were coarsened, so light functions may be missing"
 
 // coarsenedStacks returns the runs of a range's windows in which the selected service, or else any, gave up stacks.
 func (s *selection) coarsenedStacks(ctx context.Context, from, to time.Time) (runs []ledger.Range, _ error) {
@@ -70,7 +71,7 @@ func (s *selection) coarsenedStacks(ctx context.Context, from, to time.Time) (ru
 			case n > 0 && runs[n-1].Region == sc.Name && runs[n-1].End.Equal(w.Start):
 				runs[n-1].End = w.End
 			default:
-				runs = append(runs, ledger.Range{Region: sc.Name, Start: w.Start, End: w.End, State: ledger.Applied, Reason: mark.CoarseStacks.Reason()})
+				runs = append(runs, ledger.Range{Region: sc.Name, Start: w.Start, End: w.End, State: ledger.Applied, Reason: CoarseStacks})
 			}
 		}
 	}

@@ -27,8 +27,6 @@ type ProfileQuery struct {
 	// nothing that is selected measures CPU.
 	Type    string
 	Version string
-	// Operation selects the samples that their profiler has labelled with a span's name.
-	Operation string
 }
 
 // Profile is the sum of some profiles.
@@ -38,10 +36,6 @@ type Profile struct {
 	From, To time.Time // the outermost windows with profiles; zero if there are none
 	// Versions is the nanoseconds of each version, whichever the query selects.
 	Versions map[string]uint64
-	// Operations is those that samples are labelled with, sorted, whichever the query selects.
-	Operations []string
-	// Caveats says in sentences what the profile of an operation lacks.
-	Caveats []string
 	Coverage
 }
 
@@ -59,13 +53,13 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 			return nil, err
 		}
 	}
-	s.alignToDetails()
 	totals, err := e.profileTotals(ctx, s)
 	if err != nil {
 		return nil, err
 	}
-	p := &Profile{Merger: stacks.NewMerger(), Type: cmp.Or(q.Type, stacks.CPU), Versions: map[string]uint64{}}
-	if p.Coverage, err = s.marks(ctx, about{details: true, names: true}); err != nil {
+	p := &Profile{Merger: stacks.NewMerger(), Type: cmp.Or(q.Type, stacks.CPU), Versions: map[string]uint64{}, Coverage: s.coverage(true)}
+	folded, err := s.foldedAway(ctx, "")
+	if p.Incomplete = append(p.Incomplete, folded...); err != nil {
 		return nil, err
 	}
 	selected := func(t sums.Profile) bool { return q.Version == "" || t.Version == q.Version }
@@ -73,18 +67,10 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 		!slices.ContainsFunc(totals, func(t sums.Profile) bool { return selected(t) && t.Type == stacks.CPU }) {
 		p.Type = stacks.Wall
 	}
-	var nanos, samples, unattributed uint64
+	var nanos, samples uint64
 	for _, t := range totals {
 		if t.Type != p.Type {
 			continue
-		}
-		if selected(t) {
-			p.Operations, unattributed = append(p.Operations, t.Operations()...), stacks.Plus(unattributed, t.Unattributed())
-		}
-		if q.Operation != "" {
-			if t.Series = t.OfOperation(q.Operation); t.Series == nil {
-				continue
-			}
 		}
 		p.Versions[t.Version] = stacks.Plus(p.Versions[t.Version], t.Time())
 		if selected(t) {
@@ -95,28 +81,14 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 			p.From, p.To = clock.Earlier(cmp.Or(p.From, t.From), t.From), clock.Later(p.To, t.To)
 		}
 	}
-	slices.Sort(p.Operations)
-	if p.Operations = slices.Compact(p.Operations); q.Operation != "" && len(totals) > 0 {
-		p.Caveats = operationCaveats(len(p.Operations) > 0, unattributed)
-	}
 	return p, nil
-}
-
-func operationCaveats(anyLabelled bool, unattributed uint64) (caveats []string) {
-	if !anyLabelled {
-		caveats = append(caveats, "no stored sample names its operation: have the profiler add the label span_name")
-	}
-	if unattributed > 0 {
-		caveats = append(caveats, fmt.Sprintf("up to %.3g s more may be of this operation, in stacks that were pruned whole", float64(unattributed)/1e9))
-	}
-	return caveats
 }
 
 // profileTotals adds up the selection's profiles. Callers share the result.
 func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]sums.Profile, error) {
 	pieces := make([][]ledger.Piece, len(s.scopes))
 	for i, sc := range s.scopes {
-		pieces[i] = sc.DetailPieces(sc.from, sc.to, 0)
+		pieces[i] = sc.ProfilePieces(sc.from, sc.to)
 	}
 	totals, err := cached(ctx, e.answers, answerKey("profile "+s.Service, slices.Concat(pieces...)), func() ([]sums.Profile, int64, error) {
 		if err := s.admit(ctx); err != nil {
@@ -157,12 +129,12 @@ func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]sums.Profil
 }
 
 func (e *Engine) regionProfiles(ctx context.Context, s *selection, region string, pieces []ledger.Piece) (_ []sums.Profile, err error) {
-	sum, blocks := sums.ProfileSum{}, &scanner{Engine: e, region: region, table: sums.Profiles, service: s.Service}
+	sum, rollups := sums.ProfileSum{}, &scanner{Engine: e, region: region, table: sums.Profiles, service: s.Service}
 	var held int64
 	defer func() { _ = s.take(-held) }() // the caller counts the result
 	for _, p := range pieces {
 		if p.Record == nil {
-			err = blocks.blocks(ctx, &p, func(_ *sums.Index, service string, rows []byte) error {
+			err = rollups.blocks(ctx, &p, func(_ *sums.Index, service string, rows []byte) error {
 				return sum.AddRows(service, rows, e.dropped(region))
 			})
 		} else {

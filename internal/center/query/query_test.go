@@ -281,7 +281,7 @@ func profilesAddUp(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.Deliver("r1", spool.Window{Start: at(window), Model: file})
-		time.Sleep(time.Duration(window%3) * 5 * time.Second) // so that blocks are made, and late profiles follow them
+		time.Sleep(time.Duration(window%3) * 5 * time.Second) // so that roll-ups are made, and late profiles follow them
 		for _, from := range []int{0, 0, window / 2} {
 			for _, version := range []string{"", "2"} {
 				p, err := c.Profile(t.Context(), query.ProfileQuery{Filter: query.Filter{From: at(from), To: at(20), Service: "back"}, Version: version})
@@ -341,7 +341,7 @@ func TestOneMomentLastsUntilItsFilesAreReplaced(t *testing.T) {
 	deliver := func(i int) {
 		c.Deliver("r1", spool.Window{Start: at(i), Model: querytest.Fit(t, time.Minute, querytest.Call(1, "op", at(i), time.Millisecond, span.StatusOK))})
 	}
-	ctx := query.OneSnapshot(t.Context())
+	ctx := query.OneMoment(t.Context())
 	deliver(0)
 	for i := range 2 {
 		if regions, err := c.Regions(ctx); err != nil || !regions[0].Next.Equal(at(1)) {

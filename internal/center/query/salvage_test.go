@@ -13,10 +13,9 @@ import (
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/model/stitch"
 )
 
-// answerRounds does what r0's shipper does, until the center asks no more. It empties the span indexes that are released.
+// answerRounds does what r0's shipper does, until the center asks no more. It empties the reserves that are released.
 func answerRounds(t *testing.T, c *querytest.Center, windows []spool.Window) {
 	must := func(err error) {
 		if err != nil {
@@ -28,24 +27,24 @@ func answerRounds(t *testing.T, c *querytest.Center, windows []spool.Window) {
 		must(err)
 		reply := &link.Reply{From: round.From, To: round.To}
 		for i, w := range windows {
-			var asks []stitch.Ask
+			var asks [][]byte
 			for region, start := range round.Asked(w.Start, time.Minute) {
-				ask, err := c.Ledger.Ask(t.Context(), region, start, true)
+				ask, err := c.Ledger.Ask(t.Context(), region, start)
 				must(err)
 				asks = append(asks, ask)
 			}
-			if a := (link.Answer{Window: w.Start}); len(asks) > 0 && slices.ContainsFunc(round.SpanIndexes, w.Start.Equal) {
-				if w.SpanIndex != nil {
-					spanIndex, err := model.OpenSpanIndex(int64(len(w.SpanIndex)), func(offset, n int64) ([]byte, error) { return w.SpanIndex[offset : offset+n], nil })
+			if a := (link.Answer{Window: w.Start}); len(asks) > 0 && slices.ContainsFunc(round.Reserves, w.Start.Equal) {
+				if w.Reserve != nil {
+					reserve, err := model.OpenReserve(int64(len(w.Reserve)), func(offset, n int64) ([]byte, error) { return w.Reserve[offset : offset+n], nil })
 					must(err)
 					a.ModelHash = spool.Hash(w.Model)
-					a.Anchors, err = spanIndex.Answer(asks...)
+					a.Anchors, err = reserve.Answer(asks...)
 					must(err)
 				}
 				reply.Answers = append(reply.Answers, a)
 			}
 			if w.Start.Before(round.Release) {
-				windows[i].SpanIndex = nil
+				windows[i].Reserve = nil
 			}
 		}
 		if round.To == nil {
@@ -56,7 +55,7 @@ func answerRounds(t *testing.T, c *querytest.Center, windows []spool.Window) {
 	t.Fatal("the rounds do not end")
 }
 
-// The center loses its etcd data long after the caller's model and span index have gone.
+// The center loses its etcd data long after the caller's model and reserve have gone.
 func TestJoinedCallsAreRecoveredWithTheLedger(t *testing.T) {
 	const minutes = 40
 	for _, damaged := range []bool{false, true} {
@@ -71,7 +70,7 @@ func TestJoinedCallsAreRecoveredWithTheLedger(t *testing.T) {
 			}
 			time.Sleep(time.Hour)
 			first := c.Ledger.Cached().Region("r0").Records[0]
-			if first.Model.Name+first.Retained.Name != "" || windows[0].SpanIndex != nil {
+			if first.Model.Name+first.Held.Name != "" || windows[0].Reserve != nil {
 				t.Fatalf("the model or the reserve is still there: %+v", first)
 			}
 			disk = disk.Clone()
@@ -84,7 +83,7 @@ func TestJoinedCallsAreRecoveredWithTheLedger(t *testing.T) {
 			time.Sleep(time.Hour)
 			answerRounds(t, c, windows)
 			calls, marked := graphOf(t, c, minutes-2, "the center lost their keys")
-			if calls != "?>web:1 front>back:1 front>worker:1" || damaged && !slices.Contains(marked, 1) || !damaged && marked != nil {
+			if damaged && (calls != "?>back:1 ?>web:1 front>worker:1" || !slices.Contains(marked, 1)) || !damaged && (calls != "?>web:1 front>back:1 front>worker:1" || marked != nil) {
 				t.Errorf("with the answers lost (%v): %q, marked in %v", damaged, calls, marked)
 			}
 		})

@@ -82,10 +82,6 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
 	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Shapes, error) {
-		coverage, err := s.marks(ctx, about{trees: true, names: true})
-		if err != nil {
-			return nil, err
-		}
 		c := &census{ShapeQuery: q, shapes: map[uint64]*Shape{}, paths: &Path{}, lottery: &lottery{budget: float64(cmp.Or(q.Dealt, DefaultDealt))}}
 		all, models, err := s.sample(ctx, 0)
 		most := cmp.Or(q.Models, DefaultShapeModels)
@@ -99,7 +95,7 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 		if err != nil {
 			return nil, err
 		}
-		result := &Shapes{Read: len(read), Models: models, Sampled: c.weighted > float64(c.trees), Trees: c.trees, Coverage: coverage}
+		result := &Shapes{Read: len(read), Models: models, Sampled: c.weighted > float64(c.trees), Trees: c.trees, Coverage: s.treeCoverage()}
 		for s := range maps.Values(c.shapes) {
 			if s.trees > 0 {
 				result.Shapes = append(result.Shapes, Counted{Shape: s, Trees: s.trees, Share: s.weighted / c.weighted})

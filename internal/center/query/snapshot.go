@@ -25,14 +25,14 @@ func Read[T any](ctx context.Context, e *Engine, fn func(context.Context, *Snaps
 
 // Sums is Engine.Sums for some regions, over exactly the windows in q's range.
 func (n *Snapshot) Sums(ctx context.Context, regions []*ledger.Region, q SumsQuery) ([]*Series, error) {
-	s := n.selection(regions, q.Filter).shifted(q.Shifts)
+	s := n.selection(regions, q.Filter)
 	defer s.release()
 	return s.engine.series(ctx, s, q)
 }
 
 // BadClocks returns those that Engine.Sums would name beside the answer of Sums.
 func (n *Snapshot) BadClocks(ctx context.Context, regions []*ledger.Region, q SumsQuery) ([]ledger.BadClock, error) {
-	s := n.selection(regions, q.Filter).shifted(q.Shifts)
+	s := n.selection(regions, q.Filter)
 	defer s.release()
 	return s.badClocksIn(ctx, q)
 }
@@ -45,23 +45,14 @@ func (n *Snapshot) selection(regions []*ledger.Region, f Filter) *selection {
 	return s
 }
 
-func (s *selection) shifted(by map[string]time.Duration) *selection {
-	for i, sc := range s.scopes {
-		s.scopes[i].from, s.scopes[i].to = clamp(sc.from.Add(by[sc.Name])), clamp(sc.to.Add(by[sc.Name]))
-	}
-	return s
-}
-
 // Dimensions is Engine.Dimensions, for the range from a time on.
 func (n *Snapshot) Dimensions(ctx context.Context, from time.Time) ([]string, error) {
 	return n.s.dimensions(ctx, from, end)
 }
 
-// Marks returns the coverage of a region's sums of spans, or of calls, over exactly the windows in a range. It has no bad clocks.
-func (n *Snapshot) Marks(r *ledger.Region, from, to time.Time, calls bool) Coverage {
-	c, _ := n.selection([]*ledger.Region{r}, Filter{From: from, To: to}).marks(context.Background(), about{calls: calls}) // this reads no file
-	c.BadClocks = nil
-	return c
+// Unjoined is ledger.View.Unjoined.
+func (n *Snapshot) Unjoined(r *ledger.Region, from, to time.Time) []ledger.Range {
+	return n.s.view.Unjoined(r, from, to)
 }
 
 // Joined is ledger.View.Joined.

@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"time"
-	"unique"
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/base/background"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
 )
@@ -31,7 +30,6 @@ const (
 	ByRefused
 	ByWeight  // for a caller that weights sampled spans itself, without rounding
 	ByVersion // in Dimensions, as far as the table that the rest calls for has it: sums.Brief and sums.Rows do
-	BySystem  // of calls
 )
 
 // PerWindow is the Step that gives a point for each window.
@@ -41,7 +39,6 @@ const PerWindow time.Duration = 1
 type Labels struct {
 	Region, Service string
 	Name            string // the operation, or for edges the other service
-	System          string // see sums.PeerSystem
 	Kind            span.Kind
 	Status          span.Status
 	Dimensions      sums.Dimensions // those of ByDimensions
@@ -52,9 +49,7 @@ type Labels struct {
 	// Unjudged is such rows, which a filter can neither take nor refuse. It has no other label but the Region. Engine.Sums reports it as Incomplete.
 	Unjudged bool
 	// Lacks, if set, is why the answer may be short in the steps of this series, which is Unjudged and has no spans.
-	Lacks mark.Code
-
-	polls unique.Handle[polls] // until countPolls has judged them
+	Lacks string
 }
 
 // SumsQuery asks for counts and duration histograms.
@@ -70,8 +65,7 @@ type SumsQuery struct {
 	ByDimensions []string
 	// Step is the length of a point, counted from the Unix epoch. The range is
 	// widened to whole steps. Zero gives one point for the range. Multiples of
-	// 10 minutes are much the cheapest over long ranges. Where only longer steps are kept,
-	// each of those counts at its start, and the answer has a note.
+	// 10 minutes are much the cheapest over long ranges.
 	Step time.Duration
 
 	// These filter further, if set. They are called from several goroutines.
@@ -95,13 +89,9 @@ type SumsQuery struct {
 	Weighted bool
 	// ModelsFrom and ModelsTo, if set, narrow the answer to what the models of those windows brought.
 	ModelsFrom, ModelsTo time.Time
-	// Shifts moves those times and the range for some regions, by name. It is only for a Snapshot's totals of spans, with no Step.
-	Shifts map[string]time.Duration
 
 	// CountsOnly leaves the histograms out, which is quicker and smaller.
 	CountsOnly bool
-	// Quantiles, if set, thins each histogram to what gives these, which is far smaller. They must rise.
-	Quantiles []float64
 	// Unshared keeps the answer out of the cache, for a caller that has its own.
 	Unshared bool
 
@@ -145,15 +135,20 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 		if err := s.checkDimensions(ctx, &q); err != nil {
 			return nil, err
 		}
+		q, answer := q, &Sums{Coverage: s.coverage(false)}
 		ofCallers := q.Table == sums.Calls && q.Service != "" && len(q.Regions) > 0
-		coverage, err := s.marks(ctx, about{calls: q.calls(), outgoing: ofCallers, step: q.Step})
-		if err != nil {
-			return nil, err
+		for _, sc := range s.scopes {
+			if q.calls() {
+				answer.Incomplete = append(answer.Incomplete, s.view.Unjoined(sc.Region, sc.from, sc.to)...)
+			}
+			if ofCallers {
+				answer.Incomplete = append(answer.Incomplete, s.view.Elsewhere(sc.Region, sc.from, sc.to)...)
+			}
 		}
-		q, answer := q, &Sums{Coverage: coverage}
 		if ofCallers {
 			s.widenToCallees(&q)
 		}
+		var err error
 		if answer.BadClocks, err = s.badClocksIn(ctx, q); err != nil {
 			return nil, err
 		}
@@ -161,9 +156,9 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 		for _, found := range series {
 			switch {
 			case found.Lacks != "":
-				answer.put(s.runsOf(found, q.Step, found.Lacks)...)
+				answer.Incomplete = append(answer.Incomplete, s.runsOf(found, q.Step, found.Lacks)...)
 			case found.Unjudged:
-				answer.put(s.unjudged(found, q.Step)...)
+				answer.Incomplete = append(answer.Incomplete, s.unjudged(found, q.Step)...)
 			default:
 				answer.Series = append(answer.Series, found)
 			}
@@ -201,6 +196,11 @@ func (q *SumsQuery) table() sums.Table {
 
 func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Series, error) {
 	q.Table = q.table()
+	if q.Service == "" {
+		if err := s.admit(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// Regions that are added up share one adder, so memory follows the answer's size.
 	groups := [][]scope{s.scopes}
 	if q.By&ByRegion != 0 {
@@ -210,9 +210,7 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	g, adding := errgroup.WithContext(ctx)
 	for i, scopes := range groups {
 		g.Go(func() (err error) {
-			if found[i], err = e.addUp(adding, q, scopes, &s.usage); err == nil && q.calls() {
-				found[i], err = s.countPolls(adding, q, found[i])
-			}
+			found[i], err = e.addUp(adding, q, scopes, &s.usage)
 			return err
 		})
 	}
@@ -233,15 +231,6 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	return append(all, misnested(s.scopes, q)...), e.flagNesting(ctx, s.scopes, q, all)
 }
 
-// question is equal for queries that differ only in their ranges and regions. It is empty if nothing tells whether they do.
-func (q *SumsQuery) question() (question string) {
-	if q.MatchKey != "" || q.MatchService == nil && q.MatchName == nil && q.MatchSpan == nil && q.MatchNested == nil && len(q.MatchDimensions) == 0 {
-		question = fmt.Sprintf("sums %q %q %q %q %q %q %v", q.Service, q.Kind, q.Dimensions, q.ByDimensions, q.callerRegions, q.MatchKey,
-			[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Quantiles, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Weighted})
-	}
-	return question
-}
-
 // addUp answers q for some regions together. During an incident many operators
 // ask the same, so it shares the work: the answer depends only on q and on
 // which windows of which immutable files it reads.
@@ -249,43 +238,29 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 	pieces := make([][]ledger.Piece, len(scopes))
 	for i, sc := range scopes {
 		if !q.ModelsTo.IsZero() {
-			pieces[i] = sc.Brought(q.ModelsFrom.Add(q.Shifts[sc.Name]), q.ModelsTo.Add(q.Shifts[sc.Name]), sc.from, sc.to)
+			pieces[i] = sc.Brought(q.ModelsFrom, q.ModelsTo, sc.from, sc.to)
 			continue
 		}
-		step := q.Step
-		if q.calls() && step%day == 0 { // polls are judged by their day
-			step = day
+		r, err := e.unmixed(ctx, &q, sc)
+		if err != nil {
+			return nil, err
 		}
-		pieces[i] = sc.JoinedPieces(sc.from, sc.to, step)
+		pieces[i] = r.JoinedPieces(sc.from, sc.to, q.Step)
 	}
-	var held []heldBy
-	for i, sc := range scopes {
-		held = appendHeld(held, sc.Name, pieces[i])
+	run := func(fn func()) { fn() }
+	if q.Service == "" {
+		run = background.Do // it reads whole files, and must not hold up the quick queries
 	}
-	question := q.question()
 	add := func() (series []*Series, err error) {
-		if len(held) == 0 {
-			return nil, nil
-		}
-		if q.Service == "" && question != "" && len(held) >= leastPieces && scopes[0].to.Sub(scopes[0].from) > scopes[0].Length {
-			series, err = e.fromRunningSum(ctx, question, q, scopes, held, u)
-		} else {
-			t := e.newTotal(q, scopes)
-			if err = t.apply(ctx, additions(held), u); err == nil {
-				series, err = t.series(ctx, u)
-			}
-		}
-		folds := newAdder(e, q, scopes)
-		if err == nil {
-			err = folds.noteFolds(ctx, held)
-		}
-		return folds.flagFolds(series), err
+		run(func() { series, err = newAdder(e, q, u).addAll(ctx, scopes, pieces) })
+		return series, err
 	}
-	if q.Unshared || question == "" {
+	if q.Unshared || q.MatchKey == "" && (q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil || q.MatchNested != nil || len(q.MatchDimensions) > 0) {
 		return add()
 	}
 	var own []*Series
-	key := answerKey(question, slices.Concat(pieces...))
+	key := answerKey(fmt.Sprintf("sums %q %q %q %q %q %q %v", q.Service, q.Kind, q.Dimensions, q.ByDimensions, q.callerRegions, q.MatchKey,
+		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Weighted}), slices.Concat(pieces...))
 	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
 		if own, err = add(); err != nil {
 			return nil, 0, err

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
 )
+
+// NestedElsewhere is why a timeline may have more requests than the sums do.
+const NestedElsewhere = "some of these spans are nested in a span of another model, and the timeline counts each of those as a request"
 
 // Interval is the spans of one service and region that ended in a few seconds.
 type Interval struct {
@@ -34,11 +36,11 @@ func (e *Engine) Timeline(ctx context.Context, f Filter) (*Timeline, error) {
 		return nil, fmt.Errorf("%w: a timeline has all of a service's spans, or those of the kind %s", ErrInvalid, Served)
 	}
 	return run(ctx, e, f, func(ctx context.Context, s *selection) (*Timeline, error) {
-		coverage, err := s.marks(ctx, about{names: true})
-		if err != nil {
+		answer := &Timeline{Intervals: []Interval{}, Coverage: s.coverage(false)}
+		folded, err := s.foldedAway(ctx, "")
+		if answer.Incomplete = append(answer.Incomplete, folded...); err != nil {
 			return nil, err
 		}
-		answer := &Timeline{Intervals: []Interval{}, Coverage: coverage}
 		if err := s.admit(ctx); err != nil {
 			return nil, err
 		}
@@ -72,10 +74,10 @@ func (s *selection) intervals(ctx context.Context, sc scope) ([]Interval, error)
 		scanner := &scanner{Engine: s.engine, region: sc.Name, table: sums.Timeline, service: s.Service}
 		err := scanner.scan(ctx, &pieces[i], func(service string) func(*sums.Row) {
 			return func(r *sums.Row) {
-				if s.Kind == Served && r.Kind != span.KindServer || len(sc.CoarseRuns(r.Window, r.Window.Add(1))) > 0 {
+				if s.Kind == Served && r.Kind != span.KindServer {
 					return
 				}
-				for _, in := range r.Intervals(sc.End(r.Window.Add(1)).Sub(r.Window)) {
+				for _, in := range r.Intervals(pieces[i].Record.Length) {
 					rows = append(rows, found{Interval{sc.Name, service, in}, windowOf{service, r.Window.UnixNano()}})
 				}
 			}
@@ -87,19 +89,6 @@ func (s *selection) intervals(ctx context.Context, sc scope) ([]Interval, error)
 		}
 		return nil
 	})
-	// A step that is longer than a window has only its total.
-	for _, run := range sc.CoarseRuns(sc.from, sc.to) {
-		q := SumsQuery{Filter: Filter{Service: s.Service, Kind: s.Kind}, Table: sums.Brief, By: ByService, Step: run.Step, CountsOnly: true}
-		series, addErr := s.engine.addUp(ctx, q, []scope{{sc.Region, run.Start, run.End}}, &s.usage)
-		for _, found := range series {
-			for _, p := range found.Points {
-				total := sums.Interval{Start: p.Start, End: p.Start.Add(run.Step), Count: p.Count, Errors: p.Errors, NoDetail: true}
-				windows[windowOf{found.Service, p.Start.UnixNano()}] = []Interval{{sc.Name, found.Service, total}}
-			}
-			addErr = cmp.Or(addErr, s.take(intervalBytes*int64(len(found.Points))))
-		}
-		err = cmp.Or(err, addErr)
-	}
 	var all []Interval
 	for _, w := range slices.SortedFunc(maps.Keys(windows), func(a, b windowOf) int {
 		return cmp.Or(cmp.Compare(a.service, b.service), cmp.Compare(a.start, b.start))
@@ -128,14 +117,20 @@ func (s *selection) nestedByJoins(ctx context.Context, sc scope) ([]ledger.Range
 	if s.Kind != Served {
 		return nil, nil
 	}
-	windows := map[time.Time]bool{}
-	scanner := &scanner{Engine: s.engine, region: sc.Name, table: sums.Brief, service: s.Service, countsOnly: true}
+	own, windows := map[string]bool{}, map[time.Time]bool{}
+	for _, p := range sc.Pieces(sc.from, sc.to, PerWindow) {
+		own[p.Sums.Name] = true
+	}
+	scanner := &scanner{Engine: s.engine, region: sc.Name, table: sums.Brief, service: s.Service}
 	note := func(r *sums.Row) {
-		if r.Kind == span.KindServer && r.Marks&sums.Withdrawn != 0 {
+		if r.Kind == span.KindServer {
 			windows[r.Window] = true
 		}
 	}
 	for _, p := range sc.JoinedPieces(sc.from, sc.to, PerWindow) {
+		if own[p.Sums.Name] {
+			continue
+		}
 		if err := scanner.scan(ctx, &p, func(string) func(*sums.Row) { return note }); err != nil {
 			return nil, err
 		}
@@ -144,5 +139,5 @@ func (s *selection) nestedByJoins(ctx context.Context, sc scope) ([]ledger.Range
 	for _, start := range slices.SortedFunc(maps.Keys(windows), time.Time.Compare) {
 		changed.Points = append(changed.Points, Point{Start: start})
 	}
-	return s.runsOf(changed, PerWindow, mark.NestedLater), nil
+	return s.runsOf(changed, PerWindow, NestedElsewhere), nil
 }

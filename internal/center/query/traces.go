@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
@@ -49,7 +48,7 @@ type TraceQuery struct {
 // Traces is the answer to a search.
 type Traces struct {
 	Traces []*regen.Trace
-	// Unknown says why other spans may have matched too, or is that the range cuts a window. With any, an empty answer does not mean that none did.
+	// Unknown says why other spans may have matched too, or is PartOfWindow. With any, an empty answer does not mean that none did.
 	Unknown []string
 	Coverage
 }
@@ -65,20 +64,16 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		if err := s.checkDimensions(ctx, &SumsQuery{Filter: q.Filter}); err != nil {
 			return nil, err
 		}
-		coverage, err := s.marks(ctx, about{trees: true})
-		if err != nil {
-			return nil, err
-		}
 		f := &search{Engine: e, selection: s, q: q, seen: map[span.TraceID]bool{}}
 		if folded, err := s.foldedAway(ctx, q.Operation); err != nil {
 			return nil, err
 		} else if len(folded) > 0 {
-			f.unknown = []string{mark.FoldedAway.Reason().String()}
+			f.unknown = []string{FoldedAway}
 		}
 		if q.Match != nil {
 			f.narrow = true
 			err := s.compute(ctx, func() error { return f.run(ctx) })
-			answer := &Traces{f.found, f.unknown, coverage}
+			answer := &Traces{f.found, f.unknown, s.treeCoverage()}
 			return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 		}
 		doubts := slices.Clone(f.unknown)
@@ -99,7 +94,7 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		for i, t := range shared.Traces {
 			found[i] = t.Clone()
 		}
-		answer := &Traces{found, slices.Clone(shared.Unknown), coverage}
+		answer := &Traces{found, slices.Clone(shared.Unknown), s.treeCoverage()}
 		return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 	})
 }
@@ -180,7 +175,7 @@ func (q TraceQuery) regen(from, to time.Time, unknown func(reason string)) regen
 		rq.Rows = func(row *span.Row) bool {
 			takes, judged := q.takesRow(row)
 			if !judged {
-				unknown(mark.Unjudged.Reason().String())
+				unknown(Unjudged)
 			}
 			return takes
 		}
@@ -251,7 +246,7 @@ func (f *search) window(ctx context.Context, w *held) error {
 	rq := f.q.regen(w.from, w.to, f.doubt)
 	rq.WholeFrom, rq.WholeTo = f.scopes[0].from, f.scopes[0].to
 	rq.Limit, rq.Match = f.q.Limit-len(f.found), func(t *regen.Trace) bool { return f.wanted(w, t) }
-	asked, err := f.withSources(ctx, f.view, w.from, w.to, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, f.keep) })
+	asked, err := f.withSources(ctx, f.view, w.from, w.to, false, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, f.keep) })
 	f.asked.add(asked.from, asked.to)
 	return err
 }
@@ -274,9 +269,8 @@ func (f *search) shownBytes(t *regen.Trace) int64 {
 	return ShownBytes(t)
 }
 
-// wanted reports whether a search should return a trace of a window. A trace that runs on past the window is left out
-// until the next window is delivered, as that may have more of it. It does not wait for later windows, since a span that
-// ends in those has a fast clock.
+// wanted judges a trace of a window. One that runs on past the window waits for the next, which may have more of it.
+// It does not wait for later ones: such a span has a fast clock.
 func (f *search) wanted(w *held, t *regen.Trace) bool {
 	shown, waits := false, false
 	for i := range t.Spans {
@@ -341,7 +335,7 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 			return nil, err
 		}
 		var t *regen.Trace // its top's window need not be applied: that span's clock may be fast
-		_, err := e.withSources(ctx, s.view, start, start.Add(1), func(sources []regen.Source) (err error) {
+		_, err := e.withSources(ctx, s.view, start, start.Add(1), false, func(sources []regen.Source) (err error) {
 			t, err = regen.Lookup(ctx, sources, id, 0)
 			return err
 		})
@@ -354,8 +348,8 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 			return nil, err
 		}
 		why := "no model regenerates it"
-		if c, err := s.marks(ctx, about{models: true}); err == nil && len(c.Gaps) > 0 {
-			why = fmt.Sprintf("that window is %s in %s", c.Gaps[0].State, c.Gaps[0].Region)
+		if gaps := s.coverage(true).Gaps; len(gaps) > 0 {
+			why = fmt.Sprintf("that window is %s in %s", gaps[0].State, gaps[0].Region)
 		}
 		return nil, fmt.Errorf("%w: trace %s would be in the window of %s, but %s", ErrNotFound, id, start.UTC().Format(time.RFC3339), why)
 	})

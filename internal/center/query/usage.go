@@ -20,7 +20,7 @@ type usage struct {
 	turn   chan struct{} // of which it holds a slot
 }
 
-// admit waits for a turn to read models. So such queries
+// admit waits for a turn to read models, or the sums of many services. So such queries
 // take no more memory with more operators. Those about one service never wait for the others.
 func (s *selection) admit(ctx context.Context) error {
 	if s.Service != "" {
@@ -123,31 +123,31 @@ func Room(ctx context.Context) int64 {
 	return math.MaxInt64
 }
 
-// Reservation counts the memory of work that learns its size as it goes, such as putting a real trace together. It comes
-// out of the memory that all queries share, up to one query's limit. It is safe for concurrent use.
-type Reservation struct {
+// Held is the memory of work that learns its size as it goes, such as putting a real trace together.
+// It counts with all queries', for at most one query's limit. It is safe for concurrent use.
+type Held struct {
 	mu    sync.Mutex
 	usage usage
 	bytes int64
 	err   error // once it is released
 }
 
-// Hold returns a Reservation on the engine of a request, which it may outlast. Outside a request it counts nothing, like a nil one.
-func Hold(ctx context.Context) *Reservation {
+// Hold returns a Held on the engine of a request, which it may outlast. Outside a request it counts nothing, like a nil one.
+func Hold(ctx context.Context) *Held {
 	if u, ok := ctx.Value(answeringKey{}).(*usage); ok {
-		return &Reservation{usage: usage{engine: u.engine}}
+		return &Held{usage: usage{engine: u.engine}}
 	}
 	return nil
 }
 
 // Add counts bytes before they are taken. It fails if other queries leave no room. It then releases
 // all at once, so that they can finish, and every later call fails too.
-func (h *Reservation) Add(bytes int64) error { return h.change(bytes, true) }
+func (h *Held) Add(bytes int64) error { return h.change(bytes, true) }
 
 // Count counts bytes that are taken already, or if negative, given back.
-func (h *Reservation) Count(bytes int64) { _ = h.change(bytes, false) }
+func (h *Held) Count(bytes int64) { _ = h.change(bytes, false) }
 
-func (h *Reservation) change(bytes int64, mayFail bool) error {
+func (h *Held) change(bytes int64, mayFail bool) error {
 	if h == nil {
 		return nil
 	}
@@ -171,10 +171,10 @@ func (h *Reservation) change(bytes int64, mayFail bool) error {
 }
 
 // Err returns why an Add failed, if one did.
-func (h *Reservation) Err() error { return h.Add(0) }
+func (h *Held) Err() error { return h.Add(0) }
 
 // Release ends the count.
-func (h *Reservation) Release() {
+func (h *Held) Release() {
 	if h == nil {
 		return
 	}

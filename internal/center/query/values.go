@@ -22,7 +22,7 @@ type ValueCounts struct {
 // ModelValues is the counts that one model has for one window. Those of a model from before version 5 include its late and early spans.
 type ModelValues struct {
 	Region string
-	Start  time.Time // of the window, or of the period if its models have expired
+	Start  time.Time // of the window
 	// Values is by text. Values that were not kept are under their placeholder.
 	Values map[string]ValueCount
 	Absent ValueCount // the spans without the key
@@ -55,15 +55,7 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 	begin := func() *valueCounter {
 		return &valueCounter{Engine: e, Filter: f, operation: operation, key: key, dimension: dimension, keys: map[string]bool{}, nested: map[string]uint64{}}
 	}
-	add := func(c *valueCounter, m Model) error { return c.addModel(ctx, m) }
-	var c *valueCounter
-	var coverage Coverage
-	var err error
-	if dimension || !KeepsValues(f, operation) {
-		c, coverage, err = Models(ctx, e, f, begin, add)
-	} else {
-		c, coverage, err = readDetails(ctx, e, f, begin, add, (*valueCounter).addBlock)
-	}
+	c, coverage, err := Models(ctx, e, f, begin, func(c *valueCounter, m Model) error { return c.addModel(ctx, m) })
 	if err == nil && f.Kind == Served && key != "" {
 		err = e.doubtCutRequests(ctx, f, c.nested, c.found)
 	}
@@ -72,9 +64,6 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 	}
 	return &ValueCounts{slices.Sorted(maps.Keys(c.keys)), c.found, coverage}, nil
 }
-
-// valueCountBytes is about the memory of one ValueCount in an answer.
-const valueCountBytes = 100
 
 // valueCounter is ValueCounts in the making.
 type valueCounter struct {
@@ -103,7 +92,8 @@ func (c *valueCounter) addModel(ctx context.Context, m Model) error {
 		if v.parts[i].Reader != nil {
 			err = c.count(ctx, m, &v, &v.parts[i], &found)
 		}
-		if err = cmp.Or(err, m.Take(int64(len(found.Values)+1)*valueCountBytes)); err != nil {
+		const valueBytes = 100
+		if err = cmp.Or(err, m.Take(int64(len(found.Values)+1)*valueBytes)); err != nil {
 			return err
 		}
 		c.found = append(c.found, found)

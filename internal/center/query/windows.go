@@ -36,18 +36,11 @@ type Region struct {
 	// Windows before SumsFrom are expired, and those before ModelsFrom have sums only.
 	SumsFrom   time.Time `json:"sums_from,omitzero"`
 	ModelsFrom time.Time `json:"models_from,omitzero"`
-	// DetailsFrom is how far back profiles and counts by value reach.
-	DetailsFrom time.Time `json:"details_from,omitzero"`
-	// Windows before CompactedUntil are kept only in blocks.
-	CompactedUntil time.Time `json:"compacted_until,omitzero"`
 	// Conflicts is the windows that got a second model, whether or not it counts.
-	Conflicts []time.Time       `json:"conflicts,omitempty"`
-	Heartbeat *ledger.Heartbeat `json:"heartbeat"` // nil if there never was one
+	Conflicts []time.Time   `json:"conflicts,omitempty"`
+	Heartbeat *ledger.Pulse `json:"heartbeat"` // nil if there never was one
 	// Lengths is ledger.Region.Lengths. Window is only the newest.
 	Lengths func(from, to time.Time) []time.Duration `json:"-"`
-	// These are those of ledger.Region.
-	Align, AlignDetails func(from, to time.Time) (time.Time, time.Time) `json:"-"`
-	CoarseRuns          func(from, to time.Time) []ledger.CoarseRun     `json:"-"`
 }
 
 // Regions returns every region that is configured or has reported, by name.
@@ -56,12 +49,8 @@ func (e *Engine) Regions(ctx context.Context) ([]Region, error) {
 		regions := make([]Region, len(s.scopes))
 		for i, r := range s.scopes {
 			regions[i] = Region{
-				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: r.Heartbeat, Lengths: r.Lengths,
-				SumsFrom: r.Horizon.Sums, ModelsFrom: clock.Later(r.Horizon.Models, r.Horizon.Sums), Align: r.Align, AlignDetails: r.AlignDetails, CoarseRuns: r.CoarseRuns,
-				CompactedUntil: r.Horizon.Folded,
-			}
-			if r.DetailsFrom().After(r.First) {
-				regions[i].DetailsFrom = r.DetailsFrom()
+				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: r.Pulse, Lengths: r.Lengths,
+				SumsFrom: r.Horizon.Sums, ModelsFrom: clock.Later(r.Horizon.Models, r.Horizon.Sums),
 			}
 			for _, c := range r.Conflicts {
 				regions[i].Conflicts = append(regions[i].Conflicts, c.Start)
@@ -73,7 +62,7 @@ func (e *Engine) Regions(ctx context.Context) ([]Region, error) {
 
 // Coverage returns what an answer from sums would lack. It reads no file.
 func (e *Engine) Coverage(ctx context.Context, f Filter) (Coverage, error) {
-	return run(ctx, e, f, func(ctx context.Context, s *selection) (Coverage, error) { return s.marks(ctx, about{}) })
+	return run(ctx, e, f, func(_ context.Context, s *selection) (Coverage, error) { return s.coverage(false), nil })
 }
 
 // Window is one window of one region.
@@ -113,7 +102,8 @@ func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Wind
 			if reach := recentWindows * sc.Length; f.From.IsZero() && sc.Epoch > 0 {
 				sc.from, sc.to = clock.Earlier(sc.to, sc.Next).Add(-reach), clock.Earlier(sc.to, sc.Next.Add(reach))
 			}
-			if sc.Epoch > 0 && len(all)+sc.CountWindows(sc.from, sc.to, now) > maxWindows {
+			length := clock.Earlier(sc.to, clock.Later(now, sc.Next)).Sub(clock.Later(sc.from, sc.First))
+			if sc.Epoch > 0 && len(all)+int(length/sc.Length) > maxWindows {
 				return nil, fmt.Errorf("%w: the range has over %d windows", ErrLimit, maxWindows)
 			}
 			for _, w := range sc.Windows(sc.from, sc.to, now) {
@@ -152,19 +142,8 @@ func (e *Engine) detail(ctx context.Context, sc scope, service string, list wind
 	for i := range list {
 		list[i].Spans, list[i].Coarsened = 0, len(list[i].CoarsenedServices) > 0
 	}
-	s := &scanner{Engine: e, region: sc.Name, table: sums.Brief, service: service, countsOnly: true}
-	count := func(r *sums.Row) {
-		w, v := list.at(r.Window), r.Value(false)
-		if r.Marks&sums.Withdrawn == 0 {
-			w.Spans += v.Count
-		} else { // a block also has the rows by which joins move spans
-			w.Spans -= v.Count
-		}
-		if v.MayBeLow && !w.Coarsened && r.Window.Before(sc.Horizon.Folded) { // this is how a block says that a model had no room for the service
-			w.gaveUp(map[string]int{}, service, model.GaveUpServices, v.Error)
-			w.Coarsened = true
-		}
-	}
+	s := &scanner{Engine: e, region: sc.Name, table: sums.Brief, service: service}
+	count := func(r *sums.Row) { list.at(r.Window).Spans += r.Value(false).Count }
 	for _, p := range list.pieces(sc) {
 		if err := s.scan(ctx, &p, func(string) func(*sums.Row) { return count }); err != nil {
 			return err
@@ -178,7 +157,7 @@ func (e *Engine) findCoarsened(ctx context.Context, sc scope, service string, li
 	s := &scanner{Engine: e, region: sc.Name, table: sums.GaveUp, service: service}
 	named := map[*Window]map[string]int{}
 	for _, p := range list.pieces(sc) {
-		if p.Record == nil && !sc.IsCoarsened(p.From, p.To) || p.Record != nil && !slices.ContainsFunc(p.Windows(), func(t time.Time) bool { return list.at(t).Coarsened }) {
+		if !slices.ContainsFunc(p.Windows(), func(t time.Time) bool { return list.at(t).Coarsened }) {
 			continue
 		}
 		x, err := e.index(ctx, sc.Name, p.Sums)

@@ -55,8 +55,8 @@ func BenchmarkMinute(b *testing.B) {
 		if err != nil {
 			return err
 		}
-		made, queryIndex, err := sums.FromModel(m, start)
-		b.ReportMetric(float64(len(file)+len(queryIndex))/1e6, "MB-of-model-and-guide")
+		made, guide, err := sums.FromModel(m, start)
+		b.ReportMetric(float64(len(file)+len(guide))/1e6, "MB-of-model-and-guide")
 		b.ReportMetric(float64(len(made.Data))/1e6, "MB")
 		b.ReportMetric(float64(made.Callees+made.Callers)/1e6, "MB-of-ends")
 		return err
@@ -65,7 +65,7 @@ func BenchmarkMinute(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	made, queryIndex, err := sums.FromModel(m, start)
+	made, guide, err := sums.FromModel(m, start)
 	catalog, catalogErr := m.Catalog()
 	if err != nil || catalogErr != nil {
 		b.Fatal(err, catalogErr)
@@ -78,16 +78,16 @@ func BenchmarkMinute(b *testing.B) {
 		}
 		anchors = append(anchors, g.Links.Anchors...)
 	}
-	stored, open := slices.Concat(file, queryIndex), made.Data[:int64(len(made.Data))-made.Callees-made.Callers]
-	timed("answer", func(b *testing.B) error { // as if all its anchors came out of a span index
+	stored, open := slices.Concat(file, guide), made.Data[:int64(len(made.Data))-made.Callees-made.Callers]
+	timed("answer", func(b *testing.B) error { // as if all its anchors came out of a reserve
 		m, err := model.OpenAt(int64(len(stored)), func(offset, n int64) ([]byte, error) { return stored[offset : offset+n], nil })
 		if err != nil {
 			return err
 		}
 		callers, err := m.Callers(anchors)
-		answers, encodeErr := sums.Answers{}.With(callers, 1, 0, open[int64(len(open))-made.Pools:])
+		answers, encodeErr := sums.EncodeAnswers(callers, open[int64(len(open))-made.Decks:], nil)
 		b.ReportMetric(float64(len(answers)+len(model.EncodeAnswered(anchors)))/1e6, "MB")
-		b.ReportMetric(float64(made.Pools)/1e6, "MB-of-decks")
+		b.ReportMetric(float64(made.Decks)/1e6, "MB-of-decks")
 		b.ReportMetric(float64(len(anchors)), "anchors")
 		return errors.Join(err, encodeErr)
 	})

@@ -10,10 +10,13 @@ import (
 )
 
 // DefaultDimensions is the keys that every region splits its operations by.
-var DefaultDimensions = span.DefaultDimensions
+var DefaultDimensions = []string{
+	span.DimNamespace, span.DimEnvironment, span.DimVersion, span.DimMethod, span.DimRoute, span.DimHTTPStatus,
+	span.DimRPCStatus, span.DimError, span.DimPeer, span.DimDatabase, span.DimTopic, span.DimSampling, span.DimDBSystem, span.DimMessaging,
+}
 
 // knownKeys are stored by their place here, so new ones go at the end.
-var knownKeys = slices.Concat(ofEnds, DefaultDimensions, []string{PeerSystem})
+var knownKeys = slices.Concat(CallDimensions, DefaultDimensions)
 
 // Dimensions is some keys and their values, encoded, so that sets which were made in the same order compare as strings.
 type Dimensions string

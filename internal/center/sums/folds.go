@@ -59,3 +59,53 @@ func (x *Index) Has(service string) bool {
 	i, ok := x.Find(service)
 	return ok && (x.Offset(Totals, i) < x.Offset(Totals, i+1) || x.Offset(GaveUp, i) < x.Offset(GaveUp, i+1))
 }
+
+// rows returns a service's rows in a table of a whole file.
+func (s Source) rows(x *Index, t Table, service string) ([]byte, error) {
+	i, ok := x.Find(service)
+	if !ok {
+		return nil, nil
+	}
+	return Unpack(s.Data[x.Offset(t, i):x.Offset(t, i+1)])
+}
+
+// shortfall is what the sources of a roll-up may have folded away of one service. A roll-up cannot
+// tell later which source had a name, so it flags the rows that any may have been short of.
+type shortfall struct {
+	whole bool
+	folds []Folds
+}
+
+func shortfallOf(sources []Source, indexes []*Index, service string) (s shortfall, _ error) {
+	for i, x := range indexes {
+		if !x.Has(service) {
+			refused, err := sources[i].rows(x, GaveUp, names.OtherServices)
+			if err == nil {
+				err = x.Scan(refused, new(Row), sources[i].Keep, func(*Row) { s.whole = true })
+			}
+			if err != nil {
+				return s, err
+			}
+			continue
+		}
+		rows, err := sources[i].rows(x, GaveUp, service)
+		if err == nil && FoldsNames(rows) {
+			var f Folds
+			if rows, err = sources[i].rows(x, Operations, service); err == nil {
+				f, err = x.Folds(rows, sources[i].Keep)
+			}
+			s.folds = append(s.folds, f)
+		}
+		if err != nil {
+			return s, err
+		}
+	}
+	return s, nil
+}
+
+// touches reports whether a row of a table may be low.
+func (s *shortfall) touches(t Table, k Key) bool {
+	return s.whole && t != GaveUp || (t == Operations || t == Rows) && slices.ContainsFunc(s.folds, func(f Folds) bool {
+		return !f.Own[k.Name] && slices.ContainsFunc(f.Catches, func(c Catch) bool { return c.Kind == k.Kind && c.Status == k.Status && c.Takes(k.Name) })
+	})
+}

@@ -13,18 +13,18 @@ import (
 	"tracefold/internal/span"
 )
 
-// FromModel makes the sums of the model of the window at start, and in the same pass its query index.
-func FromModel(m *model.Model, start time.Time) (_ File, queryIndex []byte, _ error) {
-	finish, queryIndex, err := Begin(m, "", start, nil)
+// FromModel makes the sums of the model of the window at start, and in the same pass its guide.
+func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) {
+	finish, guide, err := Begin(m, "", start, nil)
 	if err != nil {
 		return File{}, nil, err
 	}
-	return finish(), queryIndex, nil
+	return finish(), guide, nil
 }
 
 // Begin is FromModel but for a quick last step, which alone reads the flags in the model's Summary.
 // It reads the file from the start, so it can work while that comes.
-func Begin(m *model.Model, region string, start time.Time, known *Known) (finish func() File, queryIndex []byte, _ error) {
+func Begin(m *model.Model, region string, start time.Time, known *Known) (finish func() File, guide []byte, _ error) {
 	oldPeers, err := m.OldPeers()
 	if err != nil {
 		return nil, nil, err
@@ -43,7 +43,7 @@ func Begin(m *model.Model, region string, start time.Time, known *Known) (finish
 		places[s.Name] = placesOf(rows)
 	}
 	var open, callees, callers []byte
-	err = background.All(func() (err error) { queryIndex, err = tally.QueryIndex(); return err }, func() error {
+	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
 		open, callees, callers = w.addTally(tally, places, oldPeers, region, known)
 		return errors.Join(w.addTimelines(m, tally.Services), w.addSuspects(tally.Services))
 	})
@@ -60,15 +60,15 @@ func Begin(m *model.Model, region string, start time.Time, known *Known) (finish
 			}
 		}
 		f := w.finish(open, callees, callers)
-		f.Pools, f.Callees, f.Callers = int64(len(open)), int64(len(callees)), int64(len(callers))
-		f.Spans, f.Errors, f.Structure = w.spans, w.failed, tally.Structure
+		f.Decks, f.Callees, f.Callers = int64(len(open)), int64(len(callees)), int64(len(callers))
+		f.Spans, f.Errors = w.spans, w.failed
 		return f
-	}, queryIndex, err
+	}, guide, err
 }
 
 // addTally adds a model's spans and calls, and returns the parts that follow the blocks.
 // Each service is added up by itself, so its tables stay in a cache and all cores can work.
-func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, oldPeers map[*span.Row]*span.Pair, region string, known *Known) (encodedPools, callees, callers []byte) {
+func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, oldPeers map[*span.Row]*span.Pair, region string, known *Known) (encodedDecks, callees, callers []byte) {
 	blocks, rows := make([]*[tables][]byte, len(tally.Services)), make([][]callRow, len(tally.Services))
 	for i, s := range tally.Services {
 		blocks[i] = w.rowsOf(s.Name)
@@ -78,16 +78,15 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		if workers[worker] == nil {
 			workers[worker] = newServiceAdder(tally, w.base)
 			g := workers[worker].graph
-			g.services, g.oldPeers, g.region, g.known, g.start = places, oldPeers, region, known, w.base
+			g.services, g.oldPeers, g.region, g.known = places, oldPeers, region, known
 		}
-		defer background.Admit()()
 		rows[i] = workers[worker].add(tally.Services[i], blocks[i])
 		return nil
 	})
 	for _, t := range spanTables {
 		w.packed[t] = true
 	}
-	g, open := newGraph(), pools{}
+	g, open := newGraph(), decks{}
 	g.oldPeers = oldPeers
 	for _, a := range workers {
 		if a != nil {
@@ -107,10 +106,10 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		return nil
 	}, func() error {
 		callees, callers = g.encodeEnds(tally.Ends.Callees, open), g.encodeEnds(tally.Ends.Callers, open)
-		encodedPools = open.encode()
+		encodedDecks = open.encode()
 		return nil
 	})
-	return encodedPools, callees, callers
+	return encodedDecks, callees, callers
 }
 
 // spanTables is the tables that a service's own spans fill.
@@ -122,7 +121,7 @@ type serviceAdder struct {
 	adder         model.Adder
 	base          time.Time
 	dimensions    map[string]bool // see Index
-	open          pools
+	open          decks
 	spans, failed uint64
 
 	// Of the service and window at hand.
@@ -133,7 +132,7 @@ type serviceAdder struct {
 }
 
 func newServiceAdder(tally *model.Tally, base time.Time) *serviceAdder {
-	return &serviceAdder{graph: newGraph(), adder: model.Adder{Tally: tally}, base: base, dimensions: map[string]bool{}, open: pools{}}
+	return &serviceAdder{graph: newGraph(), adder: model.Adder{Tally: tally}, base: base, dimensions: map[string]bool{}, open: decks{}}
 }
 
 // add sets a service's blocks of the spanTables, and returns its calls.
@@ -199,11 +198,11 @@ func spanKeys(row Key, sampling Dimensions, nested bool) [len(spanTables)]Key {
 func (a *serviceAdder) flush() {
 	for _, t := range spanTables {
 		g := &a.groups[t]
-		slices.SortFunc(g.accumulators, func(x, y keyedAccumulator) int { return compareKeys(x.Key, y.Key) })
-		for i := range g.accumulators {
-			a.rows[t] = appendRow(a.rows[t], a.window.Sub(a.base), g.accumulators[i].Key, g.accumulators[i].sum(&a.scratch))
+		slices.SortFunc(g.piles, func(x, y keyedPile) int { return compareKeys(x.Key, y.Key) })
+		for i := range g.piles {
+			a.rows[t] = appendRow(a.rows[t], a.window.Sub(a.base), g.piles[i].Key, g.piles[i].sum(&a.scratch))
 		}
-		g.accumulators = g.accumulators[:0]
+		g.piles = g.piles[:0]
 		clear(g.places)
 	}
 }
@@ -226,35 +225,35 @@ func valueOf(sampling Dimensions, count uint64, failed bool) Value {
 
 // group adds up the values of one table, service and window.
 type group struct {
-	accumulators []keyedAccumulator
-	places       map[Key]int
+	piles  []keyedPile
+	places map[Key]int
 }
 
-type keyedAccumulator struct {
+type keyedPile struct {
 	Key
-	accumulator
+	pile
 }
 
 func (g *group) add(k Key, v *Value) {
 	at, ok := g.places[k]
 	if !ok {
-		if at = len(g.accumulators); g.places == nil {
+		if at = len(g.piles); g.places == nil {
 			g.places = map[Key]int{}
 		}
-		g.places[k], g.accumulators = at, reuse.Resize(g.accumulators, at+1)
-		g.accumulators[at] = keyedAccumulator{k, accumulator{parts: g.accumulators[at].parts[:0]}}
+		g.places[k], g.piles = at, reuse.Resize(g.piles, at+1)
+		g.piles[at] = keyedPile{k, pile{parts: g.piles[at].parts[:0]}}
 	}
-	g.accumulators[at].add(v)
+	g.piles[at].add(v)
 }
 
-// accumulator is some values. Their histograms wait, to be added up all at once.
-type accumulator struct {
+// pile is some values. Their histograms wait, to be added up all at once.
+type pile struct {
 	value Value
 	parts []hist.Histogram
 }
 
 // add keeps v's histogram.
-func (p *accumulator) add(v *Value) {
+func (p *pile) add(v *Value) {
 	rest := *v
 	if rest.Durations = nil; len(v.Durations) > 0 {
 		p.parts = append(p.parts, v.Durations)
@@ -271,8 +270,8 @@ type scratch struct {
 	lastCall  Dimensions
 }
 
-// sum returns the accumulator's sum, which is valid until s is used again.
-func (p *accumulator) sum(s *scratch) *Value {
+// sum returns the pile's sum, which is valid until s is used again.
+func (p *pile) sum(s *scratch) *Value {
 	if len(p.parts) == 1 {
 		p.value.Durations = p.parts[0]
 		return &p.value

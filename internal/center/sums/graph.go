@@ -9,7 +9,6 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
-	"tracefold/internal/model/call"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )
@@ -35,13 +34,8 @@ const (
 // EndDimensions is the dimensions that tell services of one name apart.
 var EndDimensions = []string{span.DimNamespace, span.DimEnvironment}
 
-// PeerSystem is the dimension of a call that tells databases of one name apart by their kind, and topics by their broker.
-const PeerSystem = "peer.system"
-
 // CallDimensions is the keys that calls can be filtered and grouped by.
-var CallDimensions = slices.Concat(ofEnds, []string{PeerSystem})
-
-var ofEnds = []string{
+var CallDimensions = []string{
 	AtCaller + span.DimNamespace, AtCallee + span.DimNamespace, AtCaller + span.DimEnvironment, AtCallee + span.DimEnvironment, CallerRegion,
 }
 
@@ -75,11 +69,6 @@ func nodeOf(row *span.Row) node {
 	return node{row.Op.Service, ToService, dimensionsOf(row, EndDimensions...), unknown(row)}
 }
 
-// storeOf returns the node of a database or a topic.
-func storeOf(name string, kind span.Kind, system string) node {
-	return node{name: name, kind: kind, where: Dimensions("").With(PeerSystem, system)}
-}
-
 // edge is a row of Calls and of Callers.
 type edge struct {
 	window   int64 // in Unix milliseconds
@@ -96,25 +85,25 @@ func (e edge) compare(other edge) int {
 }
 
 // calls is rows in the making.
-type calls map[edge]*accumulator
+type calls map[edge]*pile
 
 func (cs calls) add(c edge, v *Value) {
 	p := cs[c]
 	if p == nil {
-		p = new(accumulator)
+		p = new(pile)
 		cs[c] = p
 	}
 	p.add(v)
 }
 
 // addOpen adds open calls, which v has as their callers saw them. Those to a node of kind FromTopic count as from it.
-// assigned flags the rows that have their durations.
-func (cs calls) addOpen(c edge, v Value, callerSide, assigned bool) {
+// dealt flags the rows that have their durations.
+func (cs calls) addOpen(c edge, v Value, callerSide, dealt bool) {
 	timed := v
-	timed.Coarsened = v.Coarsened || assigned
+	timed.Coarsened = v.Coarsened || dealt
 	switch c.to.kind {
 	case FromTopic:
-		c.from, c.to = node{name: c.to.name, kind: ToTopic, where: c.to.where}, c.from
+		c.from, c.to = node{name: c.to.name, kind: ToTopic}, c.from
 	case ToService:
 		open := c
 		v.Durations, open.marks, c.marks = nil, c.marks|Open, c.marks|CallerSide
@@ -154,20 +143,15 @@ func (cs calls) rows(scratch *scratch) []callRow {
 func (s *scratch) callDimensions(c edge) Dimensions {
 	key := [...]Dimensions{c.more, c.from.where, c.to.where}
 	if key != s.lastEnds {
-		s.lastEnds, s.lastCall = key, c.more+c.from.where.at(AtCaller)+c.to.where.at(AtCallee)
+		s.lastEnds, s.lastCall = key, c.more
+		for key, value := range c.from.where.All() {
+			s.lastCall = s.lastCall.With(AtCaller+key, value)
+		}
+		for key, value := range c.to.where.All() {
+			s.lastCall = s.lastCall.With(AtCallee+key, value)
+		}
 	}
 	return s.lastCall
-}
-
-// at returns a node's dimensions as a call has them, given the prefix of its end.
-func (d Dimensions) at(end string) (all Dimensions) {
-	for key, value := range d.All() {
-		if key != PeerSystem { // which only one end can have
-			key = end + key
-		}
-		all = all.With(key, value)
-	}
-	return all
 }
 
 func (w *writer) addCall(r callRow) {
@@ -193,14 +177,9 @@ type graph struct {
 	oldPeers map[*span.Row]*span.Pair // nil for a model with dimensions
 	known    *Known
 	region   string
-	start    time.Time // of the model's own window
 
 	coarsened map[*span.Row]float64  // the bound on percentiles
 	consumes  map[string][]*span.Row // by topic, a row of consumer spans for each deployment
-	receivers []Consumer             // those whose receive spans count, or have consumer spans beside them
-	dated     []Consumer             // those among them that count although the version has had consumer spans
-	unmatched map[Consumer]int64     // polls that brought messages, less consumer spans
-	messages  []model.Sum            // of those polls and consumer spans
 	senders   []sender
 	senderOf  map[model.End]int
 	calls     calls
@@ -224,29 +203,28 @@ type callee struct {
 	*node
 	count     uint64
 	durations hist.Histogram // of the sender's spans, once they are shared out
-	assigned  bool           // some of those may be another callee's
+	dealt     bool           // some of those may be another callee's
 }
 
 func newGraph() *graph {
 	return &graph{
 		coarsened: map[*span.Row]float64{}, consumes: map[string][]*span.Row{}, senderOf: map[model.End]int{},
-		unmatched: map[Consumer]int64{}, calls: calls{}, rows: map[*span.Row]*rowNode{},
+		calls: calls{}, rows: map[*span.Row]*rowNode{},
 	}
 }
 
 // next makes g ready for another service. It keeps coarsened.
 func (g *graph) next() {
-	g.senders, g.receivers, g.dated, g.messages = g.senders[:0], g.receivers[:0], g.dated[:0], g.messages[:0]
+	g.senders = g.senders[:0]
 	clear(g.consumes)
-	clear(g.unmatched)
 	clear(g.senderOf)
 	clear(g.calls)
 	clear(g.rows)
 }
 
 func (g *graph) addSum(s *model.Sum) {
-	if s.Op.Kind == span.KindConsumer || s.Op.Kind.Calls() && s.Row.Has(span.FullPollPair) {
-		g.addMessages(s)
+	if s.Op.Kind == span.KindConsumer {
+		g.addConsumer(s.Row)
 	}
 	if s.CallsCoarsened {
 		g.coarsened[s.Row] = max(g.coarsened[s.Row], s.Error)
@@ -262,10 +240,8 @@ func endOf(s *model.Sum) model.End { return model.End{Row: s.Row, Status: s.Stat
 func (g *graph) addEdge(e model.Edge) {
 	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
 	if e.From.Row == nil {
-		if isConsumer := e.To.Row.Op.Kind == span.KindConsumer; isConsumer && call.Of(e.To.Row).Target == call.Receives {
-			g.addPolls(e)
-		} else if isConsumer {
-			from = storeOf(g.topic(e.To.Row), ToTopic, call.Of(e.To.Row).System)
+		if e.To.Row.Op.Kind == span.KindConsumer {
+			from = node{name: g.topic(e.To.Row), kind: ToTopic}
 		}
 		if e.Orphan {
 			g.addCalls(e, unseen, ofTopic(from.name != ""))

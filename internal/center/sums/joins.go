@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
@@ -18,7 +17,7 @@ import (
 // Joins is what one step changes in a region's sums.
 type Joins struct {
 	calls   calls
-	spans   map[spanRow]*accumulator
+	spans   map[spanRow]*pile
 	callees map[likeCalls]map[string]bool // of the open calls that the step has seen answered
 	orphans map[int64]Orphans
 }
@@ -31,7 +30,7 @@ type spanRow struct {
 	Key
 }
 
-// likeCalls is about the open calls of one pool.
+// likeCalls is about the open calls of one deck.
 type likeCalls struct {
 	caller          node
 	operation, peer string
@@ -49,9 +48,9 @@ func Join(parties []*Party) (*Joins, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(ends, compareEnds)
-	before, after := settle(slices.DeleteFunc(slices.Clone(ends), (*end).isNew)), settle(ends)
-	j := &Joins{calls{}, map[spanRow]*accumulator{}, map[likeCalls]map[string]bool{}, map[int64]Orphans{}}
+	slices.SortStableFunc(ends, compareEnds)
+	before, after := settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return e.isNew })), settle(ends)
+	j := &Joins{calls{}, map[spanRow]*pile{}, map[likeCalls]map[string]bool{}, map[int64]Orphans{}}
 	for c := range after {
 		if c.what == closed && c.other != nil && c.span.varied {
 			if j.callees[c.span.like()] == nil {
@@ -72,6 +71,7 @@ func Join(parties []*Party) (*Joins, error) {
 			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide}, e.doubt()) // its step knew of no other callee
 		}
 	}
+	j.flagUnclaimed(ends)
 	return j, nil
 }
 
@@ -87,8 +87,8 @@ func (j *Joins) add(c correction, undo Marks) {
 	}
 	v, less := e.value(e.bucket), undo^Withdrawn
 	hasTopic := e.Span.Kind == span.KindConsumer && e.Span.Target == call.Topic
-	if hasTopic && (c.what == called || c.what == nested && c.other == nil) {
-		j.calls.add(edge{e.window, storeOf(e.Span.To, ToTopic, e.Span.System), e.node, e.sampling, less}, &v)
+	if hasTopic && (c.what == called || c.what == nested) {
+		j.calls.add(edge{e.window, node{name: e.Span.To, kind: ToTopic}, e.node, e.sampling, less}, &v)
 	}
 	switch c.what {
 	case adopted:
@@ -103,24 +103,16 @@ func (j *Joins) add(c correction, undo Marks) {
 		}
 	case unsure:
 		j.addSpan(e, false, 0, e.doubt())
-	case underFlat:
-		j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, 0}, *e.doubt(), true, false)
-	case merged:
-		j.calls.add(edge{e.window, e.node, e.target, e.sampling, Uncounted | undo}, &Value{Count: 1})
-	case calledByFlat:
-		j.addRow(spanRow{e.name, e.window, GaveUp, Key{Name: model.GaveUpCallers}}, e.doubt())
-	case unplaced:
-		j.addUnplaced(e, c.other, undo)
 	case nested:
 		j.addSpan(e, false, less, &v)
 		j.addSpan(e, true, undo, &v)
 	case closed:
 		moves := c.other == nil || e.target != c.other.node
-		assigned := c.other != nil && j.assigned(e, c.other)
+		dealt := c.other != nil && j.dealt(e, c.other)
 		if e.target.name != "" {
-			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, moves, assigned)
+			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, moves, dealt)
 		}
-		if v.Coarsened = v.Coarsened || assigned; moves && c.other != nil {
+		if v.Coarsened = v.Coarsened || dealt; moves && c.other != nil {
 			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide | undo}, &v)
 		}
 	}
@@ -135,13 +127,13 @@ func (j *Joins) addCall(e *end, from node, more Dimensions, failed, coarsened bo
 	j.calls.add(edge{e.window, from, e.node, more, failure(failed, e.Failed) | marks}, &v)
 }
 
-// assigned reports whether the duration that an open call was assigned may be that of a call to another service than its callee.
-func (j *Joins) assigned(open, callee *end) bool {
+// dealt reports whether the duration that an open call was dealt may be that of a call to another service than its callee.
+func (j *Joins) dealt(open, callee *end) bool {
 	meant := open.target.kind != ToService || open.target.name == "" || open.target.name == callee.name
 	return open.mixed || open.varied && !meant || j.shared(open)
 }
 
-// shared reports whether the step has seen several services answer the calls of an open call's pool, and their durations differ.
+// shared reports whether the step has seen several services answer the calls of an open call's deck, and their durations differ.
 func (j *Joins) shared(open *end) bool {
 	return open.varied && len(j.callees[open.like()]) > 1
 }
@@ -155,7 +147,7 @@ func (j *Joins) addSpan(e *end, isNested bool, marks Marks, v *Value) {
 
 func (j *Joins) addRow(row spanRow, v *Value) {
 	if j.spans[row] == nil {
-		j.spans[row] = new(accumulator)
+		j.spans[row] = new(pile)
 	}
 	j.spans[row].add(v)
 }

@@ -21,25 +21,13 @@ type Known struct {
 	services    map[string]time.Time // when each was last seen
 	deployments map[node]time.Time
 	places      map[string][]Dimensions // those of the deployments, by name
-	consumers   map[consumer]time.Time  // those with consumer spans
-	receivers   map[consumer]time.Time  // those with receive spans that counted, or with both
-	dated       map[consumer]time.Time  // those with receive spans that counted after consumer spans had ceased
-	both        map[consumer]time.Time  // without the version: some version has both
+	consumers   map[consumer]time.Time
 }
 
-// consumer is a Consumer in one region.
+// consumer is a version of a service that has consumer spans for a topic.
 type consumer struct {
-	region string
-	Consumer
-}
-
-func (c consumer) anyVersion() consumer {
-	all := c.where
-	c.where = ""
-	for _, key := range EndDimensions {
-		c.where = c.where.With(key, all.Value(key))
-	}
-	return c
+	region, service, topic string
+	where                  Dimensions
 }
 
 // Learn takes in a region's sums file, given its index and the bytes of its table Deployments.
@@ -48,8 +36,7 @@ func (k *Known) Learn(region string, x *Index, table []byte) error {
 	defer k.mu.Unlock()
 	if k.services == nil {
 		k.services, k.deployments, k.consumers = map[string]time.Time{}, map[node]time.Time{}, map[consumer]time.Time{}
-		k.dated = map[consumer]time.Time{}
-		k.places, k.receivers, k.both = map[string][]Dimensions{}, map[consumer]time.Time{}, map[consumer]time.Time{}
+		k.places = map[string][]Dimensions{}
 	}
 	row, first := new(Row), x.Offset(Deployments, 0)
 	for i := range x.Len() {
@@ -71,20 +58,8 @@ func (k *Known) Learn(region string, x *Index, table []byte) error {
 // note takes in a row of the table Deployments. Before version 6 a service's rows named its callees, which says as much.
 func (k *Known) note(region, service string, key Key, at time.Time) {
 	switch {
-	case key.Kind == ToTopic || key.Kind == FromTopic:
-		own, consumes := ConsumerOf(service, key)
-		c := consumer{region, own}
-		if consumes {
-			see(k.consumers, c, at)
-		} else {
-			see(k.receivers, c, at)
-		}
-		if key.Marks == Polled {
-			see(k.dated, c, at)
-		}
-		if !k.consumers[c].IsZero() && !k.receivers[c].IsZero() {
-			see(k.both, c.anyVersion(), at)
-		}
+	case key.Kind == ToTopic:
+		see(k.consumers, consumer{region, service, key.Name, key.Dimensions.under(AtCaller)}, at)
 	case key.Kind == ToService && key.Marks == 0:
 		if d := (node{name: key.Name, where: key.Dimensions.under(AtCallee)}); see(k.deployments, d, at) {
 			k.places[d.name] = append(k.places[d.name], d.where)
@@ -109,9 +84,6 @@ func (k *Known) Forget(before time.Time) {
 	forget(k.services, before)
 	forget(k.deployments, before)
 	forget(k.consumers, before)
-	forget(k.receivers, before)
-	forget(k.dated, before)
-	forget(k.both, before)
 	clear(k.places)
 	for d := range k.deployments {
 		k.places[d.name] = append(k.places[d.name], d.where)
@@ -132,16 +104,13 @@ func (k *Known) service(name string) (places []Dimensions, ok bool) {
 	return slices.Clone(k.places[name]), !k.services[name].IsZero()
 }
 
-// reading is when each of a Known's tables last saw a consumer.
-type reading struct{ consumed, received, dated, both time.Time }
-
-func (k *Known) reading(c consumer) reading {
+func (k *Known) consumes(c consumer) bool {
 	if k == nil {
-		return reading{}
+		return false
 	}
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	return reading{k.consumers[c], k.receivers[c], k.dated[c], k.both[c.anyVersion()]}
+	return !k.consumers[c].IsZero()
 }
 
 // under returns the dimensions that have a prefix, without it.
@@ -169,22 +138,15 @@ func placesOf(rows []*span.Row) (places []Dimensions) {
 // appendDeployments appends the rows of the table Deployments for the service at hand.
 func (g *graph) appendDeployments(dst []byte, service string, s *scratch) []byte {
 	add := func(e edge) {
-		dst = appendRow(dst, 0, Key{Name: e.to.name, Kind: e.to.kind, Marks: e.marks, Dimensions: s.callDimensions(e)}, &Value{Count: 1})
+		dst = appendRow(dst, 0, Key{Name: e.to.name, Kind: e.to.kind, Dimensions: s.callDimensions(e)}, &Value{Count: 1})
 	}
 	for _, where := range g.services[service] {
 		add(edge{to: node{name: service, where: where}})
 	}
 	for _, topic := range slices.Sorted(maps.Keys(g.consumes)) {
 		for _, row := range g.consumes[topic] {
-			c := Consumer{service, topic, dimensionsOf(row, deployment...)}
-			add(edge{from: node{where: c.where}, to: node{name: topic, kind: ToTopic}, more: g.dateOfConsumers(c)})
+			add(edge{from: node{where: dimensionsOf(row, deployment...)}, to: node{name: topic, kind: ToTopic}})
 		}
-	}
-	for _, c := range g.receivers {
-		add(edge{from: node{where: c.where}, to: node{name: c.Topic, kind: FromTopic}})
-	}
-	for _, c := range g.dated {
-		add(edge{from: node{where: c.where}, to: node{name: c.Topic, kind: FromTopic}, marks: Polled})
 	}
 	return dst
 }

@@ -45,11 +45,14 @@ func rowsOf(t *testing.T, f File, table Table, service string) (lines []string) 
 	return lines
 }
 
-func TestVersion3CompactsAsRowsWithUnknownDimensionsBesideNewOnes(t *testing.T) {
+func TestVersion3RollsUpAsRowsWithUnknownDimensionsBesideNewOnes(t *testing.T) {
 	old, w := oldFiles(t), newWriter(start)
 	w.add(Rows, "back", start, Key{Name: "get", Dimensions: Dimensions("").With(span.DimRoute, "/a"), Kind: span.KindServer},
 		&Value{Count: 7, Durations: hist.Histogram{{Index: hist.Index(2e6), Count: 7}}})
-	file := compacted(t, 1, sourceOf(t, old[0], start.Equal), sourceOf(t, old[1], start.Equal), sourceOf(t, w.finish(), start.Equal))
+	file, err := RollUp([]Source{{File: old[0], Keep: start.Equal}, {File: old[1], Keep: start.Equal}, {File: w.finish(), Keep: start.Equal}}, start)
+	if err != nil {
+		t.Fatal(err)
+	}
 	want := []string{`get "/a" unknown=false 0/7 2ms`, `get "" unknown=true 0/5 10ms`, `get "" unknown=true 5/5 10ms`}
 	if got := rowsOf(t, file, Rows, "back"); !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
@@ -59,9 +62,8 @@ func TestVersion3CompactsAsRowsWithUnknownDimensionsBesideNewOnes(t *testing.T) 
 func TestCutCallsOfVersion1AreJoined(t *testing.T) {
 	var parties []*Party
 	for _, f := range oldFiles(t) {
-		parties = append(parties, &Party{Keep: func(time.Time) bool { return true }, Open: func() (Boundaries, error) {
-			lists := f.Data[int64(len(f.Data))-f.Callees-f.Callers:]
-			return cutsOf(lists[:f.Callees], lists[f.Callees:])
+		parties = append(parties, &Party{Keep: func(time.Time) bool { return true }, Read: func() (Cuts, error) {
+			return ReadEnds(f.Data[int64(len(f.Data))-f.Callees-f.Callers:], int(f.Callees), start)
 		}})
 	}
 	joins, err := Join(parties)

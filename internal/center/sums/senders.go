@@ -9,55 +9,48 @@ import (
 	"tracefold/internal/span"
 )
 
-// count adds the callers' spans, once all sums and edges are in. It adds to open a pool for each sender with open calls.
-func (g *graph) count(a *model.Adder, open pools) {
+// count adds the callers' spans, once all sums and edges are in. It adds to open a deck for each sender with open calls.
+func (g *graph) count(a *model.Adder, open decks) {
 	for i := range g.senders {
 		if d := g.countSender(a, &g.senders[i]); d != nil {
-			open[poolOf(endOf(&g.senders[i].Sum))] = d
+			open[deckOf(endOf(&g.senders[i].Sum))] = d
 		}
 	}
-	g.addBalances()
 }
 
 // countSender adds a row's calls as it saw them.
-func (g *graph) countSender(a *model.Adder, s *sender) (open *pool) {
+func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 	own := g.node(s.Row)
 	c := edge{window: s.Window.UnixMilli(), from: own.node, more: own.sampling}
-	value := func(durations hist.Histogram, assigned bool) *Value {
+	value := func(durations hist.Histogram, dealt bool) *Value {
 		v := valueOf(own.sampling, durations.Count(), s.Status == span.StatusError)
-		v.Durations, v.Error, v.Coarsened = durations, s.Error, assigned
+		v.Durations, v.Error, v.Coarsened = durations, s.Error, dealt
 		return g.flag(&v, s.Row)
 	}
 	c.to = g.target(s.Row, c.from)
 	switch does := call.Of(s.Row).Target; {
-	case does == call.Handles, does == call.Receives && !g.judgePolls(s.Row, &c):
+	case does == call.Handles, does == call.Receives && g.hasConsumers(s.Row):
 		return nil
 	case does == call.Receives:
-		c.from.where, c.to = dimensionsOf(s.Row, deployment...), storeOf(g.topic(s.Row), FromTopic, s.Row.Value(span.DimPeer))
-		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
+		c.to, s.callees = node{name: g.topic(s.Row), kind: FromTopic}, slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
 	case c.to.kind != ToDatabase && c.to.kind != ToTopic:
 	case g.oldPeers != nil: // its rows did not show which calls are part of others
 		g.calls.add(c, value(s.Durations, false))
 		return nil
 	default: // other services' spans under these are calls of their own
-		if s.Row.Has(span.UnsureQueryPair) {
-			g.calls.add(edge{c.window, c.from, c.to, c.more, Uncounted}, &Value{Count: s.Durations.Count()})
-		}
 		database := s.Row.Value(span.DimDatabase)
 		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" && to.name != database })
 	}
 	for _, to := range s.share(a, c.to) {
-		v := value(to.durations, to.assigned)
+		v := value(to.durations, to.dealt)
 		switch {
 		case v.Count == 0:
 		case to.name != "":
 			g.calls.add(edge{c.window, c.from, *to.node, c.more, CallerSide}, v)
 		default:
-			if c.marks == 0 { // a consumer span that answers one receive span voids them all, so no join must
-				open = &pool{target: c.to, durations: slices.Clone(to.durations), mixed: to.assigned}
-			}
+			open = &deck{target: c.to, durations: slices.Clone(to.durations), mixed: to.dealt}
 			if c.to.name != "" {
-				g.calls.addOpen(c, *value(to.durations, false), true, to.assigned)
+				g.calls.addOpen(c, *value(to.durations, false), true, to.dealt)
 			}
 		}
 	}
@@ -90,12 +83,12 @@ func (s *sender) share(a *model.Adder, target node) []callee {
 			callees[i].durations, callees[i].count = p.Durations, callees[i].count-min(callees[i].count, p.Durations.Count())
 		}
 	}
-	assign(callees, rest, target)
+	deal(callees, rest, target)
 	return callees
 }
 
-// assign shares the durations that the model does not tie to a callee, in proportion to the calls that still lack theirs.
-func assign(callees []callee, rest hist.Histogram, target node) {
+// deal shares the durations that the model does not tie to a callee, in proportion to the calls that still lack theirs.
+func deal(callees []callee, rest hist.Histogram, target node) {
 	var open, answers uint64 // the latter is more than the spans if one has several children
 	var one *node
 	left, alike := rest.Count(), true
@@ -110,7 +103,7 @@ func assign(callees []callee, rest hist.Histogram, target node) {
 			alike, one = alike && (one == nil || one.name == to.name), to.node
 		}
 	}
-	assigned, answered := len(rest) > 1 && !alike, left-open
+	dealt, answered := len(rest) > 1 && !alike, left-open
 	for i := range callees {
 		to := &callees[i]
 		n := min(to.count, left)
@@ -119,7 +112,7 @@ func assign(callees []callee, rest hist.Histogram, target node) {
 		}
 		if n > 0 {
 			share := evenShare(rest, n, left)
-			rest, left, to.assigned = without(rest, share), left-n, assigned
+			rest, left, to.dealt = without(rest, share), left-n, dealt
 			to.durations = share.Merge(to.durations)
 		}
 	}

@@ -20,22 +20,18 @@ type correction struct {
 type change uint8
 
 const (
-	called       change = iota // by other, in another service
-	adopted                    // what is above it was found, so it is no call from CallerNotSeen
-	led                        // its piece has its call, but from an internal span under other
-	nested                     // it is no request of its own. If other is set, that is a poll, so it is still a call from its topic.
-	closed                     // it is no open call. If other is set, that answered it from another service.
-	unsure                     // it may be nested in a span that was counted flat
-	underFlat                  // it is an open call, and may be part of one that was counted flat
-	calledByFlat               // it is the top of a fragment whose parent was counted flat, and may be in any other
-	unplaced                   // it is the top of an unplaced fragment. If other is set, that is its parent, in another service
-	orphan                     // it is the top of a fragment that has no parent
-	exposed                    // it may be nested in a span that a fragment above it lacks, or answer that span's call
-	misplaced                  // it shares its id with a span of another piece, without which spans were linked wrongly
-	merged                     // it is a query that counts with one in another piece, though no shard has compared the two
+	called    change = iota // by other, in another service
+	adopted                 // what is above it was found, so it is no call from CallerNotSeen
+	led                     // its piece has its call, but from an internal span under other
+	nested                  // it is no request of its own
+	closed                  // it is no open call. If other is set, that answered it from another service.
+	unsure                  // it may be nested in a span that a claim did not find
+	orphan                  // it is the top of a fragment that has no parent
+	exposed                 // it may be nested in a span that a fragment above it lacks, or answer that span's call
+	misplaced               // it shares its id with a span of another piece, without which spans were linked wrongly
 )
 
-// groupID is a model.Boundary's Group in its model.
+// groupID is a model.Cut's Group in its model.
 type groupID struct {
 	party *Party
 	group uint64
@@ -72,7 +68,6 @@ type settling struct {
 	fragments   map[groupID]*fragment
 	corrections map[correction]bool
 	closed      map[openCall]bool
-	driven      map[openCall]bool // the queries that have been given a driver's span in another piece
 }
 
 type openCall struct {
@@ -82,7 +77,7 @@ type openCall struct {
 
 // settle returns the corrections that some ends, which are in order, make.
 func settle(ends []*end) map[correction]bool {
-	s := &settling{map[stitch.Key][]*end{}, map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]bool{}, map[openCall]bool{}}
+	s := &settling{map[stitch.Key][]*end{}, map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]bool{}}
 	var all []*fragment
 	var servers []*end
 	for _, e := range ends {
@@ -90,13 +85,13 @@ func settle(ends []*end) map[correction]bool {
 			servers = append(servers, e)
 		}
 		switch e.Role {
-		case model.Anchor, model.Lead, model.Placed, model.Flat:
+		case model.Anchor, model.Lead, model.Placed:
 			s.callers[e.key] = append(s.callers[e.key], e)
 			continue
 		case model.Stray:
 			s.strays[e.key] = append(s.strays[e.key], e)
 			continue
-		case model.Seeker, model.Unplaced:
+		case model.Seeker:
 			continue
 		}
 		f := s.fragments[e.id()]
@@ -129,12 +124,6 @@ func settle(ends []*end) map[correction]bool {
 		} else if f.top != nil && f.top.Role == model.Top {
 			s.correct(correction{what: orphan, span: f.top})
 			s.nest(f)
-			s.flagUnderFlat(f)
-		}
-	}
-	for _, e := range ends {
-		if e.Role == model.Unplaced {
-			s.countUnplaced(e)
 		}
 	}
 	s.pairTwins(servers)
@@ -206,7 +195,7 @@ func (f *fragment) follow(above making) map[uint32]making {
 	for _, e := range f.below {
 		// An earlier release stored no Place for a request, which it took for no part of any call.
 		if e.Span.Kind.Calls() && !call.Crosses(&f.top.Span, &e.Span) && e.Place >= e.Under {
-			makings[e.Place+1] = e.under(makings).With(e, e.within(e.under(makings)), e.Failed)
+			makings[e.Place+1] = e.under(makings).With(e, &e.Span, e.Failed)
 		}
 	}
 	return makings
@@ -219,19 +208,9 @@ func (e *end) under(makings map[uint32]making) making {
 	return m
 }
 
-// within returns an end's span as a call above it must see it. A query that ended in a later window than that call outlasted it, so it is another.
-func (e *end) within(m making) *call.Span {
-	if e.Span.Target != call.Database || m.Lead == nil || e.window <= m.Lead.window {
-		return &e.Span
-	}
-	own := e.Span
-	own.Query |= call.OwnQuery
-	return &own
-}
-
 // answer closes a call if a child answers it. If the child's piece has counted the caller's side, it is not counted again.
 func (s *settling) answer(m making, child *end, counted bool) {
-	if !m.AnsweredBy(child.within(m)) {
+	if !m.AnsweredBy(&child.Span) {
 		return
 	}
 	if counted || !call.Counts(m.Span, &child.Span) {
@@ -300,31 +279,14 @@ func (s *settling) nest(f *fragment) {
 		switch {
 		case e.Span.Target == call.Repeats: // its piece has it nested
 		case entered.Nests(&e.Span):
-			s.correct(correction{what: nested, span: e, other: s.pollAbove(f)})
+			s.correct(correction{what: nested, span: e})
 		case highest == nil || !e.Span.Kind.Serves():
-		default:
-			if highest.key != noKey {
-				s.correct(correction{what: exposed, span: e})
-			}
-			if own, _ := s.flatParent(highest); highest != f.top && (own || highest.key == noKey) { // see flagUnderFlat
-				s.correct(correction{what: unsure, span: e})
-			}
+		case highest.key != noKey:
+			s.correct(correction{what: exposed, span: e})
+		case highest != f.top: // see flagUnclaimed
+			s.correct(correction{what: unsure, span: e})
 		}
 	}
-}
-
-// pollAbove returns the nearest consumer span above a fragment, if that only receives. Such a span has no children in its own piece, so it is an anchor.
-func (s *settling) pollAbove(f *fragment) *end {
-	for n := 0; n < maxChain && f != nil && f.parent != nil; n++ {
-		switch above := f.parent; {
-		case above.Span.Kind == span.KindConsumer && above.Span.Target == call.Receives:
-			return above
-		case above.Serving.Nests(&call.Span{Kind: span.KindConsumer}):
-			return nil
-		}
-		f = s.fragments[f.parent.id()]
-	}
-	return nil
 }
 
 // placeBelow corrects the spans of a fragment that are part of a call above it, or answer that.
@@ -332,25 +294,12 @@ func (s *settling) placeBelow(f *fragment) {
 	joined, alone := s.makings(f), f.follow(making{})
 	for _, e := range f.below {
 		m, before := e.under(joined), e.under(alone)
-		if s.answer(m, e, before.Span != nil); m.Has(e.within(m)) && !s.isFurtherQuery(m, e) {
-			if s.close(e, nil); e.Open && e.Span.Target == call.Database {
-				s.correct(correction{what: merged, span: e})
-			}
+		if s.answer(m, e, before.Span != nil); m.Has(&e.Span) {
+			s.close(e, nil)
 		} else if m.Nearest != before.Nearest && call.Counts(&f.top.Span, &e.Span) {
 			s.correct(correction{led, e, m.Nearest, m.Failed})
 		}
 	}
-}
-
-// isFurtherQuery reports whether a span is not the first query under the internal spans of a query. That stands for only one of them, as it does in a shard.
-func (s *settling) isFurtherQuery(m making, e *end) bool {
-	if !e.Open || e.Span.Target != call.Database || !m.Between {
-		return false
-	}
-	outer := openCall{m.Nearest.id(), m.Nearest.Place}
-	further := s.driven[outer]
-	s.driven[outer] = true
-	return further
 }
 
 // entered returns the call.Serving that a fragment's top has entered. If more may be above a fragment that has no parent, it returns that one's top.

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/zeebo/xxh3"
-
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
@@ -13,7 +11,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// side is what many ends of split calls have in common.
+// side is what many ends of cut calls have in common.
 type side struct {
 	node
 	model.Facts
@@ -23,9 +21,8 @@ type side struct {
 	error         uint64 // the bound on percentiles, in errorUnit
 	target        node   // for which an open call is counted, if any; or else the Cut's Caller
 	operation     string // of an open call that is varied
-	varied, mixed bool   // of an open call: its pool has several durations; see pool
+	varied, mixed bool   // of an open call: its deck has several durations; see deck
 	row           Key    // of a Top, Inner or Placed that serves; see spanKeys
-	sampledAs     uint64 // its sampleHash, once it has been read
 }
 
 // The flags of a stored side.
@@ -40,24 +37,18 @@ const (
 	sideBetween
 )
 
-// sideOf returns a cut's side. It is an open call only if it was counted as one, and so has a pool.
-func (g *graph) sideOf(c model.Boundary, ds pools) side {
-	if c.Role == model.Flat {
-		return side{Facts: c.Facts}
-	}
+// sideOf returns a cut's side. It is an open call only if it was counted as one, and so has a deck.
+func (g *graph) sideOf(c model.Cut, ds decks) side {
 	v := g.flag(new(Value), c.Row)
 	s := side{
 		node: nodeOf(c.Row), Facts: c.Facts, Span: call.Of(c.Row), window: c.Window.UnixMilli(), sampling: dimensionsOf(c.Row, span.DimSampling),
 		error: uint64(math.Round(v.Error * errorUnit)),
 	}
-	if s.Span.Kind == span.KindConsumer && s.Span.Target != call.Receives && g.topic(c.Row) == OtherTopics {
+	if s.Span.Kind == span.KindConsumer && g.topic(c.Row) == OtherTopics {
 		s.Span.Target, s.Span.To, s.Coarsened = call.Topic, OtherTopics, true
 	}
-	var d *pool
-	if c.Open {
-		d = ds.get(poolOf(c.End))
-	}
-	if s.Open = d != nil; s.Open {
+	d := ds[deckOf(c.End)]
+	if s.Open = c.Open && d != nil; s.Open {
 		s.target, s.varied, s.mixed = d.target, len(d.durations) > 1, d.mixed
 	}
 	if s.varied {
@@ -70,18 +61,6 @@ func (g *graph) sideOf(c model.Boundary, ds pools) side {
 		s.row = rowKey(c.Row, c.Status)
 	}
 	return s
-}
-
-// sampleHash returns a hash of the likeCalls of a caller whose duration is flagged if several services answer those. It is 0 for any other.
-func (s *side) sampleHash() (hash uint64) {
-	if s.Role > model.Lead || !s.Open || !s.varied || s.mixed {
-		return 0
-	}
-	hash = uint64(s.window)<<8 | uint64(s.unknown)<<1 | uint64(flagsOf(s.Failed))
-	for _, text := range [...]string{s.name, string(s.where), s.operation, s.Span.To} {
-		hash = xxh3.HashStringSeed(text, hash)
-	}
-	return hash | 1
 }
 
 // value returns one span of a side.
@@ -116,8 +95,7 @@ func (s *side) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, byte(s.Role), byte(s.Serving), byte(s.Span.Kind), byte(s.Span.Target)), uint64(s.Place))
 	dst = binary.AppendUvarint(dst, uint64(s.Under))
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
-	dst = codec.AppendBytes(codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation), s.Span.System)
-	return append(dst, byte(s.Span.Query))
+	return codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
 }
 
 // readOldSide reads as much of a side as a list of version 2 has.
@@ -136,9 +114,6 @@ func readSide(in *codec.Reader) *side {
 	s.Role, s.Serving, s.Span.Kind, s.Span.Target = model.Role(in.Byte()), call.Serving(in.Byte()), span.Kind(in.Byte()), call.Target(in.Byte())
 	s.Place, s.Under, s.Span.Service, s.Span.To = uint32(in.Uvarint()), uint32(in.Uvarint()), s.name, string(in.Bytes())
 	s.row = Key{string(in.Bytes()), Dimensions(in.Bytes()), s.Span.Kind, span.Status(in.Byte()), Marks(in.Byte())}
-	if s.operation = string(in.Bytes()); in.Len() > 0 { // 732badbd stored no more
-		s.Span.System, s.Span.Query = string(in.Bytes()), call.Query(in.Byte())
-	}
-	s.sampledAs = s.sampleHash()
+	s.operation = string(in.Bytes())
 	return s
 }

@@ -1,9 +1,6 @@
 // Package sums is the file that dashboards read instead of a model: counts and
 // duration histograms by service and by the spans' own window. A small index
-// leads to one block per table and service. See docs/internals/formats/sums.md.
-//
-// A file never changes once it is written. Sums add up, so late spans and joined calls are further files, and a query
-// takes the total. The ledger stores them, and makes a lost one again from its model.
+// leads to one block per table and service. See docs/formats/sums.md.
 package sums
 
 import (
@@ -33,13 +30,11 @@ const (
 	Callers                  // a service that calls this one
 	GaveUp                   // something that the model gave up; the row has no spans
 	Brief                    // empty: as Totals, with the Kind of Key.Brief, no Status, and the service's version
-	Profiles                 // only in a block of details, and not for Scan
+	Profiles                 // only in a roll-up of profiles, and not for Scan
 	Rows                     // the operation, with all its dimensions
 	Deployments              // the service itself, for each namespace and environment, or a topic that it has consumer spans for; see Known
-	Timeline                 // counts by tick, for Row.Intervals; the Kind is that of Key.Brief. Blocks with longer steps than windows lack it
-	Suspects                 // an attribute's value that went with failures; see SuspectOf. Those lack this one too
-	Values                   // an attribute and its value; see ValueOf. Only a block of details has it
-	CallCounts               // as Calls, but only as much as a graph without durations needs; see addCallCounts
+	Timeline                 // counts by tick, for Row.Intervals; the Kind is that of Key.Brief. Only a model's own sums have it
+	Suspects                 // an attribute's value that went with failures; see SuspectOf. Only a model's own sums have it
 	tables
 )
 
@@ -161,7 +156,8 @@ func appendKey(dst []byte, window time.Duration, k Key) []byte {
 	return codec.AppendBytes(dst, string(k.Dimensions))
 }
 
-func (v *Value) flags() (flags byte) {
+func appendValue(dst []byte, v *Value) []byte {
+	var flags byte
 	if v.Coarsened {
 		flags |= flagCoarsened
 	}
@@ -171,16 +167,95 @@ func (v *Value) flags() (flags byte) {
 	if v.Sampled {
 		flags |= flagSampled
 	}
-	return flags
+	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, flags), v.Count), v.Errors)
+	return v.Durations.Append(binary.AppendUvarint(dst, uint64(math.Round(v.Error*errorUnit))))
 }
 
-func appendValue(dst []byte, v *Value) []byte {
-	return appendCounts(dst, v.flags(), v.Count, v.Errors, uint64(math.Round(v.Error*errorUnit)), v.Durations)
+// Row is a row as Scan finds it. It is valid until the callback returns.
+type Row struct {
+	Window time.Time
+	Name   []byte
+	Kind   span.Kind
+	Status span.Status
+	Marks  Marks
+
+	key, dimensions    []byte
+	encoded, durations []byte
+	value              Value
+	err                error
 }
 
-func appendCounts(dst []byte, flags byte, count, errors, bound uint64, durations hist.Histogram) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, flags), count), errors)
-	return durations.Append(binary.AppendUvarint(dst, bound))
+// ID returns bytes that only rows with an equal Key have.
+func (r *Row) ID() []byte { return r.key }
+
+// Key returns a copy of the row's key.
+func (r *Row) Key() Key {
+	return Key{string(r.Name), Dimensions(r.dimensions), r.Kind, r.Status, r.Marks}
+}
+
+// Value decodes the row's spans, into memory that the next row reuses. It
+// leaves the histogram empty unless durations is set.
+func (r *Row) Value(durations bool) *Value {
+	in := codec.NewReader(r.encoded)
+	flags, v := in.Byte(), &r.value
+	v.Coarsened, v.MayBeLow, v.Sampled = flags&flagCoarsened != 0, flags&flagMayBeLow != 0, flags&flagSampled != 0
+	v.Count, v.Errors, v.Error, v.Durations = in.Uvarint(), in.Uvarint(), float64(in.Uvarint())/errorUnit, v.Durations[:0]
+	r.durations = r.encoded[len(r.encoded)-in.Len():]
+	if durations {
+		v.Durations = hist.Read(in, v.Durations)
+	}
+	if in.Err() != nil {
+		r.err = in.Err()
+	}
+	return v
+}
+
+// Sum is some rows, added up by an Adder.
+type Sum struct {
+	value Value
+	last  int32 // its last histogram that waits, plus one
+}
+
+// Adder adds rows to sums. It lets their histograms wait as they are stored, and
+// then decodes those of one sum together. So it keeps their blocks until Reset.
+type Adder struct {
+	waiting []waiting
+	scratch hist.Dense
+}
+
+type waiting struct {
+	encoded []byte
+	before  int32 // as Sum.last
+}
+
+// Add adds a row to a sum, and its histogram if durations is set.
+func (a *Adder) Add(s *Sum, r *Row, durations bool) {
+	s.value.Add(r.Value(false))
+	if durations {
+		a.waiting = append(a.waiting, waiting{r.durations, s.last})
+		s.last = int32(len(a.waiting))
+	}
+}
+
+// Finish returns a sum so far.
+func (a *Adder) Finish(s *Sum) (*Value, error) {
+	if s.last == 0 {
+		return &s.value, nil
+	}
+	for ; s.last > 0; s.last = a.waiting[s.last-1].before {
+		if !a.scratch.AddEncoded(a.waiting[s.last-1].encoded) {
+			return nil, fmt.Errorf("%w: a histogram in a sums file", codec.ErrCorrupt)
+		}
+	}
+	a.scratch.Add(s.value.Durations)
+	s.value.Durations = a.scratch.Take(s.value.Durations)
+	return &s.value, nil
+}
+
+// Reset lets go of the blocks. Every sum must have been finished since its last row.
+func (a *Adder) Reset() {
+	clear(a.waiting)
+	a.waiting = a.waiting[:0]
 }
 
 // Index says where each block of a file is.
@@ -195,7 +270,6 @@ type Index struct {
 	names    string    // the services, sorted and joined
 	nameEnds []uint32
 	offsets  []uint32 // of the blocks, by table and then service, and of the file's end
-	wraps    []int    // the offsets at which 32 bits run out again, as they do in a month's block
 }
 
 // ReadIndex decodes the index that a file starts with.
@@ -222,10 +296,8 @@ func ReadIndex(b []byte) (*Index, error) {
 	x.offsets = append(make([]uint32, 0, int(x.stored)*len(x.nameEnds)+1), uint32(len(b)))
 	for offset := uint64(len(b)); len(x.offsets) < cap(x.offsets) && in.Err() == nil; {
 		size := in.Uvarint()
-		if offset += size; size > math.MaxUint32 {
+		if offset += size; max(size, offset) > math.MaxUint32 {
 			in.Fail("a block past the end")
-		} else if int(offset>>32) > len(x.wraps) {
-			x.wraps = append(x.wraps, len(x.offsets))
 		}
 		x.offsets = append(x.offsets, uint32(offset))
 	}
@@ -271,16 +343,10 @@ func (x *Index) Offset(t Table, i int) int64 {
 	case t < x.stored:
 	case t == Rows:
 		t = Operations
-	case t == CallCounts:
-		t = Calls
 	case t == Timeline:
 		t = Brief
 	}
-	return x.offset(min(int(t)*x.Len()+i, len(x.offsets)-1)) // an older file lacks the last tables
-}
-
-func (x *Index) offset(i int) int64 {
-	return int64(sort.SearchInts(x.wraps, i+1))<<32 | int64(x.offsets[i])
+	return int64(x.offsets[min(int(t)*x.Len()+i, len(x.offsets)-1)]) // an older file lacks the last tables
 }
 
 // How a block is stored, in its first byte. A block without rows has no bytes.
@@ -292,32 +358,42 @@ const (
 var compressor, decompressor = codec.Zstd(zstd.SpeedFastest, 1<<18, 1<<30)
 
 // Unpack returns the rows of a block, for Scan.
-func Unpack(block []byte) ([]byte, error) { return unpack(block, nil) }
-
-// Unpacker unpacks one block after another into the same memory.
-type Unpacker struct{ rows []byte }
-
-// Unpack is UnpackAs. The rows are valid until its next call.
-func (u *Unpacker) Unpack(block []byte, grain Grain) (_ []byte, err error) {
-	if len(block) == 0 || block[0] != blockZstd {
-		return UnpackAs(block, grain)
-	}
-	u.rows, err = unpack(block, u.rows[:0])
-	return u.rows, err
-}
-
-func unpack(block, dst []byte) ([]byte, error) {
+func Unpack(block []byte) ([]byte, error) {
 	switch {
 	case len(block) == 0:
 		return nil, nil
 	case block[0] == blockPlain:
 		return block[1:], nil
-	case block[0] == sectionSplit:
-		return UnpackAs(block, Grain{ByStep: true})
 	}
-	rows, err := decompressor.DecodeAll(block[1:], dst)
+	rows, err := decompressor.DecodeAll(block[1:], nil)
 	if err != nil {
 		return nil, fmt.Errorf("%w: a block of sums: %w", codec.ErrCorrupt, err)
 	}
 	return rows, nil
+}
+
+// Scan calls fn with each of a block's rows whose window is to be kept. It
+// decodes them into r, which may be reused between calls.
+func (x *Index) Scan(rows []byte, r *Row, keep func(window time.Time) bool, fn func(*Row)) error {
+	in, kept := codec.NewReader(rows), false
+	for last := int64(math.MinInt64); in.Len() > 0 && r.err == nil; {
+		if window := in.Varint(); window != last {
+			last, r.Window = window, x.base.Add(time.Duration(window)*time.Millisecond)
+			kept = keep(r.Window)
+		}
+		from := len(rows) - in.Len()
+		r.Name, r.Kind, r.Status, r.Marks, r.dimensions = in.Bytes(), span.Kind(in.Byte()), span.Status(in.Byte()), Unknown, nil
+		if !x.old {
+			r.Marks, r.dimensions = Marks(in.Byte()), in.Bytes()
+		}
+		r.key = rows[from : len(rows)-in.Len()]
+		r.encoded = in.Bytes()
+		if in.Err() != nil {
+			return in.Err()
+		}
+		if kept {
+			fn(r)
+		}
+	}
+	return r.err
 }

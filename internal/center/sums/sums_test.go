@@ -26,8 +26,11 @@ func example() File {
 	return w.finish()
 }
 
-func TestABlockAddsTheWindowsThatAreKept(t *testing.T) {
-	file := compacted(t, time.Hour, sourceOf(t, example(), start.Equal), sourceOf(t, example(), anyWindow))
+func TestRollUpAddsTheWindowsThatAreKept(t *testing.T) {
+	file, err := RollUp([]Source{{File: example(), Keep: start.Equal}, {File: example(), Keep: func(time.Time) bool { return true }}}, start)
+	if err != nil {
+		t.Fatal(err)
+	}
 	x, err := file.index()
 	if err != nil {
 		t.Fatal(err)
@@ -50,17 +53,12 @@ func TestABlockAddsTheWindowsThatAreKept(t *testing.T) {
 }
 
 func FuzzFile(f *testing.F) {
-	for _, file := range []File{example(), compacted(f, 1, sourceOf(f, randomFile(1, 6), anyWindow))} {
-		index, _ := format.Unwrap(file.Data[:file.IndexBytes])
-		f.Add(index, file.Data[file.IndexBytes:])
-	}
+	file := example()
+	index, _ := format.Unwrap(file.Data[:file.IndexBytes])
+	f.Add(index, file.Data[file.IndexBytes:])
 	f.Fuzz(func(t *testing.T, index, blocks []byte) {
 		index = format.Wrap(nil, index)
-		source, err := File{Data: append(index, blocks...), IndexBytes: len(index)}.Source(start.Equal)
-		var rolled File
-		if source.ByStep = true; err == nil {
-			rolled, err = compact(1, source)
-		}
+		rolled, err := RollUp([]Source{{File: File{Data: append(index, blocks...), IndexBytes: len(index)}, Keep: start.Equal}}, start)
 		if err != nil {
 			return
 		}
@@ -72,21 +70,21 @@ func FuzzFile(f *testing.F) {
 
 func FuzzEnds(f *testing.F) {
 	a, b := span.NewRow(span.NewOp("a", "call", span.KindClient), nil), span.NewRow(span.NewOp("b", "get", span.KindServer), nil)
-	caller, top := model.Boundary{Key: 7, End: model.End{Row: a, Window: start}}, model.Facts{Role: model.Top}
+	caller, top := model.Cut{Key: 7, End: model.End{Row: a, Window: start}}, model.Facts{Role: model.Top}
 	callee := model.End{Row: b, Window: start}
-	callees := newGraph().encodeEnds([]model.Boundary{{Key: 7, End: callee, Facts: top, Group: 1 << 32}, {Claim: &stitch.Claim{}, End: callee, Facts: top}}, nil)
+	callees, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Cut{{Key: 7, End: callee, Facts: top, Group: 1 << 32}, {Claim: &stitch.Claim{}, End: callee, Facts: top}}, nil))
+	callers, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Cut{caller}, nil))
 	for age := range endsFormat.Version {
-		f.Add(callees, newGraph().encodeEnds([]model.Boundary{caller}, nil), age)
+		f.Add(callees, callers, age)
 	}
-	f.Fuzz(func(t *testing.T, callees, callers []byte, age byte) {
-		if old := endsFormat; age%old.Version > 0 {
-			old.Version -= age % old.Version
-			callees, callers = old.Wrap(nil, callees), old.Wrap(nil, callers)
-		}
+	f.Fuzz(func(t *testing.T, calleeBody, callerBody []byte, age byte) {
+		version := endsFormat
+		version.Version -= age % version.Version
+		first := version.Wrap(nil, calleeBody)
 		joins, err := Join([]*Party{{
 			Keep:    start.Equal,
-			Open:    func() (Boundaries, error) { return cutsOf(callees, callers) },
-			Claimed: func(cs *Claims) error { return cs.Found(slices.Repeat([]model.Boundary{caller}, len(cs.List)), nil) },
+			Read:    func() (Cuts, error) { return ReadEnds(version.Wrap(first, callerBody), len(first), start) },
+			Claimed: func(cs *Claims) error { return cs.Found(slices.Repeat([]model.Cut{caller}, len(cs.List)), nil) },
 		}})
 		if err != nil {
 			return

@@ -15,11 +15,11 @@ func (g *graph) target(row *span.Row, caller node) node {
 	database, topic, peer := g.peer(row, span.DimDatabase), g.peer(row, span.DimTopic), g.peer(row, span.DimPeer)
 	switch {
 	case database != "" && peer != "":
-		return storeOf(database+"@"+peer, ToDatabase, row.Value(span.DimDBSystem))
+		return node{name: database + "@" + peer, kind: ToDatabase}
 	case database != "":
-		return storeOf(database, ToDatabase, row.Value(span.DimDBSystem))
+		return node{name: database, kind: ToDatabase}
 	case topic != "":
-		return storeOf(topic, ToTopic, peer)
+		return node{name: topic, kind: ToTopic}
 	case peer == "" && row.Unknown && g.oldPeers == nil:
 		return node{name: OtherPeers, kind: ToHost}
 	case peer == "":
@@ -72,4 +72,34 @@ func (g *graph) topic(row *span.Row) string {
 		return OtherTopics
 	}
 	return topic
+}
+
+// deployment is the dimensions that tell apart the processes of a service, which may differ in their instrumentation.
+var deployment = []string{span.DimNamespace, span.DimEnvironment, span.DimVersion}
+
+func (g *graph) addConsumer(row *span.Row) {
+	topic, where := g.topic(row), dimensionsOf(row, deployment...)
+	if !slices.ContainsFunc(g.consumes[topic], func(other *span.Row) bool {
+		return other == row || other.Unknown == row.Unknown && dimensionsOf(other, deployment...) == where
+	}) {
+		g.consumes[topic] = append(g.consumes[topic], row)
+	}
+}
+
+// hasConsumers reports whether the processes that have a row of receive spans also have consumer spans for its topic. Then a
+// receive span with none under it is an empty poll, or its consumer is elsewhere, as under the producer.
+func (g *graph) hasConsumers(row *span.Row) bool {
+	topic := g.topic(row)
+	alike := func(other *span.Row) bool {
+		return !slices.ContainsFunc(deployment, func(key string) bool {
+			a, b := row.Value(key), other.Value(key)
+			return a != b && (a != "" || !row.Unknown) && (b != "" || !other.Unknown)
+		})
+	}
+	for other, rows := range g.consumes {
+		if (other == topic || other == OtherTopics || topic == OtherTopics) && slices.ContainsFunc(rows, alike) {
+			return true
+		}
+	}
+	return g.known.consumes(consumer{g.region, row.Op.Service, topic, dimensionsOf(row, deployment...)})
 }

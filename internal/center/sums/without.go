@@ -21,9 +21,6 @@ type Block struct {
 // A row loses each dimension that may come from such a key, and is marked Unknown. Its spans still count.
 // A peer that such a dimension names becomes OtherPeers or OtherTopics, so rows may move to a block of that name.
 func (x *Index) Without(t Table, b Block, dropped span.Dropped) ([]Block, error) {
-	if t == CallCounts {
-		t = Calls
-	}
 	var hidden []string // in the window at hand
 	var window time.Time
 	blocks := []Block{{Service: b.Service}, {Service: OtherPeers}, {Service: OtherTopics}}
@@ -44,7 +41,7 @@ func (x *Index) Without(t Table, b Block, dropped span.Dropped) ([]Block, error)
 		} else {
 			*to = appendKey(*to, r.Window.Sub(x.base), k)
 		}
-		*to = codec.AppendBytes(*to, r.block[r.encoded:r.end])
+		*to = codec.AppendBytes(*to, r.encoded)
 	})
 	return slices.DeleteFunc(blocks, func(b Block) bool { return b.Rows == nil }), err
 }
@@ -55,7 +52,7 @@ func (x *Index) MayShow(t Table, dropped span.Dropped) bool {
 	switch {
 	case len(dropped) == 0:
 		return false
-	case t == Rows || t == Brief || t == Calls || t == Callers || t == CallCounts:
+	case t == Rows || t == Brief || t == Calls || t == Callers:
 		return len(x.hidden(dropped, x.base.Add(-oldestRow))) > 0
 	}
 	return t == Suspects
@@ -91,11 +88,6 @@ func (k Key) without(t Table, service string, hidden []string) (Key, string) {
 		own := key
 		if t == Calls || t == Callers {
 			own = strings.TrimPrefix(strings.TrimPrefix(key, AtCaller), AtCallee)
-		}
-		if own == PeerSystem && k.Kind == ToDatabase {
-			own = span.DimDBSystem
-		} else if own == PeerSystem {
-			own = span.DimPeer
 		}
 		if isHidden(own) {
 			k.Marks |= Unknown

@@ -12,16 +12,17 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/model"
+	"tracefold/internal/span"
 )
 
 // File is a whole sums file.
 type File struct {
 	Data       []byte
 	IndexBytes int // how much of Data ReadIndex needs
-	// A model's sums end with the callees and then the callers of its split calls, in so many bytes.
+	// A model's sums end with the callees and then the callers of its cut calls, in so many bytes.
 	Callees, Callers int64
-	Pools            int64  // the bytes before those, which Answers.With needs
-	Structure        []byte // see model.Tally; it is not in Data
+	Decks            int64  // the bytes before those, which EncodeAnswers needs
 	Spans, Errors    uint64 // in all, if it is from FromModel
 }
 
@@ -59,7 +60,7 @@ func (w *writer) add(t Table, service string, window time.Time, k Key, v *Value)
 // blockOf returns a table's rows as they are stored.
 func blockOf(t Table, rows []byte) []byte {
 	switch {
-	case len(rows) > compressFrom && (t == Operations || t == Rows || t == Calls || t == Callers || t == Deployments || t == Timeline || t == Values):
+	case len(rows) > compressFrom && (t == Operations || t == Rows || t == Calls || t == Callers || t == Deployments || t == Timeline):
 		return compressor.EncodeAll(rows, append(make([]byte, 0, len(rows)*2/3), blockZstd))
 	case len(rows) > 0:
 		return slices.Concat([]byte{blockPlain}, rows)
@@ -80,31 +81,24 @@ func (w *writer) pack(some ...Table) {
 
 // finish returns the file, with some bytes after its blocks.
 func (w *writer) finish(after ...[]byte) File {
-	w.addCallCounts()
 	names := slices.Sorted(maps.Keys(w.services))
-	var sizes []byte
-	blocks := [][]byte{nil}
-	for t := range tables {
-		w.pack(t)
-		for _, name := range names {
-			blocks = append(blocks, w.services[name][t])
-			sizes = binary.AppendUvarint(sizes, uint64(len(w.services[name][t])))
-		}
-	}
-	blocks[0] = encodeIndex(w.base, w.dimensions, names, sizes)
-	return File{Data: bytes.Join(append(blocks, after...), nil), IndexBytes: len(blocks[0])}
-}
-
-// encodeIndex returns what ReadIndex reads. sizes has that of each section, by table and then by service.
-func encodeIndex(base time.Time, dimensions map[string]bool, services []string, sizes []byte) []byte {
-	index := binary.AppendVarint(nil, base.UnixMilli())
-	for _, list := range [][]string{slices.Sorted(maps.Keys(dimensions)), services} {
+	index := binary.AppendVarint(nil, w.base.UnixMilli())
+	for _, list := range [][]string{slices.Sorted(maps.Keys(w.dimensions)), names} {
 		index = binary.AppendUvarint(index, uint64(len(list)))
 		for _, name := range list {
 			index = codec.AppendBytes(index, name)
 		}
 	}
-	return format.Wrap(nil, index, sizes)
+	blocks := [][]byte{nil}
+	for t := range tables {
+		w.pack(t)
+		for _, name := range names {
+			blocks = append(blocks, w.services[name][t])
+			index = binary.AppendUvarint(index, uint64(len(w.services[name][t])))
+		}
+	}
+	blocks[0] = format.Wrap(nil, index)
+	return File{Data: bytes.Join(append(blocks, after...), nil), IndexBytes: len(blocks[0])}
 }
 
 func compareKeys(a, b Key) int {
@@ -115,16 +109,98 @@ func compareKeys(a, b Key) int {
 		cmp.Compare(a.Marks, b.Marks), cmp.Compare(a.Dimensions, b.Dimensions))
 }
 
+// Source is the part of a file that goes into a roll-up.
+type Source struct {
+	File
+	Keep  func(window time.Time) bool
+	Model *model.Model // in place of the File, for profiles
+}
+
+// RollUp adds up sources into a file whose rows all have the window start.
+func RollUp(sources []Source, start time.Time) (File, error) {
+	w, indexes := newWriter(start), make([]*Index, len(sources))
+	services := map[string]bool{}
+	for i, s := range sources {
+		x, err := s.index()
+		if err != nil {
+			return File{}, err
+		}
+		for j := range x.Len() {
+			services[x.Service(j)] = true
+		}
+		for _, key := range x.Dimensions {
+			w.dimensions[key] = true
+		}
+		if indexes[i] = x; len(x.Dimensions) > 0 {
+			w.dimensions[span.DimAdded] = true
+		}
+	}
+	adder := new(Adder)
+	for service := range services {
+		short, err := shortfallOf(sources, indexes, service)
+		if err != nil {
+			return File{}, err
+		}
+		for _, t := range []Table{Totals, Operations, Calls, Callers, GaveUp, Brief, Rows, Deployments} {
+			g, err := addUp(sources, indexes, t, service, adder)
+			if err != nil {
+				return File{}, err
+			}
+			for _, k := range slices.SortedFunc(maps.Keys(g), compareKeys) {
+				g[k].MayBeLow = g[k].MayBeLow || short.touches(t, k)
+				w.add(t, service, start, k, g[k])
+			}
+		}
+	}
+	return w.finish(), nil
+}
+
+// addUp adds the sources' rows of one table and service.
+func addUp(sources []Source, indexes []*Index, t Table, service string, adder *Adder) (_ map[Key]*Value, err error) {
+	defer adder.Reset()
+	byKey, byImplied, g, row := map[Key]*Sum{}, map[Key]map[string]*Sum{}, map[Key]*Value{}, new(Row)
+	for i, x := range indexes {
+		var implied Key
+		switch t {
+		case Rows:
+			implied.Dimensions = x.Implied()
+		case GaveUp:
+			implied.Marks = x.FlagMarks()
+		}
+		if byImplied[implied] == nil {
+			byImplied[implied] = map[string]*Sum{}
+		}
+		byID := byImplied[implied]
+		rows, err := sources[i].rows(x, t, service)
+		if err != nil {
+			return nil, err
+		}
+		err = x.Scan(rows, row, sources[i].Keep, func(r *Row) {
+			sum := byID[string(r.ID())]
+			if sum == nil {
+				k := r.Key()
+				k.Dimensions, k.Marks = k.Dimensions+implied.Dimensions, k.Marks|implied.Marks
+				sum = cmp.Or(byKey[k], new(Sum))
+				byKey[k], byID[string(r.ID())] = sum, sum
+			}
+			adder.Add(sum, r, true)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for k, sum := range byKey {
+		if g[k], err = adder.Finish(sum); err != nil {
+			return nil, err
+		}
+	}
+	return g, nil
+}
+
 func (f File) index() (*Index, error) {
 	x, err := ReadIndex(f.Data[:min(f.IndexBytes, len(f.Data))])
-	if err == nil && x.offset(len(x.offsets)-1)+f.Pools+f.Callees+f.Callers != int64(len(f.Data)) {
+	if err == nil && int64(x.offsets[len(x.offsets)-1])+f.Decks+f.Callees+f.Callers != int64(len(f.Data)) {
 		err = fmt.Errorf("%w: a sums file's length does not match its index", codec.ErrCorrupt)
 	}
 	return x, err
-}
-
-// Source returns the file's rows of some windows, for compaction.
-func (f File) Source(keep func(window time.Time) bool) (Source, error) {
-	x, err := f.index()
-	return Source{Index: x, Keep: keep, Read: func(offset, n int64) ([]byte, error) { return f.Data[offset : offset+n], nil }}, err
 }

@@ -12,7 +12,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
@@ -25,16 +24,8 @@ import (
 
 const maxFound = 200
 
-var searchRules = []api.Rule{
-	{Name: "empty", Needs: "key", Values: []string{"1", "true"}},
-	{Name: "refused", Values: []string{"1", "true"}},
-}
-
 // traceQuery reads a search, which is the same for real and for regenerated traces.
 func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
-	if err := api.CheckParameters(r.Form, searchRules); err != nil {
-		return archive.Query{}, err
-	}
 	for _, name := range []string{"key", "limit"} { // a value or a name may have spaces at its ends
 		r.Form.Set(name, strings.TrimSpace(r.Form.Get(name)))
 	}
@@ -51,7 +42,7 @@ func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
 	if q.Limit < 0 || q.Limit > maxFound {
 		err = fmt.Errorf("%w: the limit must be from 1 to %d", query.ErrInvalid, maxFound)
 	}
-	return q, cmp.Or(err, api.CheckRange(f))
+	return q, cmp.Or(err, bounded(f))
 }
 
 // soughtValue returns the Value of the values.Tag that a search asks for.
@@ -75,11 +66,7 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 	if key := r.Form.Get("key"); key != "" {
 		search.Tags = map[string]string{key: soughtValue(r)}
 	}
-	if text := r.Form.Get("shape"); text != "" {
-		shape, err := strconv.ParseUint(text, 16, 64)
-		if err != nil {
-			return nil, fmt.Errorf("%w: shape must be up to 16 hexadecimal digits", query.ErrInvalid)
-		}
+	if shape, err := strconv.ParseUint(r.Form.Get("shape"), 16, 64); err == nil {
 		search.Match = func(t *regen.Trace) bool { return query.HasShape(t, shape) }
 	}
 	answer, err := s.engine.Search(r.Context(), search)
@@ -91,7 +78,7 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 		found[i] = regenerated(t).summary
 	}
 	slices.SortStableFunc(found, func(a, b summary) int { return b.Start.Compare(a.Start) })
-	return map[string]any{"traces": found, "notes": append([]string{}, answer.Unknown...)}, nil
+	return map[string]any{"traces": found, "notes": list(answer.Unknown)}, nil
 }
 
 // realTraces searches the real traces that the center holds, with the same filters. With refused, the span must be a request that was turned away.
@@ -116,7 +103,7 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	for i, t := range answer.Traces {
 		found[i] = summaries[t.TraceID]
 	}
-	return map[string]any{"traces": found, "notes": append([]string{}, answer.Notes...)}, nil
+	return map[string]any{"traces": found, "notes": list(answer.Notes)}, nil
 }
 
 // hasTag reports whether a span that passes q has an attribute. The value is as in a values.Tag.
@@ -187,15 +174,14 @@ const maxIDs = 4
 
 // trace returns the first of some ids that names a trace, or else why the first does not.
 func (s *server) trace(r *http.Request, _ query.Filter) (_ any, miss error) {
-	ids := strings.Split(r.Form.Get("id"), ",")
-	if !r.Form.Has("id") || len(ids) > maxIDs {
-		return nil, fmt.Errorf("%w: give a trace id, or at most %d with commas between them", query.ErrInvalid, maxIDs)
+	if !r.Form.Has("id") {
+		return nil, fmt.Errorf("%w: give a trace id", query.ErrInvalid)
 	}
-	for _, id := range ids {
+	for _, id := range first(r.Form["id"], maxIDs) {
 		w, err := s.waterfall(r.Context(), id)
 		if err == nil {
 			if miss != nil {
-				w.Notes = append(w.Notes, fmt.Sprintf("This is another id of the text that you pasted. The likeliest, %s, was not found: %v", ids[0], miss))
+				w.Notes = append(w.Notes, fmt.Sprintf("This is another id of the text that you pasted. The likeliest, %s, was not found: %v", r.Form.Get("id"), miss))
 			}
 			return w, nil
 		}
@@ -216,8 +202,8 @@ func (s *server) waterfall(ctx context.Context, text string) (*waterfall, error)
 		if err == nil {
 			w := regenerated(t).capped()
 			for _, run := range s.engine.Misplaced(t) {
-				if !slices.Contains(w.Notes, run.Reason.String()) {
-					w.Notes = append(w.Notes, run.Reason.String())
+				if !slices.Contains(w.Notes, run.Reason) {
+					w.Notes = append(w.Notes, run.Reason)
 				}
 			}
 			return w, nil

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -79,9 +78,8 @@ func TestARealTraceIsFoundByAnyOfItsValues(t *testing.T) {
 
 func TestARealSpanWithNoStartHasNoDuration(t *testing.T) {
 	s := ptrace.NewSpan()
-	end := time.Date(2026, 3, 2, 10, 0, 0, 0, time.UTC)
-	s.SetEndTimestamp(pcommon.NewTimestampFromTime(end))
-	if b := newBar(s); b.Start != end.UnixNano() || b.Duration != 0 {
+	s.SetEndTimestamp(pcommon.NewTimestampFromTime(at(0)))
+	if b := newBar(s); b.Start != at(0).UnixNano() || b.Duration != 0 {
 		t.Errorf("it starts at %d and takes %d ns", b.Start, b.Duration)
 	}
 }

@@ -1,7 +1,5 @@
-// Package webui serves the center's web pages, and the JSON under /ui/api/ that only they read.
-// It lays out lists of traces and their waterfalls itself. Every other figure comes from package analysis. It stores nothing.
-//
-// The pages' source is in ui/, and dist/ is built from it. See docs/reference/ui.md.
+// Package webui serves the center's web pages, and the JSON that only they read.
+// The pages' source is in ui/, and dist/ is built from it. See docs/ui.md.
 package webui
 
 import (
@@ -12,10 +10,10 @@ import (
 	"net/http"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/center/analysis"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
@@ -29,16 +27,31 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 	"base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
 
 // pages are one level deep, so that their relative links also work behind a proxy's prefix.
-var pages = []string{"{$}", "service", "trees", "attributes", "values", "traces", "search", "trace", "profile"}
+var pages = []string{"{$}", "service", "trees", "attributes", "values", "traces", "trace", "profile"}
 
-// server answers the pages' routes for traces.
+// callTreesAtOnce is half of the least number of turns that the engine has for one service. Each answer takes two, and one waits for the other.
+const callTreesAtOnce = 8
+
+// handler answers one JSON route.
+type handler = func(*http.Request, query.Filter) (any, error)
+
 type server struct {
-	engine  *query.Engine
-	archive *archive.Archive
+	engine       *query.Engine
+	archive      *archive.Archive
+	periods      *memo[period]                             // with 2,100 services, each is about 2 MB
+	readings     *memo[[][]entry]                          // and each of these 170 kB
+	findings     *lru.Cache[string, map[subject][]finding] // by the version of a history
+	valueSamples *memo[sample]
+	onsets       *memo[[]*change]
+	overviews    *memo[any]
+	summaries    *memo[any]
+	callTrees    *memo[*trees]
+
+	needsModels bool // see ofModels
 }
 
 // Mount adds the pages and their routes to mux.
-func Mount(mux *http.ServeMux, e *query.Engine, figures *analysis.Server, a *archive.Archive) {
+func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	handle := func(path string, h http.Handler) { mux.Handle("GET /"+path, gzhttp.GzipHandler(h)) }
 	for _, page := range pages {
 		handle(page, file("index.html"))
@@ -47,10 +60,18 @@ func Mount(mux *http.ServeMux, e *query.Engine, figures *analysis.Server, a *arc
 	for _, f := range files {
 		handle("ui/"+f.Name(), file(f.Name()))
 	}
-	s, routes := &server{e, a}, figures.PageRoutes()
-	routes["traces"], routes["real"], routes["trace"] = api.JSON(s.traces), api.JSON(s.realTraces), api.JSON(s.trace)
-	for name, route := range routes {
-		handle("ui/api/"+name, api.Answering(e, route.Taking(parametersOf(name)...).OwnKeys(e)))
+	findings, _ := lru.New[string, map[subject][]finding](64) // the size is positive
+	s := &server{
+		findings: findings, onsets: newMemo[[]*change](1024, 8), valueSamples: newMemo[sample](1<<17, 8),
+		engine: e, archive: a, periods: newMemo[period](32, 4), readings: newMemo[[][]entry](2560, 4),
+		overviews: newMemo[any](16, 4), summaries: newMemo[any](256, 16), callTrees: newMemo[*trees](32, callTreesAtOnce),
+	}
+	for name, route := range map[string]handler{
+		"status": s.status, "windows": s.windows, "services": s.shared(s.services), "changes": s.changes,
+		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,
+		"keys": s.keys, "values": s.values, "traces": s.traces, "real": s.realTraces, "trace": s.trace,
+	} {
+		handle("ui/api/"+name, api.Answering(e, api.JSON(route).OwnKeys(e)))
 	}
 }
 

@@ -22,21 +22,14 @@ type block struct {
 	first  uint64
 	offset int64
 	size   int
-	filter filter // of its hashes, if an Index has made or read the block lately
-}
-
-// lastBlock returns the last block of a run that may have a hash, or -1.
-func lastBlock(run []block, hash uint64) int {
-	return sort.Search(len(run), func(i int) bool { return run[i].first > hash }) - 1
 }
 
 // inRun reports whether a run of blocks has fp. It calls load for those that may.
 func inRun(run []block, fp span.Fingerprint, load func(i int) (list, error)) (bool, error) {
-	for i := lastBlock(run, fp.Hash); i >= 0; i-- {
-		if run[i].filter.mayHave(fp.Hash) {
-			if l, err := load(i); err != nil || l.has(fp) {
-				return err == nil, err
-			}
+	for i := sort.Search(len(run), func(i int) bool { return run[i].first > fp.Hash }) - 1; i >= 0; i-- {
+		l, err := load(i)
+		if err != nil || l.has(fp) {
+			return err == nil, err
 		}
 		if run[i].first != fp.Hash { // else the block before may end with that hash
 			break
@@ -45,7 +38,7 @@ func inRun(run []block, fp span.Fingerprint, load func(i int) (list, error)) (bo
 	return false, nil
 }
 
-// list is at least one fingerprint, in order of their hashes. Those of a legacy File have no checks.
+// list is at least one fingerprint, in order of their hashes. Those of a narrow File have no checks.
 type list struct {
 	hashes []uint64
 	checks []uint16

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/prefetch"
 )
 
 // file is what an Index has read of a File.
@@ -16,48 +15,29 @@ type file struct {
 	used     bool      // since the last SetFiles
 	broken   error
 	profiles list // File.Profiles
-	read     ReadFunc
-
-	// traces has one filter for each run, if this Index made the file. Fresh spans end in
-	// the same ticks as those of the latest runs, and nearly all of them are of other traces.
-	traces  []*traceFilter
-	asked   uint64 // the last trace that they were asked about
-	matches bool   // and whether any may have it
-}
-
-// mayHaveTrace goes by a trace's hash, which is not zero.
-func (f *file) mayHaveTrace(trace uint64) bool {
-	if f.asked != trace {
-		f.asked, f.matches = trace, f.traces == nil
-		for _, t := range f.traces {
-			t.matches = t.mayHave(trace)
-			f.matches = f.matches || t.matches
-		}
-	}
-	return f.matches
+	// traces is those of the set that the newest file was made of. The next window's first spans are
+	// in its ticks, and nearly all of them are of other traces.
+	traces *table[stretch]
 }
 
 // SetFiles says that files, the oldest first, hold all that must be remembered of the
 // windows before next. Files that could not be read are tried again.
 func (x *Index) SetFiles(next int64, files []File) {
-	committed := map[int64]*draft{}
-	for ; len(x.drafts) > 1 && x.drafts[0].window < next; x.drafts = slices.Delete(x.drafts, 0, 1) {
-		committed[x.drafts[0].window] = x.drafts[0]
-		x.drafts[0].scratch.Close()
+	open, committed := x.sets[len(x.sets)-1], (*set)(nil)
+	for x.sets[0] != open && x.sets[0].window < next {
+		committed = x.sets[0]
+		x.sets = slices.Delete(x.sets, 0, 1)
 	}
 	known := make(map[string]*file, len(x.files))
 	for _, f := range x.files {
 		known[f.Name] = f
 	}
-	x.files, x.legacy, x.missing = nil, nil, nil
-	x.filters.missed -= x.filters.missed / 8
+	x.files, x.narrow, x.missing, x.tracesBytes = nil, nil, nil, 0
 	clear(x.holders[:])
 	for _, loc := range files {
 		f := known[loc.Name]
 		if f == nil {
-			if f = (&file{read: x.read}); loc.Own != nil && committed[*loc.Own] != nil {
-				f.dir, f.traces = committed[*loc.Own].dir, committed[*loc.Own].traces
-			}
+			f = new(file)
 		}
 		if len(f.Profiles) != len(loc.Profiles) {
 			f.profiles = loc.profiles()
@@ -70,8 +50,17 @@ func (x *Index) SetFiles(next int64, files []File) {
 		if f.File, f.used, f.broken = loc, false, nil; needed {
 			x.open(f)
 		}
-		if x.files = append(x.files, f); f.Legacy() {
-			x.legacy = append(x.legacy, f)
+		if committed != nil {
+			const most = 1 << 20 // slots; more are not worth their memory
+			if f.traces = nil; loc.Own != nil && *loc.Own == committed.window && len(committed.traces.slots) <= most {
+				f.traces = new(committed.traces)
+			}
+		}
+		if f.traces != nil {
+			x.tracesBytes += int64(len(f.traces.slots) * 16)
+		}
+		if x.files = append(x.files, f); f.Narrow() {
+			x.narrow = append(x.narrow, f)
 		}
 	}
 }
@@ -98,24 +87,6 @@ func (x *Index) fail(f *file, err error) {
 	}
 }
 
-// prefetch begins to load the filters that has will ask about the keys of a trace.
-func (f *file) prefetch(trace uint64, keys []Key) {
-	if !f.mayHaveTrace(trace) {
-		return
-	}
-	for _, k := range keys[:min(len(keys), 64)] {
-		for _, r := range f.dir[k.group] {
-			if r.traces != nil && !r.traces.matches {
-				continue
-			}
-			if i := lastBlock(r.blocks, k.fingerprint.Hash); i >= 0 {
-				prefetch.At(r.blocks[i].filter, r.blocks[i].filter.bucketOf(k.fingerprint.Hash))
-			}
-		}
-	}
-}
-
-// has must follow mayHaveTrace for the trace of k.
 func (x *Index) has(f *file, k Key) (bool, error) {
 	if k.group == profileGroup && f.profiles.hashes != nil {
 		return f.profiles.has(k.fingerprint), nil
@@ -125,13 +96,9 @@ func (x *Index) has(f *file, k Key) (bool, error) {
 		return false, f.broken
 	}
 	var failure error
-	for _, r := range f.dir[k.group] {
-		if r.traces != nil && !r.traces.matches {
-			continue
-		}
-		found, err := inRun(r.blocks, k.fingerprint, func(i int) (list, error) { return x.block(f, r.blocks, i) })
+	for _, run := range f.dir[k.group] {
+		found, err := inRun(run, k.fingerprint, func(i int) (list, error) { return x.block(f, run, i) })
 		if found {
-			x.hit = true
 			return true, nil
 		}
 		if err != nil {
@@ -149,7 +116,7 @@ func (x *Index) block(f *file, run []block, i int) (list, error) {
 	}
 	if f.broken == nil {
 		var err error
-		l, err = x.load(f, run, i)
+		l, err = x.load(f.Name, run, i)
 		if x.fail(f, err); err == nil {
 			x.cache.Add(&run[i], l)
 		}
@@ -158,32 +125,18 @@ func (x *Index) block(f *file, run []block, i int) (list, error) {
 }
 
 // load reads one of a run's blocks, and caches its neighbours. A replay needs them all, and each read is a round trip.
-// But if the last read found no duplicate, the block's filter is probably just wrong, so the block is read alone.
-func (x *Index) load(f *file, run []block, wanted int) (list, error) {
-	together := 16
-	if run[wanted].filter != nil && !x.hit {
-		together = 1
-	}
-	x.hit = false
+func (x *Index) load(name string, run []block, wanted int) (list, error) {
+	const together = 16
 	first := wanted / together * together
 	near := run[first:min(first+together, len(run))]
 	from, last := near[0].offset, near[len(near)-1]
-	data, err := f.read(f.Name, from, int(last.offset-from)+last.size)
+	data, err := x.read(name, from, int(last.offset-from)+last.size)
 	if err != nil {
 		return list{}, err
 	}
 	decode := func(b *block) (list, error) {
 		start := min(int(b.offset-from), len(data))
-		l, err := decodeBlock(data[start:min(start+b.size, len(data))], b.first)
-		if err == nil && b.filter == nil {
-			b.filter = newFilter(len(l.hashes))
-			for _, hash := range l.hashes {
-				b.filter.add(hash)
-			}
-			x.filters.missed = min(x.filters.missed+b.filter.bytes(), x.filters.limit/3*2)
-			x.filters.keep(&b.filter)
-		}
-		return l, err
+		return decodeBlock(data[start:min(start+b.size, len(data))], b.first)
 	}
 	for i := range near {
 		if b := &near[i]; first+i != wanted && !x.cache.Contains(b) {

@@ -31,8 +31,7 @@ func (f *Finder) Has(read ReadFunc, loc *File, k Key) (bool, error) {
 		}
 		f.directories.Add(loc.Name, dir)
 	}
-	for _, r := range dir[k.group] {
-		run := r.blocks
+	for _, run := range dir[k.group] {
 		found, err := inRun(run, k.fingerprint, func(i int) (list, error) {
 			data, err := read(loc.Name, run[i].offset, run[i].size)
 			if err != nil {

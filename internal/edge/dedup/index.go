@@ -1,21 +1,19 @@
 package dedup
 
 import (
-	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/prefetch"
-	"tracefold/internal/base/scratch"
 	"tracefold/internal/span"
 )
 
 const (
-	defaultMemory = 128 << 20
+	cachedBlocks = 2048 // 40 MiB
 	// mostOld is how many files past their horizon one fingerprint is looked for in. More may
 	// hold it only if a clock stands still or is random, and each can cost a read.
 	mostOld = 32
@@ -44,20 +42,16 @@ type ReadFunc func(name string, offset int64, size int) ([]byte, error)
 
 // Index answers whether a fingerprint was counted before. It is for one goroutine.
 type Index struct {
-	read    ReadFunc
-	space   *scratch.Space
-	recent  set
-	runSize int64    // the weight at which recent becomes a run
-	drafts  []*draft // of the windows that are not committed; the last is open
-	files   []*file  // the oldest first
-	legacy  []*file  // some of those
-	holders [2 * timeGroups]holders
-	filters filters
-	cache   *simplelru.LRU[*block, list]
-	hit     bool     // a duplicate was found in a block since the last read
-	missing []string // see Missing
-	lost    error    // see Lost
-	doubts  Doubts   // of the open window
+	read        ReadFunc
+	sets        []*set  // of the windows that are not committed; the last is open
+	files       []*file // the oldest first
+	narrow      []*file // some of those
+	holders     [2 * timeGroups]holders
+	cache       *simplelru.LRU[*block, list]
+	missing     []string // see Missing
+	tracesBytes int64    // of the files' tables
+	doubts      Doubts   // of the open window
+	loaded      uint64   // keeps Warm's loads from being optimised away
 }
 
 // holders is the files that may hold the spans, or the profiles, of one tick.
@@ -77,38 +71,17 @@ type Doubts struct {
 	Unchecked Ticks
 }
 
-// NewIndex returns an empty index that reads files through read. It keeps uncommitted windows in memory, unless UseDisk is called.
+// NewIndex returns an empty index that reads files through read.
 func NewIndex(read ReadFunc) *Index {
-	x := &Index{read: read}
-	x.UseDisk(nil, defaultMemory)
-	return x
+	cache, _ := simplelru.NewLRU[*block, list](cachedBlocks, nil) // fails only for a size of zero
+	return &Index{read: read, sets: []*set{{}}, cache: cache}
 }
 
-// UseDisk has an empty index hold about so many bytes at most, and keep uncommitted windows in space. It must then be closed.
-func (x *Index) UseDisk(space *scratch.Space, memory int64) {
-	const leastRun, leastBlocks = 256 << 10, 32
-	x.cache, _ = simplelru.NewLRU[*block, list](max(int(memory/4/blockEntries/BytesEach), leastBlocks), nil) // fails only for a size of zero
-	x.space, x.drafts = space, []*draft{newDraft(space)}
-	x.runSize, x.filters.limit = max(memory/8, leastRun), memory/8*3
-}
-
-// Close gives up the windows that are not committed.
-func (x *Index) Close() {
-	for _, d := range x.drafts {
-		d.scratch.Close()
-	}
-}
-
-// Lost returns an error once fingerprints of an uncommitted window could not be read back from the disk.
-// The open window must not be sealed then, and only a replay into a new Index can count it.
-func (x *Index) Lost() error { return x.lost }
-
-// Prefetch begins to load what AddTrace will look at for a trace.
-func (x *Index) Prefetch(trace uint64) {
-	prefetch.At(x.recent.traces.slots, x.recent.traces.home(trace))
-	for _, d := range x.drafts {
-		for _, t := range d.traces {
-			prefetch.At(t.filter, t.bucketOf(trace))
+// Warm loads what AddTrace will look at for some traces. In one short loop the cache misses overlap.
+func (x *Index) Warm(traces []uint64) {
+	for _, s := range x.sets {
+		for i := 0; i < len(traces) && s.traces.n > 0; i++ {
+			x.loaded += s.traces.slots[s.traces.home(traces[i])].key
 		}
 	}
 }
@@ -126,21 +99,14 @@ func (x *Index) Add(k Key, arrival time.Duration) Verdict {
 // is gone for good is taken not to hold them, and Sealed.Failure says so.
 func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.Duration, verdicts []Verdict) (fresh int) {
 	trace = max(trace, 1) // zero marks an empty slot
-	open := &x.recent
-	again, inRuns := open.recall(trace) || !distinct, x.draftsMayHave(trace)
-	for i := 0; inRuns && i < len(x.drafts); i++ {
-		x.drafts[i].prefetch(trace, keys)
-	}
-	if len(keys) > 1 {
-		files := x.holdersOf(keys[0])
-		for _, f := range files[:min(len(files), 2)] { // a duplicate is mostly in the newest
-			f.prefetch(trace, keys)
-		}
+	open, again := x.sets[len(x.sets)-1], !distinct
+	for _, s := range x.sets {
+		again = s.recall(trace) || again
 	}
 	from := open.n
 	for i, k := range keys {
 		verdicts[i] = New
-		if again && open.has(k) || inRuns && x.inDrafts(trace, k) {
+		if again && slices.ContainsFunc(x.sets, func(s *set) bool { return s.has(k) }) {
 			verdicts[i] = Duplicate
 		} else if files := x.holdersOf(k); len(files) > 0 {
 			verdicts[i] = x.inFiles(files, trace, k, arrival)
@@ -159,46 +125,14 @@ func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.D
 	case open.traces.find(trace) == nil:
 		open.traces.insert(entry[stretch]{key: trace})
 	}
-	if fresh = open.n - from; open.weight() >= x.runSize {
-		x.flush()
-	}
-	return fresh
+	return open.n - from
 }
 
-// flush moves the recent fingerprints to a run of the open window's file.
-func (x *Index) flush() {
-	if x.recent.n > 0 {
-		x.drafts[len(x.drafts)-1].addRun(&x.recent, &x.filters)
-		x.recent.empty()
-	}
-}
-
-func (x *Index) draftsMayHave(trace uint64) bool {
-	return slices.ContainsFunc(x.drafts, func(d *draft) bool { return d.n > 0 && d.mayHaveTrace(trace) })
-}
-
-// uncommitted reports whether a window that is not committed has k.
-func (x *Index) uncommitted(trace uint64, k Key) bool {
-	return x.recent.recall(trace) && x.recent.has(k) || x.inDrafts(trace, k)
-}
-
-// inDrafts reports whether a run of an uncommitted window has k.
-func (x *Index) inDrafts(trace uint64, k Key) bool {
-	return slices.ContainsFunc(x.drafts, func(d *draft) bool {
-		if !d.mayHaveTrace(trace) || !d.mayHold(k) {
-			return false
-		}
-		found, err := x.has(&d.file, k)
-		x.lost = cmp.Or(x.lost, err)
-		return found
-	})
-}
-
-// FindLegacy looks in the legacy files for a key that only the release that wrote them took. It passes
+// FindNarrow looks in the narrow files for a key that only the release that wrote them took. It passes
 // over those that have nothing that ends as late as end, and records nothing.
-func (x *Index) FindLegacy(k Key, end int64, arrival time.Duration) Verdict {
+func (x *Index) FindNarrow(k Key, end int64, arrival time.Duration) Verdict {
 	var files []*file
-	for _, f := range x.legacy {
+	for _, f := range x.narrow {
 		if end <= f.Latest && f.mayHold(k) {
 			files = append(files, f)
 		}
@@ -208,27 +142,16 @@ func (x *Index) FindLegacy(k Key, end int64, arrival time.Duration) Verdict {
 
 // Find is Add that records nothing, and looks only within the horizon.
 func (x *Index) Find(k Key, arrival time.Duration) Verdict {
-	if x.uncommitted(k.fingerprint.Hash, k) {
+	if slices.ContainsFunc(x.sets, func(s *set) bool { return s.recall(k.fingerprint.Hash) && s.has(k) }) {
 		return Duplicate
 	}
-	recent := slices.DeleteFunc(slices.Clone(x.holdersOf(k)), func(f *file) bool { return arrival > f.Until })
-	return x.inFiles(recent, k.fingerprint.Hash, k, arrival)
-}
-
-// FindOldProfile looks for a profile in the files of 732badbd that may hold it. It calls
-// oldKey, for the key that it would have there, only if there are any. It records nothing.
-func (x *Index) FindOldProfile(k Key, oldKey func() Key, arrival time.Duration) Verdict {
-	files := slices.DeleteFunc(slices.Clone(x.holdersOf(k)), func(f *file) bool { return f.ProfileHash > 0 || f.Legacy() })
-	if len(files) == 0 {
-		return New
-	}
-	k = oldKey()
-	return x.inFiles(files, k.fingerprint.Hash, k, arrival)
+	young := slices.DeleteFunc(slices.Clone(x.holdersOf(k)), func(f *file) bool { return arrival > f.Until })
+	return x.inFiles(young, k.fingerprint.Hash, k, arrival)
 }
 
 // MayFollowRelease reports whether data that an earlier release took may still be unread. That release's
-// legacy files are kept while it is, unless it left none.
-func (x *Index) MayFollowRelease() bool { return len(x.legacy) > 0 || len(x.files) == 0 }
+// narrow files are kept while it is, unless it left none.
+func (x *Index) MayFollowRelease() bool { return len(x.narrow) > 0 || len(x.files) == 0 }
 
 // holdersOf returns the files that may hold k.
 func (x *Index) holdersOf(k Key) []*file {
@@ -248,7 +171,7 @@ func (x *Index) inFiles(files []*file, trace uint64, k Key, arrival time.Duratio
 	var unread *file
 	old := 0
 	for _, f := range files {
-		if arrival > f.Until && f.Legacy() || !f.mayHaveTrace(trace) {
+		if arrival > f.Until && f.Narrow() || f.traces != nil && f.traces.find(trace) == nil {
 			continue
 		}
 		if arrival > f.Until {
@@ -284,24 +207,35 @@ func (x *Index) InFiles(end int64) bool {
 	return len(x.holdersOf(SpanKey(end, span.Fingerprint{}))) > 0
 }
 
-// Seal closes the open window, and keeps answering for it from its scratch file until
+// Sealed is the fingerprints of one window that takes no more.
+type Sealed struct {
+	Doubts
+	// MostProfiles is the most fingerprints that Encode puts in File.Profiles.
+	MostProfiles int
+
+	set   *set
+	draft draft // until it is encoded
+}
+
+// Len is the number of fingerprints.
+func (s *Sealed) Len() int { return s.set.n }
+
+// Seal closes the open window, and keeps answering for it from memory until
 // SetFiles says that it is committed.
 func (x *Index) Seal(window int64) *Sealed {
-	x.flush()
-	s := x.drafts[len(x.drafts)-1].seal(window)
-	s.Doubts, x.doubts, x.recent.ends = x.doubts, Doubts{}, nil
-	x.drafts = append(x.drafts, newDraft(x.space))
+	s := &Sealed{Doubts: x.doubts, set: x.sets[len(x.sets)-1]}
+	s.set.window, s.draft, s.set.draft = window, s.set.draft, draft{}
+	next := new(set)
+	next.traces.slots = make([]entry[stretch], 1<<bits.Len(uint(s.set.traces.n*8/5+8)))
+	x.sets, x.doubts = append(x.sets, next), Doubts{}
 	return s
 }
 
-// OpenSize is about the size of the open window's file so far.
-func (x *Index) OpenSize() int64 { return x.drafts[len(x.drafts)-1].Directory }
-
-// Bytes is about the memory that the index holds. UseDisk bounds the first part. The others are
-// the runs that the disk has not taken, of the open window and of the sealed ones.
-func (x *Index) Bytes() (bounded, open, sealed int64) {
-	for _, d := range x.drafts {
-		open, sealed = d.Directory-d.scratch.OnDisk(), sealed+open
+// Bytes is about the memory that the fingerprints of the open window take, and those of the sealed ones.
+func (x *Index) Bytes() (open, sealed int64) {
+	for _, s := range x.sets {
+		sealed += open
+		open = int64(len(s.pages)*pageKeys*12 + len(s.traces.slots)*16 + len(s.index.slots)*16 + cap(s.draft.blocks))
 	}
-	return x.recent.bytes() + x.filters.bytes + int64(x.cache.Len()*blockEntries*BytesEach), open, sealed
+	return open, sealed + x.tracesBytes
 }

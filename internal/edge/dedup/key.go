@@ -4,9 +4,6 @@
 //
 // A resend has the end time of its original, and each file says which end
 // times it has. So fresh data is looked for in no old file, and costs no read.
-//
-// A window's file is named by the same transaction that commits its model, so a span has a stored fingerprint only if it
-// has been counted. The fingerprints in memory are lost in a crash, and the replay makes them again.
 package dedup
 
 import (

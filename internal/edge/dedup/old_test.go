@@ -106,18 +106,3 @@ func TestTicksKeepAllThatWereAdded(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAReleasesFilesAreSearchedByAProfilesOldHash(t *testing.T) {
-	d, old, now := disk{}, ProfileKey(5, 1, 7), ProfileKey(5, 1, 8)
-	x := NewIndex(d.read)
-	x.Add(old, 0)
-	file := d.save(x.Seal(0))
-	for hash, want := range map[int]Verdict{0: Duplicate, file.ProfileHash: New} {
-		x, file.ProfileHash = NewIndex(d.read), hash
-		x.SetFiles(1, []File{file})
-		hashed := false
-		if got := x.FindOldProfile(now, func() Key { hashed = true; return old }, 0); got != want || hashed != (want == Duplicate) {
-			t.Errorf("in a file with hash %d, the profile is %v; hashed: %v", hash, got, hashed)
-		}
-	}
-}

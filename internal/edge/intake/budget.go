@@ -18,14 +18,14 @@ const callBytes = 32 << 10
 // slowAfter is how long a body may take to arrive before its request gives way to others.
 const slowAfter = 500 * time.Millisecond
 
-// budget is the memory for requests in progress. A request that does not fit is pushed back at once, since one that
-// waited would hold memory too.
+// budget is the memory for requests in progress. A request that does not fit is
+// pushed back at once, since one that waited would hold memory too.
 //
-// One request at a time may exceed the budget. Without that, several large requests could each take a part of it and all
-// fail, again and again.
+// One request at a time may go outside the budget. Without that, large requests
+// could each take part of it and all fail, again and again.
 //
-// Requests whose bodies arrive slowly may use whatever is free, but only a quarter is guaranteed to them. Beyond that,
-// they are ended when a faster request needs the memory.
+// Slow senders may use whatever is free, but are sure of only a quarter. Past that they
+// are cut off when a prompt one needs the room.
 type budget struct {
 	account *memory.Account
 
@@ -101,8 +101,8 @@ func (l *lease) charge(n int) error {
 	return nil
 }
 
-// makeRoom ends slow requests for the sake of asker, which must not be slow itself. It stops once at most goal bytes are
-// in use, or no request exceeds the budget. It spares the oldest requests, which are the nearest to finishing.
+// makeRoom cuts off slow requests, for one that is not slow, until at most goal bytes are used or
+// the place outside is free. It spares the oldest, which are the nearest to their end.
 func (b *budget) makeRoom(asker *lease, goal int64) {
 	now := time.Now()
 	if asker.slow(now) {

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"sync/atomic"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,7 +13,7 @@ import (
 
 const pushMethod = "/push.v1.PusherService/Push"
 
-// GRPC returns a server for OTLP traces and profiles, and for push.v1.
+// GRPC returns a server for OTLP traces and for push.v1.
 func (s *Server) GRPC() *unary.Server {
 	return &unary.Server{Open: s.openGRPC, ArriveWithin: requestTimeout}
 }
@@ -34,19 +34,19 @@ func (s *Server) openGRPC(in *unary.Call) (unary.Handler, *unary.Failure) {
 	return func() *unary.Failure {
 		defer c.release()
 		read := func() error { return c.readMessage(in) }
-		ticket := Ticket{From: in.From, Profiles: in.Method == pushMethod || in.Method == profilesMethod}
+		ticket := Ticket{From: in.From, Profiles: in.Method == pushMethod}
 		return failure(s.take(in.Context, c, body{ticket, in.Encoding, read, in.CutOff}, decode), in.From)
 	}, nil
 }
 
 func (s *Server) method(name string) (decoder, error) {
-	switch name {
-	case "/opentelemetry.proto.collector.trace.v1.TraceService/Export":
+	switch {
+	case name == "/opentelemetry.proto.collector.trace.v1.TraceService/Export":
 		return s.protobufTraces, nil
-	case pushMethod:
+	case name == pushMethod:
 		return pushedProfiles, nil
-	case profilesMethod:
-		return protobufProfiles, nil
+	case strings.Contains(name, ".collector.profiles."):
+		return nil, errOTLPProfiles
 	}
 	return nil, errOtherSignal
 }
@@ -85,24 +85,17 @@ func (c *call) readMessage(in *unary.Call) error {
 	return c.charge(cap(rest) - in.Holds)
 }
 
-// lastFailure spares a flood the making of one answer thousands of times a second.
-var lastFailure atomic.Pointer[unary.Failure]
-
 // failure is nil if err is. A refusal that is worth a retry has the trailer that Python's exporter reads its hint from.
 func failure(err error, from string) *unary.Failure {
 	if err == nil {
 		return nil
 	}
 	r := refuse(err, from)
-	if f := lastFailure.Load(); f != nil && f.Code == uint32(r.grpc) && f.Message == r.message && f.After == r.after {
-		return f
-	}
 	f := &unary.Failure{Code: uint32(r.grpc), Message: r.message, After: r.after}
 	if r.reason == unavailable {
 		details, _ := proto.Marshal(r.status().Proto()) // the message is valid UTF-8
 		hint, _ := proto.Marshal(retryInfo)
 		f.Binary = map[string][]byte{"grpc-status-details-bin": details, "google.rpc.retryinfo-bin": hint}
 	}
-	lastFailure.Store(f)
 	return f
 }

@@ -1,14 +1,7 @@
-// Package intake serves the routes by which senders give an edge their data: OTLP over gRPC and HTTP, and Pyroscope's two
-// ways to send profiles. It reads, decompresses and parses each request, and passes it to a Sink, which writes it to the
-// region's log. docs/reference/ingest.md describes it for users.
-//
-// # Invariants
-//
-//   - A request is acknowledged only after the Sink has made it durable.
-//   - Dropped keys are removed before anything is stored.
-//   - Requests in progress share a budget of memory. One that does not fit is told at once to retry (budget.go).
-//
-// Intake stores nothing itself. A crash loses only requests that were not acknowledged, and their senders retry them.
+// Package intake is an edge's front door: OTLP over gRPC and HTTP, and
+// Pyroscope's two ways to send profiles. It admits requests by the memory they
+// need, and answers once a Sink has made them durable. docs/ingest.md describes
+// it for users.
 package intake
 
 import (
@@ -33,8 +26,7 @@ const (
 
 	// requestTimeout ends a request whose sender has stalled.
 	requestTimeout = 30 * time.Second
-	// retryAfter is the pause that a refused sender is told to make. It spreads an SDK's six tries over its 10 s. An SDK
-	// drops its batch if the pause is longer than the time that it has left.
+	// retryAfter spreads an SDK's six tries over its 10 s. With a longer hint than the time that it has left, it drops the batch.
 	retryAfter = 2 * time.Second
 )
 
@@ -223,7 +215,12 @@ func (c *call) decode(decode decoder) (*record.Batch, error) {
 }
 
 func (s *Server) protobufTraces(c *call, body []byte) (*record.Batch, error) {
-	b, err := s.parser.Encoded(body, s.sink.Encode)
+	b, err := s.parser.Traces(body)
+	if err == nil {
+		if err = s.sink.Encode(b); err != nil {
+			b.Release()
+		}
+	}
 	switch {
 	case errors.Is(err, record.ErrLimit):
 		return nil, tooLarge.errorf("%v", err)

@@ -15,8 +15,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
-
-	"tracefold/internal/base/background"
 )
 
 var (
@@ -67,22 +65,11 @@ type refusal struct {
 	after   time.Duration // how long the answer is held
 }
 
-// RegionWide is a Sink's reason to push back, which every node would give. The answer is held for a while. Senders
+// RegionWide is a Sink's reason to push back, which every node would give. The answer is held for a second. Senders
 // that try the next node at once would otherwise take the cores that the backlog needs (journal/flat-overload.md).
 type RegionWide string
 
 func (r RegionWide) Error() string { return string(r) }
-
-// briefHolds is how many such refusals a second are held only briefly. Each costs about 70 µs, so that is under 1% of the cores.
-var briefHolds = rate.NewLimiter(rate.Limit(100*background.Cores()), 200*background.Cores())
-
-// holdFor returns how long to hold one. In a flood that is most of the 5 s after which a Collector gives an attempt up.
-func holdFor() time.Duration {
-	if briefHolds.Allow() {
-		return time.Second
-	}
-	return 4 * time.Second
-}
 
 func (r *reason) errorf(format string, args ...any) error {
 	return &refusal{reason: r, message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")}
@@ -91,9 +78,10 @@ func (r *reason) errorf(format string, args ...any) error {
 func (r *refusal) Error() string { return r.message }
 
 var (
-	errBusy        = unavailable.errorf("the edge has too many requests in progress")
-	errTooLarge    = tooLarge.errorf("the request is over %d MiB; send smaller batches", MaxRequestBytes>>20)
-	errOtherSignal = unknownSignal.errorf("tracefold takes traces and CPU profiles only")
+	errBusy         = unavailable.errorf("the edge has too many requests in progress")
+	errTooLarge     = tooLarge.errorf("the request is over %d MiB; send smaller batches", MaxRequestBytes>>20)
+	errOTLPProfiles = unknownSignal.errorf("OTLP profiles are not supported yet: send pprof to /ingest or to /push.v1.PusherService/Push")
+	errOtherSignal  = unknownSignal.errorf("tracefold takes traces and CPU profiles only")
 )
 
 // errCutOff is retryable, because it is the network that failed and not the request.
@@ -109,7 +97,7 @@ func refuse(err error, from string) *refusal {
 		r = &refusal{reason: unavailable, message: err.Error()}
 	}
 	if _, ok := errors.AsType[RegionWide](err); ok {
-		r.after = holdFor()
+		r.after = time.Second
 	}
 	refusedRequests.WithLabelValues(r.name).Inc()
 	r.log.Do(func() { slog.Warn("refused a request", "reason", r.name, "from", from, "message", r.message) })

@@ -6,18 +6,18 @@ import (
 	"slices"
 	"testing"
 
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/span/record"
 )
 
-func checkCover(t *testing.T, st *position.State, live func(string) bool) {
+func checkCover(t *testing.T, st *cut.State, live func(string) bool) {
 	t.Helper()
 	var owners [record.Partitions]int
-	for _, assignment := range st.Assignments {
-		if !live(assignment.Session) {
-			t.Fatalf("tenure %d belongs to the dead session %s", assignment.ID, assignment.Session)
+	for _, tenure := range st.Tenures {
+		if !live(tenure.Session) {
+			t.Fatalf("tenure %d belongs to the dead session %s", tenure.ID, tenure.Session)
 		}
-		for _, p := range members(assignment.Partitions) {
+		for _, p := range members(tenure.Partitions) {
 			owners[p]++
 		}
 	}
@@ -28,28 +28,28 @@ func checkCover(t *testing.T, st *position.State, live func(string) bool) {
 
 func TestEveryPartitionHasOneLiveOwner(t *testing.T) {
 	rng := rand.New(rand.NewPCG(3, 4))
-	var st position.State
+	var st cut.State
 	var workers []worker
 	live := func(session string) bool {
 		return slices.ContainsFunc(workers, func(w worker) bool { return w.session == session })
 	}
-	byID := map[uint64]position.Assignment{}
+	byID := map[uint64]cut.Tenure{}
 	for step := range 300 {
 		workers = slices.DeleteFunc(workers, func(worker) bool { return rng.IntN(20) == 0 })
 		for i := range 1 + rng.IntN(1+step/10) {
-			workers = append(workers, worker{session: fmt.Sprint(step, "/", i), threads: 1 + rng.IntN(2)})
+			workers = append(workers, worker{session: fmt.Sprint(step, "/", i), lanes: 1 + rng.IntN(2)})
 		}
-		survivors := slices.DeleteFunc(slices.Clone(st.Assignments), func(t position.Assignment) bool { return !live(t.Session) })
+		survivors := slices.DeleteFunc(slices.Clone(st.Tenures), func(t cut.Tenure) bool { return !live(t.Session) })
 		adopt(&st, live, workers)
 		checkCover(t, &st, live)
-		if !slices.Equal(st.Assignments[:len(survivors)], survivors) {
+		if !slices.Equal(st.Tenures[:len(survivors)], survivors) {
 			t.Fatal("a death disturbed the tenure of a live node")
 		}
 		if rng.IntN(2) == 0 {
 			balance(&st, workers)
 			checkCover(t, &st, live)
-			bySize := func(a, b position.Assignment) int { return a.Partitions.Len() - b.Partitions.Len() }
-			if bySize(slices.MaxFunc(st.Assignments, bySize), slices.MinFunc(st.Assignments, bySize)) > 1 {
+			bySize := func(a, b cut.Tenure) int { return a.Partitions.Len() - b.Partitions.Len() }
+			if bySize(slices.MaxFunc(st.Tenures, bySize), slices.MinFunc(st.Tenures, bySize)) > 1 {
 				t.Fatal("tenures are uneven after balance")
 			}
 			issued := st.Issued
@@ -57,11 +57,11 @@ func TestEveryPartitionHasOneLiveOwner(t *testing.T) {
 				t.Fatal("a balanced region was changed again")
 			}
 		}
-		for _, assignment := range st.Assignments {
-			if old, ok := byID[assignment.ID]; ok && old != assignment {
-				t.Fatalf("tenure %d changed", assignment.ID)
+		for _, tenure := range st.Tenures {
+			if old, ok := byID[tenure.ID]; ok && old != tenure {
+				t.Fatalf("tenure %d changed", tenure.ID)
 			}
-			byID[assignment.ID] = assignment
+			byID[tenure.ID] = tenure
 		}
 	}
 }
@@ -81,9 +81,9 @@ func TestOneClockCannotMoveTheRegionsTime(t *testing.T) {
 		{[]int64{900}, 3, 100, 0},
 		{[]int64{900}, 1, 100, 900},
 	} {
-		var told []Availability
+		var told []Testimony
 		for _, clock := range c.clocks {
-			told = append(told, Availability{Clock: clock})
+			told = append(told, Testimony{Clock: clock})
 		}
 		if got, _, _ := clockTime(told, c.voters, c.expected); got != c.want {
 			t.Errorf("clockTime(%v, %d, %d) = %d, want %d", c.clocks, c.voters, c.expected, got, c.want)
@@ -93,31 +93,31 @@ func TestOneClockCannotMoveTheRegionsTime(t *testing.T) {
 
 func TestAnIdleNodeDoesNotReplayAlone(t *testing.T) {
 	var workers []worker
-	for i := range 8 {
-		workers = append(workers, worker{session: fmt.Sprint(i), threads: 1})
+	for i := range 6 {
+		workers = append(workers, worker{session: fmt.Sprint(i), lanes: 1})
 	}
-	var st position.State
+	var st cut.State
 	adopt(&st, nil, workers[1:])
-	adopt(&st, func(session string) bool { return session != "7" }, workers[:7])
-	if added := st.Assignments[6:]; len(added) != 4 || !slices.ContainsFunc(added, func(t position.Assignment) bool { return t.Session == "0" }) {
-		t.Errorf("the idle node and three others must replay: %+v", added)
+	adopt(&st, func(session string) bool { return session != "5" }, workers[:5])
+	if added := st.Tenures[4:]; len(added) != 2 || !slices.ContainsFunc(added, func(t cut.Tenure) bool { return t.Session == "0" }) {
+		t.Errorf("the idle node and one other must replay: %+v", added)
 	}
-	for _, assignment := range st.Assignments[6:] {
-		if n := assignment.Partitions.Len(); n > 10 {
-			t.Errorf("node %s replays %d of 37 partitions", assignment.Session, n)
+	for _, tenure := range st.Tenures[4:] {
+		if n := tenure.Partitions.Len(); n > 26 {
+			t.Errorf("node %s replays %d of 51 partitions", tenure.Session, n)
 		}
 	}
 }
 
 func TestTheFastestNodesReplay(t *testing.T) {
 	var workers []worker
-	for i, busy := range []float64{0.4, 0.7, 0.3, 0.6, 0.35, 0.8, 0.45, 0.5} {
-		workers = append(workers, worker{session: fmt.Sprint(i), threads: 1, busy: busy})
+	for i, busy := range []float64{0.4, 0.7, 0.3, 0.6, 0.35, 0.5} {
+		workers = append(workers, worker{session: fmt.Sprint(i), lanes: 1, busy: busy})
 	}
-	var st position.State
+	var st cut.State
 	adopt(&st, nil, workers)
-	adopt(&st, func(session string) bool { return session != "7" }, workers[:7])
-	if added := st.Assignments[7:]; !slices.EqualFunc(added, []string{"2", "4", "0", "6"}, func(t position.Assignment, s string) bool { return t.Session == s }) {
+	adopt(&st, func(session string) bool { return session != "5" }, workers[:5])
+	if added := st.Tenures[5:]; len(added) != 2 || added[0].Session != "2" || added[1].Session != "4" {
 		t.Errorf("%+v", added)
 	}
 }
@@ -125,16 +125,16 @@ func TestTheFastestNodesReplay(t *testing.T) {
 func TestARestartKeepsEachTenuresPartitionsTogether(t *testing.T) {
 	workers := func(life string) (list []worker) {
 		for i := range 6 {
-			list = append(list, worker{session: fmt.Sprint(life, i), threads: 1})
+			list = append(list, worker{session: fmt.Sprint(life, i), lanes: 1})
 		}
 		return list
 	}
-	var st position.State
+	var st cut.State
 	adopt(&st, nil, workers("first")[:1])
 	balance(&st, workers("first"))
-	before := st.Assignments
+	before := st.Tenures
 	adopt(&st, func(string) bool { return false }, workers("second"))
-	if !slices.EqualFunc(before, st.Assignments, func(a, b position.Assignment) bool { return a.Partitions == b.Partitions }) {
-		t.Errorf("%+v became %+v", before, st.Assignments)
+	if !slices.EqualFunc(before, st.Tenures, func(a, b cut.Tenure) bool { return a.Partitions == b.Partitions }) {
+		t.Errorf("%+v became %+v", before, st.Tenures)
 	}
 }

@@ -4,22 +4,18 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 )
 
 // Checking a large model takes seconds, and a death in that time used to cost a replay and a merge.
 func TestADeathDoesNotUndoAModelThatIsMade(t *testing.T) {
-	workers := []worker{{node: "a", session: "a", threads: 1}, {node: "b", session: "b", threads: 1}}
-	st := new(position.State)
+	workers := []worker{{node: "a", session: "a", lanes: 1}, {node: "b", session: "b", lanes: 1}}
+	st := new(cut.State)
 	adopt(st, nil, workers)
-	obs := observation{schedule: position.Schedule{Window: time.Minute}, snap: &position.Snapshot{State: st}, census: census{workers: workers[:1], usable: []string{"a"}}}
-	sealing := &position.Position{Time: int64(time.Minute)}
-	if next := owners(obs, sealing); next == nil || !next.AssignmentLost || next.Interrupted {
-		t.Errorf("before the model is made, the dead node's partitions must be replayed, and one death calls for no checkpoints: %+v", next)
-	}
-	st.AssignmentLost = true
+	obs := observation{schedule: cut.Schedule{Window: time.Minute}, snap: &cut.Snapshot{State: st}, census: census{workers: workers[:1], usable: []string{"a"}}}
+	sealing := &cut.Cut{Time: int64(time.Minute)}
 	if next := owners(obs, sealing); next == nil || !next.Interrupted {
-		t.Errorf("a second death calls for checkpoints: %+v", next)
+		t.Errorf("before the model is made, the dead node's partitions must be replayed, with checkpoints: %+v", next)
 	}
 	obs.finishing = true
 	if next := owners(obs, sealing); next != nil {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/link/spool"
@@ -20,54 +20,48 @@ import (
 
 // commit works out what committing the region's next window changes. It does no I/O, and reads no clock.
 type commit struct {
-	schedule position.Schedule
-	snap     *position.Snapshot
+	schedule cut.Schedule
+	snap     *cut.Snapshot
 	results  []shard.Result
 	unproven []coord.Stretch
 	window   int64
-	seal     *position.Position
-	replay   []*position.Position // those from the window's end on, which stay
+	seal     *cut.Cut
+	replay   []*cut.Cut // those from the window's end on, which stay
 
-	state       position.State
-	added       position.Fingerprints
-	marks       spool.Marks
-	deferredOps []coord.Op
-	consumedOps []coord.Op
-	forget      []*position.Fingerprints
+	state    cut.State
+	added    cut.Fingerprints
+	marks    spool.Marks
+	asideOps []coord.Op
+	forget   []*cut.Fingerprints
 }
 
-// newCommit starts the commit of snap's next window, which must be sealed. It takes the result of each assignment, in
-// their order; the windows that the model has data for; and the times for which the voters cannot be sure that etcd's
-// data is complete.
-func newCommit(schedule position.Schedule, snap *position.Snapshot, results []shard.Result, retained []model.WindowSummary, unproven []coord.Stretch) *commit {
+// newCommit needs a snapshot whose next window is sealed, the result of each of its tenures
+// in their order, the windows that the model has data for, and what the voters cannot vouch for.
+func newCommit(schedule cut.Schedule, snap *cut.Snapshot, results []shard.Result, held []model.WindowSummary, unproven []coord.Stretch) *commit {
 	c := &commit{schedule: schedule, snap: snap, results: results, unproven: unproven, window: snap.State.Next, state: *snap.State}
 	end := schedule.End(c.window)
-	done := slices.IndexFunc(snap.Positions, func(k *position.Position) bool { return k.Time >= end })
-	c.seal = snap.Positions[slices.IndexFunc(snap.Positions, func(k *position.Position) bool { return schedule.Seals(k.Time, c.window) })]
-	c.replay = snap.Positions[done:]
+	done := slices.IndexFunc(snap.Cuts, func(k *cut.Cut) bool { return k.Time >= end })
+	c.seal = snap.Cuts[slices.IndexFunc(snap.Cuts, func(k *cut.Cut) bool { return schedule.Seals(k.Time, c.window) })]
+	c.replay = snap.Cuts[done:]
 	c.state.Next, c.state.Replay, c.state.Sealed, c.state.Base = end, c.replay[0].Seq, c.seal.Seq, snap.Offsets(done)
-	c.state.AssignmentLost, c.state.Interrupted, c.state.NoRoom = false, false, false
+	c.state.Interrupted, c.state.NoRoom = false, false
 
-	c.added = position.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Newest: c.window}
-	if len(retained) > 0 {
-		c.added.Newest = retained[len(retained)-1].Start.UnixNano()
+	c.added = cut.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Newest: c.window}
+	if len(held) > 0 {
+		c.added.Newest = held[len(held)-1].Start.UnixNano()
 	}
-	for _, since := range waited(snap.Positions[:c.seal.Seq+1-snap.Positions[0].Seq]) {
+	for _, since := range waited(snap.Cuts[:c.seal.Seq+1-snap.Cuts[0].Seq]) {
 		c.counted(since)
 	}
 	c.updateSkips()
-	c.consumedOps = c.updateConsumed()
-	lostDeferred := c.updateDeferred()
-	if p := c.state.CountsOnly; p != nil && p.Window < end {
-		c.state.CountsOnly = nil
-	}
-	if c.state.Replayed.Before <= end {
-		c.state.Replayed = position.Replayed{}
+	lostAside := c.updateAside()
+	if p := c.state.Plain; p != nil && p.Window < end {
+		c.state.Plain = nil
 	}
 
 	c.markOutages()
 	c.markPushback()
-	c.markLosses(lostDeferred)
+	c.markLosses(lostAside)
 	c.forget = c.surplus()
 	c.markForgotten()
 	if unread := slices.Min(append(waits(&c.state, c.seal, unproven), math.MaxInt64)); unread < schedule.Deadline(c.window) {
@@ -76,10 +70,9 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 	return c
 }
 
-// waits returns, for each piece of acknowledged data that the model lacks, the earliest time at which it can have
-// arrived. st is the State after the commit.
-func waits(st *position.State, seal *position.Position, unproven []coord.Stretch) (since []int64) {
-	for _, u := range seal.UnknownLength {
+// waits returns the earliest arrival of each piece of data that a model lacks, given its seal and the State after it.
+func waits(st *cut.State, seal *cut.Cut, unproven []coord.Stretch) (since []int64) {
+	for _, u := range seal.Unsure {
 		if !u.Lost {
 			since = append(since, u.Since)
 		}
@@ -87,7 +80,7 @@ func waits(st *position.State, seal *position.Position, unproven []coord.Stretch
 	for _, skip := range st.Skipped {
 		since = append(since, skip.Since)
 	}
-	for _, f := range st.Deferred {
+	for _, f := range st.Aside {
 		if !f.Partitions.Empty() {
 			since = append(since, f.Arrivals...)
 		}
@@ -100,10 +93,9 @@ func waits(st *position.State, seal *position.Position, unproven []coord.Stretch
 	return since
 }
 
-// waited returns the earliest arrival of each range that was published late, that is, by a later log position than the
-// one in whose time it arrived.
-func waited(positions []*position.Position) (since []int64) {
-	for _, k := range positions {
+// waited returns the earliest arrival of each range that came before the cut that has it was begun.
+func waited(cuts []*cut.Cut) (since []int64) {
+	for _, k := range cuts {
 		for _, r := range k.Ranges {
 			if r.Since != 0 {
 				since = append(since, r.Since)
@@ -113,36 +105,35 @@ func waited(positions []*position.Position) (since []int64) {
 	return since
 }
 
-// counted notes that this window may have counted data that had been waiting since a time. Other data from that time may
-// hold copies of the same spans, and may be read much later. So the window's fingerprints must be kept until it has been.
+// counted notes that the window may have counted data that had waited since a time. Other data
+// of that time can hold the same spans, and may come much later, so the fingerprints are kept for it.
 func (c *commit) counted(since int64) {
 	c.added.Reach = max(c.added.Reach, time.Duration(c.seal.Time-since))
 }
 
-// updateSkips removes the unread ranges that this model has now read, and adds those that its own shards left unread.
+// updateSkips ends the skips that this model makes up for, and adds its own.
 func (c *commit) updateSkips() {
-	skips := map[segment.ID]position.UnreadRange{}
+	skips := map[segment.ID]cut.Skip{}
 	for id, skip := range c.snap.State.Skipped {
-		if !publishedAgain(c.snap, id, c.seal.Seq) {
+		if !cutAgain(c.snap, id, c.seal.Seq) {
 			skips[id] = skip
 		}
 	}
 	for _, r := range c.results {
 		for _, s := range r.Skipped {
-			skipFrom(skips, s.Segment, position.UnreadRange{From: s.From, Since: s.Since})
+			skipFrom(skips, s.Segment, cut.Skip{From: s.From, Since: s.Since})
 		}
 	}
 	c.state.Skipped = skips
 }
 
-// skipFrom widens a segment's unread range so that it includes s.
-func skipFrom(skips map[segment.ID]position.UnreadRange, id segment.ID, s position.UnreadRange) {
+// skipFrom widens a segment's skip to take in s.
+func skipFrom(skips map[segment.ID]cut.Skip, id segment.ID, s cut.Skip) {
 	old := cmp.Or(skips[id], s)
-	skips[id] = position.UnreadRange{From: min(old.From, s.From), Since: min(old.Since, s.Since)}
+	skips[id] = cut.Skip{From: min(old.From, s.From), Since: min(old.Since, s.Since)}
 }
 
-// note puts a permanent mark on the windows between two times. Notes with the same reason are joined, so there are only
-// ever a few.
+// note marks windows for good. Notes of one reason become one, so there are only ever a few.
 func (c *commit) note(from, to int64, reason string) {
 	n := spool.Note{Reason: reason, From: time.Unix(0, from), To: time.Unix(0, to)}
 	if i := slices.IndexFunc(c.marks.Notes, func(old spool.Note) bool { return old.Reason == reason }); i >= 0 {
@@ -153,21 +144,20 @@ func (c *commit) note(from, to int64, reason string) {
 	}
 }
 
-// markOutages marks the window as incomplete, unless the nodes' availability logs show that the region could store data
-// throughout it.
+// markOutages marks the window unless evidence covers it.
 func (c *commit) markOutages() {
-	// The region's first window begins before its first log position does. The time before that is no outage.
-	window := position.Period{From: max(c.window, c.snap.Positions[0].Since), To: c.state.Next}
+	// Only a region's first window begins before its cuts do.
+	window := cut.Period{From: max(c.window, c.snap.Cuts[0].Since), To: c.state.Next}
 	if last := c.snap.Last(); last.Proves() { // the grace may be too short for the next probe
 		window.To = min(window.To, last.Proven)
 	}
 	down := window.Overlap(window)
-	for _, k := range c.snap.Positions {
+	for _, k := range c.snap.Cuts {
 		for _, up := range k.Up {
 			down -= up.Overlap(window)
 		}
 	}
-	if down > position.Every/10 {
+	if down > cut.Every/10 {
 		c.note(c.window, c.state.Next, downFor(down))
 	}
 	if c.seal.Ahead > leastJump {
@@ -179,12 +169,11 @@ func (c *commit) markPushback() {
 	var refusing time.Duration
 	var refused int64
 	var why string
-	for _, k := range c.snap.Positions {
-		answering := position.Period{From: k.Since, To: min(k.Time, k.Since+int64(Silence))}
-		part, whole := answering.Overlap(position.Period{From: c.window, To: c.state.Next}), answering.Overlap(answering)
-		// There is always a log position just past a window's end. So a very short overlap with one that refused data
-		// does not count.
-		if (k.Pushback != "" || k.Refused > 0) && part > min(position.Every, whole)/3 {
+	for _, k := range c.snap.Cuts {
+		answering := cut.Period{From: k.Since, To: min(k.Time, k.Since+int64(Silence))}
+		part, whole := answering.Overlap(cut.Period{From: c.window, To: c.state.Next}), answering.Overlap(answering)
+		// A cut comes just past each window's end, so a sliver of one does not count.
+		if (k.Pushback != "" || k.Refused > 0) && part > min(cut.Every, whole)/3 {
 			refusing, why = refusing+part, cmp.Or(why, k.Refusal())
 			refused += int64(math.Round(float64(k.Refused) * float64(part) / float64(whole)))
 		}
@@ -196,19 +185,19 @@ func (c *commit) markPushback() {
 }
 
 // markLosses marks every window in which lost data could have counted, as it may have held late spans and early ones.
-func (c *commit) markLosses(deferred []int64) {
+func (c *commit) markLosses(aside []int64) {
 	const lost = "acknowledged data may have been lost with the nodes that held it"
 	arrivedBetween := func(from, to int64, reason string) { c.note(from-int64(span.MaxLate), to+int64(span.MaxEarly), reason) }
-	for _, since := range deferred {
+	for _, since := range aside {
 		arrivedBetween(since, c.seal.Time, lost)
 	}
-	for _, u := range c.seal.UnknownLength {
+	for _, u := range c.seal.Unsure {
 		if u.Lost {
 			arrivedBetween(u.Since, c.seal.Time, lost)
 		}
 	}
-	offsets := c.snap.Offsets(len(c.snap.Positions))
-	maps.DeleteFunc(c.state.Skipped, func(id segment.ID, skip position.UnreadRange) bool {
+	offsets := c.snap.Offsets(len(c.snap.Cuts))
+	maps.DeleteFunc(c.state.Skipped, func(id segment.ID, skip cut.Skip) bool {
 		_, exists := offsets[id]
 		if !exists {
 			arrivedBetween(skip.Since, c.seal.Time, lost)
@@ -226,20 +215,20 @@ func (c *commit) markLosses(deferred []int64) {
 }
 
 // fingerprints returns the window's record, with the files that its shards have staged.
-func (c *commit) fingerprints() position.Fingerprints {
+func (c *commit) fingerprints() cut.Fingerprints {
 	added := c.added
 	for i, r := range c.results {
 		if r.Fingerprints != nil {
-			added.Files = append(added.Files, position.FingerprintFile{File: *r.Fingerprints, Partitions: c.snap.State.Assignments[i].Partitions})
+			added.Files = append(added.Files, cut.FingerprintFile{File: *r.Fingerprints, Partitions: c.snap.State.Tenures[i].Partitions})
 		}
 	}
 	return added
 }
 
-// ops returns the writes of the commit, except the spool's. Those that it must have are at most three for each
-// assignment. Deletions of old fingerprints fill what room the transaction has left.
+// ops returns the writes of the commit, all but the spool's. Those that cannot wait are three for
+// each tenure at most. Fingerprints are deleted as far as there is room.
 func (c *commit) ops() []coord.Op {
-	ops := slices.Concat([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.deferredOps, c.consumedOps)
+	ops := append([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.asideOps...)
 	for _, r := range c.results {
 		if r.Fingerprints != nil {
 			ops = append(ops, r.Stored.Op())

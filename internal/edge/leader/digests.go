@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -23,7 +23,7 @@ func (l *leader) stageDigests(ctx context.Context, c *commit) ([]coord.Op, error
 	if lists == nil {
 		return nil, nil
 	}
-	d, name := &position.Digests{Window: c.window, Accepting: c.seal.Accepting}, fmt.Sprintf("%s%d-%s", position.DigestsDir, c.window/1e9, rand.Text()[:8])
+	d, name := &cut.Digests{Window: c.window, Accepting: c.seal.Accepting}, fmt.Sprintf("digests/%d-%s", c.window/1e9, rand.Text()[:8])
 	var data []byte
 	if err := background.With(ctx, background.Due, func() { data, d.File = dedup.EncodeDigests(name, lists...) }); err != nil {
 		return nil, err
@@ -35,9 +35,8 @@ func (l *leader) stageDigests(ctx context.Context, c *commit) ([]coord.Op, error
 	return []coord.Op{ref.Op(), d.Put()}, nil
 }
 
-// forgetDigests returns the deletion of the digests that expire with this commit. Digests have their own share of the
-// disks, within which they stay for two days. If they outgrow it, and all old fingerprints are gone already, the region
-// deletes some and relies on the center's copy. So digests never stop intake.
+// forgetDigests returns the removal of the digests that go with this commit. They stay for two days, however full the disks are,
+// as long as they fit in their own room. Beyond that they give way after all old fingerprints, so that they never stop intake.
 func (c *commit) forgetDigests(room int64) (ops []coord.Op) {
 	const mostAtOnce = 16
 	crowded := c.snap.Last().Crowded
@@ -45,21 +44,9 @@ func (c *commit) forgetDigests(room int64) (ops []coord.Op) {
 		crowded -= f.Bytes()
 	}
 	all, bytes := c.snap.Digests, min(crowded, c.snap.DigestBytes()-room)
-	for i, d := range all {
-		switch {
-		case len(ops) >= 2*mostAtOnce:
-			return ops
-		case len(all)-i > mostFiles || c.replay[0].Accepting-d.Accepting > position.LongestMemory:
-			ops = append(ops, d.Delete())
-		case bytes > 0 && !d.AtCenter:
-			left := *d
-			left.AtCenter = true
-			ops = append(ops, left.Put())
-		default:
-			continue
-		}
-		if !d.AtCenter {
-			ops, bytes = append(ops, store.DeleteOp(d.File.Name)), bytes-d.File.Size
+	for i, d := range all[:min(len(all), mostAtOnce)] {
+		if bytes > 0 || len(all)-i > mostFiles || c.replay[0].Accepting-d.Accepting > cut.LongestMemory {
+			ops, bytes = append(ops, d.Delete(), store.DeleteOp(d.File.Name)), bytes-d.File.Size
 		}
 	}
 	return ops

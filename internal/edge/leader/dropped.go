@@ -3,18 +3,18 @@ package leader
 import (
 	"slices"
 
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 )
 
-// droppedAtIntake returns the keys that intake dropped from all that the next model can hold: the log positions, and the deferred records.
-func droppedAtIntake(snap *position.Snapshot) []string {
+// droppedAtIntake returns the keys that intake dropped from all that the next model can hold: the cuts, and the records set aside.
+func droppedAtIntake(snap *cut.Snapshot) []string {
 	var lists [][]string
-	for _, c := range snap.Positions {
+	for _, c := range snap.Cuts {
 		if len(c.Ranges) > 0 {
 			lists = append(lists, c.Dropped)
 		}
 	}
-	for _, f := range snap.State.Deferred {
+	for _, f := range snap.State.Aside {
 		lists = append(lists, f.Dropped)
 	}
 	return common(lists)

@@ -4,25 +4,23 @@ import (
 	"slices"
 	"testing"
 
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 )
 
 func TestAModelLacksOnlyTheKeysThatAllItsSourcesLack(t *testing.T) {
-	with := func(keys ...string) *position.Position {
-		return &position.Position{Ranges: []position.Range{{}}, Dropped: keys}
-	}
+	with := func(keys ...string) *cut.Cut { return &cut.Cut{Ranges: []cut.Range{{}}, Dropped: keys} }
 	for i, c := range []struct {
-		positions []*position.Position
-		deferred  []position.Deferred
-		want      []string
+		cuts  []*cut.Cut
+		aside []cut.Aside
+		want  []string
 	}{
-		{[]*position.Position{with("a", "b"), {}, with("b", "c")}, nil, []string{"b"}},
-		{[]*position.Position{with(), with("a")}, nil, nil},
-		{[]*position.Position{with("a")}, []position.Deferred{{}}, nil},
-		{[]*position.Position{{}}, []position.Deferred{{Dropped: []string{"a"}}}, []string{"a"}},
-		{[]*position.Position{{}}, nil, nil},
+		{[]*cut.Cut{with("a", "b"), {}, with("b", "c")}, nil, []string{"b"}},
+		{[]*cut.Cut{with(), with("a")}, nil, nil},
+		{[]*cut.Cut{with("a")}, []cut.Aside{{}}, nil},
+		{[]*cut.Cut{{}}, []cut.Aside{{Dropped: []string{"a"}}}, []string{"a"}},
+		{[]*cut.Cut{{}}, nil, nil},
 	} {
-		if got := droppedAtIntake(&position.Snapshot{Positions: c.positions, State: &position.State{Deferred: c.deferred}}); !slices.Equal(got, c.want) {
+		if got := droppedAtIntake(&cut.Snapshot{Cuts: c.cuts, State: &cut.State{Aside: c.aside}}); !slices.Equal(got, c.want) {
 			t.Errorf("case %d: %q", i, got)
 		}
 	}

@@ -1,20 +1,8 @@
-// Package leader is the work that one elected edge does for its whole region. About every second it publishes a log
-// position, which tells the shards how far to read (step.go, publish.go). It gives the partitions to live nodes
-// (assign.go). When a window is sealed, it has the shards' chunks merged, and commits the model (seal.go, commit.go).
+// Package leader is the work that one node does for its region: it makes the
+// cuts, gives partitions to live nodes, and commits each sealed window.
 //
-// # Invariants
-//
-//   - Every write to etcd succeeds only while this node still leads, and while the records from which the write was
-//     computed are unchanged. So a leader that was paused, or whose view lags, can only fail.
-//   - Windows are committed in order. One transaction puts the model in the spool, records its fingerprints and advances
-//     the region's State.
-//   - A segment is deleted only when no shard can need it again, and the models that hold its data have been decoded
-//     (retained.go).
-//
-// # After a crash
-//
-// The next leader needs nothing from this one's memory. It reads the records in etcd, and makes again any commit that had
-// not landed.
+// Every write is fenced and conditional on the records it was computed from, so
+// a leader that was paused, or whose view lags, can only fail.
 package leader
 
 import (
@@ -26,8 +14,8 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/merge"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -41,15 +29,13 @@ const Role = "leader"
 
 // Region is what a leader works with.
 type Region struct {
-	Schedule position.Schedule
+	Schedule cut.Schedule
 	// Budget returns the bytes that the next window's model may take.
 	Budget func() model.Budget
 	// Voters returns how many the region has now.
 	Voters func() int
 	// SpoolFull says why the spool has no room for more data, or returns "".
 	SpoolFull func() string
-	// SpoolLimit returns the bound on one copy of the spool.
-	SpoolLimit func() int64
 	// DiskShort reports whether segments should go as soon as they can.
 	DiskShort func() bool
 	// DigestRoom returns the bytes, counted once, that the digests of requests may keep however full the disks are.
@@ -58,30 +44,27 @@ type Region struct {
 	Cluster  *coord.Cluster
 	Peer     *peer.Node
 	Paths    *Paths
-	View     *position.View
+	View     *cut.View
 	Segments *segment.Node
 	Merge    *merge.Node
 	Spool    *spool.Spool
 	Store    *store.Store
 }
 
-// leader is what a node knows during one term as leader.
+// leader is one term of office.
 type leader struct {
 	Region
-	fence    coord.Cond
-	repairer *segment.Repairer
-	roster   *roster
-	link     model.Link
-	began    time.Time
+	fence  coord.Cond
+	keeper *segment.Keeper
+	roster *roster
+	link   model.Link
+	began  time.Time
 
-	publishing, committing chore
-	first                  firstMerge
-	tookOver               uint64      // the last log position for which takeOver is done
-	quarantined            atomic.Bool // see roster.quarantine
-	finishing              atomic.Bool // see observation
-	noRoom                 atomic.Bool // a window waits for room in the spool
-
-	centerHeard atomic.Pointer[time.Time] // see census
+	cutting, committing chore
+	first               firstMerge
+	tookOver            uint64      // the last cut for which takeOver is done
+	apart               atomic.Bool // see roster.setApart
+	finishing           atomic.Bool // see observation
 }
 
 // Run stands for election, and leads whenever it wins, until ctx ends.
@@ -101,14 +84,14 @@ func Run(ctx context.Context, r Region) {
 		standing, resign := context.WithCancel(ctx)
 		r.Cluster.Lead(standing, Role, func(ctx context.Context, fence coord.Cond) {
 			defer resign()
-			l := &leader{Region: r, fence: fence, repairer: r.Segments.Repairer(fence), began: time.Now()}
+			l := &leader{Region: r, fence: fence, keeper: r.Segments.Keeper(fence), began: time.Now()}
 			l.roster = &roster{cluster: r.Cluster, peer: r.Peer, starts: map[string][]time.Time{}}
 			inOffice.Store(l)
 			defer inOffice.Store(nil)
 			l.run(ctx, &tasks)
 		})
 		resign()
-		clock.Sleep(ctx, position.Every) // leaves the role to others
+		clock.Sleep(ctx, cut.Every) // leaves the role to others
 	}
 }
 
@@ -121,17 +104,17 @@ func (l *leader) run(ctx context.Context, tasks *sync.WaitGroup) {
 	tasks.Go(func() { l.commitWindows(ctx) })
 	tasks.Go(func() {
 		defer stop()
-		l.makePositions(ctx)
+		l.makeCuts(ctx)
 	})
 	if err := l.watch(ctx); err != nil {
 		slog.Error("The leader is "+string(resigned), "error", err)
 	}
 }
 
-// makePositions observes, steps and acts, until ctx ends or the leader resigns.
-func (l *leader) makePositions(ctx context.Context) {
-	for s, wait := (state{phase: publishing}), time.Duration(0); s.phase != resigned && clock.Sleep(ctx, wait); {
-		l.publishing.begin(stuckAfter)
+// makeCuts observes, steps and acts, until ctx ends or the leader resigns.
+func (l *leader) makeCuts(ctx context.Context) {
+	for s, wait := (state{phase: cutting}), time.Duration(0); s.phase != resigned && clock.Sleep(ctx, wait); {
+		l.cutting.begin(stuckAfter)
 		round, cancel := context.WithTimeout(ctx, resignAfter/2)
 		obs := l.observe(round)
 		next, act := step(s, obs)
@@ -139,12 +122,12 @@ func (l *leader) makePositions(ctx context.Context) {
 			next, act = step(s, observation{at: obs.at, err: err})
 		}
 		cancel()
-		l.publishing.end()
-		if next.phase != s.phase && next.phase != publishing && !errors.Is(act.why, errOutdated) && ctx.Err() == nil {
+		l.cutting.end()
+		if next.phase != s.phase && next.phase != cutting && !errors.Is(act.why, errOutdated) && ctx.Err() == nil {
 			slog.Info("The leader is "+string(next.phase), "error", act.why)
 		}
-		if act.position != nil && act.position.Skew != 0 && obs.snap.Last().Skew == 0 {
-			slog.Error("The clocks of most voters have jumped. The region keeps its time until they come back, or the center's clock agrees with them", "by", act.position.Skew)
+		if act.cut != nil && act.cut.Skew != 0 && obs.snap.Last().Skew == 0 {
+			slog.Error("The clocks of most voters have jumped. The region keeps its time until they come back, or the center's clock agrees with them", "by", act.cut.Skew)
 		}
 		s, wait = next, act.next-time.Since(obs.at)
 	}
@@ -157,45 +140,42 @@ var (
 
 func (l *leader) observe(ctx context.Context) observation {
 	obs := observation{at: time.Now(), schedule: l.Schedule, voters: l.Voters()}
-	if obs.snap, obs.err = l.View.Await(ctx, func(*position.Snapshot) bool { return true }); obs.err != nil {
+	if obs.snap, obs.err = l.View.Await(ctx, func(*cut.Snapshot) bool { return true }); obs.err != nil {
 		return obs
 	}
-	// The segments are measured after this, so the log position has all that was acknowledged before its time.
+	// The segments are measured after this, so the cut has all that was acknowledged before its time.
 	obs.at = time.Now()
 	obs.leading = obs.at.Sub(l.began)
-	if obs.sincePosition = obs.leading; !obs.snap.Heard.IsZero() {
-		obs.sincePosition, obs.ownTime, obs.slept = obs.at.Sub(obs.snap.Heard), obs.snap.Now(), l.View.Slept(obs.snap)
+	if obs.sinceCut = obs.leading; !obs.snap.Heard.IsZero() {
+		obs.sinceCut, obs.ownTime, obs.slept = obs.at.Sub(obs.snap.Heard), obs.snap.Now(), l.View.Slept(obs.snap)
 	}
 	if st := obs.snap.State; st != nil {
-		l.repairer.SetHorizon(st.Forgotten)
-		snap := obs.snap
-		l.repairer.SetUnread(func(id segment.ID) (from, since int64) { return unreadOf(snap, id) })
+		l.keeper.SetHorizon(st.Forgotten)
 	}
 	var wg sync.WaitGroup
-	wg.Go(func() { obs.segments, obs.err = l.repairer.Poll(ctx) })
+	wg.Go(func() { obs.segments, obs.err = l.keeper.Poll(ctx) })
 	obs.census = l.roster.poll(ctx, obs.at, obs.snap.Seq())
-	l.quarantined.Store(obs.quarantined)
-	l.centerHeard.Store(new(obs.centerHeard))
+	l.apart.Store(obs.apart)
 	wg.Wait()
-	obs.unlisted = !l.repairer.HeardAll()
+	obs.unlisted = !l.keeper.HeardAll()
 	if snap := l.View.Current(); snap.Last() == obs.snap.Last() { // a window may have been committed meanwhile
 		obs.snap = snap
 	}
-	obs.size, obs.live, obs.pushback = l.Cluster.Size(), len(l.Cluster.Live()), l.pushback()
+	obs.size, obs.live, obs.pushback = l.Cluster.Size(), len(l.Cluster.Live()), l.SpoolFull()
 	obs.confirmed, obs.finishing = l.Spool.Confirmed(), l.finishing.Load()
 	obs.allLive = obs.live == len(l.Cluster.Known())
 	return obs
 }
 
-func (l *leader) act(ctx context.Context, snap *position.Snapshot, act action) error {
+func (l *leader) act(ctx context.Context, snap *cut.Snapshot, act action) error {
 	var conds []coord.Cond
 	var ops []coord.Op
 	if act.owners != nil {
-		slog.Info("Giving partitions to new owners", "tenures", len(act.owners.Assignments))
+		slog.Info("Giving partitions to new owners", "tenures", len(act.owners.Tenures))
 		ops = append(ops, act.owners.Put())
 	}
-	if act.position != nil {
-		conds, ops = append(conds, act.position.Absent()), append(ops, act.position.Put())
+	if act.cut != nil {
+		conds, ops = append(conds, act.cut.Absent()), append(ops, act.cut.Put())
 	}
 	if len(ops) == 0 {
 		return nil
@@ -203,7 +183,7 @@ func (l *leader) act(ctx context.Context, snap *position.Snapshot, act action) e
 	if err := l.write(ctx, snap, conds, ops); err != nil {
 		return err
 	}
-	if err := l.repairer.Drop(ctx, act.drop...); err != nil {
+	if err := l.keeper.Drop(ctx, act.drop...); err != nil {
 		slog.Warn("Committed segments could not be deleted yet", "error", err)
 	}
 	return nil
@@ -211,7 +191,7 @@ func (l *leader) act(ctx context.Context, snap *position.Snapshot, act action) e
 
 // write applies ops if the records are still those of snap, and returns once
 // the view has moved on.
-func (l *leader) write(ctx context.Context, snap *position.Snapshot, conds []coord.Cond, ops []coord.Op) error {
+func (l *leader) write(ctx context.Context, snap *cut.Snapshot, conds []coord.Cond, ops []coord.Op) error {
 	ok, err := l.Cluster.Txn(ctx, append(conds, l.fence, snap.Unchanged()), ops...)
 	if err != nil {
 		return err
@@ -219,6 +199,6 @@ func (l *leader) write(ctx context.Context, snap *position.Snapshot, conds []coo
 	if !ok {
 		return errOutdated
 	}
-	_, err = l.View.Await(ctx, func(s *position.Snapshot) bool { return s != snap })
+	_, err = l.View.Await(ctx, func(s *cut.Snapshot) bool { return s != snap })
 	return err
 }

@@ -32,7 +32,7 @@ func (l *leader) declareLost(ctx context.Context) (lost Lost, err error) {
 		}
 	}
 	for _, id := range l.View.Current().Awaited() {
-		if err := l.repairer.Abandon(ctx, id); err != nil {
+		if err := l.keeper.Abandon(ctx, id); err != nil {
 			return lost, err
 		}
 		lost.Segments = append(lost.Segments, id)

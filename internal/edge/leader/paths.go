@@ -13,9 +13,8 @@ import (
 	"tracefold/internal/node/peer"
 )
 
-// Shards, merge workers and the leader all exchange data, so one bad network path between two nodes holds up the region.
-// While work is late, each node probes its paths to the others. The leader then quarantines a few nodes, so that all
-// paths between the rest work.
+// Shards, owners and the leader all exchange data, so one bad path between two of them holds up the region. While work is
+// late, each node tries its paths to the others. The leader sets apart a few nodes, so that all paths between the rest are sound.
 
 const (
 	echoPath = "/leader/echo"
@@ -25,8 +24,8 @@ const (
 	badTries, keptTries = 3, 5
 	// newTries is how many paths without a failure a node tries at once.
 	newTries = 8
-	// quarantineAfter gives both ends of every bad path the time to report it.
-	quarantineAfter = 2 * tryEvery
+	// apartAfter gives both ends of every bad path the time to report it.
+	apartAfter = 2 * tryEvery
 )
 
 // Paths is what one node knows of its paths to the others. It is safe for concurrent use.
@@ -113,10 +112,9 @@ func (p *Paths) leader() (coord.Member, bool) {
 	return coord.Member{}, false
 }
 
-// toQuarantine returns a small set of sessions such that every bad path has an end in it. bad has the last report of each
-// node that has made one. Most live nodes must have reported, and most must be left. Otherwise the fault is not that of a
-// few nodes, and it returns none.
-func toQuarantine(live []string, bad map[string][]string, leader string) (quarantined []string) {
+// toSetApart returns few sessions that have an end of every bad path. bad has the last report of each node that has made one.
+// It returns none unless most of the live nodes have, and are left, as the fault is then not that of a few.
+func toSetApart(live []string, bad map[string][]string, leader string) (apart []string) {
 	ends := map[string]map[string]bool{}
 	for _, session := range live {
 		ends[session] = map[string]bool{}
@@ -142,13 +140,13 @@ func toQuarantine(live []string, bad map[string][]string, leader string) (quaran
 			return cmp.Or(cmp.Compare(len(ends[a]), len(ends[b])), cmp.Compare(worth(b), worth(a)), cmp.Compare(a, b))
 		})
 		if len(ends[worst]) == 0 {
-			return quarantined
+			return apart
 		}
 		for other := range ends[worst] {
 			delete(ends[other], worst)
 		}
 		delete(ends, worst)
-		quarantined = append(quarantined, worst)
+		apart = append(apart, worst)
 	}
 	return nil
 }

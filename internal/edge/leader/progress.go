@@ -10,24 +10,23 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 )
 
-// A leader can keep its lease and yet get nothing done, for example on a hung disk. So one that makes no progress
-// resigns. The cause may be one that no leader can mend, so each new leader tries for as long as all those before it
-// together.
+// A leader keeps its role by progress, not by its lease. One that is in the way gives the role up.
+// The cause may be one that no leader can mend, so each tries for as long as all before it have.
 const (
-	// stuckAfter is how long a leader may take over a round of publishing, or over its own part of a commit.
+	// stuckAfter is how long a leader may take over a round of cutting, or over its own part of a commit.
 	stuckAfter = 40 * time.Second
 	// outOfReach is how long data may be on live nodes that do not answer the leader.
 	outOfReach = 20 * time.Second
-	// deposeAfter leaves the next leader the time to make a log position before Silence.
+	// deposeAfter leaves the next leader the time to make a cut before Silence.
 	deposeAfter = Silence / 3
 	// mostPatience is the longest that a leader tries, since work is also late after an outage.
 	mostPatience = 3 * stuckAfter
 )
 
-// chore is the deadline of some work that only the leader does. It is safe for concurrent use.
+// chore is work that only the leader does. It is safe for concurrent use.
 type chore struct{ due atomic.Pointer[time.Time] }
 
 // begin sets when the work must be done, unless it has begun already.
@@ -40,41 +39,40 @@ func (c *chore) overdue() bool {
 	return due != nil && time.Now().After(*due)
 }
 
-// watch returns once ctx ends, or else with the reason why another node should lead. It must not block on anything that
-// could also block the work that it watches.
+// watch returns once ctx ends, or else says why another node should lead. It waits for nothing that the chores wait for.
 func (l *leader) watch(ctx context.Context) error {
-	for clock.Sleep(ctx, position.Every) {
+	for clock.Sleep(ctx, cut.Every) {
 		switch {
-		case l.publishing.overdue():
-			return fmt.Errorf("a round of publishing has taken over %s", stuckAfter)
+		case l.cutting.overdue():
+			return fmt.Errorf("a round of cutting has taken over %s", stuckAfter)
 		case l.committing.overdue():
 			return fmt.Errorf("it has failed to commit a sealed window for over %s", stuckAfter)
-		case l.quarantined.Load():
+		case l.apart.Load():
 			return errors.New("its paths to other nodes are bad, and theirs to each other are not")
 		}
 	}
 	return nil
 }
 
-// beginCommit sets the deadline for the leader's own part of committing snap's next window. That leaves out the first
-// wait for the shards, and the merge, which have limits of their own.
-func (l *leader) beginCommit(snap *position.Snapshot) {
+// beginCommit starts the time for the leader's own part of committing the next window of snap: all but
+// the first wait for the shards and the merge, which have limits of their own.
+func (l *leader) beginCommit(snap *cut.Snapshot) {
 	sealed := l.Schedule.End(snap.State.Next) + int64(l.Schedule.Grace)
 	earlier := time.Duration(snap.Last().Time-sealed) - time.Since(l.began) // how long the leaders before had
 	l.committing.begin(min(max(stuckAfter, earlier), mostPatience))
 }
 
-// depose ends the term of a leader that writes no log positions, if this node has a bad path to it and good paths to most
-// others. Such a leader may keep its lease, and yet be unable to get its resignation through to etcd.
+// depose ends the term of any leader that makes no cuts, if this node has a bad path to it and sound ones to
+// most. Such a leader may not get its resignation through to etcd, and yet keep its lease.
 func (r Region) depose(ctx context.Context) {
-	for clock.Sleep(ctx, position.Every) {
+	for clock.Sleep(ctx, cut.Every) {
 		holder, ok := r.Paths.leader()
 		bad := r.Paths.Bad()
 		if !ok || !slices.Contains(bad, holder.Session) || 2*len(bad) >= len(r.Cluster.Live()) || time.Since(r.View.Current().Heard) < deposeAfter {
 			continue
 		}
 		if r.Cluster.Depose(ctx, Role, holder) {
-			slog.Warn("Taking the lead from a node that writes no log positions, and to which the path is bad", "node", holder.Name)
+			slog.Warn("Taking the lead from a node that makes no cuts, and to which the path is bad", "node", holder.Name)
 			clock.Sleep(ctx, resignAfter) // the next has its time
 		}
 	}
@@ -82,8 +80,8 @@ func (r Region) depose(ctx context.Context) {
 
 // cutOff says why another node should lead, if data waits while live nodes do not answer this one.
 // It lets a window that is sealed be committed first, so that commits go on even if no node reaches all.
-func cutOff(obs observation, c *position.Position) error {
-	waits := slices.ContainsFunc(c.UnknownLength, func(u position.UnknownLength) bool {
+func cutOff(obs observation, c *cut.Cut) error {
+	waits := slices.ContainsFunc(c.Unsure, func(u cut.Unsure) bool {
 		age := time.Duration(c.Time - u.Since)
 		return !u.Lost && age >= outOfReach && obs.leading >= max(outOfReach, min(age/2, mostPatience))
 	})

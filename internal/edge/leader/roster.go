@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
@@ -18,32 +18,30 @@ import (
 const (
 	reportPath    = "/leader/report"
 	reportTimeout = 400 * time.Millisecond
-	// A node that holds its lease loses its partitions if for this long it has not answered, or has not heard of the last mostUnheard log positions.
+	// A node that holds its lease loses its partitions if for this long it has not answered, or has not heard of the last mostUnheard cuts.
 	unreachableAfter, mostUnheard = 8 * time.Second, 5
 	// A node that keeps a seal failing gets no partitions for this long.
-	excludeFor = 5 * time.Minute
+	shunFor = 5 * time.Minute
 	// So does one whose shard has been at one step for this long, which is more than a shard waits for any other node.
 	stalledAfter = 40 * time.Second
 	// noLimit is more than any disk has, and can still be multiplied.
 	noLimit = 1 << 50
 )
 
-// Report is what each node tells the leader for every log position.
+// Report is what each node tells the leader for every cut.
 type Report struct {
 	shard.Progress
-	Availability
-	Heard       uint64        `json:"heard"` // the last log position that it knows of
-	Cores       int           `json:"cores"`
-	Refused     int64         `json:"refused"` // requests pushed back since it started
-	Unpublished int64         `json:"uncut"`   // the latest of those, which may be in no log position
-	Load        position.Load `json:"load,omitzero"`
-	Room        int64         `json:"room"`  // the bytes that its disk takes before it pushes back
-	Disk        int64         `json:"disk"`  // those, and the bytes that it holds
-	Taken       int64         `json:"taken"` // spans and profiles since it started, but for known resends
+	Testimony
+	Heard   uint64   `json:"heard"` // the last cut that it knows of
+	Cores   int      `json:"cores"`
+	Refused int64    `json:"refused"` // requests pushed back since it started
+	Uncut   int64    `json:"uncut"`   // the latest of those, which may be in no cut
+	Load    cut.Load `json:"load,omitzero"`
+	Room    int64    `json:"room"`  // the bytes that its disk takes before it pushes back
+	Disk    int64    `json:"disk"`  // those, and the bytes that it holds
+	Taken   int64    `json:"taken"` // spans and profiles since it started, but for known resends
 	// Center is the center's clock, if the node has just heard it.
 	Center int64 `json:"center,omitempty"`
-	// CenterSilent is how long ago that was.
-	CenterSilent time.Duration `json:"center_silent,omitempty"`
 	// BadPaths are the sessions that it cannot exchange data with.
 	BadPaths []string `json:"bad_paths,omitempty"`
 }
@@ -70,36 +68,33 @@ type node struct {
 	report   Report
 	asked    time.Time // for that report
 	since    time.Time // when it last answered, or was first seen
-	inTouch  time.Time // when it last knew of the latest log positions, or was first seen
+	inTouch  time.Time // when it last knew of the latest cuts, or was first seen
 	answered bool      // ever
 	stalls   int       // reports in a row that were past stalledAfter
-	excluded time.Time
+	shunned  time.Time
 	blamed   time.Time // since when it is to be set apart, if it is
 }
 
 // census sums up the nodes' reports. Clocks and ages are as of one moment.
 type census struct {
-	voted          []Availability   // of the voters that answered
+	voted          []Testimony      // of the voters that answered
 	center         int64            // its clock, or 0
-	centerHeard    time.Time        // it has answered since then, if its clock is known
-	stored         []Uptime         // of all nodes
+	stored         []Stretch        // of all nodes
 	limits         map[string]int64 // by name, of the nodes that have set one
-	shed           bool             // some node asks for it
 	lag            time.Duration    // the longest
-	load           position.Load    // the highest
+	load           cut.Load         // the highest
 	room           int64            // the least
 	lack           int64            // the most room that a node lacks, of a third of its disk
 	disk           int64            // the median
 	refused, taken int64            // in this term
 	usable         []string         // the sessions that may keep their partitions
 	silent         int              // how many live nodes have long not answered
-	quarantined    bool             // the leader itself is set apart
+	apart          bool             // the leader itself is set apart
 	workers        []worker
 	failed         []shard.Failure
 }
 
-// poll asks every live node for its report. It sums them up as of the time at, which has just passed, and at which last
-// was the latest log position.
+// poll asks every live node for its report, and sums them up as of a moment just past, at which last was the latest cut.
 func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
@@ -115,41 +110,40 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			if n.Voter {
-				c.voted = append(c.voted, Availability{Clock: report.Clock - int64(time.Since(at)), Steady: report.Steady})
+				c.voted = append(c.voted, Testimony{Clock: report.Clock - int64(time.Since(at)), Steady: report.Steady})
 			}
 			if report.Center != 0 {
-				c.center, c.centerHeard = report.Center-int64(time.Since(at)), asked.Add(-report.CenterSilent)
+				c.center = report.Center - int64(time.Since(at))
 			}
 			if n.answered {
 				r.refused += max(report.Refused-n.report.Refused, 0)
 				r.taken += max(report.Taken-n.report.Taken, 0)
 			} else { // another leader has counted the rest
-				r.refused += report.Unpublished
+				r.refused += report.Uncut
 			}
 			if n.stalls++; report.Stalled < stalledAfter {
 				n.stalls = 0
 			}
 			n.report, n.asked, n.since, n.answered = report, asked, time.Now(), true
-			if report.Heard+mostUnheard >= last { // its shards would else wait for a log position, and report no lag
+			if report.Heard+mostUnheard >= last { // its shards would else wait for a cut, and report no lag
 				n.inTouch = n.since
 			}
 		})
 	}
 	wg.Wait()
-	r.excludeStalled()
-	c.quarantined = r.quarantine()
+	r.shunStalled()
+	c.apart = r.setApart()
 	if c.workers = r.workers(); len(c.workers) == 0 {
-		r.endExclusions()
+		r.pardon()
 		c.workers = r.workers()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var disks []int64
 	for session, n := range r.nodes { // an overloaded node may miss a round, so its last report counts
-		// The report was made at some time between the request and its answer, and a stall can put those far apart. Count
-		// only the uptime that holds in both cases.
+		// It was made between question and answer, which a stall can put far apart. Only what holds either way is evidence.
 		for _, s := range n.report.Stored {
-			c.stored = append(c.stored, Uptime{s.First + at.Sub(n.since), s.Last + at.Sub(n.asked)})
+			c.stored = append(c.stored, Stretch{s.First + at.Sub(n.since), s.Last + at.Sub(n.asked)})
 		}
 		if time.Since(n.since) >= unreachableAfter {
 			c.silent++
@@ -169,7 +163,6 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			if n.report.Limit > 0 {
 				c.limits[n.Name] = n.report.Limit
 			}
-			c.shed = c.shed || n.report.Shed
 			c.lag, c.usable = max(c.lag, n.report.Lag), append(c.usable, session)
 		}
 	}
@@ -192,7 +185,7 @@ func (r *roster) refresh() (list []*node) {
 			n = &node{since: time.Now(), inTouch: time.Now()}
 			r.starts[m.Name] = append(r.starts[m.Name], n.since)
 		}
-		for starts := r.starts; len(starts[m.Name]) > 1 && time.Since(starts[m.Name][1]) > excludeFor; {
+		for starts := r.starts; len(starts[m.Name]) > 1 && time.Since(starts[m.Name][1]) > shunFor; {
 			starts[m.Name] = starts[m.Name][1:]
 		}
 		n.Member, r.nodes[m.Session] = m, n
@@ -213,15 +206,13 @@ func (r *roster) owner(session string) (coord.Member, bool) {
 }
 
 func (n *node) usable() bool {
-	return time.Since(n.inTouch) < unreachableAfter && time.Since(n.excluded) > excludeFor && !n.quarantined()
+	return time.Since(n.inTouch) < unreachableAfter && time.Since(n.shunned) > shunFor && !n.apart()
 }
 
-func (n *node) quarantined() bool {
-	return !n.blamed.IsZero() && time.Since(n.blamed) >= quarantineAfter
-}
+func (n *node) apart() bool { return !n.blamed.IsZero() && time.Since(n.blamed) >= apartAfter }
 
-// quarantine takes their work from the nodes that the bad paths have in common, and reports whether the leader is one.
-func (r *roster) quarantine() bool {
+// setApart takes their work from the nodes that the bad paths have in common, and reports whether the leader is one.
+func (r *roster) setApart() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	self, bad := r.cluster.Self().Session, map[string][]string{}
@@ -230,7 +221,7 @@ func (r *roster) quarantine() bool {
 			bad[session] = n.report.BadPaths
 		}
 	}
-	blamed := toQuarantine(slices.Collect(maps.Keys(r.nodes)), bad, self)
+	blamed := toSetApart(slices.Collect(maps.Keys(r.nodes)), bad, self)
 	for session, n := range r.nodes {
 		if !slices.Contains(blamed, session) {
 			n.blamed = time.Time{}
@@ -239,45 +230,34 @@ func (r *roster) quarantine() bool {
 			slog.Warn("A node has bad paths to others, and will get no work while that lasts", "node", n.Name)
 		}
 	}
-	return r.nodes[self] != nil && r.nodes[self].quarantined()
+	return r.nodes[self] != nil && r.nodes[self].apart()
 }
 
-// workers returns the nodes that can take new work, by name. Draining nodes and dedicated voters
+// workers returns the nodes that can take new work, by name. Draining nodes
 // are among them only if there are no others.
 func (r *roster) workers() []worker {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var ready, spared []worker
+	var ready, draining []worker
 	for _, m := range r.cluster.Live() {
 		n := r.nodes[m.Session]
 		if n == nil || !n.answered || !n.usable() {
 			continue
 		}
-		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Threads, 1), n.report.Busy, max(len(r.starts[m.Name])-1, 0)}); m.Draining || m.Dedicated {
-			spared = append(spared, w)
+		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1), n.report.Busy, max(len(r.starts[m.Name])-1, 0)}); m.Draining {
+			draining = append(draining, w)
 		} else {
 			ready = append(ready, w)
 		}
 	}
 	if len(ready) == 0 {
-		return spared
+		return draining
 	}
 	return ready
 }
 
-// fullStrength returns how many workers there are while no node is away.
-func (r *roster) fullStrength() int {
-	n := r.cluster.Size()
-	for _, m := range r.cluster.Known() {
-		if m.Dedicated {
-			n--
-		}
-	}
-	return n
-}
-
-// excludeStalled excludes the nodes that answer, but whose work is stuck, as on a hung disk.
-func (r *roster) excludeStalled() {
+// shunStalled shuns the nodes that answer, but whose work is stuck, as on a hung disk.
+func (r *roster) shunStalled() {
 	var stalled []coord.Member
 	r.mu.Lock()
 	for _, n := range r.nodes {
@@ -287,25 +267,25 @@ func (r *roster) excludeStalled() {
 	}
 	r.mu.Unlock()
 	for _, m := range stalled {
-		r.exclude(m, errors.New("its shard is stuck"))
+		r.shun(m, errors.New("its shard is stuck"))
 	}
 }
 
-// exclude takes a session's partitions away, for as long as others can have them.
-func (r *roster) exclude(m coord.Member, why error) {
+// shun takes a session's partitions away, for as long as others can have them.
+func (r *roster) shun(m coord.Member, why error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if n := r.nodes[m.Session]; n != nil {
-		slog.Warn("Taking a node's partitions away, if others can have them", "node", m.Name, "for", excludeFor, "error", why)
-		n.excluded = time.Now()
+		slog.Warn("Taking a node's partitions away, if others can have them", "node", m.Name, "for", shunFor, "error", why)
+		n.shunned = time.Now()
 	}
 }
 
-// endExclusions ends all exclusions.
-func (r *roster) endExclusions() {
+// pardon ends all shunning.
+func (r *roster) pardon() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, n := range r.nodes {
-		n.excluded, n.blamed = time.Time{}, time.Time{}
+		n.shunned, n.blamed = time.Time{}, time.Time{}
 	}
 }

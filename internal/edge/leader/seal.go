@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/merge"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -25,9 +24,9 @@ import (
 )
 
 const (
-	// failingOwner is how long a node may fail to deliver an assignment's work before it is replaced.
+	// failingOwner is how long a node may fail to deliver a tenure's work before it is replaced.
 	failingOwner = 20 * time.Second
-	// retryBadWindow is the pause after a window fails even with every service counts-only.
+	// retryBadWindow is the pause after a window fails even with every service plain.
 	retryBadWindow = 30 * time.Second
 )
 
@@ -41,7 +40,7 @@ var commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 func (l *leader) commitWindows(ctx context.Context) {
 	merges := l.Merge.Merges(l.owners)
 	for {
-		snap, err := l.View.Await(ctx, func(s *position.Snapshot) bool {
+		snap, err := l.View.Await(ctx, func(s *cut.Snapshot) bool {
 			return s.State != nil && l.Schedule.Seals(s.Last().Time, s.State.Next)
 		})
 		if err != nil {
@@ -57,7 +56,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 			switch {
 			case errors.Is(err, merge.ErrBadWindow):
 				l.committing.end()
-				err = l.replayCountsOnly(ctx, snap, err)
+				err = l.replayPlain(ctx, snap, err)
 			case errors.Is(err, shard.ErrCheckpoint) && !errors.Is(err, errOutdated) && ctx.Err() == nil:
 				err = l.giveUpCheckpoints(ctx, snap, err)
 			case errors.Is(err, shard.ErrNoRoom) && !errors.Is(err, errOutdated) && !snap.State.NoRoom:
@@ -71,8 +70,8 @@ func (l *leader) commitWindows(ctx context.Context) {
 			if !errors.Is(err, errOutdated) && !errors.Is(err, errWait) && ctx.Err() == nil {
 				slog.Warn("A window could not be committed yet", "window", time.Unix(0, window).UTC(), "error", err)
 			}
-			// With new assignments it goes on at once: the next node may be about to stop.
-			pause, cancel := context.WithTimeout(ctx, position.Every/2)
+			// With new tenures it goes on at once: the next node may be about to stop.
+			pause, cancel := context.WithTimeout(ctx, cut.Every/2)
 			l.awaitChange(pause, snap)
 			if cancel(); ctx.Err() != nil {
 				return
@@ -84,7 +83,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 }
 
 // commitWindow makes one attempt, with the owners of snap.
-func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merges *merge.Merges) error {
+func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *merge.Merges) error {
 	if err := l.takeOver(ctx, snap); err != nil {
 		return err
 	}
@@ -100,13 +99,10 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	}()
 	began := time.Now()
 	var steps progress
-	made, results, err := l.gather(attempt, snap, merges, &steps)
+	defer merges.Release()
+	file, reserve, results, err := l.gather(attempt, snap, merges, &steps)
 	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
-	}
-	w := spool.Window{Merged: &made.Merged, Origin: origin(results)}
-	if err := l.awaitRoom(attempt, snap.State.Next, w); err != nil {
-		return err
 	}
 
 	l.beginCommit(snap)
@@ -114,14 +110,15 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	defer l.finishing.Store(false)
 
 	// The commit waits for the checks. Staging does not.
+	w := spool.Window{Model: file, Reserve: reserve.Head, MoreReserve: reserve.Rest, Origin: origin(results)}
 	for _, r := range results {
 		w.Taken.Add(r.Taken)
 	}
 	var checking errgroup.Group
-	var retained []position.Retained
+	var held []cut.Held
 	var holds bool
 	checking.Go(func() (err error) {
-		if retained, holds, err = l.checkAndRetain(attempt, snap.State, merges, made, w.Taken, results); err == nil {
+		if held, holds, err = l.checkAndHold(attempt, snap.State, merges, w, results); err == nil {
 			l.endMerge(attempt)
 		}
 		return err
@@ -130,13 +127,13 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	if err = cmp.Or(checking.Wait(), err); err != nil {
 		return errors.Join(context.Cause(attempt), err)
 	}
-	if c.state.Retained = retained; holds {
-		c.state.Retained = append(c.state.Retained, c.retained())
+	if c.state.Held = held; holds {
+		c.state.Held = append(c.state.Held, c.held())
 	}
 	if err := l.write(ctx, snap, nil, append(ops, c.ops()...)); err != nil {
 		return err
 	}
-	slog.Info("Committed a window", "window", time.Unix(0, c.window).UTC(), "model_bytes", made.Model.Bytes(), "notes", len(c.marks.Notes),
+	slog.Info("Committed a window", "window", time.Unix(0, c.window).UTC(), "model_bytes", len(file), "notes", len(c.marks.Notes),
 		"sealed_in", steps.sealed, "shards_stored_in", steps.stored, "merged_in", steps.merged, "took", time.Since(began).Round(time.Millisecond))
 	l.awaitChange(ctx, snap)
 	return ctx.Err()
@@ -157,60 +154,57 @@ func origin(results []shard.Result) spool.Origin {
 }
 
 // stageWindow stages a model in the spool and its requests' digests in the store, and returns its commit with the operations that name them.
-func (l *leader) stageWindow(ctx context.Context, snap *position.Snapshot, w spool.Window, results []shard.Result) (*commit, []coord.Op, error) {
+func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Window, results []shard.Result) (*commit, []coord.Op, error) {
 	unproven, err := coord.Unproven(ctx, l.Cluster)
 	if err != nil {
 		return nil, nil, err
 	}
-	summary, err := w.Summary()
+	m, err := model.Open(w.Model)
 	if err != nil {
 		return nil, nil, err
 	}
-	c := newCommit(l.Schedule, snap, results, summary.Windows, unproven)
-	if rebalance(&c.state, l.roster.workers(), l.roster.fullStrength(), snap.Last().Shed || snap.Last().Limit > 0); c.state.Issued > snap.State.Issued {
-		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Assignments), "before", len(snap.State.Assignments))
+	c := newCommit(l.Schedule, snap, results, m.Summary().Windows, unproven)
+	if balance(&c.state, l.roster.workers()); c.state.Issued > snap.State.Issued {
+		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Tenures), "before", len(snap.State.Tenures))
 	}
 	w.Start, w.Marks, w.Dropped = time.Unix(0, c.window).UTC(), c.marks, droppedAtIntake(snap)
-	if w.Receipt, err = l.makeReceipt(ctx, c); err != nil {
-		return nil, nil, err
-	}
 	var staging errgroup.Group
 	var digests []coord.Op
 	staging.Go(func() (err error) { digests, err = l.stageDigests(ctx, c); return err })
 	ops, err := l.Spool.Stage(ctx, w)
-	if err == nil && w.Receipt != nil { // a receipt vouches that the model is safe, so it comes second
-		ops, err = l.stageReceipt(ctx, c, w, ops)
+	if err == nil { // a receipt vouches that the model is safe, so it comes second
+		ops, err = l.stageReceipt(ctx, c, ops)
 	}
 	err = cmp.Or(err, staging.Wait())
-	return c, slices.Concat(ops, digests, c.forgetDigests(l.DigestRoom())), shard.BlameDeferred(err, results...)
+	return c, slices.Concat(ops, digests, c.forgetDigests(l.DigestRoom())), shard.BlameAside(err, results...)
 }
 
 // awaitChange returns once the region's State is no longer that of snap, or ctx ends.
-func (l *leader) awaitChange(ctx context.Context, snap *position.Snapshot) {
-	_, _ = l.View.Await(ctx, func(s *position.Snapshot) bool { return s.StateRev != snap.StateRev })
+func (l *leader) awaitChange(ctx context.Context, snap *cut.Snapshot) {
+	_, _ = l.View.Await(ctx, func(s *cut.Snapshot) bool { return s.StateRev != snap.StateRev })
 }
 
-// replayCountsOnly has the shards make the next window again, with every service counts-only. If they already
+// replayPlain has the shards make the next window again, with every service plain. If they already
 // have, the region keeps the raw data and waits, since no model can be shown to hold it.
-func (l *leader) replayCountsOnly(ctx context.Context, snap *position.Snapshot, cause error) error {
+func (l *leader) replayPlain(ctx context.Context, snap *cut.Snapshot, cause error) error {
 	st := *snap.State
-	if st.CountsOnly != nil && st.CountsOnly.Whole {
+	if st.Plain != nil && st.Plain.Whole {
 		clock.Sleep(ctx, retryBadWindow)
 		return cause
 	}
 	slog.Error("A window will keep only counts and percentiles", "window", time.Unix(0, st.Next).UTC(), "error", cause)
-	st.CountsOnly = &position.CountsOnly{Window: max(st.Next, cmp.Or(st.CountsOnly, new(position.CountsOnly)).Window), Whole: true}
-	reissue(&st, func(position.Assignment) bool { return true })
+	st.Plain = &cut.Plain{Window: max(st.Next, cmp.Or(st.Plain, new(cut.Plain)).Window), Whole: true}
+	reissue(&st, func(cut.Tenure) bool { return true })
 	return errors.Join(errOutdated, l.write(ctx, snap, nil, []coord.Op{st.Put()}))
 }
 
 // owners returns the nodes that can merge. The leader always can, and reaches all shards, which others may not.
-func (l *leader) owners() (list []merge.Worker) {
+func (l *leader) owners() (list []merge.Owner) {
 	for _, w := range l.roster.workers() {
-		list = append(list, merge.Worker{Addr: w.addr, Cores: w.cores})
+		list = append(list, merge.Owner{Addr: w.addr, Cores: w.cores})
 	}
-	if self := l.Cluster.Self().Addr; !slices.ContainsFunc(list, func(o merge.Worker) bool { return o.Addr == self }) {
-		list = append(list, merge.Worker{Addr: self})
+	if self := l.Cluster.Self().Addr; !slices.ContainsFunc(list, func(o merge.Owner) bool { return o.Addr == self }) {
+		list = append(list, merge.Owner{Addr: self})
 	}
 	return list
 }
@@ -218,74 +212,64 @@ func (l *leader) owners() (list []merge.Worker) {
 // progress is when the shards had sealed a window, when their own files were durable, and when the model was made.
 type progress struct{ sealed, stored, merged time.Duration }
 
-// gather returns the next window's model, and the result of each assignment.
-func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *merge.Merges, steps *progress) (made *merge.Made, results []shard.Result, err error) {
+// gather returns the next window's model, its reserve, and the result of each tenure.
+func (l *leader) gather(ctx context.Context, snap *cut.Snapshot, merges *merge.Merges, steps *progress) (file []byte, reserve model.ReserveFile, results []shard.Result, err error) {
 	st, began := snap.State, time.Now()
 	note := func(step *time.Duration) { *step = time.Since(began).Round(time.Millisecond) }
-	list := shard.ChunkList{Window: st.Next}
-	list.Shares, err = askAssignments(ctx, l, snap, func(ref shard.Ref, ctx context.Context, p *peer.Node) (shard.Share, error) {
+	manifest := shard.Manifest{Window: st.Next}
+	manifest.Shares, err = askTenures(ctx, l, snap, func(ref shard.Ref, ctx context.Context, p *peer.Node) (shard.Share, error) {
 		if ref.FromCheckpoint {
-			return shard.ShareOf(snap.Checkpoint(ref.Assignment)), nil
+			return shard.ShareOf(snap.Checkpoint(ref.Tenure)), nil
 		}
 		return ref.AwaitShare(ctx, p)
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, reserve, nil, err
 	}
 	note(&steps.sealed)
 	if err = l.beginMerge(ctx, st.Next, merges); err != nil {
-		return nil, nil, err
+		return nil, reserve, nil, err
 	}
-	target, err := l.Spool.Target(ctx, time.Unix(0, st.Next), droppedAtIntake(snap)...)
-	if err != nil {
-		return nil, nil, err
-	}
-	var noRoom error // which waits for the results, as those may be to blame
 	g, both := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
 		defer note(&steps.stored)
-		results, err = askAssignments(both, l, snap, shard.Ref.AwaitResult)
+		results, err = askTenures(both, l, snap, shard.Ref.AwaitResult)
 		return err
 	})
-	g.Go(func() error {
+	g.Go(func() (err error) {
 		defer note(&steps.merged)
-		err := l.link.Fit(l.Budget(), func(budget model.Budget) (_ *model.Model, err error) {
-			if made, err = merges.Model(both, list, budget, target); err != nil {
-				return nil, err
-			}
-			return merges.Open(context.WithoutCancel(ctx), made) // its names are read after this attempt
+		file, err = l.link.Fit(l.Budget(), func(budget model.Budget) (made []byte, err error) {
+			made, reserve, err = merges.Model(both, manifest, budget)
+			return made, err
 		})
-		if errors.Is(err, merge.ErrNoRoom) {
-			noRoom, err = fmt.Errorf("%w: %w", syscall.ENOSPC, err), nil
-		}
 		return err
 	})
 	err = g.Wait()
-	return made, results, cmp.Or(err, shard.BlameDeferred(noRoom, results...))
+	return file, reserve, results, err
 }
 
-// askAssignments returns each assignment's answer about the next window. It excludes a node that keeps failing.
+// askTenures returns each tenure's answer about the next window. It shuns a node that keeps failing.
 // The leader's own node answers for checkpoints.
-func askAssignments[T any](ctx context.Context, l *leader, snap *position.Snapshot, ask func(shard.Ref, context.Context, *peer.Node) (T, error)) ([]T, error) {
+func askTenures[T any](ctx context.Context, l *leader, snap *cut.Snapshot, ask func(shard.Ref, context.Context, *peer.Node) (T, error)) ([]T, error) {
 	st := snap.State
-	answers := make([]T, len(st.Assignments))
+	answers := make([]T, len(st.Tenures))
 	g, ctx := errgroup.WithContext(ctx)
-	for i, t := range st.Assignments {
+	for i, t := range st.Tenures {
 		g.Go(func() (err error) {
 			m, ok := l.roster.owner(t.Session)
-			stored := t.Session == position.FromCheckpoint && snap.Checkpoint(t.ID) != nil
+			stored := t.Session == cut.FromCheckpoint && snap.Checkpoint(t.ID) != nil
 			if stored {
 				m = l.Cluster.Self()
 			} else if !ok {
 				return errWait
 			}
 			for failing := (time.Time{}); ; {
-				answers[i], err = ask(shard.Ref{Addr: m.Addr, Assignment: t.ID, Window: st.Next, FromCheckpoint: stored}, ctx, l.Peer)
-				if err == nil || stored || errors.Is(err, shard.ErrNoRoom) && !st.NoRoom || !clock.Sleep(ctx, position.Every/4) {
+				answers[i], err = ask(shard.Ref{Addr: m.Addr, Tenure: t.ID, Window: st.Next, FromCheckpoint: stored}, ctx, l.Peer)
+				if err == nil || stored || errors.Is(err, shard.ErrNoRoom) && !st.NoRoom || !clock.Sleep(ctx, cut.Every/4) {
 					return err
 				}
 				if failing = cmp.Or(failing, time.Now()); time.Since(failing) > failingOwner {
-					l.roster.exclude(m, err)
+					l.roster.shun(m, err)
 					return fmt.Errorf("%s: %w", t.Node, err)
 				}
 			}

@@ -4,26 +4,24 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 )
 
-// The region's time is the median of its voters' clocks. A jump of that time cannot be undone, so if the clocks jump, the
-// region goes on by the time that has really passed. Log positions record how far off the clocks are. The region follows
-// a jump only if the center's clock has made it too. See journal/region-time.md.
+// The region's time is the median of its voters' clocks, but it does not jump with them. It goes on by the time that has passed, and
+// the cuts record how far off the clocks are. To make it jump takes two witnesses: the voters and the center. See journal/region-time.md.
 const (
 	// nearClocks is how far apart two clocks may be and say the same time.
 	nearClocks = Silence
-	// sameJump is how near the center's clock must be to the voters' to count as having made their jump. It equals the
-	// promised data age.
+	// sameJump is how far the center's clock may be from the voters', and have made their jump. It is the promised age of data.
 	sameJump = 3 * time.Minute
-	// Once the center's clock has confirmed the region's time, a different reading from it is ignored for vouchFor.
+	// vouchFor is how long the center's word for the region's time outweighs its clock's saying something else.
 	vouchFor = 2 * time.Minute
 )
 
 // timeReading is what the leader makes of the clocks.
 type timeReading struct {
 	now     int64
-	skew    time.Duration // see position.Position, as for vouched
+	skew    time.Duration // see cut.Cut, as for vouched
 	vouched int64
 	// agrees means that the center's clock has made the voters' jump, if only for a moment.
 	agrees bool
@@ -41,19 +39,19 @@ func (obs observation) readTime(voters int64, steady, agreed time.Duration) time
 	if r.vouched < r.now-int64(unbroken) {
 		r.vouched = 0
 	}
-	if center, jump := obs.center, quarantined(voters, r.now); center != 0 {
-		r.agrees = quarantined(center, voters) < min(jump/2, sameJump)
+	if center, jump := obs.center, apart(voters, r.now); center != 0 {
+		r.agrees = apart(center, voters) < min(jump/2, sameJump)
 		switch {
 		case r.agrees && agreed >= max(believeAfter, doubtOf(jump)):
 			r.now = voters
-		case quarantined(center, r.now) <= nearClocks || time.Duration(r.now-r.vouched) > vouchFor:
+		case apart(center, r.now) <= nearClocks || time.Duration(r.now-r.vouched) > vouchFor:
 			r.now = min(max(center, min(r.now, voters)), max(r.now, voters)) // the median of the three
 		}
-		if quarantined(center, r.now) <= nearClocks {
+		if apart(center, r.now) <= nearClocks {
 			r.vouched = r.now
 		}
 	}
-	if off := quarantined(voters, r.now); off <= leastJump || last.Skew == 0 && off <= nearClocks {
+	if off := apart(voters, r.now); off <= leastJump || last.Skew == 0 && off <= nearClocks {
 		return timeReading{now: voters}
 	}
 	if r.skew = time.Duration(voters - r.now); r.vouched == 0 { // all of the skew may be an outage or a sleep
@@ -62,15 +60,15 @@ func (obs observation) readTime(voters int64, steady, agreed time.Duration) time
 	return r
 }
 
-func quarantined(a, b int64) time.Duration { return time.Duration(a - b).Abs() }
+func apart(a, b int64) time.Duration { return time.Duration(a - b).Abs() }
 
-// carried returns the time of the last log position, plus all that this node knows to have passed since.
+// carried returns the time of the last cut, plus all that this node knows to have passed since.
 func (obs observation) carried() int64 {
 	last := obs.snap.Last()
-	return max(last.Time+int64(obs.sincePosition), obs.ownTime) + int64(obs.slept-last.Ahead)
+	return max(last.Time+int64(obs.sinceCut), obs.ownTime) + int64(obs.slept-last.Ahead)
 }
 
-// withoutJump returns what the voters say, less the known skew and less any jump since the last log position.
+// withoutJump returns what the voters say, less the known skew and less any jump since the last cut.
 func (obs observation) withoutJump(voters int64) int64 {
 	skew, carried := obs.snap.Last().Skew, obs.carried()
 	if obs.snap.Heard.IsZero() { // only the voters know how long the region was off
@@ -99,17 +97,17 @@ func (obs observation) expected() int64 {
 // unbroken returns for how long some node has been storing data, with no restart, outage or jump of the clocks.
 func (obs observation) unbroken(steady time.Duration) (longest time.Duration) {
 	for _, s := range obs.stored {
-		if s.Last <= position.LongestPause {
+		if s.Last <= cut.Lapse {
 			longest = max(longest, min(s.First, steady))
 		}
 	}
 	return longest
 }
 
-// record puts r in a log position, and takes from the log position's evidence the time in which the region may have been down.
-func (r timeReading) record(c *position.Position) {
+// record puts r in a cut, and takes from the cut's evidence the time in which the region may have been down.
+func (r timeReading) record(c *cut.Cut) {
 	c.Skew, c.Vouched = r.skew, r.vouched
-	c.Up = slices.DeleteFunc(c.Up, func(p position.Period) bool { return p.To <= r.upFrom })
+	c.Up = slices.DeleteFunc(c.Up, func(p cut.Period) bool { return p.To <= r.upFrom })
 	if len(c.Up) > 0 {
 		c.Up[0].From = max(c.Up[0].From, r.upFrom)
 	}

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/segment"
 )
 
 const (
-	// Silence is how long a node goes on accepting data without seeing a log position.
+	// Silence is how long a node goes on accepting data without seeing a cut.
 	Silence = 15 * time.Second
 	// closeWait is how long a seal waits for a dead writer's segment to be
 	// closed, before the window goes out with that segment unread.
@@ -21,24 +21,22 @@ const (
 	gatherFor = 5 * time.Second
 	// resignAfter this long of failing, in case another node is better connected.
 	resignAfter = 10 * time.Second
-	// If the clocks jump ahead, the region waits for 1/doubtShare of the jump before it believes them. It waits at most
-	// mostDoubt, so that data stays under three minutes old.
+	// A jump ahead is doubted for this part of its length, but not so long that data would be over three minutes old.
 	doubtShare, mostDoubt = 40, 90 * time.Second
-	// A region of more than manyNodes writes log positions half as often, since each costs a request from every node to
-	// every other.
+	// A region of more than manyNodes makes every other cut, as each costs a request from every node to every other.
 	manyNodes = 24
 )
 
-// phase is what a leader is doing. docs/internals/region.md describes its work.
+// phase is what a leader is doing. docs/architecture.md has the diagram.
 type phase string
 
 const (
-	gathering  phase = "gathering nodes for the first log position"
-	publishing phase = "publishing"
-	holding    phase = "holding a seal until a segment is closed"
-	doubting   phase = "waiting to see whether a jump of the clocks lasts"
-	failing    phase = "failing to publish"
-	resigned   phase = "giving up the lead"
+	gathering phase = "gathering nodes for the first cut"
+	cutting   phase = "cutting"
+	holding   phase = "holding a seal until a segment is closed"
+	doubting  phase = "waiting to see whether a jump of the clocks lasts"
+	failing   phase = "failing to cut"
+	resigned  phase = "giving up the lead"
 )
 
 // state is all that a leader remembers between two steps. A successor needs none of it.
@@ -46,7 +44,7 @@ type state struct {
 	phase   phase
 	since   time.Time // in that phase
 	agreed  time.Time // since when the center's clock has made the voters' jump, if it has
-	refused int64     // how many of the observed refusals are in log positions
+	refused int64     // how many of the observed refusals are in cuts
 	taken   int64     // and of the spans and profiles
 }
 
@@ -55,12 +53,12 @@ type observation struct {
 	at  time.Time // on the leader's clock, which only measures how long things take
 	err error     // why nothing else could be observed, or why the last action failed
 
-	schedule      position.Schedule
-	snap          *position.Snapshot
-	leading       time.Duration // for how long
-	sincePosition time.Duration // since the last log position was heard of, or else leading
-	ownTime       int64         // the region's, as this node has carried it on; news of a log position can come late
-	slept         time.Duration // since then, which neither of those counts
+	schedule cut.Schedule
+	snap     *cut.Snapshot
+	leading  time.Duration // for how long
+	sinceCut time.Duration // since the last cut was heard of, or else leading
+	ownTime  int64         // the region's, as this node has carried it on; news of a cut can come late
+	slept    time.Duration // since then, which neither of those counts
 
 	size, voters, live int // how many nodes
 	allLive            bool
@@ -69,20 +67,20 @@ type observation struct {
 	unlisted  bool // some node has yet to say which segments it has
 	pushback  string
 	confirmed time.Time // by the center
-	// finishing means that the next window's model is made, and needs its assignments no more. New owners would undo that.
+	// finishing means that the next window's model is made, and needs its tenures no more. New owners would undo that.
 	finishing bool
 }
 
-// action is what the leader does next. It writes owners and log position in one transaction.
+// action is what the leader does next. It writes owners and cut in one transaction.
 type action struct {
-	owners   *position.State
-	position *position.Position
-	drop     []segment.ID
-	next     time.Duration // from the observation to the next
-	why      error         // of failing or resigning
+	owners *cut.State
+	cut    *cut.Cut
+	drop   []segment.ID
+	next   time.Duration // from the observation to the next
+	why    error         // of failing or resigning
 }
 
-// step makes every decision on log positions and owners. It does no I/O, and reads no clock.
+// step makes every decision on cuts and owners. It does no I/O, and reads no clock.
 // If the action fails, the caller steps again from the same state, with the error.
 func step(s state, obs observation) (state, action) {
 	enter := func(p phase) state {
@@ -91,7 +89,7 @@ func step(s state, obs observation) (state, action) {
 		}
 		return s
 	}
-	act := action{next: position.Every / 4}
+	act := action{next: cut.Every / 4}
 	voters, steady, err := obs.clocks()
 	if err != nil {
 		act.why = err
@@ -110,10 +108,9 @@ func step(s state, obs observation) (state, action) {
 		return enter(doubting), act
 	}
 
-	c := nextPosition(obs, now, steady, obs.refused-s.refused)
+	c := nextCut(obs, now, steady, obs.refused-s.refused)
 	reading.record(c)
-	c.Shed, c.Taken = obs.shed, obs.taken-s.taken
-	c.DiskLimit = nextDiskLimit(obs, cmp.Or(obs.snap.Last(), new(position.Position)), c, c.Taken)
+	c.Pace = nextPace(obs, cmp.Or(obs.snap.Last(), new(cut.Cut)), c, obs.taken-s.taken)
 	if act.why = cutOff(obs, c); act.why != nil {
 		return enter(resigned), act
 	}
@@ -124,13 +121,13 @@ func step(s state, obs observation) (state, action) {
 	case holdsSeal(obs, c) && (s.phase != holding || obs.at.Sub(s.since) < closeWait):
 		return enter(holding), act
 	}
-	// Windows end on whole seconds, so a log position just past one seals soonest.
-	act.next = position.Every - time.Duration(now)%position.Every + position.Every/100
+	// Windows end on whole seconds, so a cut just past one seals soonest.
+	act.next = cut.Every - time.Duration(now)%cut.Every + cut.Every/100
 	if act.owners != nil || !obs.allLive || obs.size <= manyNodes || !canWait(obs.snap.Last(), obs.schedule, c) {
-		act.position, act.drop = c, spent(obs.snap, obs.segments, obs.confirmed)
+		act.cut, act.drop = c, spent(obs.snap, obs.segments, obs.confirmed)
 		s.refused, s.taken = obs.refused, obs.taken
 	}
-	return enter(publishing), act
+	return enter(cutting), act
 }
 
 // clocks returns what the voters' clocks say, and for how long they have been steady.
@@ -145,14 +142,14 @@ func (obs observation) clocks() (now int64, steady time.Duration, err error) {
 	return now, steady, err
 }
 
-// doubtFor returns for how long the clocks must have been steady before the region's time moves to now. That move cannot
-// be undone, so the further ahead now is, the longer the region waits, even though it accepts no data meanwhile.
+// doubtFor returns how long the clocks must have been steady, for the region's time to follow them to now.
+// That cannot be undone, so the further ahead they are, the longer the region would rather be down.
 func doubtFor(obs observation, now int64) time.Duration {
 	last := obs.snap.Last()
 	if last == nil {
 		return 0
 	}
-	return doubtOf(time.Duration(now-last.Time) - obs.sincePosition - obs.slept)
+	return doubtOf(time.Duration(now-last.Time) - obs.sinceCut - obs.slept)
 }
 
 func doubtOf(jump time.Duration) time.Duration { return min(jump/doubtShare, mostDoubt) }
@@ -160,15 +157,15 @@ func doubtOf(jump time.Duration) time.Duration { return min(jump/doubtShare, mos
 var errFewClocks = errors.New("too few voters told the time")
 
 // owners returns the region's State with an owner for every partition, or nil if
-// there is nothing to change yet. If it has no State, c is its first log position.
-func owners(obs observation, c *position.Position) *position.State {
-	st := *cmp.Or(obs.snap.State, &position.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Since + 1), Replay: c.Seq})
+// there is nothing to change yet. If it has no State, c is its first cut.
+func owners(obs observation, c *cut.Cut) *cut.State {
+	st := *cmp.Or(obs.snap.State, &cut.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Since + 1), Replay: c.Seq})
 	keeps := func(session string) bool {
-		return session == position.FromCheckpoint || slices.Contains(obs.usable, session)
+		return session == cut.FromCheckpoint || slices.Contains(obs.usable, session)
 	}
 	// After a power loss the old leases live on for a while, so only an owner that answers shows that the region runs.
 	kept := slices.ContainsFunc(obs.workers, func(w worker) bool {
-		return slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.Session == w.session })
+		return slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.Session == w.session })
 	})
 	unheard := len(obs.workers) < obs.size || obs.snap.State == nil && obs.unlisted
 	if obs.finishing || len(obs.workers) == 0 || !kept && unheard && obs.leading < gatherFor {
@@ -179,14 +176,12 @@ func owners(obs observation, c *position.Position) *position.State {
 	if !replaced && !stood && !adopted {
 		return nil
 	}
-	st.Interrupted = st.Interrupted || adopted && obs.schedule.Seals(c.Time, st.Next) && nodesFail(&st, obs.workers)
-	st.AssignmentLost = st.AssignmentLost || adopted && obs.snap.State != nil
+	st.Interrupted = st.Interrupted || adopted && obs.schedule.Seals(c.Time, st.Next)
 	return &st
 }
 
-// holdsSeal reports whether c should wait. It should if it would seal a window without a dead writer's segment that may
-// be closed in a moment.
-func holdsSeal(obs observation, c *position.Position) bool {
+// holdsSeal reports whether c would seal a window without a segment that may be closed in a moment.
+func holdsSeal(obs observation, c *cut.Cut) bool {
 	schedule, st := obs.schedule, obs.snap.State
 	window := schedule.Of(c.Time-int64(schedule.Grace)) - int64(schedule.Window) // the latest that c can seal
 	if st == nil || window < st.Next || schedule.Seals(c.Since, window) {
@@ -194,20 +189,20 @@ func holdsSeal(obs observation, c *position.Position) bool {
 	}
 	// Holding on until Silence would stop intake, unless that has stopped already.
 	stopped := !c.Proves()
-	if !stopped && time.Duration(c.Time-c.Since) >= Silence-3*position.Every {
+	if !stopped && time.Duration(c.Time-c.Since) >= Silence-3*cut.Every {
 		return false
 	}
-	return slices.ContainsFunc(c.UnknownLength, func(u position.UnknownLength) bool {
+	return slices.ContainsFunc(c.Unsure, func(u cut.Unsure) bool {
 		return !u.Lost && u.Since < schedule.Deadline(window) && (stopped || time.Duration(c.Time-u.Since) < Silence)
 	})
 }
 
-// canWait reports whether c may be left out, so that its data goes into the next log position.
-// Log positions at a window's end, deadline and seal are always made.
-func canWait(last *position.Position, schedule position.Schedule, c *position.Position) bool {
+// canWait reports whether c may be left out, so that its data goes into the next cut.
+// Cuts at a window's end, deadline and seal are always made.
+func canWait(last *cut.Cut, schedule cut.Schedule, c *cut.Cut) bool {
 	passes := func(after time.Duration) bool {
 		return schedule.Of(c.Since-int64(after)) != schedule.Of(c.Time-int64(after))
 	}
-	return time.Duration(c.Time-c.Since) < position.Every*3/2 && !passes(0) && !passes(schedule.Grace/2) && !passes(schedule.Grace) &&
+	return time.Duration(c.Time-c.Since) < cut.Every*3/2 && !passes(0) && !passes(schedule.Grace/2) && !passes(schedule.Grace) &&
 		c.Pushback == last.Pushback && c.Limit == 0 && last.Limit == 0
 }

@@ -14,7 +14,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
@@ -26,15 +26,14 @@ import (
 // So before a commit counts such a segment, the leader takes over the models and the fingerprints that it finds.
 //
 // A fingerprint file alone does not show that its model was ever made. So each commit stores a receipt once the model
-// is safe on the disks, and only the files that a receipt lists are taken over. The model has a copy of its receipt,
-// since a crash may come between the two, and a model that is taken over without its fingerprints would be counted again.
+// is safe on the disks, and only the files that a receipt lists are taken over.
 
 var receiptFormat = codec.Format{Name: "fingerprint receipt", Magic: "TFFR", Version: 1}
 
 // receipt is the label of an empty stored file.
 type receipt struct {
-	Record position.Fingerprints // without its profiles
-	Length time.Duration         // of the window
+	Record cut.Fingerprints // without its profiles
+	Length time.Duration    // of the window
 	Staged time.Time
 	// Sealer sealed the window. Sealers is what the spool's next entry has as Earlier.
 	Sealer  string
@@ -49,7 +48,7 @@ type receipt struct {
 var receiptEncoder, receiptDecoder = codec.Zstd(zstd.SpeedDefault, 1<<16, 16<<20)
 
 func (r *receipt) encode() []byte {
-	text, _ := json.Marshal(r) // it is counts-only data
+	text, _ := json.Marshal(r) // it is plain data
 	return receiptFormat.Wrap(nil, receiptEncoder.EncodeAll(text, nil))
 }
 
@@ -67,12 +66,12 @@ type unlisted struct {
 	Sealed int64 // by when their data had arrived
 }
 
-// makeReceipt returns a commit's receipt, or nil if it has no fingerprints. It sets c.added.Receipt.
-func (l *leader) makeReceipt(ctx context.Context, c *commit) ([]byte, error) {
+// stageReceipt appends the operation that names the receipt of a commit whose model is staged. It sets c.added.Receipt.
+func (l *leader) stageReceipt(ctx context.Context, c *commit, ops []coord.Op) ([]coord.Op, error) {
 	if len(c.fingerprints().Files) == 0 {
-		return nil, nil
+		return ops, nil
 	}
-	c.added.Receipt = fmt.Sprintf("%s%d-receipt-%s", position.FingerprintsDir, c.window/1e9, rand.Text()[:8])
+	c.added.Receipt = fmt.Sprintf("%s%d-receipt-%s", cut.FingerprintsDir, c.window/1e9, rand.Text()[:8])
 	r := receipt{Record: withoutProfiles(c.fingerprints()), Length: c.schedule.Window, Staged: time.Now()}
 	var err error
 	if r.Sealer, r.Sealers, err = l.Spool.Sealers(ctx, time.Unix(0, c.state.Next)); err != nil {
@@ -90,13 +89,7 @@ func (l *leader) makeReceipt(ctx context.Context, c *commit) ([]byte, error) {
 			r.Previous = append(r.Previous, f.Receipt)
 		}
 	}
-	return r.encode(), nil
-}
-
-// stageReceipt appends the operation that names the receipt of a commit whose model is staged.
-// Should the commit never land, the receipt is collected no later than the files of the model's slots.
-func (l *leader) stageReceipt(ctx context.Context, c *commit, w spool.Window, ops []coord.Op) ([]coord.Op, error) {
-	ref, err := l.Store.StageBeside(ctx, c.added.Receipt, w.Receipt, w.Merged.Model.Staged)
+	ref, err := l.Store.StageLabelled(ctx, c.added.Receipt, nil, r.encode())
 	if err != nil {
 		return nil, fmt.Errorf("store the receipt of a window's fingerprints: %w", err)
 	}
@@ -104,7 +97,7 @@ func (l *leader) stageReceipt(ctx context.Context, c *commit, w spool.Window, op
 	return append(ops, ref.Op()), nil
 }
 
-func unlistedOf(schedule position.Schedule, f *position.Fingerprints) unlisted {
+func unlistedOf(schedule cut.Schedule, f *cut.Fingerprints) unlisted {
 	return unlisted{schedule.End(f.Newest), schedule.End(f.Window) + int64(schedule.Grace)}
 }
 
@@ -112,73 +105,49 @@ func (u *unlisted) join(v unlisted) {
 	u.Reach, u.Sealed = max(u.Reach, v.Reach), max(u.Sealed, v.Sealed)
 }
 
-// recovered returns the log positions of snap that have a segment whose record was lost, and the period in which those segments were begun.
-// The region's first log position counts as one, since a region that has lost all of etcd's data may have no segments.
-func recovered(snap *position.Snapshot) (positions []*position.Position, begun position.Period) {
-	begun.From = snap.Last().Time
-	for _, c := range snap.Positions {
+// recovered returns the cuts of snap that have a segment whose record was lost, and when the oldest such segment was begun.
+// The region's first cut counts as one, since a region that has lost all of etcd's data may have no segments.
+func recovered(snap *cut.Snapshot) (cuts []*cut.Cut, since int64) {
+	since = snap.Last().Time
+	for _, c := range snap.Cuts {
 		has := c.Seq == 1
 		for _, r := range c.Ranges {
 			if r.Recovered {
-				has, begun = true, position.Period{From: min(begun.From, r.Since), To: max(begun.To, r.Since+1)}
+				has, since = true, min(since, r.Since)
 			}
 		}
 		if has {
-			positions = append(positions, c)
+			cuts = append(cuts, c)
 		}
 	}
-	return positions, begun
-}
-
-// replayed describes the recovered segments of some log positions.
-func replayed(schedule position.Schedule, positions []*position.Position) (all position.Replayed) {
-	for _, c := range positions {
-		for _, r := range c.Ranges {
-			if r.Recovered {
-				all.Before, all.Writers = schedule.End(schedule.Of(c.Time)), append(all.Writers, r.Writer)
-			}
-		}
-	}
-	slices.Sort(all.Writers)
-	all.Writers = slices.Compact(all.Writers)
-	return all
+	return cuts, since
 }
 
 // takeOver does what must precede the commit of a recovered segment. It returns errOutdated if the shards must then start again.
-func (l *leader) takeOver(ctx context.Context, snap *position.Snapshot) error {
-	positions, begun := recovered(snap)
-	if len(positions) == 0 || positions[len(positions)-1].Seq <= l.tookOver {
+func (l *leader) takeOver(ctx context.Context, snap *cut.Snapshot) error {
+	cuts, since := recovered(snap)
+	if len(cuts) == 0 || cuts[len(cuts)-1].Seq <= l.tookOver {
 		return nil
 	}
 	// A file of any later window is of this region's own attempt at a commit.
-	seq, before := positions[len(positions)-1].Seq, l.Schedule.Of(positions[0].Time-int64(l.Schedule.Grace))
+	seq, before := cuts[len(cuts)-1].Seq, l.Schedule.Of(cuts[0].Time-int64(l.Schedule.Grace))
 	l.beginCommit(snap)
 	conds := []coord.Cond{l.fence, snap.Unchanged()}
+	if err := l.Spool.TakeOver(ctx, time.Unix(0, before), conds); err != nil {
+		return err
+	}
+	orphans, err := l.Store.Orphans(ctx, cut.FingerprintsDir)
+	if err != nil {
+		return err
+	}
 	remembers, err := l.Spool.Remembers(ctx)
 	if err != nil {
 		return err
 	}
-	forgotten := func(r *receipt) bool {
+	h := inherit(l.Schedule, snap, orphans, func(r *receipt) bool {
 		return r.Record.Window < before && !remembers(r.Sealer, time.Unix(0, l.Schedule.End(r.Record.Window)))
-	}
-	orphans, err := l.orphanedFingerprints(ctx, forgotten)
-	if err != nil {
-		return err
-	}
-	if err := l.Spool.TakeOver(ctx, time.Unix(0, before), conds); err != nil {
-		return err
-	}
-	h, st := inherit(l.Schedule, snap, orphans, forgotten), *snap.State
-	if len(h.receipts) > 0 {
-		st.Inherited = position.Period{From: h.other.Sealed, To: max(begun.To, positions[0].Time)}
-	}
-	// A segment that the fingerprints do not cover may have spans that would count twice. The center then has to know.
-	checked := st.Inherited.To != 0 && st.Inherited.From <= begun.From && begun.To <= st.Inherited.To
-	if !checked {
-		st.Replayed = replayed(l.Schedule, positions)
-	}
-	same := st.Replayed.Before == snap.State.Replayed.Before && slices.Equal(st.Replayed.Writers, snap.State.Replayed.Writers)
-	if len(h.receipts) == 0 && same {
+	})
+	if len(h.receipts) == 0 {
 		l.committing.end()
 		l.tookOver = seq
 		return nil
@@ -186,18 +155,20 @@ func (l *leader) takeOver(ctx context.Context, snap *position.Snapshot) error {
 	if ok, err := coord.Split(ctx, l.Cluster, conds, h.records); !ok {
 		return cmp.Or(err, errOutdated)
 	}
+	st := *snap.State
 	if h.other.Reach > st.Forgotten {
-		st.ForgottenFrom = cmp.Or(st.ForgottenGood().From, h.other.Reach-int64(position.LongestMemory+span.MaxLate))
+		st.ForgottenFrom = cmp.Or(st.ForgottenGood().From, h.other.Reach-int64(cut.LongestMemory+span.MaxLate))
 		st.Forgotten = h.other.Reach
 	}
-	reissue(&st, func(position.Assignment) bool { return true })
+	reissue(&st, func(cut.Tenure) bool { return true })
 	if err := l.write(ctx, snap, nil, []coord.Op{st.Put()}); err != nil {
 		return err
 	}
-	if _, err := l.View.Await(ctx, func(s *position.Snapshot) bool { return s.StateRev != snap.StateRev }); err != nil {
+	if _, err := l.View.Await(ctx, func(s *cut.Snapshot) bool { return s.StateRev != snap.StateRev }); err != nil {
 		return err
 	}
-	if checked {
+	// A segment that is older than the fingerprints may have spans that would count twice. The center then has to know.
+	if since >= h.other.Sealed {
 		if err := l.Spool.Inherit(ctx, l.fence, h.sealers); err != nil {
 			return err
 		}
@@ -205,36 +176,12 @@ func (l *leader) takeOver(ctx context.Context, snap *position.Snapshot) error {
 	if ok, err := coord.Split(ctx, l.Cluster, []coord.Cond{l.fence}, h.receipts); !ok {
 		return cmp.Or(err, errOutdated)
 	}
-	slog.Warn("Counting recovered segments", "windows_of_fingerprints_taken_over", len(h.receipts))
+	slog.Warn("Took over fingerprints that had lost their records", "windows", len(h.receipts))
 	l.tookOver = seq
 	return errOutdated
 }
 
-// orphanedFingerprints returns the nameless fingerprint files and receipts. It stores the receipts that only their models have.
-func (l *leader) orphanedFingerprints(ctx context.Context, forgotten func(*receipt) bool) ([]store.Orphan, error) {
-	labels, err := l.Spool.Receipts(ctx)
-	if err != nil {
-		return nil, err
-	}
-	orphans, err := l.Store.Orphans(ctx, position.FingerprintsDir)
-	if err != nil {
-		return nil, err
-	}
-	for _, label := range labels {
-		r := new(receipt)
-		if r.decode(label) != nil || !forgotten(r) || slices.ContainsFunc(orphans, func(o store.Orphan) bool { return o.Name == r.Record.Receipt }) {
-			continue
-		}
-		ref, err := l.Store.StageLabelled(ctx, r.Record.Receipt, nil, label)
-		if err != nil {
-			return nil, fmt.Errorf("store the receipt of a model that has lost its name: %w", err)
-		}
-		orphans = append(orphans, store.Orphan{Ref: ref, Label: label})
-	}
-	return orphans, nil
-}
-
-// heritage is what a region can take over from the commits of which etcd has lost the records.
+// heritage is what a region can take over of the models that it has forgotten.
 type heritage struct {
 	records  [][]coord.Op // each names a window's files
 	receipts [][]coord.Op // these are named last, so that another leader can do it all again
@@ -242,9 +189,9 @@ type heritage struct {
 	sealers  map[string]int64
 }
 
-// inherit finds, among the stored files without a name, the latest receipt that the region has forgotten. It returns what
-// can be taken over from that commit and those before it, back to the duplicate horizon. It does no I/O.
-func inherit(schedule position.Schedule, snap *position.Snapshot, orphans []store.Orphan, forgotten func(*receipt) bool) (h heritage) {
+// inherit works out the heritage of the latest receipt among orphans that the region has forgotten,
+// back to the duplicate horizon. It does no I/O.
+func inherit(schedule cut.Schedule, snap *cut.Snapshot, orphans []store.Orphan, forgotten func(*receipt) bool) (h heritage) {
 	files, receipts := map[string]store.Orphan{}, map[string]*receipt{}
 	var latest *receipt
 	for _, o := range orphans {
@@ -261,15 +208,15 @@ func inherit(schedule position.Schedule, snap *position.Snapshot, orphans []stor
 		return h
 	}
 	named := func(name string) bool {
-		return slices.ContainsFunc(snap.Fingerprints, func(f *position.Fingerprints) bool { return f.Receipt == name })
+		return slices.ContainsFunc(snap.Fingerprints, func(f *cut.Fingerprints) bool { return f.Receipt == name })
 	}
-	absent := func(f position.FingerprintFile) bool { return files[f.Name].Name == "" }
+	absent := func(f cut.FingerprintFile) bool { return files[f.Name].Name == "" }
 	h.sealers = latest.Sealers
 	var whole []*receipt
 	for queue, seen := []*receipt{latest}, map[string]bool{}; len(queue) > 0; queue = queue[1:] {
 		r := queue[0]
 		h.other.join(r.Other)
-		old := time.Duration(latest.Record.Window-r.Record.Window) > position.KeepFingerprints
+		old := time.Duration(latest.Record.Window-r.Record.Window) > cut.KeepFingerprints
 		if old || !named(r.Record.Receipt) && slices.ContainsFunc(r.Record.Files, absent) {
 			h.other.join(r.Earlier)
 			h.other.join(unlistedOf(schedule, &r.Record))
@@ -287,7 +234,7 @@ func inherit(schedule position.Schedule, snap *position.Snapshot, orphans []stor
 	slices.SortFunc(whole, compareReceipts)
 
 	// The records are filed just before the next window's, where no other can be, and begin their horizon anew.
-	window, accepting := snap.State.Next-int64(schedule.Window), snap.Positions[0].Accepting
+	window, accepting := snap.State.Next-int64(schedule.Window), snap.Cuts[0].Accepting
 	if n := len(snap.Fingerprints); n > 0 {
 		window, accepting = max(window, snap.Fingerprints[n-1].Window), max(accepting, snap.Fingerprints[n-1].Accepting)
 	}
@@ -315,14 +262,14 @@ func compareReceipts(a, b *receipt) int {
 
 // tendOrphans deletes this node's nameless fingerprints, once the region has had the time to take them over.
 func (r Region) tendOrphans(ctx context.Context) {
-	if orphans, _ := r.Store.OwnOrphans(ctx, position.FingerprintsDir); len(orphans) == 0 || !clock.Sleep(ctx, spool.TakeOverTime) {
+	if orphans, _ := r.Store.OwnOrphans(ctx, cut.FingerprintsDir); len(orphans) == 0 || !clock.Sleep(ctx, spool.TakeOverTime) {
 		return
 	}
-	heard, err := r.View.Await(ctx, func(s *position.Snapshot) bool { return !s.Heard.IsZero() })
+	heard, err := r.View.Await(ctx, func(s *cut.Snapshot) bool { return !s.Heard.IsZero() })
 	if err == nil {
-		_, err = r.View.Await(ctx, func(s *position.Snapshot) bool { return s.State != nil && s.State.Next > heard.Last().Time })
+		_, err = r.View.Await(ctx, func(s *cut.Snapshot) bool { return s.State != nil && s.State.Next > heard.Last().Time })
 	}
-	if orphans, _ := r.Store.OwnOrphans(ctx, position.FingerprintsDir); err == nil {
+	if orphans, _ := r.Store.OwnOrphans(ctx, cut.FingerprintsDir); err == nil {
 		for _, o := range orphans {
 			r.Store.Abandon(o)
 		}

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"tracefold/internal/base/memory"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
 )
 
 func TestTheSealLeavesOnlyTheLastChunksToFetch(t *testing.T) {
 	run(t, func(r *region) {
-		share := r.assignment(1, 100, 200, 300)
+		share := r.tenure(1, 100, 200, 300)
 		r.want(600, share)
 
 		next := window + int64(time.Minute)
@@ -31,15 +31,15 @@ func TestTheSealLeavesOnlyTheLastChunksToFetch(t *testing.T) {
 			}
 			return more, nil
 		})
-		for _, n := range r.workers {
+		for _, n := range r.owners {
 			for ref, have := range n.expected(next) {
 				n.follow(r.t.Context(), ref, have)
 			}
-			n.release(&position.State{Next: next, Assignments: []position.Assignment{{ID: 1}}})
+			n.release(&cut.State{Next: next, Tenures: []cut.Tenure{{ID: 1}}})
 		}
 
 		clear(r.asked)
-		file, err := r.file(shard.ChunkList{Window: next, Shares: []shard.Share{share}}, model.Budget{})
+		file, _, err := r.merges.Model(r.t.Context(), shard.Manifest{Window: next, Shares: []shard.Share{share}}, model.Budget{})
 		if err != nil || model.Check(file, model.Totals{Spans: 600}, model.Whole) != nil {
 			r.t.Fatal("the model is wrong", err)
 		}
@@ -49,7 +49,7 @@ func TestTheSealLeavesOnlyTheLastChunksToFetch(t *testing.T) {
 				early++
 			}
 		}
-		if early > model.Ranges/8 { // a merge worker that is free may take another's slot
+		if early > model.Ranges/8 { // an owner that is free may take another's slot
 			t.Errorf("%d early chunks were fetched at the seal", early)
 		}
 	})
@@ -57,16 +57,16 @@ func TestTheSealLeavesOnlyTheLastChunksToFetch(t *testing.T) {
 
 func TestShardsThatHangWhileFollowedHoldUpNoMerge(t *testing.T) {
 	run(t, func(r *region) {
-		share, began := r.assignment(1, 100), time.Now()
+		share, began := r.tenure(1, 100), time.Now()
 		r.onChunk = func(id shard.ChunkID) {
-			if id.Assignment > 1 {
+			if id.Tenure > 1 {
 				time.Sleep(10 * time.Minute)
 			}
 		}
 		shard.ServeMore(r.shards, func(context.Context, shard.Ref, shard.Counts) (shard.Counts, error) { return shard.Counts{0: 1}, nil })
-		for _, n := range r.workers {
-			for assignment := range uint64(2 * mostFetches) {
-				go n.follow(r.t.Context(), shard.Ref{Addr: "shards", Assignment: 2 + assignment, Window: window}, shard.Counts{0: 0})
+		for _, n := range r.owners {
+			for tenure := range uint64(2 * mostFetches) {
+				go n.follow(r.t.Context(), shard.Ref{Addr: "shards", Tenure: 2 + tenure, Window: window}, shard.Counts{0: 0})
 			}
 		}
 		time.Sleep(time.Second)
@@ -78,12 +78,12 @@ func TestShardsThatHangWhileFollowedHoldUpNoMerge(t *testing.T) {
 
 func TestAnOwnerWithoutMemoryHoldsNoChunkAndCanStillCoarsen(t *testing.T) {
 	run(t, func(r *region) {
-		for _, n := range r.workers {
+		for _, n := range r.owners {
 			n.memory = memory.NewBudget(0).Open(memory.Merge)
 		}
-		list, last := shard.ChunkList{Window: window, Shares: []shard.Share{r.assignment(1, 500, 500)}}, 1<<30
+		manifest, last := shard.Manifest{Window: window, Shares: []shard.Share{r.tenure(1, 500, 500)}}, 1<<30
 		for _, budget := range []model.Budget{{}, {Soft: 1, Hard: 1}} {
-			file, err := r.file(list, budget)
+			file, _, err := r.merges.Model(r.t.Context(), manifest, budget)
 			if err != nil || model.Check(file, model.Totals{Spans: 1000}, model.Whole) != nil || len(file) >= last {
 				r.t.Fatalf("%+v gives %d bytes after %d: %v", budget, len(file), last, err)
 			}
@@ -91,7 +91,7 @@ func TestAnOwnerWithoutMemoryHoldsNoChunkAndCanStillCoarsen(t *testing.T) {
 				t.Errorf("%d chunks were fetched again for a plan that changes nothing", r.fetchedAgain(1))
 			}
 		}
-		for name, n := range r.workers {
+		for name, n := range r.owners {
 			if len(n.held) > 0 || n.memory.Room() != 0 {
 				t.Errorf("%s holds %d chunks, and has room for %d bytes", name, len(n.held), n.memory.Room())
 			}
@@ -101,35 +101,15 @@ func TestAnOwnerWithoutMemoryHoldsNoChunkAndCanStillCoarsen(t *testing.T) {
 
 func TestAnOwnerOverItsBudgetKeepsNoMergedSlot(t *testing.T) {
 	run(t, func(r *region) {
-		list := shard.ChunkList{Window: window, Shares: []shard.Share{r.assignment(1, 500, 500)}}
-		for _, n := range r.workers {
+		manifest := shard.Manifest{Window: window, Shares: []shard.Share{r.tenure(1, 500, 500)}}
+		for _, n := range r.owners {
 			budget := memory.NewBudget(0)
 			n.memory = budget.Open(memory.Merge)
 			budget.Measure(1)
 		}
-		file, err := r.file(list, model.Budget{})
+		file, _, err := r.merges.Model(r.t.Context(), manifest, model.Budget{})
 		if err != nil || model.Check(file, model.Totals{Spans: 1000}, model.Whole) != nil || r.fetchedAgain(1) == 0 {
 			t.Errorf("%d chunks were fetched again: %v", r.fetchedAgain(1), err)
 		}
 	})
-}
-
-func TestAnOwnerWhoseHeapIsNearlyFullHoldsNoChunk(t *testing.T) {
-	for live, holds := range map[int64]bool{700 << 20: true, 900 << 20: false} {
-		run(t, func(r *region) {
-			for _, n := range r.workers {
-				budget := memory.NewBudget(1 << 30)
-				n.memory = budget.Open(memory.Merge)
-				budget.Measure(live)
-			}
-			r.want(100, r.assignment(1, 100))
-			held := 0
-			for _, n := range r.workers {
-				held += len(n.held)
-			}
-			if held > 0 != holds {
-				t.Errorf("with %d bytes live, the owners hold %d chunks", live, held)
-			}
-		})
-	}
 }

@@ -1,37 +1,23 @@
-// Package merge turns the chunks that all shards have made of a window into the region's one model.
+// Package merge turns the shards' chunks of a window into the region's one model.
+// The leader places the window's slots on owners. Each owner merges exactly the chunks
+// that the manifest names, and offers their costs; one plan shares out the link's
+// budget; then each owner encodes its slots.
 //
-// The leader gives each of the window's slots to a merge worker. The worker merges the slot's chunks, and answers with an
-// offer: the bytes that each service would take at each level of coarsening. From all offers the leader makes a plan that
-// fits the link. Each worker then encodes its slots under that plan, and stages most of the bytes in the store. The
-// leader makes only the model's head, so no node holds a whole model.
-//
-// # Invariants
-//
-//   - A slot is merged from exactly the chunks that the chunk list names, whatever else its worker has fetched.
-//   - A worker reports a file only once two nodes have synced it.
-//   - Nothing counts until the leader's commit names the files.
-//
-// # After a crash
-//
-// What a worker has in memory is only a cache, and any node can merge any slot. So a worker's death costs only the slots
-// that it has not reported.
+// What an owner holds is only a cache. Any node can answer for any slot, so an
+// owner that fails costs no more than its own slots.
 package merge
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"tracefold/internal/base/background"
-	"tracefold/internal/base/codec"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/shard"
-	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
 )
@@ -42,138 +28,118 @@ var ErrBadWindow = peer.Sentinel("merge/bad-window", "the shards' chunks make no
 var errSilent = errors.New("no answer in time")
 
 const (
-	// If no merge worker finishes a slot for firstPatience, the slots in progress are taken from their workers. The time
-	// then doubles, so a merge of any length can end.
+	// firstPatience is how long all owners may finish no slot, before those at work
+	// lose theirs. It doubles each time, so a merge of any length can end.
 	firstPatience = 40 * time.Second
 	watchEvery    = 250 * time.Millisecond
-	// A merge worker merges up to mostThreads slots at a time. Encoding mostly waits for the disks, so it encodes
-	// encodeFactor times as many.
-	mostThreads, encodeFactor = 4, 8
 )
 
-// Worker is a node that can merge slots.
-type Worker struct {
+// Owner is a node that can merge slots.
+type Owner struct {
 	Addr  string
 	Cores int
 }
 
-// Merges makes a region's models, one at a time. A slot stays with its last merge worker, so that
+// Merges makes a region's models, one at a time. A slot stays with its last owner, so that
 // a second attempt finds the first one's work, and the next window the chunks that were fetched ahead.
 type Merges struct {
-	node    *Node
-	workers func() []Worker
+	node   *Node
+	owners func() []Owner
 
 	window    int64
 	patience  time.Duration
-	inherited int // see Inherit
+	inherited int           // see Inherit
+	bodies    *scratch.File // of the last model's slots
 
-	mu             sync.Mutex
-	placed         map[int]string // by slot: the last merge worker to be asked
-	failedAttempts map[int]int    // by slot, in this window
+	mu      sync.Mutex
+	placed  map[int]string // by slot: the last owner to be asked
+	strikes map[int]int    // by slot, in this window
 }
 
-// Merges returns a maker of models. The function workers lists the nodes that are up at the time of each call.
-func (n *Node) Merges(workers func() []Worker) *Merges {
-	return &Merges{node: n, workers: workers, placed: map[int]string{}}
+// Merges returns a maker of models. owners lists the nodes that are up at the time of each call.
+func (n *Node) Merges(owners func() []Owner) *Merges {
+	return &Merges{node: n, owners: owners, placed: map[int]string{}}
 }
 
-// Made is a model and its span index, ready to be spooled.
-type Made struct {
-	spool.Merged
-	heads model.Heads // without their bytes
-}
-
-// Model makes the model of the chunks that a chunk list names, and has its parts staged.
-func (m *Merges) Model(ctx context.Context, list shard.ChunkList, budget model.Budget, to spool.Target) (*Made, error) {
-	began := time.Now()
-	m.turnTo(list.Window)
+// Model returns the file of the chunks that a manifest names, and that of its model.Reserve, which can be read until the next call or Release.
+func (m *Merges) Model(ctx context.Context, manifest shard.Manifest, budget model.Budget) (file []byte, none model.ReserveFile, _ error) {
+	m.Release()
+	m.bodies = m.node.Scratch.NewFile()
+	m.turnTo(manifest.Window)
 	cfg := m.node.cfg
 	cfg.Coarser = coarser(m.inherited)
 	budget.Paths = cfg.MaxPaths()
-	a := &attempt{Merges: m, load: list.Load(), failed: map[string]bool{}}
-	offers, reports, stored := make([][]byte, len(a.load)), make([][]byte, len(a.load)), make([]parts, len(a.load))
+	a := &attempt{Merges: m, load: manifest.Load(), failed: map[string]bool{}}
+	offers, bodies := make([][]byte, len(a.load)), make([]scratch.Piece, len(a.load))
 
 	err := a.spread(ctx, true, func(ctx context.Context, addr string, slot int) (err error) {
-		offers[slot], err = peer.CallBytes(ctx, m.node.peer, addr, offerPath, jobOf(list, slot, m.coarser(slot), to))
+		offers[slot], err = peer.CallBytes(ctx, m.node.peer, addr, offerPath, jobOf(manifest, slot, m.coarser(slot)))
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, none, err
 	}
-	offered := time.Since(began)
-	var plan []byte
-	if err = m.node.compute(ctx, func() (err error) { plan, err = model.Plan(offers, budget); return err }); err != nil {
-		return nil, err
+	plan, err := m.node.compute(ctx, func() ([]byte, error) { return model.Plan(offers, budget) })
+	if err != nil {
+		return nil, none, err
 	}
 	err = a.spread(ctx, false, func(ctx context.Context, addr string, slot int) error {
-		answer, err := peer.CallData(ctx, m.node.peer, addr, encodePath, jobOf(list, slot, m.coarser(slot), to), plan)
-		if err != nil {
-			return err
-		}
-		in := codec.NewReader(answer)
-		reports[slot] = in.Bytes()
-		return json.Unmarshal(in.Take(in.Len()), &stored[slot])
-	})
-	if err != nil {
-		return nil, err
-	}
-	made, encoded := new(Made), time.Since(began)
-	defer func() {
-		slog.Debug("Merged a window", "offered_in", offered, "encoded_in", encoded, "took", time.Since(began), "head_bytes", len(made.Model.Main))
-	}()
-	return made, m.node.compute(ctx, func() error {
-		heads, err := model.AssembleHeads(m.node.cfg, reports)
-		made.heads = model.Heads{Spans: heads.Spans, Samples: heads.Samples}
-		if err = cmp.Or(err, lay(&made.Model, heads.Model, stored), lay(&made.SpanIndex, heads.SpanIndex, stored)); err == nil {
-			made.Model.Hash() // which completes the manifest
+		body, err := peer.CallData(ctx, m.node.peer, addr, encodePath, jobOf(manifest, slot, m.coarser(slot)), plan)
+		if err == nil {
+			bodies[slot] = m.bodies.Put(body)
 		}
 		return err
 	})
-}
-
-// Open opens a model that was just made. It reads the model's parts under ctx, as they are needed.
-func (m *Merges) Open(ctx context.Context, made *Made) (*model.Model, error) {
-	r := spool.NewReader(ctx, m.node.Store, spool.Location{Content: made.Model})
-	opened, err := model.OpenAt(r.Size(), r.ReadAt) // which needs only the head
-	return opened, badWindow(err)
-}
-
-// lay puts together a file's head and the parts that it names.
-func lay(file *spool.Content, head model.Head, stored []parts) error {
-	file.Main = head.Bytes
-	for _, p := range head.Parts {
-		part := stored[p.Slot][p.Kind]
-		if part.Bytes() != p.Bytes {
-			return fmt.Errorf("slot %d has stored %d bytes, and reports %d", p.Slot, part.Bytes(), p.Bytes)
-		}
-		file.Append(part)
+	if err != nil {
+		return nil, none, err
 	}
-	return nil
+	made := new(model.ReserveFile) // which a call that outlives ctx may still write
+	file, err = m.node.compute(ctx, func() (file []byte, err error) {
+		file, *made, err = model.AssemblePieces(m.node.cfg, bodies)
+		return file, err
+	})
+	if err != nil {
+		return nil, none, err
+	}
+	return file, *made, nil
 }
 
-// compute runs some of the model's code when a core is free. That code reads no clock, network or disk, so any failure is
-// due to the window's data.
-func (n *Node) compute(ctx context.Context, fn func() error) error {
+// Release gives up the last model's reserve.
+func (m *Merges) Release() {
+	if m.bodies != nil {
+		m.bodies.Close()
+		m.bodies = nil
+	}
+}
+
+// Check returns ErrBadWindow unless a file holds what the shards took.
+func (m *Merges) Check(ctx context.Context, file []byte, taken model.Totals, depth model.Depth) error {
+	_, err := m.node.compute(ctx, func() ([]byte, error) { return nil, model.Check(file, taken, depth) })
+	return err
+}
+
+// compute runs model code in its turn. That reads no clock or network, and no disk but for scratch data, so any other failure is the window's.
+func (n *Node) compute(ctx context.Context, fn func() ([]byte, error)) ([]byte, error) {
+	var out []byte
 	var failure error
-	err := background.With(ctx, background.Merging, func() { failure = model.Guard(fn) })
-	return cmp.Or(badWindow(failure), err)
-}
-
-func badWindow(cause error) error {
-	if cause == nil {
-		return nil
+	err := background.With(ctx, background.Merging, func() { failure = model.Guard(func() (err error) { out, err = fn(); return err }) })
+	if errors.Is(failure, scratch.ErrLost) {
+		return nil, failure
+	} else if failure != nil {
+		return nil, fmt.Errorf("%w: %s", ErrBadWindow, failure.Error())
 	}
-	return fmt.Errorf("%w: %s", ErrBadWindow, cause.Error())
+	return out, err
 }
 
-// threads lists each worker's address once for each slot that it should merge at a time. That is one for each core, and
-// one more whose chunks are fetched meanwhile, unless too few slots would be left to even out the work. Every worker is
-// listed once before any is listed again.
-func threads(workers []Worker, slots int) (addrs []string) {
-	for thread := range mostThreads {
-		ahead := len(addrs)+len(workers) <= slots/2
-		for _, o := range workers {
-			if thread < max(o.Cores, 1) || thread == o.Cores && ahead {
+// lanes lists each owner once for each slot that it should work on at a time: one
+// a core, and one more to be fetched meanwhile, unless too few slots would be
+// left to even out the owners. Every owner comes before any comes again.
+func lanes(owners []Owner, slots int) (addrs []string) {
+	const most = 4
+	for lane := range most {
+		ahead := len(addrs)+len(owners) <= slots/2
+		for _, o := range owners {
+			if lane < max(o.Cores, 1) || lane == o.Cores && ahead {
 				addrs = append(addrs, o.Addr)
 			}
 		}

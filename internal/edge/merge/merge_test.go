@@ -14,14 +14,10 @@ import (
 	"time"
 
 	"tracefold/internal/base/memory"
-	"tracefold/internal/base/vfs"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/shard"
-	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
-	"tracefold/internal/node/store"
 	"tracefold/internal/span"
 )
 
@@ -32,15 +28,13 @@ func TestMain(m *testing.M) {
 
 const window = int64(1_800_000_000 * time.Second)
 
-// region is three merge workers, and one more node that serves every assignment's chunks.
+// region is three owners, and one more node that serves every tenure's chunks.
 type region struct {
 	t       *testing.T
 	network *peer.Mem
-	workers map[string]*Node
+	owners  map[string]*Node
 	merges  *Merges
 	shards  *peer.Node
-	disks   map[string]*vfs.Mem
-	etcd    *coord.Cluster
 
 	mu      sync.Mutex
 	up      []string
@@ -54,7 +48,7 @@ func run(t *testing.T, test func(*region)) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Hour) // lets the last timers fire
 		defer stop()
-		r := &region{t: t, network: peer.NewMem(), workers: map[string]*Node{}, up: []string{"a", "b", "c"},
+		r := &region{t: t, network: peer.NewMem(), owners: map[string]*Node{}, up: []string{"a", "b", "c"},
 			chunks: map[shard.ChunkID][]byte{}, asked: map[shard.ChunkID]int{}, onChunk: func(shard.ChunkID) {}}
 		defer r.network.Heal()
 		start := func(name string) *peer.Node {
@@ -64,17 +58,12 @@ func run(t *testing.T, test func(*region)) {
 			}
 			return p
 		}
-		group := coord.NewMem(len(r.up))
-		r.disks = map[string]*vfs.Mem{}
 		for _, name := range r.up {
-			n := New(model.Config{}, start(name), memory.NewBudget(1<<30))
-			r.workers[name], r.disks[name], r.etcd = n, vfs.NewMem(), group.Join(ctx, coord.Member{Name: name})
-			n.Store = store.New(r.disks[name], r.etcd, n.peer)
-			go func() { _ = n.Store.Run(ctx) }()
+			r.owners[name] = New(model.Config{}, start(name), memory.NewBudget(1<<30))
 		}
 		r.shards = start("shards")
 		shard.ServeChunks(r.shards, func(_ context.Context, id shard.ChunkID) ([]byte, error) {
-			time.Sleep(10 * time.Millisecond) // so that all merge workers get slots
+			time.Sleep(10 * time.Millisecond) // so that all owners get slots
 			r.onChunk(id)
 			r.mu.Lock()
 			defer r.mu.Unlock()
@@ -84,23 +73,23 @@ func run(t *testing.T, test func(*region)) {
 			}
 			return nil, errors.New("no such chunk")
 		})
-		r.merges = r.workers["a"].Merges(func() (workers []Worker) {
+		r.merges = r.owners["a"].Merges(func() (owners []Owner) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			for _, name := range r.up {
-				workers = append(workers, Worker{Addr: name, Cores: 1})
+				owners = append(owners, Owner{Addr: name, Cores: 1})
 			}
-			return workers
+			return owners
 		})
 		test(r)
 	})
 }
 
-// assignment fits some spans. It makes a chunk in every slot after each number of them.
-func (r *region) assignment(id uint64, spans ...int) shard.Share {
-	share, f := shard.Share{Addr: "shards", Assignment: id, Chunks: make([]int, model.Ranges)}, model.NewFitter(model.Config{})
+// tenure fits some spans. It makes a chunk in every slot after each number of them.
+func (r *region) tenure(id uint64, spans ...int) shard.Share {
+	share, f := shard.Share{Addr: "shards", Tenure: id, Chunks: make([]int, model.Ranges)}, model.NewFitter(model.Config{})
 	keep := func(slot int, data []byte) {
-		r.chunks[shard.ChunkID{Assignment: id, Window: window, Slot: slot, Seq: share.Chunks[slot]}] = data
+		r.chunks[shard.ChunkID{Tenure: id, Window: window, Slot: slot, Seq: share.Chunks[slot]}] = data
 		share.Chunks[slot]++
 	}
 	for seq, n := range spans {
@@ -116,45 +105,26 @@ func (r *region) assignment(id uint64, spans ...int) shard.Share {
 	return share
 }
 
-var target = spool.Target{Region: "r1", Start: time.Unix(0, window), Label: []byte("label")}
-
-func (r *region) make(shares ...shard.Share) (*Made, error) {
-	return r.merges.Model(r.t.Context(), shard.ChunkList{Window: window, Shares: shares}, model.Budget{}, target)
-}
-
-func (r *region) read(c spool.Content) ([]byte, error) {
-	whole := spool.NewReader(r.t.Context(), r.workers["a"].Store, spool.Location{Content: c})
-	return whole.ReadAt(0, whole.Size())
-}
-
-// file makes a model, and returns all of it.
-func (r *region) file(list shard.ChunkList, budget model.Budget) ([]byte, error) {
-	made, err := r.merges.Model(r.t.Context(), list, budget, target)
-	if err != nil {
-		return nil, err
-	}
-	return r.read(made.Model)
-}
-
 func (r *region) model(shares ...shard.Share) ([]byte, error) {
-	return r.file(shard.ChunkList{Window: window, Shares: shares}, model.Budget{})
+	file, _, err := r.merges.Model(r.t.Context(), shard.Manifest{Window: window, Shares: shares}, model.Budget{})
+	return file, err
 }
 
 func (r *region) want(spans uint64, shares ...shard.Share) {
 	r.t.Helper()
-	made, err := r.make(shares...)
+	file, err := r.model(shares...)
 	if err == nil {
-		err = r.merges.Check(r.t.Context(), made, model.Totals{Spans: spans}, model.Whole)
+		err = r.merges.Check(r.t.Context(), file, model.Totals{Spans: spans}, model.Whole)
 	}
 	if err != nil {
 		r.t.Fatal(err)
 	}
 }
 
-// fetchedAgain counts the chunks of an assignment that were fetched more than once.
-func (r *region) fetchedAgain(assignment uint64) (n int) {
+// fetchedAgain counts the chunks of a tenure that were fetched more than once.
+func (r *region) fetchedAgain(tenure uint64) (n int) {
 	for id, requests := range r.asked {
-		if id.Assignment == assignment && requests > 2 {
+		if id.Tenure == tenure && requests > 2 {
 			n++
 		}
 	}
@@ -162,9 +132,9 @@ func (r *region) fetchedAgain(assignment uint64) (n int) {
 }
 
 // The names in capitals are the counterexamples of test/models/commit.pml.
-func TestOwnersEncodeExactlyTheListedChunks(t *testing.T) {
+func TestOwnersEncodeExactlyTheManifest(t *testing.T) {
 	run(t, func(r *region) {
-		kept, zombie, successor := r.assignment(1, 100, 200), r.assignment(2, 1000), r.assignment(3, 400)
+		kept, zombie, successor := r.tenure(1, 100, 200), r.tenure(2, 1000), r.tenure(3, 400)
 		r.onChunk = func(id shard.ChunkID) { // COUNTS: a chunk that is delayed is waited for
 			if id.Seq == 1 && id.Slot%8 == 0 {
 				time.Sleep(time.Second)
@@ -172,26 +142,26 @@ func TestOwnersEncodeExactlyTheListedChunks(t *testing.T) {
 		}
 		r.want(1300, kept, zombie)
 		r.want(1300, kept, zombie) // SET: a repeat counts once
-		// LIST and AGAIN: merge workers still hold the zombie's chunks, and have encoded them.
+		// MANIFEST and AGAIN: owners still hold the zombie's chunks, and have encoded them.
 		// FETCH: one of them has not heard of the successor, and drops its chunks.
 		r.want(700, kept, successor)
-		r.workers["b"].release(&position.State{Next: window, Assignments: []position.Assignment{{ID: 1}, {ID: 2}}})
+		r.owners["b"].release(&cut.State{Next: window, Tenures: []cut.Tenure{{ID: 1}, {ID: 2}}})
 		r.want(700, kept, successor)
 	})
 }
 
 func TestANewTenureCostsOnlyItsOwnChunks(t *testing.T) {
 	run(t, func(r *region) {
-		kept := r.assignment(1, 100)
-		r.want(300, kept, r.assignment(2, 200))
-		r.want(500, kept, r.assignment(3, 400))
-		if n := r.fetchedAgain(1); n > model.Ranges/16 { // a merge worker that is free may take another's slot
+		kept := r.tenure(1, 100)
+		r.want(300, kept, r.tenure(2, 200))
+		r.want(500, kept, r.tenure(3, 400))
+		if n := r.fetchedAgain(1); n > model.Ranges/16 { // an owner that is free may take another's slot
 			t.Errorf("%d chunks were fetched again", n)
 		}
 	})
 }
 
-// KEEP: the shards still have what the merge worker had.
+// KEEP: the shards still have what the owner had.
 func TestAnOwnerThatFailsLosesOnlyItsOwnSlots(t *testing.T) {
 	for name, c := range map[string]struct {
 		noticed bool
@@ -199,12 +169,12 @@ func TestAnOwnerThatFailsLosesOnlyItsOwnSlots(t *testing.T) {
 	}{"its lease ends": {true, 2 * time.Second}, "it keeps its lease": {false, firstPatience + 2*time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(r *region) {
-				share, began, had := r.assignment(1, 500), time.Now(), 0
+				share, began, had := r.tenure(1, 500), time.Now(), 0
 				fail := sync.OnceFunc(func() {
 					r.network.Isolate("c")
-					r.workers["c"].mu.Lock()
-					had = len(r.workers["c"].merged)
-					r.workers["c"].mu.Unlock()
+					r.owners["c"].mu.Lock()
+					had = len(r.owners["c"].merged)
+					r.owners["c"].mu.Unlock()
 					r.mu.Lock()
 					defer r.mu.Unlock()
 					if c.noticed {
@@ -227,7 +197,7 @@ func TestAnOwnerThatFailsLosesOnlyItsOwnSlots(t *testing.T) {
 
 func TestAMergeMayTakeAnyTime(t *testing.T) {
 	run(t, func(r *region) {
-		share, began := r.assignment(1, 100), time.Now()
+		share, began := r.tenure(1, 100), time.Now()
 		r.onChunk = func(shard.ChunkID) { time.Sleep(90 * time.Second) }
 		for try := 0; ; try++ { // as the leader does
 			file, err := r.model(share)
@@ -243,7 +213,7 @@ func TestAMergeMayTakeAnyTime(t *testing.T) {
 
 func TestAMissingChunkIsNotABadWindow(t *testing.T) {
 	run(t, func(r *region) {
-		share, id := r.assignment(1, 100), shard.ChunkID{Assignment: 1, Window: window, Slot: 5}
+		share, id := r.tenure(1, 100), shard.ChunkID{Tenure: 1, Window: window, Slot: 5}
 		delete(r.chunks, id)
 		if _, err := r.model(share); err == nil || errors.Is(err, ErrBadWindow) {
 			t.Errorf("with a chunk missing: %v", err)
@@ -257,8 +227,8 @@ func TestAMissingChunkIsNotABadWindow(t *testing.T) {
 
 func TestAModelThatLacksASpanIsABadWindow(t *testing.T) {
 	run(t, func(r *region) {
-		made, err := r.make(r.assignment(1, 100))
-		if err != nil || !errors.Is(r.merges.Check(r.t.Context(), made, model.Totals{Spans: 101}, model.Whole), ErrBadWindow) {
+		file, err := r.model(r.tenure(1, 100))
+		if err != nil || !errors.Is(r.merges.Check(r.t.Context(), file, model.Totals{Spans: 101}, model.Whole), ErrBadWindow) {
 			t.Error("it passes", err)
 		}
 	})
@@ -266,10 +236,10 @@ func TestAModelThatLacksASpanIsABadWindow(t *testing.T) {
 
 func TestOwnersLetGoAtTheCommit(t *testing.T) {
 	run(t, func(r *region) {
-		r.want(100, r.assignment(1, 100))
-		n := r.workers["b"]
+		r.want(100, r.tenure(1, 100))
+		n := r.owners["b"]
 		held := len(n.held)
-		n.release(&position.State{Next: window + int64(time.Minute), Assignments: []position.Assignment{{ID: 1}}})
+		n.release(&cut.State{Next: window + int64(time.Minute), Tenures: []cut.Tenure{{ID: 1}}})
 		if held == 0 || len(n.held)+len(n.merged) > 0 || n.memory.Room() != n.memory.Allowed() {
 			t.Errorf("of %d chunks, %d are left, with %d slots and room for %d bytes", held, len(n.held), len(n.merged), n.memory.Room())
 		}
@@ -278,15 +248,15 @@ func TestOwnersLetGoAtTheCommit(t *testing.T) {
 
 func TestOnlyTheServicesThatFailAreMadePlain(t *testing.T) {
 	for _, bad := range [][]uint64{{0}, {999}, {3, 700}} {
-		countsOnly, err := culprits(func(countsOnly func(uint64) bool) (err error) {
+		plain, err := culprits(func(plain func(uint64) bool) (err error) {
 			for service := range uint64(1000) {
-				if !countsOnly(service) && slices.Contains(bad, service) {
+				if !plain(service) && slices.Contains(bad, service) {
 					err = errors.New("a fault")
 				}
 			}
 			return err
 		})
-		if got := slices.Sorted(maps.Keys(countsOnly)); err != nil || !slices.Equal(got, bad) {
+		if got := slices.Sorted(maps.Keys(plain)); err != nil || !slices.Equal(got, bad) {
 			t.Errorf("%v fail, and %v are plain: %v", bad, got, err)
 		}
 	}

@@ -20,7 +20,7 @@ var errGone = errors.New("the node is gone")
 type attempt struct {
 	*Merges
 	load    []int           // by slot
-	failed  map[string]bool // the merge workers that get no more slots
+	failed  map[string]bool // the owners that get no more slots
 	failure error           // the first
 
 	todo     []int // the largest first, as the shards seal them, so that no large slot is begun last
@@ -28,9 +28,9 @@ type attempt struct {
 	finished time.Time // the latest slot
 }
 
-// spread runs call for each slot, on some merge worker. Workers take slots as they become free, so a slow one takes
-// fewer. Each begins with the slots that it had before. It takes one from another live worker only if first is set: that
-// is the call which merges the slot, and later calls reuse its work.
+// spread has some owner answer call for each slot. Owners take slots as they become free, so
+// a slow one takes fewer. Each begins with those that it had. It takes others that have a
+// live owner only in the first call for a slot, which is the costly one.
 func (a *attempt) spread(ctx context.Context, first bool, call func(ctx context.Context, addr string, slot int) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	var watching sync.WaitGroup
@@ -39,30 +39,27 @@ func (a *attempt) spread(ctx context.Context, first bool, call func(ctx context.
 	a.todo, a.running, a.finished = model.LargestFirst(a.load), map[int]context.CancelCauseFunc{}, time.Now()
 	watching.Go(func() { a.watch(ctx) })
 
-	// A round leaves only the slots of merge workers that failed in it.
+	// A round leaves only the slots of owners that failed in it.
 	for len(a.todo) > 0 && ctx.Err() == nil {
-		workers := slices.DeleteFunc(a.workers(), func(o Worker) bool { return a.failed[o.Addr] })
-		if len(workers) == 0 {
+		owners := slices.DeleteFunc(a.owners(), func(o Owner) bool { return a.failed[o.Addr] })
+		if len(owners) == 0 {
 			return fmt.Errorf("no node can merge: %w", a.failure)
 		}
-		addrs := threads(workers, len(a.load))
-		if !first {
-			addrs = slices.Repeat(addrs, encodeFactor)
-		}
+		addrs := lanes(owners, len(a.load))
 		var round sync.WaitGroup
 		for _, addr := range addrs {
-			// Here, and not in the goroutine, so that the largest slots go to different merge workers.
+			// Here, and not in the goroutine, so that the largest slots go to different owners.
 			slot, callCtx := a.take(ctx, addr, addrs, first)
 			round.Go(func() {
 				for ; callCtx != nil; slot, callCtx = a.take(ctx, addr, addrs, first) {
 					began := time.Now()
 					err := call(callCtx, addr, slot)
-					if failsAnywhere(err) {
+					if errors.Is(err, ErrBadWindow) || errors.Is(err, shard.ErrCheckpoint) { // no other owner would do better
 						stop(err)
 					} else if err != nil {
 						err = cmp.Or(context.Cause(callCtx), err)
 					}
-					a.finish(slot, err, err != nil && ctx.Err() == nil && isFailedAttempt(err, time.Since(began)))
+					a.finish(slot, err, err != nil && ctx.Err() == nil && isStrike(err, time.Since(began)))
 				}
 			})
 		}
@@ -71,12 +68,7 @@ func (a *attempt) spread(ctx context.Context, first bool, call func(ctx context.
 	return context.Cause(ctx)
 }
 
-// failsAnywhere reports whether no other merge worker would do better.
-func failsAnywhere(err error) bool {
-	return slices.ContainsFunc([]error{ErrBadWindow, shard.ErrCheckpoint, ErrNoRoom, ErrUnread, ErrLost}, func(kind error) bool { return errors.Is(err, kind) })
-}
-
-// take gives a merge worker its next slot, and a context for the call. That is nil if there is none.
+// take gives an owner its next slot, and a context for the call. That is nil if there is none.
 func (a *attempt) take(ctx context.Context, addr string, live []string, steal bool) (int, context.Context) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -86,8 +78,8 @@ func (a *attempt) take(ctx context.Context, addr string, live []string, steal bo
 	i := slices.IndexFunc(a.todo, func(slot int) bool { return a.placed[slot] == addr })
 	if i < 0 {
 		i = slices.IndexFunc(a.todo, func(slot int) bool {
-			worker := a.placed[slot]
-			return a.failed[worker] || !slices.Contains(live, worker)
+			owner := a.placed[slot]
+			return a.failed[owner] || !slices.Contains(live, owner)
 		})
 	}
 	if i < 0 && steal {
@@ -102,26 +94,26 @@ func (a *attempt) take(ctx context.Context, addr string, live []string, steal bo
 	return slot, ctx
 }
 
-func (a *attempt) finish(slot int, err error, failedAttempt bool) {
+func (a *attempt) finish(slot int, err error, strike bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if failedAttempt {
-		a.failedAttempts[slot]++
+	if strike {
+		a.strikes[slot]++
 	}
 	a.running[slot](nil)
 	delete(a.running, slot)
-	if worker := a.placed[slot]; err != nil {
-		a.failed[worker], a.todo = true, append(a.todo, slot)
-		a.failure = cmp.Or(a.failure, fmt.Errorf("%s: %w", worker, err))
+	if owner := a.placed[slot]; err != nil {
+		a.failed[owner], a.todo = true, append(a.todo, slot)
+		a.failure = cmp.Or(a.failure, fmt.Errorf("%s: %w", owner, err))
 	} else {
 		a.finished = time.Now()
 	}
 }
 
-// watch ends the calls to merge workers that are gone, and all calls once patience is out.
+// watch ends the calls to owners that are gone, and all calls once patience is out.
 func (a *attempt) watch(ctx context.Context) {
 	for clock.Sleep(ctx, watchEvery) {
-		workers := a.workers()
+		owners := a.owners()
 		a.mu.Lock()
 		silent := time.Since(a.finished) > a.patience
 		if silent {
@@ -130,7 +122,7 @@ func (a *attempt) watch(ctx context.Context) {
 		for slot, cancel := range a.running {
 			if silent {
 				cancel(errSilent)
-			} else if !slices.ContainsFunc(workers, func(o Worker) bool { return o.Addr == a.placed[slot] }) {
+			} else if !slices.ContainsFunc(owners, func(o Owner) bool { return o.Addr == a.placed[slot] }) {
 				cancel(errGone)
 			}
 		}

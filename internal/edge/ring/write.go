@@ -1,7 +1,6 @@
 package ring
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/span/exact"
-	"tracefold/internal/span/record"
 )
 
 var errNoRoom = errors.New("its disk was nearly full")
@@ -38,27 +36,25 @@ func (r *Ring) flush() {
 	if q.overflowed {
 		r.breakOff()
 	}
-	r.spare = queue{records: q.records[:0], keys: q.keys[:0], terms: q.terms[:0], requests: q.requests[:0]}
+	r.spare = queue{records: q.records[:0], keys: q.keys[:0], requests: q.requests[:0]}
 	if cap(q.records) > 8*flushBytes {
 		r.spare = queue{}
 	}
 	since, _ := r.Reach()
-	r.size.Store(r.bytes())
-	ringBytes.Set(float64(r.size.Load()))
+	ringBytes.Set(float64(r.bytes()))
 	ringReach.Set(time.Since(time.Unix(0, since)).Seconds())
 }
 
 // write puts the first of requests, which starts at start, and as many more as
 // suit one write into the open file. It returns how many it dealt with.
 func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
-	fileBytes := min(r.limit/leastFiles, maxFileBytes, cmp.Or(r.cfg.FileBytes, maxFileBytes))
+	fileBytes := r.cfg.Bytes / files
 	for n = 1; n < len(requests) && int64(requests[n-1].record-start.record) < min(fileBytes, 2*flushBytes); {
 		n++
 	}
 	end := requests[n-1]
 	out, first, last := q.records[start.record:end.record], requests[0].arrival, end.arrival
-	terms := termIndex{requests: n, entries: end.terms - start.terms}
-	f, err := r.writable(int64(len(out)+vfs.Block+entryBytes*(end.keys-start.keys)+indexOverhead)+terms.bytes(), first)
+	f, err := r.writable(int64(len(out)+vfs.Block+entryBytes*(end.keys-start.keys)+indexOverhead), first)
 	if err == nil {
 		copy(f.out.Extend(len(out)), out)
 		err = f.out.Flush(nil)
@@ -72,13 +68,12 @@ func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
 	}
 	at := start
 	for _, next := range requests[:n] {
-		f.index(q.keys[at.keys:next.keys], q.terms[at.terms:next.terms], next.summary, f.size+int64(at.record-start.record))
+		f.index(q.keys[at.keys:next.keys], f.size+int64(at.record-start.record))
 		at = next
 	}
 	f.size += int64(len(out))
 	f.last = max(f.last, last)
-	if f.bytes() >= fileBytes || f.terms.entries >= maxFileTerms || f.terms.requests >= maxFileRequests {
-		r.terms = f.terms.entries
+	if f.bytes() >= fileBytes {
 		f.seal(r.fs)
 	}
 	return n
@@ -95,8 +90,8 @@ func (r *Ring) breakOff() {
 
 // writable returns the open file, once there is room for need more bytes.
 func (r *Ring) writable(need, now int64) (*file, error) {
-	if need > r.limit/2 {
-		return nil, fmt.Errorf("they were too large for its ring of %d bytes", r.limit)
+	if need > r.cfg.Bytes/2 {
+		return nil, fmt.Errorf("they were too large for its ring of %d bytes", r.cfg.Bytes)
 	}
 	if !r.makeRoom(need) {
 		return nil, errNoRoom
@@ -107,7 +102,6 @@ func (r *Ring) writable(need, now int64) (*file, error) {
 	f, err := createFile(r.fs, r.next, now)
 	r.next++
 	if err == nil {
-		f.terms.terms = make([]record.Term, 0, r.terms+r.terms/8) // growing would copy it several times
 		r.files = append(r.files, f)
 	}
 	return f, err
@@ -129,19 +123,11 @@ func (r *Ring) bytes() (n int64) {
 
 // makeRoom deletes the oldest files until need more bytes fit, and reports whether they do.
 func (r *Ring) makeRoom(need int64) bool {
-	used := r.bytes()
-	free, total, err := r.fs.Space()
-	if r.limit = r.cfg.Bytes; r.cfg.Spare != nil && err == nil {
-		r.limit = max(r.limit, min(r.limit+r.cfg.Spare(), used+free-total/4))
-	}
-	if r.cfg.Promised != nil {
-		free -= r.cfg.Promised()
-	}
-	excess := used + need - r.limit
-	if err == nil {
+	excess := r.bytes() + need - r.cfg.Bytes
+	if free, _, err := r.fs.Space(); err == nil {
 		excess = max(excess, r.cfg.KeepFree+need-free)
 	}
-	for excess > 0 && len(r.files) > 0 || len(r.files) > maxFiles {
+	for excess > 0 && len(r.files) > 0 {
 		f := r.files[0]
 		size := f.bytes()
 		if err := f.remove(r.fs); err != nil {
@@ -160,11 +146,11 @@ func (r *Ring) makeRoom(need int64) bool {
 func (r *Ring) load(ctx context.Context) {
 	r.disk.Lock()
 	defer r.disk.Unlock()
-	var gaps []exact.Gap
+	var lapses []exact.Lapse
 	follows := uint64(math.MaxUint64) // the number that would leave no gap
 	gap := func(to int64) {
 		if n := len(r.files); n > 0 {
-			gaps = append(gaps, exact.Gap{From: r.files[n-1].last, To: to})
+			lapses = append(lapses, exact.Lapse{From: r.files[n-1].last, To: to})
 		}
 	}
 	for _, number := range listFiles(r.fs) {
@@ -188,8 +174,6 @@ func (r *Ring) load(ctx context.Context) {
 			continue
 		case !sealed:
 			f.seal(r.fs)
-		default:
-			f.readTerms(r.fs)
 		}
 		if number != follows {
 			gap(f.first)
@@ -206,7 +190,7 @@ func (r *Ring) load(ctx context.Context) {
 	if len(r.files) > 0 {
 		r.since = min(r.since, r.files[0].first-1)
 	}
-	for _, l := range gaps {
+	for _, l := range lapses {
 		r.note(l.From, l.To, "restarted, and may have lost some requests")
 	}
 }

@@ -57,7 +57,7 @@ func (n *Node) survey(ctx context.Context) (records []record, members []coord.Me
 		return nil, nil, err
 	}
 	for _, e := range entries {
-		if r, err := parseRecord(e); err == nil { // the Repairer reports any other
+		if r, err := parseRecord(e); err == nil { // the Keeper reports any other
 			records = append(records, r)
 		}
 	}
@@ -66,7 +66,7 @@ func (n *Node) survey(ctx context.Context) (records []record, members []coord.Me
 }
 
 // canGainCopy reports whether the segment has fewer live holders than there could be,
-// and the Repairer can mend that without a node that is away.
+// and the Keeper can mend that without a node that is away.
 func (r record) canGainCopy(members []coord.Member) bool {
 	var live, away, room int
 	for _, m := range members {
@@ -83,7 +83,7 @@ func (r record) canGainCopy(members []coord.Member) bool {
 		return false
 	}
 	if r.Closed {
-		return r.Length > 0 && !r.Ruined && !r.Spent
+		return r.Length > 0 && !r.Ruined
 	}
 	return away == 0 || live >= r.quorum()
 }

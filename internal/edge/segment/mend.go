@@ -23,13 +23,13 @@ const (
 var errAwaited = errors.New("too few of its holders answer")
 
 // mend is one attempt to close or repair a segment. It works on a snapshot,
-// outside the Repairer's lock.
+// outside the Keeper's lock.
 type mend struct {
 	*env
 	fence coord.Cond
 	record
 	id       ID
-	reported int64                // the most that this Repairer has called its Length
+	reported int64                // the most that this Keeper has called its Length
 	present  []coord.Member       // holders that answer
 	copies   map[string]copyState // theirs
 	gone     []string             // holders that will never answer
@@ -37,13 +37,10 @@ type mend struct {
 	strays   []coord.Member       // those of the others that have one
 	unheard  bool                 // a stray has not answered
 	least    int                  // copies without which it cannot be closed
-	// witnesses is how many nodes must answer before a segment that has lost its record is closed. Any node may have been
-	// a holder, so the longest copy is sure to have all that was acknowledged only if the others are too few for a quorum.
-	witnesses int
 }
 
 // tend starts to close or repair t, if that is due.
-func (k *Repairer) tend(t *tracked) {
+func (k *Keeper) tend(t *tracked) {
 	if t.busy || k.clock < t.retry {
 		return
 	}
@@ -58,7 +55,7 @@ func (k *Repairer) tend(t *tracked) {
 
 // orphaned reports whether t's writer has finished with it, restarted or fallen
 // silent. A mistake is safe: a fenced writer moves to another segment.
-func (k *Repairer) orphaned(t *tracked) bool {
+func (k *Keeper) orphaned(t *tracked) bool {
 	writer := k.node(t.Node)
 	_, writing := writer.Writing[t.id]
 	return t.Fenced || t.Abandoned || k.reachable(writer, t) && !writing ||
@@ -67,7 +64,7 @@ func (k *Repairer) orphaned(t *tracked) bool {
 
 // needsRepair reports whether a closed segment has a bad copy, is beyond help,
 // or is short of a copy that some node could take.
-func (k *Repairer) needsRepair(t *tracked) bool {
+func (k *Keeper) needsRepair(t *tracked) bool {
 	good, awaited, briefly := 0, 0, 0
 	for _, id := range t.Holders {
 		switch n := k.node(id); {
@@ -89,7 +86,7 @@ func (k *Repairer) needsRepair(t *tracked) bool {
 }
 
 // candidates returns the nodes that could take a new copy of t. One that is draining only helps to close it.
-func (k *Repairer) candidates(t *tracked) []coord.Member {
+func (k *Keeper) candidates(t *tracked) []coord.Member {
 	var members []coord.Member
 	for id, n := range k.nodes {
 		if k.reachable(n, t) && (!n.Draining || !t.Closed) && !slices.Contains(t.Holders, id) {
@@ -100,7 +97,7 @@ func (k *Repairer) candidates(t *tracked) []coord.Member {
 }
 
 // strays returns the nodes that have a copy of t and are not its holders, as after a change of identity.
-func (k *Repairer) strays(t *tracked) []coord.Member {
+func (k *Keeper) strays(t *tracked) []coord.Member {
 	var members []coord.Member
 	for id, n := range k.nodes {
 		if k.reachable(n, t) && n.Copies[t.id].Claim > 0 && !slices.Contains(t.Holders, id) {
@@ -110,7 +107,7 @@ func (k *Repairer) strays(t *tracked) []coord.Member {
 	return members
 }
 
-func (k *Repairer) start(t *tracked, work func(*mend, context.Context) error) {
+func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
 	m := &mend{
 		env: k.env, fence: k.fence, record: t.record, id: t.id, reported: t.length,
 		copies: map[string]copyState{}, others: k.candidates(t), strays: k.strays(t), least: min(t.quorum(), k.cluster.Size()),
@@ -122,9 +119,6 @@ func (k *Repairer) start(t *tracked, work func(*mend, context.Context) error) {
 		case k.gone(n, t):
 			m.gone = append(m.gone, id)
 		}
-	}
-	if t.Since != 0 && !t.GivenUp && k.clock-t.tended < k.opts.Patience/2 { // after that, a longer copy is read when it turns up
-		m.witnesses = k.cluster.Size() - quorum + 1
 	}
 	repair := t.Closed
 	t.busy = true
@@ -178,7 +172,7 @@ func (m *mend) hopeless(ctx context.Context, spread error) error {
 	if spread != nil || m.awaited() {
 		return cmp.Or(spread, errAwaited)
 	}
-	members, err := m.cluster.Members(ctx) // the Repairer went by a cache
+	members, err := m.cluster.Members(ctx) // the Keeper went by a cache
 	if !m.Abandoned && slices.ContainsFunc(members, func(h coord.Member) bool { return slices.Contains(m.gone, h.ID) }) {
 		return errAwaited
 	}
@@ -188,7 +182,7 @@ func (m *mend) hopeless(ctx context.Context, spread error) error {
 // close ends an open segment at its longest copy, which holds all that was
 // acknowledged, or else marks it Lost.
 func (m *mend) close(ctx context.Context) error {
-	if length, ok := m.agreed(); ok && len(m.present) >= m.witnesses {
+	if length, ok := m.agreed(); ok {
 		return m.closeAt(ctx, length)
 	}
 	if err := m.fenceAll(ctx); err != nil {
@@ -199,9 +193,6 @@ func (m *mend) close(ctx context.Context) error {
 		return errAwaited
 	}
 	m.adopt(ctx)
-	if len(m.present)+len(m.others)-len(m.strays) < m.witnesses { // the strays that answered are present by now
-		return errAwaited
-	}
 	length := m.longest()
 	if bound != unbounded {
 		length = max(length, bound)

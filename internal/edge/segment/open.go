@@ -65,9 +65,6 @@ func (g *group) finish(err error) {
 	g.err = err
 	close(g.done)
 	g.wake()
-	if g.lastRun != nil {
-		g.lastRun.Answered()
-	}
 }
 
 // openSegment is a segment that this node writes: a spare, the active one, or a

@@ -25,7 +25,7 @@ type oracle struct {
 	opaque   bool            // the frames are not the oracle's own
 	flagged  []State         // every Stuck, Away or Lost state, once for each Poll
 	lost     map[string]bool // writers with a Lost segment
-	current  *Repairer
+	current  *Keeper
 	states   []State
 	polled   time.Time
 }
@@ -36,13 +36,11 @@ type sent struct {
 }
 
 type consumed struct {
-	length   int64    // the most that any Repairer reported
+	length   int64    // the most that any Keeper reported
 	read     int64    // of that
-	counted  int64    // of that, before it last returned
 	frames   []uint64 // in what was read
 	closedAt time.Time
 	dropped  bool
-	givenUp  bool // it was once dropped as Lost
 }
 
 func newOracle(r *region) *oracle {
@@ -58,7 +56,7 @@ func locked[T any](o *oracle, get func() T) T {
 	return get()
 }
 
-func (o *oracle) repairer() *Repairer     { return locked(o, func() *Repairer { return o.current }) }
+func (o *oracle) keeper() *Keeper         { return locked(o, func() *Keeper { return o.current }) }
 func (o *oracle) latest() []State         { return locked(o, func() []State { return o.states }) }
 func (o *oracle) flags() []State          { return locked(o, func() []State { return o.flagged }) }
 func (o *oracle) allowLoss()              { locked(o, func() any { o.mayLose = true; return nil }) }
@@ -101,9 +99,8 @@ func (o *oracle) sendIn(ctx context.Context, p *process, padding int) error {
 	return err
 }
 
-func (o *oracle) lead(ctx context.Context, k *Repairer) {
+func (o *oracle) lead(ctx context.Context, k *Keeper) {
 	reported := map[ID]int64{}
-	k.SetUnread(func(id ID) (from, since int64) { return locked(o, func() int64 { return o.segments[id].read }), 0 })
 	for ok := true; ok; ok = clock.Sleep(ctx, time.Second) {
 		began := time.Now()
 		states, err := k.Poll(ctx)
@@ -111,7 +108,7 @@ func (o *oracle) lead(ctx context.Context, k *Repairer) {
 			continue
 		}
 		for _, s := range states {
-			if !o.returns(s) && s.Length < reported[s.ID] && !s.Lost { // observe judges a loss
+			if s.Length < reported[s.ID] && !s.Lost { // observe judges a loss
 				o.r.Errorf("one Keeper's length shrank from %d: %+v", reported[s.ID], s)
 			}
 			reported[s.ID] = s.Length
@@ -120,21 +117,8 @@ func (o *oracle) lead(ctx context.Context, k *Repairer) {
 	}
 }
 
-// returns reports whether a segment that was dropped as Lost is open again, as it is once a longer copy has turned up.
-// Only then may a segment be measured anew. The frames that were read must stay the same.
-func (o *oracle) returns(s State) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	c := o.segments[s.ID]
-	if c == nil || !c.givenUp || !c.dropped || s.Closed {
-		return false
-	}
-	c.dropped, c.closedAt, c.length, c.counted = false, time.Time{}, c.read, c.read
-	return true
-}
-
 // observe checks one Poll, and returns the segments that may be dropped.
-func (o *oracle) observe(k *Repairer, began time.Time, states []State) (done []ID) {
+func (o *oracle) observe(k *Keeper, began time.Time, states []State) (done []ID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.current, o.states, o.polled = k, states, began
@@ -160,7 +144,7 @@ func (o *oracle) observe(k *Repairer, began time.Time, states []State) (done []I
 			covers[s.Writer] = s.Covers
 		}
 		if s.Closed && time.Since(c.closedAt) >= o.keep && (s.Lost && s.Away || o.replay(s, c)) {
-			c.dropped, c.givenUp, done = true, c.givenUp || s.Lost, append(done, s.ID)
+			c.dropped, done = true, append(done, s.ID)
 		}
 	}
 	for number, f := range o.pending {
@@ -189,8 +173,6 @@ func (o *oracle) check(s State, c *consumed) {
 		o.r.Errorf("contradictory: %+v", s)
 	case s.Closed && !s.Lost && s.Length < c.length:
 		o.r.Errorf("closed below the length %d that was reported: %+v", c.length, s)
-	case s.Length > 0 && s.Counted != c.counted:
-		o.r.Errorf("%d bytes were read before it returned: %+v", c.counted, s)
 	case !c.closedAt.IsZero() && s.Length > c.length:
 		o.r.Errorf("grew after it was closed at %d: %+v", c.length, s)
 	}

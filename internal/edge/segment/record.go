@@ -18,7 +18,7 @@ const (
 )
 
 // record is a segment's entry in etcd. The writer creates it, each holder adds itself
-// to Started, and otherwise only the Repairer changes it.
+// to Started, and otherwise only the Keeper changes it.
 type record struct {
 	Writer  string   `json:"writer"`
 	Seq     uint64   `json:"seq"`
@@ -33,10 +33,6 @@ type record struct {
 	Abandoned bool  `json:"abandoned,omitempty"` // holders that do not answer count as gone
 	Lost      bool  `json:"lost,omitempty"`      // data past Length may have been acknowledged
 	Ruined    bool  `json:"ruined,omitempty"`    // no holder has all of Length any more
-
-	GivenUp bool  `json:"given_up,omitempty"` // it was once dropped as Lost; see givenup.go
-	Spent   bool  `json:"spent,omitempty"`    // it is dropped, and the record stays only to say that Length was read
-	Counted int64 `json:"counted,omitempty"`  // see State.Counted
 
 	Since   int64    `json:"since,omitempty"`   // see State.Since
 	Dropped []string `json:"dropped,omitempty"` // see Options.Dropped
@@ -118,7 +114,7 @@ func place(chosen, members []coord.Member, n int, penalty func(coord.Member) int
 	}
 	for len(chosen) < n && len(rest) > 0 {
 		best := slices.MinFunc(rest, func(a, b coord.Member) int {
-			return cmp.Or(cmp.Compare(penalty(a), penalty(b)), cmp.Compare(inZone(a), inZone(b)), coord.CompareDedicated(a, b))
+			return cmp.Or(cmp.Compare(penalty(a), penalty(b)), cmp.Compare(inZone(a), inZone(b)))
 		})
 		chosen = append(chosen, best)
 		rest = slices.DeleteFunc(rest, func(m coord.Member) bool { return m.ID == best.ID })

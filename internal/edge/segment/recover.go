@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -17,7 +16,7 @@ import (
 )
 
 // A copy without a record is of a segment that was dropped, unless etcd has lost data since it was made. Then
-// nobody can tell, so the Repairer registers it again. It is read like any other, and its duplicates are removed.
+// nobody can tell, so the Keeper registers it again. It is read like any other, and its duplicates are removed.
 
 // findDoubted notes the copies whose records may have been lost: those of earlier epochs,
 // and those that the node kept when the group passed over what it had seen committed.
@@ -53,28 +52,27 @@ func (n *Node) began(c *localCopy) int64 {
 
 // SetHorizon says that duplicates which arrived before t would not be noticed.
 // Copies that old are not registered again, but moved to keptDirectory.
-func (k *Repairer) SetHorizon(t int64) {
+func (k *Keeper) SetHorizon(t int64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.horizon = t
 }
 
 // HeardAll reports whether every live node has answered, so that the last Poll has all segments that they hold.
-func (k *Repairer) HeardAll() bool {
+func (k *Keeper) HeardAll() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.heardAll
 }
 
 // recoverable reports whether n has a copy of id that must be registered again.
-func (k *Repairer) recoverable(n *watched, id ID) bool {
-	return (n.Doubted[id] > k.horizon || k.spent[id].Spent) && k.segments[id] == nil && !k.hasRead(n, id)
+func (k *Keeper) recoverable(n *watched, id ID) bool {
+	return n.Doubted[id] > k.horizon && k.segments[id] == nil && !k.hasRead(n, id)
 }
 
 // inherit notes that a segment with doubted copies is listed. If its record was lost, so was the list of its holders.
 // It is then closed at the longest copy that is there, and a longer one may turn up later.
-// Only a record that a Poll has listed may be noted, since a later list that lacks the segment then shows it to be dropped.
-func (k *Repairer) inherit(t *tracked) {
+func (k *Keeper) inherit(t *tracked) {
 	length := int64(unbounded)
 	if t.Since != 0 {
 		length = t.Length
@@ -83,34 +81,28 @@ func (k *Repairer) inherit(t *tracked) {
 }
 
 // hasRead reports whether a segment has been listed with all that n's doubted copy holds.
-func (k *Repairer) hasRead(n *watched, id ID) bool {
+func (k *Keeper) hasRead(n *watched, id ID) bool {
 	length, listed := k.inherited[id]
 	return listed && n.Copies[id].Intact <= length
 }
 
 // recover starts to register the segments that have lost their records, and returns their states meanwhile.
-func (k *Repairer) recover() (states []State) {
+func (k *Keeper) recover() (states []State) {
 	k.heardAll = !slices.ContainsFunc(k.cluster.Live(), func(m coord.Member) bool { return k.node(m.ID).round == 0 })
-	found := map[ID]record{}
+	found, longest := map[ID]record{}, map[ID]int64{}
 	for _, holder := range slices.Sorted(maps.Keys(k.nodes)) {
 		n := k.nodes[holder]
-		for id := range n.Copies {
-			since, doubted := n.Doubted[id]
-			if t := k.segments[id]; t != nil && doubted {
+		for id, since := range n.Doubted {
+			if t := k.segments[id]; t != nil {
 				k.inherit(t)
 			}
-			if !k.recoverable(n, id) || k.silent(n) {
-				continue
-			}
 			r, named := recordOf(id)
-			if !named {
+			if !named || !k.recoverable(n, id) || k.silent(n) {
 				continue
 			}
-			spent := k.spent[id]
-			r.Node, r.Fenced, r.Since = holder, true, cmp.Or(spent.Since, since)
-			r.GivenUp, r.Counted, r.Dropped, r.rev = spent.GivenUp, spent.Counted, spent.Dropped, spent.rev
+			r.Node, r.Fenced, r.Since = holder, true, since
 			r.Holders = slices.Concat(found[id].Holders, []string{holder})
-			found[id] = r
+			found[id], longest[id] = r, max(longest[id], n.Copies[id].Intact)
 		}
 	}
 	for id, r := range found {
@@ -124,6 +116,9 @@ func (k *Repairer) recover() (states []State) {
 		for id, r := range found {
 			attempt, cancel := context.WithTimeout(ctx, replyTimeout)
 			if r.put(attempt, k.cluster, k.fence) == nil { // or a later Poll tries again
+				k.mu.Lock()
+				k.inherited[id] = max(k.inherited[id], longest[id]) // so that a damaged tail is not tried for ever
+				k.mu.Unlock()
 				slog.Warn("reading a segment again, as etcd may have lost its record", "segment", id, "from", time.Unix(0, r.Since).UTC())
 			}
 			cancel()

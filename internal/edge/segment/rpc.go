@@ -97,7 +97,7 @@ func (n *Node) serveStatus(ctx context.Context, req statusRequest) (status, erro
 	return s, nil
 }
 
-// removeAll gives up on a busy copy soon, as the Repairer will ask again.
+// removeAll gives up on a busy copy soon, as the Keeper will ask again.
 func (n *Node) removeAll(ctx context.Context, ids []ID, keep bool) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()

@@ -5,11 +5,11 @@
 // is acknowledged once two of its segment's holders have synced it. Segments
 // are registered in etcd before use, and the writer keeps spares, so an append
 // waits neither for etcd nor for a dead peer. The region's leader runs a
-// Repairer, which reports each segment's length, closes the segments whose
+// Keeper, which reports each segment's length, closes the segments whose
 // writer is gone, and repairs copies.
 //
 // All copies of a segment are prefixes of one byte string, and offsets mean the
-// same on every holder. docs/internals/formats/segment.md gives the formats.
+// same on every holder. docs/formats/segment.md gives the formats.
 package segment
 
 import (
@@ -26,7 +26,7 @@ func (id ID) Writer() string {
 	return writer
 }
 
-// State is what a Repairer knows of one segment.
+// State is what a Keeper knows of one segment.
 type State struct {
 	ID      ID
 	Writer  string   // one run of one process; it does not change when a lease is lost
@@ -34,13 +34,11 @@ type State struct {
 	Holders []string // Member.ID, best to read from first
 	// Since is set if etcd lost the segment's record: when its first frame arrived, in Unix nanoseconds.
 	Since int64
-	// Counted is set if the segment was dropped as Lost and has turned up again: the offset before which all was committed by then.
-	Counted int64
 	// Dropped is the writer's Options.Dropped, as far as that is known.
 	Dropped []string
 
 	// Length is a frame boundary up to which the segment was synced on two
-	// nodes. It shrinks only to what is left of a Lost segment. A new Repairer
+	// nodes. It shrinks only to what is left of a Lost segment. A new Keeper
 	// may also report less than its predecessor did, until Current is true.
 	Length int64
 	// Readable is how much of Length a reachable holder has intact.
@@ -59,7 +57,7 @@ type State struct {
 	Covers time.Time
 
 	// Stuck and Away are set only once their cause has lasted Options.Patience,
-	// which a new Repairer counts afresh. So Stuck has ended only when the segment
+	// which a new Keeper counts afresh. So Stuck has ended only when the segment
 	// is Closed or no longer listed, and Away only when Readable reaches Length.
 	Stuck bool // the writer is gone, and too few holders answer to close the segment
 	Away  bool // no reachable holder has all of Length

@@ -121,7 +121,7 @@ func (n *Node) hold(ctx context.Context, t target, stream feed) {
 }
 
 // startCopy makes the file and then has the record say so, unless that is fenced.
-// So a Repairer that has fenced the record knows every holder that can have confirmed a frame.
+// So a Keeper that has fenced the record knows every holder that can have confirmed a frame.
 func (n *Node) startCopy(ctx context.Context, c *localCopy, stream feed) (f vfs.File, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
@@ -181,7 +181,6 @@ func (n *Node) noteStarted(ctx context.Context, r record) error {
 func (n *Node) receive(ctx context.Context, c *localCopy, f vfs.File, stream feed) error {
 	var frames []byte
 	out := vfs.NewAppender(f, appendMark(nil, fileFormat, 0))
-	defer out.Release()
 	for length := int64(0); ; length += int64(len(frames)) {
 		err := stream.confirm(length)
 		if err == nil {

@@ -91,9 +91,9 @@ func (w *writer) add(ctx context.Context, encode func([]byte, bool) []byte, t *b
 		return nil, nil, err
 	}
 	g.waiters = append(g.waiters, t)
-	if run := t.Run(); !inRun || time.Since(s.lastBeat) > 2*max(w.opts.Beat, run.Period()) {
+	if !inRun || time.Since(s.lastBeat) > 2*w.opts.Beat {
 		s.releaseAfter(w.opts.Beat)
-	} else if g.lastRun != run {
+	} else if run := t.Run(); g.lastRun != run {
 		g.lastRun = run
 		run.Later(func() {
 			w.mu.Lock()

@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -17,7 +17,7 @@ import (
 const (
 	maxAhead  = int64(span.MaxEarly)
 	maxBehind = int64(span.MaxLate)
-	// anyTime stands for a span's end where every legacy fingerprint file must be searched.
+	// anyTime is an end that rules out no narrow file.
 	anyTime = math.MinInt64
 
 	// maxTraceBytes of runs, about 250,000 ordinary spans, are fitted as one piece.
@@ -27,33 +27,30 @@ const (
 // sink takes what an assembler has found to be new, for the open window's model.
 type sink interface {
 	traces(*span.Batch)
+	// doubt names a trace of which an earlier tenure may have had pieces.
+	doubt(id span.TraceID)
 	profile(body []byte, end int64)
 	// badClock names the service of a profile that counts at its arrival, though it states another time. Spans carry a flag for that.
 	badClock(service string)
 }
 
 // assembler gathers spans into traces, removes duplicates, and decides which
-// window's model takes each. It uses no clock but the times of log positions.
+// window's model takes each. It uses no clock but the times of cuts.
 //
 // Once a window is sealed, all that arrived before its end has been passed on.
-// Recovery depends on this: it replays only the later log positions.
+// Recovery depends on this: it replays only the later cuts.
 type assembler struct {
-	schedule position.Schedule
+	schedule cut.Schedule
 	budget   int // bytes of pending data; past it, data is passed on early
 	index    *dedup.Index
 	out      sink
 
+	resumed  int64 // the first window, if earlier tenures counted anything
 	window   int64 // the open one
 	interval       // of what is being read
-	stretch  *Skip // likewise; nil for a file of deferred records
+	stretch  *Skip // likewise; nil for a file of records that were set aside
 
 	accepting time.Duration // at now
-	replayed  position.Replayed
-
-	// flooded means that the region is refusing requests. crowded means that, since then, memory has run out for traces
-	// that wait for a parent. Few parents will still come in that state, and waiting for them would only leave more work
-	// for the seal.
-	flooded, crowded bool
 
 	pending *pending
 	batch   *span.Batch // what is being passed on
@@ -66,23 +63,19 @@ type assembler struct {
 	profiles     []heldProfile
 	profileBytes int
 
-	deferred deferred // what the index could not judge
-	writers  Writers  // of the open window
-	taken    labels   // by the open window, since its end
-	noted    []origin // by source: the last one that writers has
-
-	resumedWriters []string // of the file that is being resumed
+	aside   aside    // what the index could not judge
+	writers Writers  // of the open window
+	noted   []origin // by source: the last one that writers has
 
 	remembrance
 	passing
-	duplicates int // spans, since the worker last took this count
+	arrived, duplicates int // spans, since the worker last took these counts
 }
 
-// interval is when some data was acknowledged: after since, and by the log position at now.
+// interval is when some data was acknowledged: after since, and by the cut at now.
 type interval struct{ since, now int64 }
 
-// around narrows i to the time of arrival that a frame states, if it states one. That matters after an outage, when log
-// positions are far apart.
+// around narrows i to the time of arrival in a frame, if that has one. Across an outage, cuts are far apart.
 func (i interval) around(arrived int64) interval {
 	if arrived == 0 {
 		return i
@@ -90,8 +83,8 @@ func (i interval) around(arrived int64) interval {
 	return interval{max(i.since, min(arrived, i.now)), min(arrived, i.now)}
 }
 
-// arrival returns the time of arrival to store with a deferred frame, or 0 if i is too long to tell. If the end of a long
-// interval were used, data that had waited for over a day would seem to have a bad clock.
+// arrival is the time for a frame that is set aside, or 0 if i is too long to give one.
+// Its end would then make data that waited for over a day pass for that of a bad clock.
 func (i interval) arrival() int64 {
 	if i.now-i.since > maxAhead {
 		return 0
@@ -114,8 +107,7 @@ type heldProfile struct {
 	body      []byte
 }
 
-// badClock reports whether an end time is impossible. It compares with the time of arrival, and not with the present, so
-// data that has waited for days still counts in its own window.
+// badClock goes by the arrival, so data that has waited for days still counts in its own window.
 func (i interval) badClock(end int64) bool { return end > i.now+maxAhead || end < i.since-maxBehind }
 
 // forLater reports whether data belongs after the open window, given its end
@@ -124,8 +116,8 @@ func (a *assembler) forLater(arrival, end int64) bool {
 	return arrival >= a.schedule.Deadline(a.window) || min(arrival, end) >= a.schedule.End(a.window)
 }
 
-// begin starts a log position.
-func (a *assembler) begin(c *position.Position) {
+// begin starts a cut.
+func (a *assembler) begin(c *cut.Cut) {
 	a.now, a.accepting = c.Time, c.Accepting
 	a.active = append(a.active, arrivals{time: c.Time})
 }
@@ -154,8 +146,9 @@ func (a *assembler) addRuns(from origin, runs []record.Run) {
 	hashes := a.pending.warm(runs)
 	for i := range runs {
 		run := &runs[i]
-		end, bad := run.Earliest, from.badClock(run.Earliest)
-		if bad {
+		a.arrived += run.Spans()
+		end := run.Earliest
+		if from.badClock(end) {
 			end = from.now
 		}
 		slot := a.pending.slot(run.Trace, hashes[i])
@@ -166,7 +159,7 @@ func (a *assembler) addRuns(from origin, runs []record.Run) {
 		if t.last != a.now {
 			t.last, q.slots = a.now, append(q.slots, slot)
 		}
-		t.first, t.firstEnd, t.badClock = min(t.first, a.since), min(t.firstEnd, end), t.badClock || bad
+		t.first, t.firstEnd = min(t.first, a.since), min(t.firstEnd, end)
 		if a.pending.add(t, from, run.Data); t.runs.size > maxTraceBytes {
 			a.pass([]int32{slot}, false)
 		}
@@ -184,14 +177,9 @@ func (a *assembler) addProfile(p heldProfile) {
 }
 
 func (a *assembler) passProfile(p heldProfile) {
-	a.noteTakenProfile(p)
-	verdict := dedup.Unknown
-	if !a.postpones(p.stretch, p.end) {
-		verdict = a.judge(p)
-	}
-	switch verdict {
+	switch a.judge(p) {
 	case dedup.New:
-		a.writers.Add(a.writersOf(p.stretch, p.since))
+		a.writers.note(p.stretch, p.since)
 		if bad := p.end != p.sent; bad || a.forgotten.WasEarly(p.sent) {
 			service, _ := stacks.ServiceOf(p.body) // the sink reports a failure
 			a.noteClock(xxh3.HashString(service), p.sent, p.end, bad)
@@ -206,24 +194,23 @@ func (a *assembler) passProfile(p heldProfile) {
 			a.out.profile(p.body, p.end)
 			return
 		}
-		a.deferRecord(p.stretch, p.since, p.arrived).AddProfile(record.Profile{Service: service, Identity: p.identity, End: p.sent, Body: slices.Clone(p.body)})
+		a.setAside(p.stretch, p.since, p.arrived).AddProfile(record.Profile{Service: service, Identity: p.identity, End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
 	}
 }
 
-func (a *assembler) deferRecord(from *Skip, since, arrived int64) *record.Loose {
-	a.deferred.cameFrom(from)
-	a.deferred.writers.Add(a.writersOf(from, since))
-	return a.deferred.into(a.schedule.Of(arrived), since, arrived)
+func (a *assembler) setAside(from *Skip, since, arrived int64) *record.Loose {
+	a.aside.cameFrom(from)
+	return a.aside.into(a.schedule.Of(arrived), since, arrived)
 }
 
-// arrival returns a lower bound on the region's Accepting clock at the time that some data came. since is the earliest
-// that it can have come.
+// arrival returns the least that the region's Accepting can have been when data came,
+// given the earliest time of that.
 func (a *assembler) arrival(since int64) time.Duration {
 	return a.accepting - time.Duration(a.now-since)
 }
 
-// waiting returns the traces in q that are still pending, and have had no span since.
+// waiting returns the traces for which q is not stale.
 func (a *assembler) waiting(q arrivals) []int32 {
 	return slices.DeleteFunc(q.slots, func(slot int32) bool { return a.pending.traces[slot].last != q.time })
 }
@@ -252,13 +239,12 @@ func (a *assembler) passIdle() {
 // sort passes on idle traces, or moves them to the queue that they wait in.
 func (a *assembler) sort(q arrivals) {
 	now, later := a.due(a.waiting(q))
-	a.early, a.orphaned = append(a.early, arrivals{q.time, later}), append(a.orphaned, arrivals{q.time, a.pass(now, !a.crowded)})
+	a.early, a.orphaned = append(a.early, arrivals{q.time, later}), append(a.orphaned, arrivals{q.time, a.pass(now, true)})
 }
 
-// shed passes on traces until the rest fit in the memory budget. Those that are least likely to get more spans go first.
-// Counts stay exact, but a trace may be split.
+// shed passes on traces, those least likely to grow first, until the rest fit
+// the budget. Counts stay exact, but a tree may be cut.
 func (a *assembler) shed() {
-	a.crowded = a.flooded && (a.crowded || a.pending.bytes()+a.profileBytes > a.budget)
 	for _, queue := range [][]arrivals{a.early, a.orphaned, a.active} {
 		for i, q := range queue {
 			if a.pending.bytes()+a.profileBytes <= a.budget {

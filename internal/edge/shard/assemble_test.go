@@ -10,8 +10,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
@@ -27,7 +27,7 @@ type sent struct {
 	end               int64
 }
 
-// rig runs an assembler on log positions one second apart, with the default schedule.
+// rig runs an assembler on cuts one second apart, with the default schedule.
 type rig struct {
 	t       *testing.T
 	a       assembler
@@ -37,13 +37,14 @@ type rig struct {
 	passed  []string // as "window:trace:spans"
 	spans   []span.Skeleton
 	pieces  int
+	doubted []uint64
 	clocks  []string // the services that badClock named
 }
 
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, encoder: record.NewEncoder()}
 	r.a = assembler{
-		schedule: position.Schedule{Window: time.Minute, Grace: 20 * time.Second}, budget: 1 << 30,
+		schedule: cut.Schedule{Window: time.Minute, Grace: 20 * time.Second}, budget: 1 << 30,
 		window: epoch, index: dedup.NewIndex(nil), pending: newPending(), batch: span.NewBatch(1 << 29), out: r,
 	}
 	return r
@@ -59,17 +60,19 @@ func (r *rig) traces(b *span.Batch) {
 	r.spans = append(r.spans, b.Spans...)
 }
 
+func (r *rig) doubt(id span.TraceID) { r.doubted = append(r.doubted, binary.BigEndian.Uint64(id[8:])) }
+
 func (r *rig) badClock(service string) { r.clocks = append(r.clocks, service) }
 
 func (r *rig) profile(body []byte, end int64) {
 	r.passed = append(r.passed, fmt.Sprintf("w%d:%s@%d", (r.a.window-epoch)/60/second, body, (end-epoch)/second))
 }
 
-// at makes empty log positions up to the given second, and then one that holds spans.
+// at makes empty cuts up to the given second, and then one that holds spans.
 func (r *rig) at(s int64, spans ...sent) {
 	for r.now < s {
 		r.now++
-		r.a.begin(&position.Position{Time: epoch + r.now*second})
+		r.a.begin(&cut.Cut{Time: epoch + r.now*second})
 		r.a.since = r.a.now - second
 		if r.now == s && len(spans) > 0 {
 			r.feed(spans)
@@ -130,6 +133,17 @@ func (r *rig) want(passed ...string) {
 		r.t.Fatalf("at %d s, passed %v, want %v", r.now, r.passed, passed)
 	}
 	r.passed = nil
+}
+
+func TestANewTenureDoubtsWhatAnOldOneMayHaveHad(t *testing.T) {
+	r := newRig(t)
+	r.a.resumed = epoch
+	r.at(1, sent{1, 1, 0, -5}, sent{2, 1, 0, 1}, sent{2, 1, 0, 1}, sent{3, 1, 0, 1}) // begun before, replayed, and new
+	r.at(30, sent{4, 1, 0, 30}, sent{4, 1, 0, 30})                                   // only a sender's retry
+	r.at(50)
+	if slices.Sort(r.doubted); !slices.Equal(r.doubted, []uint64{1, 2}) {
+		t.Errorf("doubted %v", r.doubted)
+	}
 }
 
 func TestSpansTenSecondsApartStayOneTrace(t *testing.T) {
@@ -205,8 +219,8 @@ func TestMemoryIsBoundedAndCountsStayExact(t *testing.T) {
 	}{"one giant trace": {1 << 30, 1, 1}, "many orphans": {4 << 20, 50_000, 0}} {
 		r := newRig(t)
 		r.a.budget = c.budget
-		const each, positions = 25_000, 24
-		for s := range int64(positions) {
+		const each, cuts = 25_000, 24
+		for s := range int64(cuts) {
 			spans := make([]sent, each)
 			for i := range spans {
 				n := uint64(s)*each + uint64(i)
@@ -216,7 +230,7 @@ func TestMemoryIsBoundedAndCountsStayExact(t *testing.T) {
 				t.Fatalf("%s: %d bytes pending", name, r.a.pending.bytes())
 			}
 		}
-		if r.at(80); len(r.spans) != each*positions || min(r.pieces, 1) != c.pieces {
+		if r.at(80); len(r.spans) != each*cuts || min(r.pieces, 1) != c.pieces {
 			t.Fatalf("%s: %d spans in %d pieces", name, len(r.spans), r.pieces)
 		}
 	}

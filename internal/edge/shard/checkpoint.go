@@ -3,25 +3,26 @@ package shard
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
+	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/scratch"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
 )
 
-// A commit needs every assignment's work at once, so nodes that die in turn could put it off for ever. Once a death
-// has held a commit up, each assignment stores its work on that window, and no later death undoes it.
+// A commit needs every tenure's work at once, so nodes that die in turn could put it off for ever. Once a death
+// has held a commit up, each tenure stores its work on that window, and no later death undoes it.
 
-// ErrCheckpoint means that an assignment's partitions must be replayed after all.
+// ErrCheckpoint means that a tenure's partitions must be replayed after all.
 var ErrCheckpoint = peer.Sentinel("shard/checkpoint", "a checkpoint cannot be read")
 
 var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 2}
@@ -29,7 +30,7 @@ var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 
 // keepCheckpoints stores each window that the leader wants a checkpoint of, until ctx ends.
 func (w *worker) keepCheckpoints(ctx context.Context) {
 	for tried := int64(0); ; {
-		snap, err := w.node.view.Await(ctx, func(s *position.Snapshot) bool { return s.State.Interrupted && s.State.Next > tried })
+		snap, err := w.node.view.Await(ctx, func(s *cut.Snapshot) bool { return s.State.Interrupted && s.State.Next > tried })
 		if err != nil {
 			return
 		}
@@ -37,10 +38,10 @@ func (w *worker) keepCheckpoints(ctx context.Context) {
 		wanted, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
-			_, _ = w.node.view.Await(wanted, func(s *position.Snapshot) bool { return s.State.Next != snap.State.Next })
+			_, _ = w.node.view.Await(wanted, func(s *cut.Snapshot) bool { return s.State.Next != snap.State.Next })
 		}()
 		if err := w.checkpoint(wanted, tried); err != nil && wanted.Err() == nil {
-			slog.Warn("A shard's work has no checkpoint, and will be done again if this node fails", "tenure", w.assignment.ID, "error", err)
+			slog.Warn("A shard's work has no checkpoint, and will be done again if this node fails", "tenure", w.tenure.ID, "error", err)
 		}
 		cancel()
 	}
@@ -53,26 +54,36 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 	if err != nil {
 		return err
 	}
-	c := &position.Checkpoint{Assignment: w.assignment.ID, Window: window, Name: "checkpoints/" + fileName(window, w.assignment.ID), Chunks: make([][]int64, len(s.chunks))}
-	var file scratch.Content
+	c := &cut.Checkpoint{Tenure: w.tenure.ID, Window: window, Name: "checkpoints/" + fileName(window, w.tenure.ID), Chunks: make([][]int64, len(s.chunks))}
+	var pieces [][]byte
 	for slot, chunks := range s.chunks {
 		for _, chunk := range chunks {
-			if err := w.awaitMade(ctx, chunk); err != nil {
+			data, err := w.awaitChunk(ctx, chunk)
+			if err != nil {
 				return err
 			}
-			file, c.Chunks[slot] = append(file, chunk.data), append(c.Chunks[slot], int64(chunk.data.Len()))
+			pieces, c.Chunks[slot], c.Size = append(pieces, data), append(c.Chunks[slot], int64(len(data))), c.Size+int64(len(data))
 		}
 	}
-	o := s.outcome()
-	file = slices.Concat(file, o.fingerprints, scratch.Content{scratch.Of(o.encode())})
-	c.Size, c.Fingerprints = file.Len(), o.fingerprints.Len()
-	// Each node will hold replicas of about three checkpoints. The commit must fit as well, and takes less room than
-	// those.
-	if 6*c.Size > n.cfg.DiskRoom() {
-		return fmt.Errorf("the disk has too little room for %d MiB", c.Size>>20)
+	o, err := s.outcome(ctx)
+	if err != nil {
+		return err
 	}
+	// Each node gets the copies of about three, and the commit must still fit, which takes less than those.
+	size := c.Size + int64(len(o.fingerprints)+len(o.aside))
+	if 6*size > n.cfg.DiskRoom() {
+		return fmt.Errorf("the disk has too little room for %d MiB", size>>20)
+	}
+	if w.accounts.windows.Short() {
+		return errors.New("the node is short of memory")
+	}
+	var file []byte
+	if err := background.With(ctx, background.Merging, func() { file = slices.Concat(append(pieces, o.encode())...) }); err != nil {
+		return err
+	}
+	c.Size = int64(len(file))
 	var ref store.Ref
-	if err := persist(ctx, func() (err error) { ref, err = n.store.StageContent(ctx, c.Name, file, nil); return err }); err != nil {
+	if err := persist(ctx, func() (err error) { ref, err = n.store.Stage(ctx, c.Name, file); return err }); err != nil {
 		return err
 	}
 	return n.name(ctx, c, ref)
@@ -82,7 +93,7 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 func persist(ctx context.Context, try func() error) (err error) {
 	const tries = 5
 	for range tries {
-		if err = try(); err == nil || !clock.Sleep(ctx, 2*position.Every) {
+		if err = try(); err == nil || !clock.Sleep(ctx, 2*cut.Every) {
 			break
 		}
 	}
@@ -90,7 +101,7 @@ func persist(ctx context.Context, try func() error) (err error) {
 }
 
 // name records a checkpoint, unless its window is committed first. Its file is then of no use.
-func (n *Node) name(ctx context.Context, c *position.Checkpoint, ref store.Ref) error {
+func (n *Node) name(ctx context.Context, c *cut.Checkpoint, ref store.Ref) error {
 	unsure := false // a transaction that failed may have named the file
 	for snap := n.view.Current(); snap.State.Next == c.Window; {
 		var named bool
@@ -103,7 +114,7 @@ func (n *Node) name(ctx context.Context, c *position.Checkpoint, ref store.Ref) 
 			return err
 		}
 		rev := snap.StateRev
-		if snap, err = n.view.Await(ctx, func(s *position.Snapshot) bool { return s.StateRev != rev }); err != nil {
+		if snap, err = n.view.Await(ctx, func(s *cut.Snapshot) bool { return s.StateRev != rev }); err != nil {
 			break
 		}
 	}
@@ -114,23 +125,23 @@ func (n *Node) name(ctx context.Context, c *position.Checkpoint, ref store.Ref) 
 }
 
 func (o outcome) encode() []byte {
-	result, _ := json.Marshal(o.result) // it is counts-only data
-	return checkpointFormat.Wrap(nil, codec.AppendBytes(codec.AppendBytes(nil, result), o.deferred))
+	result, _ := json.Marshal(o.result) // it is plain data
+	return checkpointFormat.Wrap(nil, codec.AppendBytes(codec.AppendBytes(nil, result), o.aside), o.fingerprints)
 }
 
-// ShareOf returns the part of a ChunkList that a checkpoint stands for. It has no address, as any node can read it.
-func ShareOf(c *position.Checkpoint) Share {
-	share := Share{Assignment: c.Assignment}
+// ShareOf returns the part of a Manifest that a checkpoint stands for. It has no address, as any node can read it.
+func ShareOf(c *cut.Checkpoint) Share {
+	share := Share{Tenure: c.Tenure}
 	for _, sizes := range c.Chunks {
 		share.Chunks, share.Load = append(share.Chunks, len(sizes)), append(share.Load, int(sum(sizes)))
 	}
 	return share
 }
 
-// StoredChunk returns a chunk from its assignment's checkpoint. It refuses one that an earlier release stored. The merge
-// would fail on that, blame the window's data, and keep only its counts.
+// StoredChunk returns a chunk from its tenure's checkpoint. If an earlier release stored that, the merge
+// must not get it: it would blame the window's data, and keep only its counts.
 func (n *Node) StoredChunk(ctx context.Context, id ChunkID) ([]byte, error) {
-	chunk, err := n.readCheckpoint(ctx, id.Assignment, id.Window, func(c *position.Checkpoint) (offset, size int64) {
+	chunk, err := n.readCheckpoint(ctx, id.Tenure, id.Window, func(c *cut.Checkpoint) (offset, size int64) {
 		return sum(c.Chunks[:id.Slot]...) + sum(c.Chunks[id.Slot][:id.Seq]), c.Chunks[id.Slot][id.Seq]
 	})
 	if err != nil {
@@ -143,20 +154,16 @@ func (n *Node) StoredChunk(ctx context.Context, id ChunkID) ([]byte, error) {
 }
 
 func (n *Node) storedOutcome(ctx context.Context, ref Ref) (o outcome, _ error) {
-	var prints int64
-	data, err := n.readCheckpoint(ctx, ref.Assignment, ref.Window, func(c *position.Checkpoint) (offset, size int64) {
-		prints = c.Fingerprints
+	data, err := n.readCheckpoint(ctx, ref.Tenure, ref.Window, func(c *cut.Checkpoint) (offset, size int64) {
 		return sum(c.Chunks...), c.Size - sum(c.Chunks...)
 	})
 	if err != nil {
 		return o, err
 	}
-	prints = min(prints, int64(len(data)))
-	o.fingerprints = scratch.Content{scratch.Of(data[:prints])}
-	if data, err = checkpointFormat.Unwrap(data[prints:]); err == nil {
+	if data, err = checkpointFormat.Unwrap(data); err == nil {
 		r := codec.NewReader(data)
 		err = json.Unmarshal(r.Bytes(), &o.result)
-		o.deferred = r.Bytes()
+		o.aside, o.fingerprints = r.Bytes(), r.Peek()
 	}
 	if err != nil {
 		return o, fmt.Errorf("%w: %w", ErrCheckpoint, err)
@@ -165,12 +172,12 @@ func (n *Node) storedOutcome(ctx context.Context, ref Ref) (o outcome, _ error) 
 }
 
 // readCheckpoint returns a part of a checkpoint's file. It gives up sooner than a merge does on its owners.
-func (n *Node) readCheckpoint(ctx context.Context, assignment uint64, window int64, part func(*position.Checkpoint) (offset, size int64)) (data []byte, _ error) {
+func (n *Node) readCheckpoint(ctx context.Context, tenure uint64, window int64, part func(*cut.Checkpoint) (offset, size int64)) (data []byte, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	snap, err := n.view.Await(ctx, func(s *position.Snapshot) bool { return s.Checkpoint(assignment) != nil && s.State.Next == window })
+	snap, err := n.view.Await(ctx, func(s *cut.Snapshot) bool { return s.Checkpoint(tenure) != nil && s.State.Next == window })
 	if err == nil {
-		c := snap.Checkpoint(assignment)
+		c := snap.Checkpoint(tenure)
 		offset, size := part(c)
 		data, err = n.store.ReadAt(ctx, c.Name, offset, size)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/scratch"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
@@ -13,21 +13,20 @@ import (
 
 // fit is the sink that fills the open window's Fitter. It counts what goes in, for the commit's check.
 type fit struct {
-	cfg        Config
-	countsOnly *position.CountsOnly
-	breathe    func() // called often in a long step
-	window     int64
-	fitter     *model.Fitter
-	result     Result
-	chunks     [][]*chunk    // by slot
-	scratch    *scratch.File // has their data
-	mean       uint64        // the spans of a service in the last window
-	load       []int         // by slot: the bytes of the last window's chunks
+	cfg     Config
+	plain   *cut.Plain
+	breathe func() // called often in a long step
+	window  int64
+	fitter  *model.Fitter
+	result  Result
+	chunks  [][]*chunk    // by slot
+	scratch *scratch.File // has their data
+	load    []int         // by slot: the bytes of the last window's chunks
 }
 
-func newFit(cfg Config, st *position.State, slots int, breathe func()) *fit {
-	f := &fit{cfg: cfg, breathe: breathe, countsOnly: st.CountsOnly}
-	fitter := model.NewFitter(cfg.Model.Drained(slots))
+func newFit(cfg Config, st *cut.State, slots int, breathe func()) *fit {
+	f := &fit{cfg: cfg, breathe: breathe, plain: st.Plain}
+	fitter := model.NewFitter(cfg.Model)
 	fitter.Spread(slots)
 	f.begin(st.Next, fitter)
 	f.load = make([]int, fitter.Slots())
@@ -37,17 +36,17 @@ func newFit(cfg Config, st *position.State, slots int, breathe func()) *fit {
 func (f *fit) begin(window int64, fitter *model.Fitter) {
 	f.window, f.fitter, f.result, f.chunks = window, fitter, Result{}, make([][]*chunk, fitter.Slots())
 	f.scratch = f.cfg.Scratch.NewFile()
-	if p := f.countsOnly; p != nil && window <= p.Window {
-		fitter.CountsOnly = func(service uint64) bool { return len(p.Services) == 0 || slices.Contains(p.Services, service) }
+	if p := f.plain; p != nil && window <= p.Window {
+		fitter.Plain = func(service uint64) bool { return len(p.Services) == 0 || slices.Contains(p.Services, service) }
 	}
 }
 
-// drain makes the chunks that are due after a log position. Small chunks cost the merge workers more requests, and large
-// ones cost memory, since every slot's log keeps room for twice their size. They get smaller towards the seal, so that
-// little work is left for it.
+// drain notes the time of a cut, and makes the chunks that are due after it. Each costs its owner a request, but
+// the logs keep room for twice their size in every slot. They get smaller towards the seal, so that little is left for it.
 func (f *fit) drain(now int64) {
 	const least, most = 32 << 10, 384 << 10
 	s := f.cfg.Schedule
+	f.fitter.SetTime(now)
 	left := float64(s.End(f.window)+int64(s.Grace)-now) / float64(s.Window)
 	f.fitter.Drain(int(min(max(3*left*most, least), most)), func(slot int, data []byte) { f.add(slot).set(f.scratch.Put(data)) })
 }
@@ -73,7 +72,6 @@ func (f *fit) seal(publish func(chunks [][]*chunk, load []int)) {
 		last[slot] = f.add(slot)
 	}
 	publish(f.chunks, f.load)
-	f.mean = f.fitter.MeanSpans()
 	next, load := f.fitter.Next(), make([]int, len(f.load))
 	f.fitter.SealEach(model.LargestFirst(f.load), func(slot int, data []byte) {
 		last[slot].set(f.scratch.Put(data))
@@ -83,7 +81,6 @@ func (f *fit) seal(publish func(chunks [][]*chunk, load []int)) {
 		}
 	})
 	f.load = load
-	next.Recycle(f.fitter)
 	f.begin(f.cfg.Schedule.End(f.window), next)
 }
 
@@ -95,8 +92,10 @@ func (f *fit) traces(b *span.Batch) {
 			f.result.Taken.Errors++
 		}
 	}
-	f.fitter.Add(b, f.cfg.OnCandidate)
+	f.fitter.Add(b, f.cfg.OnNotable)
 }
+
+func (f *fit) doubt(id span.TraceID) { f.fitter.Doubt(id) }
 
 func (f *fit) badClock(service string) { f.fitter.MarkBadClock(service) }
 

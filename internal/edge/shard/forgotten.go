@@ -1,22 +1,21 @@
 package shard
 
 import (
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/span/record"
 )
 
 // mostDigests is how many requests a region remembers of one window. The resend of any other is marked once its fingerprints have gone.
 const mostDigests = 4 << 20
 
-// remembrance has two things about the open window: what will recognise its resends once its fingerprints are deleted,
-// and which of its own data could not be checked because earlier fingerprints are.
+// remembrance is what the open window leaves for the time when its fingerprints have gone, and what it makes of those that are gone already.
 type remembrance struct {
-	forgotten *position.ForgottenTimes
+	forgotten *cut.ForgottenTimes
 
 	digests   dedup.Digests
-	badClocks position.Readings // of what the window counts at its arrival
-	repeated  *position.Period  // see Result.Repeated
+	badClocks cut.Readings // of what the window counts at its arrival
+	repeated  *cut.Period  // see Result.Repeated
 }
 
 // addDigest notes a request. A replay may note it again for a later window, which does no harm.
@@ -26,7 +25,7 @@ func (m *remembrance) addDigest(d record.Digest) {
 
 // noteClock notes new data whose clock is bad, or for which forgotten.WasEarly holds. It counts at some time, and was sent with some end.
 func (m *remembrance) noteClock(clock uint64, sent, counts int64, bad bool) {
-	at := position.Period{From: counts, To: counts}
+	at := cut.Period{From: counts, To: counts}
 	if m.forgotten.MayHave(clock, sent, bad) {
 		if m.repeated == nil {
 			m.repeated = new(at)
@@ -37,12 +36,12 @@ func (m *remembrance) noteClock(clock uint64, sent, counts int64, bad bool) {
 		return
 	}
 	if m.badClocks == nil {
-		m.badClocks = position.Readings{}
+		m.badClocks = cut.Readings{}
 	}
-	m.badClocks.Add(position.Reading{Clock: clock, Ends: position.Period{From: sent, To: sent}, Arrived: at})
+	m.badClocks.Add(cut.Reading{Clock: clock, Ends: cut.Period{From: sent, To: sent}, Arrived: at})
 }
 
-// moveTo puts all of the open window in the result of an assignment that has that share of the region.
+// moveTo puts all of the open window in the result of a tenure that has that share of the region.
 func (m *remembrance) moveTo(r *Result, share float64) {
 	r.Digests, r.BadClocks, r.Repeated = m.digests.First(int(mostDigests*share)), m.badClocks.List(), m.repeated
 	*m = remembrance{forgotten: m.forgotten}

@@ -1,14 +1,8 @@
 package shard
 
 import (
-	"context"
-	"errors"
-	"log/slog"
-
-	"tracefold/internal/base/clock"
 	"tracefold/internal/base/memory"
-	"tracefold/internal/base/scratch"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/node/store"
 )
 
@@ -19,7 +13,7 @@ const loggedPercent = 65
 // accounts are a worker's part of its node's memory.
 type accounts struct{ traces, windows *memory.Account }
 
-func openAccounts(b *memory.Budget, t position.Assignment) accounts {
+func openAccounts(b *memory.Budget, t cut.Tenure) accounts {
 	weight := int64(max(t.Partitions.Len(), 1))
 	return accounts{b.OpenPart(memory.Traces, weight), b.OpenPart(memory.Windows, weight)}
 }
@@ -29,10 +23,10 @@ func (a accounts) close() {
 	a.windows.Close()
 }
 
-// tableBytes returns what sizes an assignment's tables: its share, by partitions, of what all the node's assignments have for that.
-func tableBytes(all int64, t position.Assignment, st *position.State) int64 {
+// tableBytes returns what sizes a tenure's tables: its share, by partitions, of what all the node's tenures have for that.
+func tableBytes(all int64, t cut.Tenure, st *cut.State) int64 {
 	partitions := 0
-	for _, other := range st.Assignments {
+	for _, other := range st.Tenures {
 		if other.Session == t.Session {
 			partitions += other.Partitions.Len()
 		}
@@ -40,47 +34,27 @@ func tableBytes(all int64, t position.Assignment, st *position.State) int64 {
 	return max(all*int64(t.Partitions.Len())/int64(max(partitions, 1)), all/4)
 }
 
-// fitMemory reports the worker's memory to the budget, and tells each of its parts how far it may grow. Data that has
-// moved to the disk does not count. full means that the open window is far past its share, as when the disk accepts
-// nothing. crowded means that it will fit only once the window before is committed.
+// fitMemory reports what the worker holds, and tells its parts how far they may grow. The open window is full if it
+// alone is far past its room, which its ceiling should prevent. It is crowded if it fits only once the window before is committed.
 func (w *worker) fitMemory() (full, crowded bool) {
 	a, fitter := &w.assembler, w.fit.fitter
 	a.pending.shrink(max(a.budget/8, slabCells*cellBytes*2))
-	w.accounts.traces.Set(int64(a.pending.held() + a.profileBytes + a.deferred.bytes))
+	w.accounts.traces.Set(int64(a.pending.held() + a.profileBytes + a.aside.bytes))
 	a.budget = int(w.accounts.traces.Allowed())
 
-	index, open, sealed := a.index.Bytes()
+	prints, sealed := a.index.Bytes()
 	for _, s := range w.sealed { // which only this goroutine changes
-		sealed += s.scratch.InMemory()
+		sealed += max(s.bytes-s.scratch.OnDisk(), 0)
 	}
-	open += max(fitter.Bytes()-w.fit.scratch.OnDisk(), 0)
-	held, allowed := index+open+sealed, w.accounts.windows.Allowed()
+	open, allowed := fitter.Bytes()+prints, w.accounts.windows.Allowed()
+	held := max(open-w.fit.scratch.OnDisk(), 0) + sealed // chunks on the disk still count against the window's room, which also bounds its merge
 	w.accounts.windows.Set(held)
-	fitter.Allow(allowed/100*loggedPercent - open + w.node.cfg.Scratch.Room()/2)
-	full = open > allowed/2*3 || fitter.Full() || a.deferred.bytes > min(a.budget/2, store.MaxSize/4) || a.index.OpenSize() > store.MaxSize/2
-	return full, held > allowed && w.accounts.windows.Short()
+	fitter.Allow(allowed/100*loggedPercent - open)
+	return open > allowed/2*3 || fitter.Full() || a.aside.bytes > min(a.budget/2, store.MaxSize/4), held > allowed && w.accounts.windows.Short()
 }
 
-// awaitDisk waits while the disk is far behind with the node's scratch data. So a slow disk costs time, and not detail.
-func (w *worker) awaitDisk(ctx context.Context) {
-	for w.node.cfg.Scratch.Behind() && ctx.Err() == nil {
-		w.offCore(ctx, func() { clock.Sleep(ctx, retryEvery/10) })
-	}
-}
-
-// checkScratch has the assignment replaced if err says that the disk has lost some of its work, since only a replay can make that again.
-func (w *worker) checkScratch(err error) {
-	if errors.Is(err, scratch.ErrDamaged) {
-		slog.Error("A shard's work cannot be read back, so the shard will be replaced", "tenure", w.assignment.ID, "error", err)
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.failure = &Failure{Assignment: w.assignment.ID, Disk: true}
-	}
-}
-
-// closeScratch gives up the chunks and fingerprints of a worker that has ended.
+// closeScratch gives up the chunks of a worker that has ended.
 func (w *worker) closeScratch() {
-	w.assembler.index.Close()
 	w.fit.scratch.Close()
 	for _, s := range w.sealed {
 		s.scratch.Close()

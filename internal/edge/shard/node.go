@@ -1,23 +1,6 @@
-// Package shard turns a region's log into the chunks of its models, and counts each span and profile once.
-//
-// A node runs one worker for each of its assignments. For every log position, the worker fetches its own partitions'
-// records from the segments' replicas (pull.go, slices.go). It gathers spans into traces (assemble.go, pending.go),
-// removes duplicates (pass.go), and fits the rest into the open window (fit.go). At the seal it offers the chunks to the
-// merge, and the fingerprints to the leader (sealed.go, result.go). The workers' backlog sets the region's rate limit
-// (controller.go).
-//
-// # Invariants
-//
-//   - Which window takes a span depends on the times in the log, and never on this node's clock.
-//   - When a window is sealed, everything that arrived before its end has been fitted, deferred, or reported as unread.
-//   - A record that cannot be checked for duplicates, because a fingerprint file is away, is deferred to a later window.
-//     It is neither counted nor dropped on a guess.
-//
-// # After a crash
-//
-// A worker's state is not replicated, and nothing that it has made counts until the leader commits it. If it dies, a new
-// assignment replays the log from the last commit. Only when deaths keep delaying a commit do workers store checkpoints
-// (checkpoint.go).
+// Package shard counts each span and profile once. For each tenure that a node
+// holds, a worker pulls its partitions' slice of every cut, assembles traces,
+// removes duplicates, and fits them into the open window's chunks.
 package shard
 
 import (
@@ -35,14 +18,13 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/memory"
 	"tracefold/internal/base/scratch"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span"
-	"tracefold/internal/span/record"
 )
 
 var duplicateSpans = promauto.NewCounter(prometheus.CounterOpts{
@@ -50,24 +32,24 @@ var duplicateSpans = promauto.NewCounter(prometheus.CounterOpts{
 	Help: "Spans that were not counted again: resent, or read a second time after a change of owner.",
 })
 
-var errNotOwner = errors.New("this node does not have the assignment")
+var errNotOwner = errors.New("this node does not hold the tenure")
 
 // Config is what the workers of one node share.
 type Config struct {
-	Schedule    position.Schedule
-	Model       model.Config
-	Memory      *memory.Budget // may be nil
-	Scratch     *scratch.Space // for chunks; it may be nil
-	MostThreads int            // workers that the node has cores and memory for
+	Schedule  cut.Schedule
+	Model     model.Config
+	Memory    *memory.Budget // may be nil
+	Scratch   *scratch.Space // for chunks; it may be nil
+	MostLanes int            // workers that the node has cores and memory for
 	// DiskRoom returns the bytes that the node's disk can still take, even if intake pushes back.
 	DiskRoom func() int64
-	// Rate, if not 0, is the most bytes of log positions that a worker reads in a second.
+	// Rate, if not 0, is the most bytes of cuts that a worker reads in a second.
 	Rate int64
 	// Detour, if set, returns the address of the node through which to ask a holder, or "" to ask it directly.
 	Detour func(holder coord.Member) string
-	// OnCandidate, if set, hears of traces that would make good exemplars. It must
+	// OnNotable, if set, hears of traces that would make good exemplars. It must
 	// not block, or keep spans.
-	OnCandidate func(span.TraceID, []span.Skeleton, model.Candidate)
+	OnNotable func(span.TraceID, []span.Skeleton, model.Notable)
 }
 
 // Node runs one node's workers, and serves its segments to all workers.
@@ -76,20 +58,20 @@ type Node struct {
 	cluster *coord.Cluster
 	peer    *peer.Node
 	store   *store.Store
-	view    *position.View
-	slicer  *slicer
+	view    *cut.View
+	slicer  slicer
 
 	mu      sync.Mutex
-	workers map[uint64]*worker // by assignment
+	workers map[uint64]*worker // by tenure
 	staged  map[Ref]*stagedResult
-	threads int
-	control controller
+	lanes   int
+	pace    pace
 }
 
 // New returns a node that serves its peers at once, and works once it is Run.
-func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *position.View) *Node {
-	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, staged: map[Ref]*stagedResult{}, threads: 1, control: controller{length: cfg.Schedule.Window, at: time.Now()}}
-	n.slicer = newSlicer(segments, cfg.Model.MemoryBytes/4)
+func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *cut.View) *Node {
+	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, staged: map[Ref]*stagedResult{}, lanes: 1, pace: pace{at: time.Now(), updated: time.Now()}}
+	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
 	peer.HandleBytes(p, slicePath, n.slicer.serve)
 	peer.HandleBytes(p, detourPath, n.serveDetour)
 	ServeChunks(p, n.Chunk)
@@ -99,17 +81,16 @@ func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segme
 	return n
 }
 
-// Run keeps one worker for each of the node's assignments, until ctx ends.
+// Run keeps one worker for each of the node's tenures, until ctx ends.
 func (n *Node) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	var known []position.Assignment
 	for ctx.Err() == nil {
 		snap := n.view.Current()
 		if st := snap.State; st != nil {
 			n.mu.Lock()
 			maps.DeleteFunc(n.workers, func(_ uint64, w *worker) bool {
-				ended := !slices.Contains(st.Assignments, w.assignment)
+				ended := !slices.Contains(st.Tenures, w.tenure)
 				if ended {
 					w.stop()
 				}
@@ -122,16 +103,15 @@ func (n *Node) Run(ctx context.Context) {
 				}
 				return void || ref.Window < st.Next
 			})
-			for _, t := range st.Assignments {
+			for _, t := range st.Tenures {
 				if n.workers[t.ID] == nil && t.Session == n.cluster.Self().Session {
 					ctx, stop := context.WithCancel(ctx)
 					w := newWorker(ctx, n, t, snap)
-					n.workers[t.ID], w.stop, w.puller.ahead = w, stop, keptPartitions(known, st.Assignments)
+					n.workers[t.ID], w.stop = w, stop
 					running.Go(func() { background.Do(func() { w.run(ctx, firstState(st)) }) })
 					running.Go(func() { w.keepCheckpoints(ctx) })
 				}
 			}
-			known = st.Assignments
 			n.mu.Unlock()
 		}
 		select {
@@ -141,21 +121,10 @@ func (n *Node) Run(ctx context.Context) {
 	}
 }
 
-// keptPartitions returns those whose assignment is the same in both lists.
-func keptPartitions(before, after []position.Assignment) record.PartitionSet {
-	moved := record.AllPartitions()
-	for _, t := range after {
-		if slices.Contains(before, t) {
-			moved = moved.Without(t.Partitions)
-		}
-	}
-	return record.AllPartitions().Without(moved)
-}
-
-// sealed waits for one of the node's assignments to seal a window.
-func (n *Node) sealed(ctx context.Context, assignment uint64, window int64) (*worker, *sealed, error) {
+// sealed waits for one of the node's tenures to seal a window.
+func (n *Node) sealed(ctx context.Context, tenure uint64, window int64) (*worker, *sealed, error) {
 	n.mu.Lock()
-	w := n.workers[assignment]
+	w := n.workers[tenure]
 	n.mu.Unlock()
 	if w == nil {
 		return nil, nil, errNotOwner
@@ -164,42 +133,34 @@ func (n *Node) sealed(ctx context.Context, assignment uint64, window int64) (*wo
 	return w, s, err
 }
 
-// note records one step of a worker with the controller.
-func (n *Node) note(w *worker, act action, worked time.Duration) {
+// note tells the pace of one step of a tenure's. c is the cut that it read, if any.
+func (n *Node) note(t cut.Tenure, c *cut.Cut, worked time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	c := &n.control
-	c.current.worked += worked / time.Duration(max(min(len(n.workers), background.TurnsNow()), 1))
-	if act.verb == read {
-		bytes := float64(act.position.Bytes()) * w.assignment.Share()
-		c.current.read, w.windowBytes = c.current.read+bytes, w.windowBytes+bytes
-	}
-	if act.verb == seal {
-		c.seal(w.assembler.window, w.windowBytes)
-		w.windowBytes = 0
+	if n.pace.worked += worked / time.Duration(max(min(len(n.workers), background.Turns()), 1)); c != nil {
+		n.pace.read += float64(c.Bytes()) * t.Share()
 	}
 }
 
-// Failure is an assignment whose worker has ended, as the model's code failed on its data, or its disk lost a chunk.
+// Failure is a tenure whose worker has ended, as the model's code failed on its data, or its disk lost a chunk.
 type Failure struct {
-	Assignment uint64              `json:"tenure"`
-	CountsOnly position.CountsOnly `json:"plain"`          // what may get its successor through
-	Disk       bool                `json:"disk,omitempty"` // the data is not to blame, so nothing need be counts-only
+	Tenure uint64    `json:"tenure"`
+	Plain  cut.Plain `json:"plain"`          // what may get its successor through
+	Disk   bool      `json:"disk,omitempty"` // the data is not to blame, so nothing need be plain
 }
 
 // Progress is how a node's workers are doing.
 type Progress struct {
-	Lag     time.Duration `json:"lag,omitempty"`   // how far the slowest worker is behind the log positions
-	Limit   int64         `json:"limit,omitempty"` // if not 0, the most bytes a second that the region should take
-	Shed    bool          `json:"shed,omitempty"`  // the busiest services should give up detail
-	Busy    float64       `json:"busy,omitempty"`  // the part of their time that they need
-	Threads int           `json:"lanes"`           // how many workers the node's load calls for
+	Lag   time.Duration `json:"lag,omitempty"`   // how far the slowest worker is behind the cuts
+	Limit int64         `json:"limit,omitempty"` // if not 0, the most bytes a second that the region should take
+	Busy  float64       `json:"busy,omitempty"`  // the part of their time that they need
+	Lanes int           `json:"lanes"`           // how many workers the node's load calls for
 	// Stalled is how long some worker has been at one step that should take moments.
 	Stalled time.Duration `json:"stalled,omitempty"`
 	Failed  []Failure     `json:"failed,omitempty"`
 }
 
-// Behind reports whether some worker has more than a few log positions to read.
+// Behind reports whether some worker has more than a few cuts to read.
 func (n *Node) Behind() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -207,7 +168,7 @@ func (n *Node) Behind() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		return w.next+fewPositions <= last
+		return w.next+fewCuts <= last
 	})
 }
 
@@ -221,8 +182,9 @@ func (n *Node) Progress() Progress {
 	snap := n.view.Current()
 	for _, w := range n.workers {
 		w.mu.Lock()
-		b.add(snap, w.next, w.assignment.Share())
-		b.awaits, b.merging = b.awaits || w.awaited.Load() > 0, b.merging || len(w.sealed) > 0
+		b.add(snap, w.next, w.tenure.Share())
+		b.awaits = b.awaits || w.awaited.Load() > 0
+		p.Limit = cut.Tighter(p.Limit, w.ceiling.limit(snap))
 		if w.failure != nil {
 			p.Failed = append(p.Failed, *w.failure)
 		}
@@ -233,14 +195,13 @@ func (n *Node) Progress() Progress {
 		}
 		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
 	}
-	background.Hurry(b.positions > hurryPositions)
-	v := n.control.decide(b, background.Used(), time.Now())
-	p.Limit, p.Shed, p.Busy, p.Lag = position.Tighter(p.Limit, v.limit), v.shed, v.busy, b.lag
+	limit, busy := n.pace.limit(b, background.Used(), time.Now())
+	p.Limit, p.Busy, p.Lag = cut.Tighter(p.Limit, limit), busy, b.lag
 	measured := !slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool { return w.load.Load() == 0 })
-	// A change in the number of threads costs a replay, so it takes a large change in load.
-	if each := cores / float64(n.threads); measured && (each > 0.7 || each < 0.2) {
-		n.threads = min(max(int(math.Ceil(cores/0.5)), 1), n.cfg.MostThreads)
+	// A change of lanes costs a replay, so the band in which they stay is wide.
+	if each := cores / float64(n.lanes); measured && (each > 0.7 || each < 0.2) {
+		n.lanes = min(max(int(math.Ceil(cores/0.5)), 1), n.cfg.MostLanes)
 	}
-	p.Threads = n.threads
+	p.Lanes = n.lanes
 	return p
 }

@@ -9,14 +9,13 @@ import (
 
 const morePath = "/shard/more"
 
-// openChunks is the chunks that an assignment has made of its open window so far. Merge workers fetch them ahead of the
-// seal.
+// openChunks is the chunks that a tenure has made of its open window so far. Owners fetch them ahead of the seal.
 type openChunks struct {
 	window int64
 	bySlot [][]*chunk
 }
 
-// showChunks makes the open window's new chunks available to the merge workers.
+// showChunks lets owners have the chunks that the open window has gained.
 func (w *worker) showChunks() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -27,10 +26,10 @@ func (w *worker) showChunks() {
 	}
 }
 
-// opened returns an assignment's worker, its open chunks, and what is closed when those change. The worker is nil if the node lacks it.
-func (n *Node) opened(assignment uint64) (*worker, openChunks, <-chan struct{}) {
+// opened returns a tenure's worker, its open chunks, and what is closed when those change. The worker is nil if the node lacks it.
+func (n *Node) opened(tenure uint64) (*worker, openChunks, <-chan struct{}) {
 	n.mu.Lock()
-	w := n.workers[assignment]
+	w := n.workers[tenure]
 	n.mu.Unlock()
 	if w == nil {
 		return nil, openChunks{}, nil
@@ -60,7 +59,7 @@ func ServeMore(n *peer.Node, await func(context.Context, Ref, Counts) (Counts, e
 
 func (n *Node) awaitMore(ctx context.Context, ref Ref, have Counts) (Counts, error) {
 	for {
-		w, open, changed := n.opened(ref.Assignment)
+		w, open, changed := n.opened(ref.Tenure)
 		if w == nil {
 			return nil, errNotOwner
 		}

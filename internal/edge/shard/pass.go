@@ -8,12 +8,13 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
 
-// passing is the assembler's working state for the batch of traces that it is handing to the sink.
+// passing is what an assembler knows of its batch.
 type passing struct {
 	unpacker record.Unpacker
 	loaded   []loadedTrace // by trace
@@ -22,10 +23,9 @@ type passing struct {
 	keys     []dedup.Key     // by span
 	verdicts []dedup.Verdict // by span
 	linker   tree.Linker
-	hasher   span.Fingerprinter
 }
 
-// waits takes the place of a verdict for the spans of a trace that stays pending.
+// waits stands for a verdict on the spans of a trace that stays pending.
 const waits = dedup.Unknown + 1
 
 // unpackedRun is a run whose spans are in the batch.
@@ -41,6 +41,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 	for b := a.batch; len(slots) > 0; {
 		a.loaded, slots = a.pending.load(slots)
 		a.unpack()
+		a.index.Warm(a.hashes)
 		runs, fresh := a.runs, 0
 		for k := range b.Traces {
 			t, l, n := &b.Traces[k], &a.loaded[k], 0
@@ -55,10 +56,9 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 				}
 			} else {
 				first := a.pending.traces[l.slot].first
-				fresh += a.judgeTrace(t, a.hashes[k], runs[:n], a.arrival(first))
+				fresh += a.index.AddTrace(a.hashes[k], a.keys[t.From:t.To], distinct, a.arrival(first), a.verdicts[t.From:t.To])
 				fresh -= a.countedAcrossUpgrade(t, a.hashes[k], a.arrival(first))
 				a.settle(t, first, runs[:n])
-				a.noteTaken(l)
 				a.pending.remove(l)
 			}
 			runs = runs[n:]
@@ -112,15 +112,14 @@ func (a *assembler) unpack() {
 	a.keys, a.verdicts = reuse.Resize(a.keys, len(b.Spans)), reuse.Resize(a.verdicts, len(b.Spans))
 	for _, t := range b.Traces {
 		a.hashes = append(a.hashes, xxh3.Hash(t.ID[:]))
-		a.index.Prefetch(a.hashes[len(a.hashes)-1])
-		for i, fingerprint := range a.hasher.Each(b, &t) {
-			a.keys[i] = dedup.SpanKey(b.Spans[i].End, fingerprint)
+		for i := t.From; i < t.To; i++ {
+			a.keys[i] = dedup.SpanKey(b.Spans[i].End, b.Spans[i].Fingerprint(t.ID, b.Content(i)))
 		}
 	}
 }
 
-// settle runs once a trace's spans have been checked for duplicates. It corrects their bad clocks, and defers the spans
-// for which the check had no answer. first is the earliest that the trace can have arrived.
+// settle corrects the clocks of a trace whose spans have their verdicts, and sets aside those that may or may not be new.
+// first is the earliest that the trace can have arrived.
 func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 	spans, verdicts := a.batch.Spans, a.verdicts
 	for _, r := range runs {
@@ -139,14 +138,34 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 			case dedup.Unknown:
 				whole := a.batch.Expand(s)
 				whole.Content = a.batch.Content(i)
-				a.deferRecord(r.source.stretch, first, r.source.arrival()).AddSpan(t.ID, &whole)
+				a.setAside(r.source.stretch, first, r.source.arrival()).AddSpan(t.ID, &whole)
 			}
 		}
 		a.pending.unuse(r.source)
+	}
+	if a.inherited(first, spans[t.From:t.To], verdicts[t.From:t.To]) {
+		a.out.doubt(t.ID)
 	}
 }
 
 // clockOf names a span's clock by its resource.
 func (a *assembler) clockOf(s *span.Skeleton) uint64 {
 	return a.batch.Resource(a.batch.Variables[s.First].Value()).Hash
+}
+
+// inherited reports whether an earlier tenure may have counted part of a trace, whose parents this one then lacks.
+// There are two signs. The replay of the first grace has duplicates, which are what that tenure counted after its
+// last window's end. Or a span began shortly before this tenure's first window, so its relatives may have come earlier.
+func (a *assembler) inherited(first int64, spans []span.Skeleton, verdicts []dedup.Verdict) bool {
+	reach := int64(stitch.Reach)
+	if a.resumed == 0 || a.window > a.resumed+reach {
+		return false
+	}
+	replayed := first < a.resumed+int64(a.schedule.Grace)
+	for i, verdict := range verdicts {
+		if start := spans[i].Start; verdict != dedup.New && replayed || verdict == dedup.New && start < a.resumed && start > a.resumed-reach {
+			return true
+		}
+	}
+	return false
 }

@@ -5,7 +5,6 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -23,12 +22,11 @@ const (
 type pendingTrace struct {
 	id       span.TraceID
 	first    int64 // the earliest that a span can have arrived
-	last     int64 // the log position of the latest span; 0 in a free slot
+	last     int64 // the cut of the latest span; 0 in a free slot
 	firstEnd int64 // the earliest end of a span
 	runs     chain // each after its source's number and its length
 	hash     uint32
-	loads    uint32 // pending's, when it was last loaded
-	badClock bool   // a run counts at its arrival
+	loads    uint64 // pending's, when it was last loaded
 }
 
 // pending holds traces packed, as they came, until they are fitted. It has no pointers
@@ -44,12 +42,13 @@ type pending struct {
 	freeSources []int
 	recent      int // source
 
-	loads   uint32
+	loads   uint64
 	loaded  []loadedTrace
 	cells   []int32 // of those
 	content []byte  // of those
 	hashes  []uint32
 	warming []int32
+	touched uint64 // keeps loads from being optimized away
 }
 
 // source is what some runs have in common.
@@ -77,12 +76,11 @@ func newPending() *pending {
 
 func (p *pending) bytes() int { return p.arena.bytes() + p.slots.used*traceOverhead }
 
-// held returns the memory in use, plus that of the arena's free cells.
+// held is bytes, and the cells of the arena that are free.
 func (p *pending) held() int { return p.bytes() + p.arena.held() - p.arena.bytes() }
 
-// shrink moves all traces to a new arena if most of the old one, and more than spare bytes, is free. After a peak the
-// remaining traces are scattered over the arena, so none of it can be released. While a worker waits for a commit, that
-// does not mend itself.
+// shrink moves all traces to a new arena if most of the old one is free, and that is over so many bytes. After a
+// peak, the traces that are left lie all over it, and a worker that waits for a commit replaces none of them.
 func (p *pending) shrink(spare int) {
 	old := p.arena
 	if free := old.held() - old.bytes(); free <= max(spare, old.bytes()) {
@@ -102,7 +100,7 @@ func (p *pending) shrink(spare int) {
 func (p *pending) home(hash uint32) int { return int(uint64(hash) * uint64(len(p.index)) >> 32) }
 func (p *pending) after(at int) int     { return (at + 1) & (len(p.index) - 1) }
 
-// find probes the index from a place on. It returns the first place that has an entry with this hash, or that is empty.
+// find returns where the index has an entry with a hash, from some place on, or else where it has room for one.
 func (p *pending) find(hash uint32, at int) int {
 	for p.index[at] != 0 && uint32(p.index[at]>>32) != hash {
 		at = p.after(at)
@@ -133,22 +131,32 @@ func (p *pending) slot(id span.TraceID, hash uint32) int32 {
 	return slot
 }
 
-// warm returns the hashes of some runs' traces, and prefetches what adding to those will need.
+// warm returns the hashes of some runs' traces, and loads what adding to those will need. In each of
+// its short loops the cache misses overlap; in add each would wait for the last.
 func (p *pending) warm(runs []record.Run) (hashes []uint32) {
 	p.hashes, p.warming = reuse.Resize(p.hashes, len(runs)), reuse.Resize(p.warming, len(runs))
+	var sum uint64
 	for i := range runs {
 		p.hashes[i] = uint32(maphash.Comparable(p.seed, runs[i].Trace))
-		prefetch.At(p.index, p.home(p.hashes[i]))
+	}
+	if len(p.traces) == 0 {
+		return p.hashes
+	}
+	for _, hash := range p.hashes {
+		sum += p.index[p.home(hash)]
 	}
 	for i, hash := range p.hashes {
-		p.warming[i] = int32(p.index[p.find(hash, p.home(hash))]) - 1
-		prefetch.At(p.traces, int(p.warming[i]))
+		p.warming[i] = max(int32(p.index[p.find(hash, p.home(hash))])-1, 0)
 	}
-	for i, slot := range p.warming {
-		if slot >= 0 {
-			p.arena.prefetchEnd(p.traces[slot].runs, runHeader+len(runs[i].Data))
+	for _, slot := range p.warming {
+		sum += p.traces[slot].loads
+	}
+	for _, slot := range p.warming {
+		if c := p.traces[slot].runs; c.size > 0 {
+			sum += uint64(p.arena.warm(c)) + uint64(p.arena.next[c.tail])
 		}
 	}
+	p.touched = sum
 	return p.hashes
 }
 
@@ -176,7 +184,7 @@ func (p *pending) nextRun(runs []byte) (from *source, data, rest []byte) {
 	return &p.sources[uint32(header)], runs[runHeader:end], runs[end:]
 }
 
-// unuse drops one run's reference to its source. With the last reference, the source lets go of its dictionary.
+// unuse lets go of a run's source, and with the last such run of its dictionary.
 func (p *pending) unuse(s *source) {
 	if s.uses--; s.uses == 0 {
 		s.origin, p.freeSources = origin{}, append(p.freeSources, s.number)
@@ -185,24 +193,21 @@ func (p *pending) unuse(s *source) {
 
 // load copies the first few of some traces, which are valid until the next call, and returns the others. A slot may be listed twice, or be free.
 func (p *pending) load(slots []int32) (loaded []loadedTrace, rest []int32) {
-	const ahead = 24
+	const ahead = 16
+	var sum uint64
 	for _, slot := range slots[:min(len(slots), ahead)] {
-		prefetch.At(p.traces, int(slot))
+		sum += p.traces[slot].loads
 	}
-	p.loads = max(p.loads+1, 1) // a new trace has 0
+	p.loads++
 	p.loaded, p.cells = p.loaded[:0], p.cells[:0]
 	for rest = slots; len(rest) > 0 && len(p.cells) < loadBytes/cellBytes; rest = rest[1:] {
 		if t := &p.traces[rest[0]]; t.last != 0 && t.loads != p.loads {
 			from := len(p.cells)
 			t.loads, p.cells = p.loads, p.arena.appendCells(p.cells, t.runs)
-			p.loaded = append(p.loaded, loadedTrace{slot: rest[0], cells: p.cells[from:]})
-			prefetch.At(p.index, p.home(t.hash))
+			p.loaded, sum = append(p.loaded, loadedTrace{slot: rest[0], cells: p.cells[from:]}), sum+p.index[p.home(t.hash)]
 		}
 	}
-	for _, slot := range rest[:min(len(rest), ahead/3)] { // for the next call
-		prefetch.At(p.arena.next, int(p.traces[slot].runs.head))
-	}
-	if cap(p.content) > 4*loadBytes {
+	if p.touched = sum; cap(p.content) > 4*loadBytes {
 		p.content = nil // of a giant trace
 	}
 	p.content = p.arena.read(p.content, p.cells)
@@ -221,7 +226,7 @@ func (p *pending) remove(l *loadedTrace) {
 	for int32(p.index[hole]) != l.slot+1 {
 		hole = p.after(hole)
 	}
-	// The index uses linear probing, so an entry that was placed past the hole must move back into it.
+	// An entry that had to pass the hole moves into it.
 	for at := p.after(hole); p.index[at] != 0; at = p.after(at) {
 		if mask := len(p.index) - 1; (at-p.home(uint32(p.index[at]>>32)))&mask >= (at-hole)&mask {
 			p.index[hole], hole = p.index[at], at

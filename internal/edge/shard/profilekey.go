@@ -17,7 +17,7 @@ func (a *assembler) judge(p heldProfile) dedup.Verdict {
 	if p.end != p.sent {
 		end = anyTime
 	}
-	if verdict := a.index.FindLegacy(dedup.ProfileKey(p.sent, p.identity, p.identity), end, arrival); verdict != dedup.New {
+	if verdict := a.index.FindNarrow(dedup.ProfileKey(p.sent, p.identity, p.identity), end, arrival); verdict != dedup.New {
 		return verdict
 	}
 	// One that 2a0b32d stored has only its outline for a key, and its resend may be read first or last.
@@ -30,11 +30,6 @@ func (a *assembler) judge(p heldProfile) dedup.Verdict {
 		other = ofResend
 	}
 	verdict := a.index.Find(other, arrival)
-	if verdict == dedup.New {
-		verdict = a.index.FindOldProfile(key, func() dedup.Key {
-			return dedup.ProfileKey(p.sent, p.identity, stacks.OldFingerprint(p.identity, p.sent, p.body))
-		}, arrival)
-	}
 	if verdict == dedup.New {
 		verdict = a.index.Add(key, arrival)
 	}

@@ -8,21 +8,19 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/span/record"
 )
 
 const (
-	retryEvery     = 200 * time.Millisecond
-	keepDecoder    = 120 // log positions in which its writer has nothing
-	keepBuffer     = 16 << 20
-	mostPulls      = 16
-	freshPositions = 2 // before the last, whose frames the holders still have in memory
+	retryEvery  = 200 * time.Millisecond
+	keepDecoder = 120 // cuts in which its writer has nothing
+	keepBuffer  = 16 << 20
+	mostPulls   = 16
 )
 
 // Skip is a stretch of a segment that a worker left out.
@@ -32,15 +30,12 @@ type Skip struct {
 	Since   int64      `json:"since"` // the earliest that it can have been acknowledged
 }
 
-// puller reads one assignment's slices of log positions.
+// puller reads one tenure's slices of cuts.
 type puller struct {
 	*worker
 	writers map[string]*writer
-	asked   uint64    // a log position
-	rounds  [][]*pull // of that log position
-	// ahead has the partitions that needed no replay when this assignment began.
-	ahead    record.PartitionSet
-	caughtUp atomic.Bool
+	asked   uint64    // a cut
+	rounds  [][]*pull // of that cut
 
 	silencesMu sync.Mutex
 	silences   silences
@@ -49,7 +44,7 @@ type puller struct {
 // writer is the reading of one writer's segments, which share a dictionary.
 type writer struct {
 	decoder *record.Decoder
-	used    uint64 // the last log position
+	used    uint64 // the last cut
 	segment segment.ID
 	offset  int64  // how far segment is read
 	buf     []byte // the last slice, for its memory
@@ -57,39 +52,33 @@ type writer struct {
 
 // pull is one range being read.
 type pull struct {
-	position.Range
-	position uint64
-	writer   *writer
-	slice    []byte
-	err      error
-	fetched  chan struct{}
-	omit     func(int, record.Label) bool // what commits have taken of it
+	cut.Range
+	cut     uint64
+	writer  *writer
+	slice   []byte
+	err     error
+	fetched chan struct{}
 
-	// pick asks for only this shard's records to be picked out of the range, from its own replica if it has one.
-	// Otherwise all shards ask the first holder, which splits the range once for all of them.
+	// pick has the owner's records picked out of the range, from its own copy if
+	// it has one. Otherwise all owners ask the first holder, which splits it once.
 	pick bool
-	// behind means that the range is no longer in memory. It then pays to read it from disk once for all shards.
-	behind bool
 }
 
-// ask begins to fetch the log position that is to be read next. Asking twice is harmless.
-func (p *puller) ask(ctx context.Context, c pacedPosition) {
+// ask begins to fetch the cut that is to be read next. Asking twice is harmless.
+func (p *puller) ask(ctx context.Context, c pacedCut) {
 	if p.asked == c.Seq {
 		return
 	}
 	maps.DeleteFunc(p.writers, func(_ string, w *writer) bool { return c.Seq > w.used+keepDecoder })
-	p.asked, p.rounds = c.Seq, rounds(divide(c.Ranges, p.consumed))
-	for _, r := range slices.Concat(p.rounds...) {
-		r.omit = consumedIn(r.Stretch(), p.consumed, p.node.cfg.Schedule)
-	}
+	p.asked, p.rounds = c.Seq, rounds(c.Ranges)
 	if len(p.rounds) > 0 {
 		p.start(ctx, p.rounds[0], c.Seq, c.spread)
 	}
 }
 
-// read feeds the log position that was asked for to the assembler. It returns what it
+// read feeds the cut that was asked for to the assembler. It returns what it
 // had to leave out.
-func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (skips []Skip) {
+func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) (skips []Skip) {
 	for i, round := range p.rounds {
 		if i > 0 {
 			p.start(ctx, round, c.Seq, 0)
@@ -107,7 +96,6 @@ func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (
 				slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
 				delete(p.writers, r.Writer)
 				skips = append(skips, *a.stretch)
-				p.leftOut(r.Stretch())
 			}
 		}
 	}
@@ -117,14 +105,13 @@ func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (
 // start fetches ranges of different writers in the background. Each owner begins
 // with another writer.
 func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread time.Duration) {
-	first := p.assignment.ID % uint64(len(round))
+	first := p.tenure.ID % uint64(len(round))
 	copy(round, slices.Concat(round[first:], round[:first]))
 	turns := make(chan struct{}, mostPulls)
 	for i, r := range round {
 		w := p.writerOf(r.Range, seq)
-		r.behind = p.node.view.Current().Last().Seq > seq+freshPositions
-		r.pick = p.assignment.Share() > 0.5 || p.assignment.Share() >= 0.25 && !r.behind
-		r.position, r.writer, r.slice, r.fetched = seq, w, w.buf, make(chan struct{})
+		r.pick = p.tenure.Partitions.Len() >= record.Partitions/4
+		r.cut, r.writer, r.slice, r.fetched = seq, w, w.buf, make(chan struct{})
 		w.buf = nil // a read that hangs may yet write to it
 		go func() {
 			defer close(r.fetched)
@@ -140,7 +127,7 @@ func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread ti
 
 // rounds groups ranges so that each group has at most one of any writer, and
 // each writer's stay in order.
-func rounds(ranges []position.Range) (groups [][]*pull) {
+func rounds(ranges []cut.Range) (groups [][]*pull) {
 	seen := map[string]int{}
 	for _, r := range ranges {
 		i := seen[r.Writer]
@@ -153,7 +140,7 @@ func rounds(ranges []position.Range) (groups [][]*pull) {
 	return groups
 }
 
-func (p *puller) writerOf(r position.Range, seq uint64) *writer {
+func (p *puller) writerOf(r cut.Range, seq uint64) *writer {
 	if r.Again { // out of order, so it cannot share a decoder
 		return &writer{decoder: record.NewDecoder()}
 	}
@@ -171,15 +158,11 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 		return
 	}
 	w := r.writer
-	read := func() error {
-		w.decoder.Omit = r.omit
-		return a.read(w.decoder, r.slice)
-	}
-	if r.err = read(); errors.Is(r.err, record.ErrNeedDefinitions) {
+	if r.err = a.read(w.decoder, r.slice); errors.Is(r.err, record.ErrNeedDefinitions) {
 		w.decoder = record.NewDecoder()
 		p.offCore(ctx, func() { p.fetch(ctx, r, true) })
 		if r.err == nil {
-			r.err = read()
+			r.err = a.read(w.decoder, r.slice)
 		}
 	}
 	if cap(r.slice) <= keepBuffer {
@@ -193,17 +176,11 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 	req := sliceRequest{
 		Range:       rangeKey{r.Segment, r.From, r.To},
-		Position:    r.position,
-		Partitions:  p.assignment.Partitions,
+		Cut:         r.cut,
+		Partitions:  p.tenure.Partitions,
 		Have:        r.writer.decoder.Have(),
 		Definitions: definitions,
 		Pick:        r.pick,
-		Behind:      r.behind,
-	}
-	if !req.Behind {
-		p.caughtUp.Store(true)
-	} else if !p.caughtUp.Load() {
-		req.Ahead = p.ahead
 	}
 	r.err = errors.New("no holder is up")
 	holders := slices.Clone(r.Holders)
@@ -213,10 +190,10 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 	if p.fetchFromAny(ctx, r, req, holders) {
 		return
 	}
-	// Repair may have made other copies since the log position.
+	// Repair may have made other copies since the cut.
 	lookup, cancel := context.WithTimeout(ctx, firstTimeout)
 	defer cancel()
-	holders, _ = p.node.slicer.segments.Holders(lookup, r.Segment) // without etcd, the range is published again later
+	holders, _ = p.node.slicer.segments.Holders(lookup, r.Segment) // without etcd, the range is cut again later
 	p.fetchFromAny(ctx, r, req, slices.DeleteFunc(holders, func(id string) bool { return slices.Contains(r.Holders, id) }))
 }
 

@@ -9,23 +9,21 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"tracefold/internal/base/scratch"
+	"tracefold/internal/base/background"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/edge/position"
 )
 
 const (
-	fingerprintsDir = position.FingerprintsDir
-	// restage is the age at which a result's files are staged again. It is well inside the time for which the store keeps
-	// a file without a name.
+	fingerprintsDir = cut.FingerprintsDir
+	// restage is well inside the time for which the store keeps an unnamed file.
 	restage = 2 * time.Minute
 )
 
 // outcome is a Result whose files are not yet named or staged, and their contents.
 type outcome struct {
-	result       Result
-	fingerprints scratch.Content
-	deferred     []byte
+	result              Result
+	fingerprints, aside []byte
 }
 
 // stagedResult is a Result that a leader has asked for. Later attempts at the commit get the same.
@@ -35,25 +33,30 @@ type stagedResult struct {
 	at     time.Time
 }
 
-// filePrefix begins the names of the files that an assignment makes of a window.
-func filePrefix(window int64, assignment uint64) string {
-	return fmt.Sprintf("%d-%d-", window/1e9, assignment)
+// filePrefix begins the names of the files that a tenure makes of a window.
+func filePrefix(window int64, tenure uint64) string { return fmt.Sprintf("%d-%d-", window/1e9, tenure) }
+
+func fileName(window int64, tenure uint64) string {
+	return filePrefix(window, tenure) + rand.Text()[:8]
 }
 
-func fileName(window int64, assignment uint64) string {
-	return filePrefix(window, assignment) + rand.Text()[:8]
-}
-
-func (s *sealed) outcome() outcome {
-	o := outcome{result: s.result, deferred: s.deferred}
+func (s *sealed) outcome(ctx context.Context) (outcome, error) {
+	o := &outcome{result: s.result, aside: s.aside} // which a call that outlives ctx may still write
 	if s.fingerprints.Len() > 0 {
-		o.result.Fingerprints = new(dedup.File)
-		o.fingerprints, *o.result.Fingerprints = s.fingerprints.Encode("")
+		err := background.With(ctx, background.Due, func() {
+			s.encoding.Lock()
+			defer s.encoding.Unlock()
+			o.result.Fingerprints = new(dedup.File)
+			o.fingerprints, *o.result.Fingerprints = s.fingerprints.Encode("")
+		})
+		if err != nil {
+			return outcome{}, err
+		}
 	}
-	return o
+	return *o, nil
 }
 
-// serveResult answers for one of the node's assignments, or from any assignment's checkpoint.
+// serveResult answers for one of the node's tenures, or from any tenure's checkpoint.
 func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	n.mu.Lock()
 	staged := n.staged[ref]
@@ -69,61 +72,58 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	if time.Since(staged.at) < restage {
 		return staged.result, nil
 	}
-	o, w, err := n.outcome(ctx, ref)
+	o, staging, err := n.outcome(ctx, ref)
 	if err != nil {
 		return Result{}, err
 	}
-	staging := &w.staging
 	defer staging.rest()
-	r, name := o.result, fileName(ref.Window, ref.Assignment)
+	r, name := o.result, fileName(ref.Window, ref.Tenure)
 	if r.Fingerprints != nil {
 		staging.begin()
 		r.Fingerprints.Name = fingerprintsDir + name
-		// The store keeps a file that has lost its name only if it has a label. Any label will do, as the leader's
-		// receipt says what the file is.
-		if r.Stored, err = n.store.StageContent(ctx, r.Fingerprints.Name, o.fingerprints, []byte{}); err != nil {
-			w.checkScratch(err)
-			return Result{}, BlameDeferred(err, r)
+		// Any label keeps the file if it loses its name. The leader's receipt says what it is.
+		if r.Stored, err = n.store.StageLabelled(ctx, r.Fingerprints.Name, o.fingerprints, []byte{}); err != nil {
+			return Result{}, BlameAside(err, r)
 		}
 	}
-	if r.Deferred != nil {
+	if r.Aside != nil {
 		staging.begin()
-		r.Deferred = new(*r.Deferred)
-		r.Deferred.Name = "aside/" + name
-		if r.StoredDeferred, err = n.store.Stage(ctx, r.Deferred.Name, o.deferred); err != nil {
-			return Result{}, BlameDeferred(err, r)
+		r.Aside = new(*r.Aside)
+		r.Aside.Name = "aside/" + name
+		if r.StoredAside, err = n.store.Stage(ctx, r.Aside.Name, o.aside); err != nil {
+			return Result{}, BlameAside(err, r)
 		}
 	}
 	staged.result, staged.at = r, time.Now()
 	return r, nil
 }
 
-// outcome returns an assignment's work on a window, and the worker through which the leader hears that staging it has
-// stalled or failed. For a checkpoint, that worker belongs to no assignment.
-func (n *Node) outcome(ctx context.Context, ref Ref) (outcome, *worker, error) {
+// outcome also returns what shows the leader that staging it has stalled.
+func (n *Node) outcome(ctx context.Context, ref Ref) (outcome, *activity, error) {
 	if ref.FromCheckpoint {
 		o, err := n.storedOutcome(ctx, ref)
-		return o, new(worker), err
+		return o, new(activity), err
 	}
-	w, s, err := n.sealed(ctx, ref.Assignment, ref.Window)
+	w, s, err := n.sealed(ctx, ref.Tenure, ref.Window)
 	if err != nil {
 		return outcome{}, nil, err
 	}
-	return s.outcome(), w, nil
+	o, err := s.outcome(ctx)
+	return o, &w.staging, err
 }
 
-// void reports whether no commit can ever use r, because its assignment has ended. st may be out of date.
-func (r Ref) void(st *position.State) bool {
-	return r.Window == st.Next && r.Assignment <= st.Issued && !slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.ID == r.Assignment })
+// void reports whether st, which may be out of date, shows that no commit can ever take r's work: its tenure has ended first.
+func (r Ref) void(st *cut.State) bool {
+	return r.Window == st.Next && r.Tenure <= st.Issued && !slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.ID == r.Tenure })
 }
 
-// discard frees the room of what a void result deferred, which the next attempt at the commit may need.
+// discard frees the room of what a void result set aside, which the next attempt at the commit may need.
 func (n *Node) discard(ctx context.Context, staged *stagedResult) {
 	if staged.turn.Acquire(ctx, 1) != nil {
 		return
 	}
 	defer staged.turn.Release(1)
-	if r := staged.result; r.Deferred != nil {
-		n.store.Discard(r.StoredDeferred)
+	if r := staged.result; r.Aside != nil {
+		n.store.Discard(r.StoredAside)
 	}
 }

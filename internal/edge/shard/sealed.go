@@ -3,10 +3,12 @@ package shard
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"sync"
 
 	"tracefold/internal/base/scratch"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
@@ -18,15 +20,18 @@ const (
 	chunkPath  = "/shard/chunk"
 )
 
-// sealed is all that one assignment has made of one window. It is kept until the window is committed.
+// sealed is all that one tenure has made of one window. It is kept until the window is committed.
 type sealed struct {
+	bytes        int64 // about what its chunks hold
 	window       int64
 	chunks       [][]*chunk    // by slot
 	scratch      *scratch.File // has their data
 	load         []int         // see Share
 	fingerprints *dedup.Sealed
-	deferred     []byte // the file of what was deferred, if anything was
+	aside        []byte // the file of what was set aside, if anything was
 	result       Result // without its files
+
+	encoding sync.Mutex // of fingerprints
 }
 
 // chunk is some of a slot's data. It never changes once it is made.
@@ -40,15 +45,15 @@ func (c *chunk) set(data scratch.Piece) {
 	close(c.made)
 }
 
-// ChunkID names a chunk. No other has the name, since a shard that starts again is a new assignment.
+// ChunkID names a chunk. No other has the name, since a shard that starts again is a new tenure.
 type ChunkID struct {
-	Assignment uint64 `json:"tenure"`
-	Window     int64  `json:"window"`
-	Slot       int    `json:"slot"` // a share of the model's keys
-	Seq        int    `json:"seq"`
+	Tenure uint64 `json:"tenure"`
+	Window int64  `json:"window"`
+	Slot   int    `json:"slot"` // a share of the model's keys
+	Seq    int    `json:"seq"`
 }
 
-// among returns the chunk from those of its assignment and window, or nil.
+// among returns the chunk from those of its tenure and window, or nil.
 func (id ChunkID) among(chunks [][]*chunk) *chunk {
 	if uint(id.Slot) >= uint(len(chunks)) || uint(id.Seq) >= uint(len(chunks[id.Slot])) {
 		return nil
@@ -56,22 +61,22 @@ func (id ChunkID) among(chunks [][]*chunk) *chunk {
 	return chunks[id.Slot][id.Seq]
 }
 
-// ChunkList names the chunks that make a window's model.
-type ChunkList struct {
+// Manifest names the chunks that make a window's model.
+type Manifest struct {
 	Window int64
 	Shares []Share
 }
 
-// Share is one assignment's part of a ChunkList.
+// Share is one tenure's part of a Manifest.
 type Share struct {
-	Addr       string `json:"-"`
-	Assignment uint64 `json:"tenure"`
-	Chunks     []int  `json:"chunks"` // how many, by slot
-	Load       []int  `json:"load"`   // the bytes that each slot had in the window before, if the assignment made that
+	Addr   string `json:"-"`
+	Tenure uint64 `json:"tenure"`
+	Chunks []int  `json:"chunks"` // how many, by slot
+	Load   []int  `json:"load"`   // the bytes that each slot had in the window before, if the tenure made that
 }
 
 // Load returns how much work to expect of each slot that the chunks are in.
-func (m ChunkList) Load() (load []int) {
+func (m Manifest) Load() (load []int) {
 	for _, s := range m.Shares {
 		load = append(load, make([]int, max(len(s.Chunks)-len(load), 0))...)
 		for slot, bytes := range s.Load[:min(len(s.Load), len(s.Chunks))] {
@@ -81,33 +86,32 @@ func (m ChunkList) Load() (load []int) {
 	return load
 }
 
-// Ref names one assignment's work on one window.
+// Ref names one tenure's work on one window.
 type Ref struct {
-	Addr       string `json:"addr"` // of the node that holds the assignment
-	Assignment uint64 `json:"tenure"`
-	Window     int64  `json:"window"`
-	// FromCheckpoint asks any node for the Result in the assignment's checkpoint.
+	Addr   string `json:"addr"` // of the node that holds the tenure
+	Tenure uint64 `json:"tenure"`
+	Window int64  `json:"window"`
+	// FromCheckpoint asks any node for the Result in the tenure's checkpoint.
 	FromCheckpoint bool `json:"from_checkpoint,omitempty"`
 }
 
-// Result is what must be committed along with an assignment's chunks.
+// Result is what must be committed along with a tenure's chunks.
 type Result struct {
-	Taken        model.Totals        `json:"taken"`        // what the chunks hold
-	Fingerprints *dedup.File         `json:"fingerprints"` // nil if there are none
-	Stored       store.Ref           `json:"stored"`       // that file, staged
-	Blind        bool                `json:"blind"`        // duplicates may have been counted
-	Unchecked    dedup.Ticks         `json:"unchecked"`    // likewise, among what ends at these times
-	BadClocks    []position.Reading  `json:"bad_clocks"`
-	Digests      dedup.Digests       `json:"digests,omitempty"`  // of the requests that it read
-	Repeated     *position.Period    `json:"repeated,omitempty"` // when data counts that a bad clock may hide as a resend; it includes its end
-	Writers      Writers             `json:"writers"`
-	Skipped      []Skip              `json:"skipped"`
-	Consumed     position.ConsumedBy `json:"consumed"`
-	Unreadable   int                 `json:"unreadable"` // acknowledged profiles that are in no model
+	Taken        model.Totals  `json:"taken"`        // what the chunks hold
+	Fingerprints *dedup.File   `json:"fingerprints"` // nil if there are none
+	Stored       store.Ref     `json:"stored"`       // that file, staged
+	Blind        bool          `json:"blind"`        // duplicates may have been counted
+	Unchecked    dedup.Ticks   `json:"unchecked"`    // likewise, among what ends at these times
+	BadClocks    []cut.Reading `json:"bad_clocks"`
+	Digests      dedup.Digests `json:"digests,omitempty"`  // of the requests that it read
+	Repeated     *cut.Period   `json:"repeated,omitempty"` // when data counts that a bad clock may hide as a resend; it includes its end
+	Writers      Writers       `json:"writers"`
+	Skipped      []Skip        `json:"skipped"`
+	Unreadable   int           `json:"unreadable"` // acknowledged profiles that are in no model
 
-	Deferred       *position.Deferred `json:"aside"`        // nil if nothing was deferred
-	StoredDeferred store.Ref          `json:"stored_aside"` // that file, staged
-	// Resumed names the earlier Deferred files that the assignment has read, and Lost those that are gone for good.
+	Aside       *cut.Aside `json:"aside"`        // nil if nothing was set aside
+	StoredAside store.Ref  `json:"stored_aside"` // that file, staged
+	// Resumed names the earlier Aside files that the tenure has read, and Lost those that are gone for good.
 	Resumed []string `json:"resumed"`
 	Lost    []string `json:"lost"`
 }
@@ -151,49 +155,51 @@ func ServeChunks(n *peer.Node, get func(context.Context, ChunkID) ([]byte, error
 	})
 }
 
-// Chunk returns a chunk of one of the node's assignments, once it exists. It must not be changed.
+// Chunk returns a chunk of one of the node's tenures, once it exists. It must not be changed.
 func (n *Node) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
-	if w, open, _ := n.opened(id.Assignment); open.window == id.Window && id.among(open.bySlot) != nil {
+	if w, open, _ := n.opened(id.Tenure); open.window == id.Window && id.among(open.bySlot) != nil {
 		return w.readChunk(id.among(open.bySlot))
 	}
-	w, s, err := n.sealed(ctx, id.Assignment, id.Window)
+	w, s, err := n.sealed(ctx, id.Tenure, id.Window)
 	if err != nil {
 		return nil, err
 	}
 	c := id.among(s.chunks)
 	if c == nil {
-		return nil, errors.New("the assignment made no such chunk")
+		return nil, errors.New("the tenure made no such chunk")
 	}
-	if err := w.awaitMade(ctx, c); err != nil {
-		return nil, err
-	}
-	return w.readChunk(c)
+	return w.awaitChunk(ctx, c)
 }
 
-// awaitMade returns once a chunk has its data.
-func (w *worker) awaitMade(ctx context.Context, c *chunk) error {
+func (w *worker) awaitChunk(ctx context.Context, c *chunk) ([]byte, error) {
 	select {
 	case <-c.made:
-		return nil
+		return w.readChunk(c)
 	case <-w.ended:
-		return errNotOwner
+		return nil, errNotOwner
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }
 
+// readChunk has the tenure replaced if the disk has lost a chunk, since only a replay can make that again.
 func (w *worker) readChunk(c *chunk) ([]byte, error) {
 	data, err := c.data.Bytes()
-	w.checkScratch(err)
+	if errors.Is(err, scratch.ErrDamaged) {
+		slog.Error("A shard's chunk cannot be read, so the shard will be replaced", "tenure", w.tenure.ID, "error", err)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.failure = &Failure{Tenure: w.tenure.ID, Disk: true}
+	}
 	return data, err
 }
 
 func (n *Node) serveShare(ctx context.Context, ref Ref) (Share, error) {
-	_, s, err := n.sealed(ctx, ref.Assignment, ref.Window)
+	_, s, err := n.sealed(ctx, ref.Tenure, ref.Window)
 	if err != nil {
 		return Share{}, err
 	}
-	share := Share{Assignment: ref.Assignment, Load: s.load}
+	share := Share{Tenure: ref.Tenure, Load: s.load}
 	for _, chunks := range s.chunks {
 		share.Chunks = append(share.Chunks, len(chunks))
 	}

@@ -10,7 +10,7 @@ import (
 
 const (
 	// patience is how long a holder that has its lease may be silent before a worker carries on
-	// without it. The window then goes out as incomplete, and the range is published again.
+	// without it. The window then goes out as incomplete, and the range is cut again.
 	patience = 25 * time.Second
 	// firstTimeout is that of one request. It grows with the holder's silence.
 	firstTimeout = 2 * time.Second

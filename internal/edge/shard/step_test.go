@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/span/record"
 )
 
-// script drives step through a region with windows of 20 s and a grace of 4 s. Log position n is at n seconds.
+// script drives step through a region with windows of 20 s and a grace of 4 s. Cut n is at n seconds.
 type script struct {
 	t     *testing.T
 	state state
@@ -19,17 +19,17 @@ type script struct {
 }
 
 func newScript(t *testing.T) *script {
-	assignment := position.Assignment{ID: 1, Partitions: record.PartitionSet{1}}
-	st := &position.State{Next: epoch, Replay: 1, Assignments: []position.Assignment{assignment}}
+	tenure := cut.Tenure{ID: 1, Partitions: record.PartitionSet{1}}
+	st := &cut.State{Next: epoch, Replay: 1, Tenures: []cut.Tenure{tenure}}
 	return &script{t, firstState(st), observation{
-		schedule: position.Schedule{Window: 20 * time.Second, Grace: 4 * time.Second}, assignment: assignment, snap: &position.Snapshot{State: st},
+		schedule: cut.Schedule{Window: 20 * time.Second, Grace: 4 * time.Second}, tenure: tenure, snap: &cut.Snapshot{State: st},
 	}}
 }
 
-// positions makes the log positions up to a number.
-func (s *script) positions(last uint64) *script {
-	for seq := uint64(len(s.obs.snap.Positions)) + 1; seq <= last; seq++ {
-		s.obs.snap.Positions = append(s.obs.snap.Positions, &position.Position{Seq: seq, Since: epoch + int64(seq-1)*second, Time: epoch + int64(seq)*second})
+// cuts makes the cuts up to a number.
+func (s *script) cuts(last uint64) *script {
+	for seq := uint64(len(s.obs.snap.Cuts)) + 1; seq <= last; seq++ {
+		s.obs.snap.Cuts = append(s.obs.snap.Cuts, &cut.Cut{Seq: seq, Since: epoch + int64(seq-1)*second, Time: epoch + int64(seq)*second})
 	}
 	return s
 }
@@ -48,14 +48,14 @@ func (s *script) want(actions string) {
 		s.state, act = step(s.state, s.obs)
 		text := string(act.verb)
 		if act.verb == resume {
-			text += " " + act.deferred.Name
+			text += " " + act.aside.Name
 		}
 		if act.verb == read {
-			if text = fmt.Sprint("read ", act.position.Seq); previous == read {
+			if text = fmt.Sprint("read ", act.cut.Seq); previous == read {
 				got = got[:len(got)-1]
 			}
-			if act.position.Seq != next {
-				s.t.Fatalf("it reads cut %d, where %d is next", act.position.Seq, next)
+			if act.cut.Seq != next {
+				s.t.Fatalf("it reads cut %d, where %d is next", act.cut.Seq, next)
 			}
 		}
 		got = append(got, text)
@@ -67,58 +67,58 @@ func (s *script) want(actions string) {
 
 func TestAWorkerReadsOnWhileItsWindowIsMerged(t *testing.T) {
 	s := newScript(t)
-	s.positions(23).want("load, read 23, wait")
-	s.positions(24).want("read 24, seal, open, wait")
-	s.positions(26).want("read 26, wait")
+	s.cuts(23).want("load, read 23, wait")
+	s.cuts(24).want("read 24, seal, open, wait")
+	s.cuts(26).want("read 26, wait")
 	s.commit().want("load, wait")
 }
 
 func TestAWorkerWaitsForTheCommitWhoseMemoryItNeeds(t *testing.T) {
 	s := newScript(t)
 	s.obs.crowded = true
-	s.positions(40).want("load, read 24, seal, block")
+	s.cuts(40).want("load, read 24, seal, block")
 	s.commit().want("load, open, read 40, wait")
 }
 
 // KEEP in test/models/commit.pml: only a load lets go of chunks, and only a commit that is seen causes one.
 func TestAWorkerKeepsTwoWindowsUntilItSeesTheirCommits(t *testing.T) {
 	s := newScript(t)
-	s.positions(100).want("load, read 24, seal, open, read 44, seal, block")
-	s.positions(200).want("block")
+	s.cuts(100).want("load, read 24, seal, open, read 44, seal, block")
+	s.cuts(200).want("block")
 	s.commit().want("load, open, read 64, seal, block")
 }
 
 func TestOneCutAfterAnOutageSealsSeveralWindows(t *testing.T) {
-	s := newScript(t).positions(2)
+	s := newScript(t).cuts(2)
 	s.obs.snap.Last().Time = epoch + 65*second
 	s.want("load, read 2, seal, open, seal, block")
 	s.commit().want("load, open, seal, block")
 	s.commit().commit().want("load, open, wait")
 }
 
-// NEW_ID: a worker never carries on under another assignment, even with the same partitions on the same node.
+// NEW_ID: a worker never carries on under another tenure, even with the same partitions on the same node.
 func TestAWorkerStopsWithItsTenure(t *testing.T) {
 	s := newScript(t)
-	s.positions(24).want("load, read 24, seal, open, wait")
-	s.obs.snap.State.Assignments = []position.Assignment{{ID: 2, Partitions: s.obs.assignment.Partitions}}
+	s.cuts(24).want("load, read 24, seal, open, wait")
+	s.obs.snap.State.Tenures = []cut.Tenure{{ID: 2, Partitions: s.obs.tenure.Partitions}}
 	s.commit().want("stop")
 }
 
 func TestRecordsAreResumedOnceTheirFingerprintsReturn(t *testing.T) {
 	s := newScript(t)
-	s.obs.snap.State.Deferred = []position.Deferred{
+	s.obs.snap.State.Aside = []cut.Aside{
 		{Name: "others", Partitions: record.PartitionSet{2}},
 		{Name: "x", Partitions: record.PartitionSet{3}, Awaits: []string{"f"}},
 		{Name: "y", Partitions: record.PartitionSet{1}, Awaits: []string{"g"}},
 	}
 	s.obs.missing, s.obs.holdersAway, s.obs.full = []string{"f"}, true, true
-	s.positions(2).want("load, read 2, wait")
+	s.cuts(2).want("load, read 2, wait")
 	s.obs.full = false
-	s.positions(5).want("read 3, resume y, read 5, wait")
+	s.cuts(5).want("read 3, resume y, read 5, wait")
 	s.obs.holdersAway = false
 	s.want("load, wait") // at once, and not at the next commit
 	s.obs.missing = nil
-	s.positions(9).want("read 6, resume x, read 7, resume y, read 9, wait")
+	s.cuts(9).want("read 6, resume x, read 7, resume y, read 9, wait")
 }
 
 func TestWhomToAskForARangeAndWhenToSkipIt(t *testing.T) {

@@ -13,7 +13,7 @@ func TestRecordsThatWaitedADayKeepTheirWindowWhenSetAside(t *testing.T) {
 	const end = -30 * 3600
 	earlier := dedup.NewIndex(nil)
 	earlier.Add(dedup.SpanKey(epoch+end*second, span.Fingerprint{}), 0)
-	data, file := whole(earlier.Seal(0).Encode("earlier"))
+	data, file := earlier.Seal(0).Encode("earlier")
 	file.Until = time.Hour
 	r, away := newRig(t), true
 	r.a.index = dedup.NewIndex(func(_ string, offset int64, size int) ([]byte, error) {
@@ -27,10 +27,10 @@ func TestRecordsThatWaitedADayKeepTheirWindowWhenSetAside(t *testing.T) {
 	r.a.since = epoch + end*second // its frame has no time of arrival
 	r.feed([]sent{{1, 1, 0, end}})
 	r.at(30)
-	deferred, _ := r.a.deferred.take()
+	aside, _ := r.a.aside.take()
 	away = false
 	r.a.index.SetFiles(epoch, []dedup.File{file})
-	if err := r.a.resume(deferred, record.AllPartitions()); err != nil || len(r.spans) != 1 || r.spans[0].End != epoch+end*second {
+	if err := r.a.resume(aside, record.AllPartitions()); err != nil || len(r.spans) != 1 || r.spans[0].End != epoch+end*second {
 		t.Errorf("it counted %+v, %v", r.spans, err)
 	}
 }

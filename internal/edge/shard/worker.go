@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -15,8 +14,8 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span"
@@ -24,36 +23,33 @@ import (
 )
 
 // While the holders of a fingerprint file have leases but do not answer, a worker waits for
-// fingerprintPatience. Then it defers the records that the file might hold.
+// fingerprintPatience. Then it sets aside the records that the file might hold.
 // It waits anew only after forgetFailures without one.
 const (
 	fingerprintPatience = 10 * time.Second
 	forgetFailures      = 10 * time.Minute
 )
 
-// worker does what step decides for one assignment. Its state is not replicated: another
-// assignment can recompute it from the log positions.
+// worker does what step decides for one tenure. Its state is not replicated: another
+// tenure can recompute it from the cuts.
 type worker struct {
-	node       *Node
-	assignment position.Assignment
-	stop       context.CancelFunc
-	ended      chan struct{} // closed when run returns
+	node   *Node
+	tenure cut.Tenure
+	stop   context.CancelFunc
+	ended  chan struct{} // closed when run returns
 
 	// For the goroutine of run.
-	turn        background.Turn
-	accounts    accounts
-	puller      *puller
-	assembler   assembler
-	fit         *fit
-	consumed    []*position.Consumed // what commits have taken of the log
-	unread      []unread             // of the log positions that a commit may still speak of
-	resumed     map[string]bool      // the Deferred files that it has read
-	noRoom      bool                 // the open window leaves in their segments the records that it cannot check, and so reads no Deferred file
-	unheard     bool                 // the holders of one did not answer, so the rest wait for the next load
-	windowBytes float64              // of its partitions, that it has read since the last seal
-	waited      time.Duration        // in this step
-	busy        time.Duration        // in this window
-	worked      time.Duration        // on a core, up to the last seal
+	turn      background.Turn
+	accounts  accounts
+	puller    *puller
+	assembler assembler
+	fit       *fit
+	resumed   map[string]bool // the Aside files that it has read
+	noRoom    bool            // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
+	unheard   bool            // the holders of one did not answer, so the rest wait for the next load
+	waited    time.Duration   // in this step
+	busy      time.Duration   // in this window
+	worked    time.Duration   // on a core, up to the last seal
 
 	load             atomic.Int64 // time busy in the last window
 	full             atomic.Bool  // the open window is, which stops intake until the seal
@@ -61,7 +57,8 @@ type worker struct {
 	working, staging activity
 
 	mu      sync.Mutex
-	next    uint64    // the first log position that is not read
+	next    uint64 // the first cut that is not read
+	ceiling ceiling
 	sealed  []*sealed // but not yet committed
 	open    openChunks
 	changed chan struct{} // closed and replaced at each seal, and when open changes
@@ -88,10 +85,10 @@ func (a *activity) stalled() time.Duration {
 	return 0
 }
 
-func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *position.Snapshot) *worker {
+func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *worker {
 	w := &worker{
-		node: n, assignment: t, ended: make(chan struct{}), resumed: map[string]bool{}, noRoom: snap.State.NoRoom,
-		next: snap.State.Replay, changed: make(chan struct{}),
+		node: n, tenure: t, ended: make(chan struct{}), resumed: map[string]bool{}, noRoom: snap.State.NoRoom,
+		next: snap.State.Replay, ceiling: ceiling{window: n.cfg.Schedule.Window, seen: snap.Last().Seq}, changed: make(chan struct{}),
 	}
 	cfg := n.cfg
 	cfg.Model = cfg.Model.Share(t.Share())
@@ -100,14 +97,16 @@ func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *positi
 	w.fit = newFit(cfg, snap.State, n.cluster.Size(), func() { w.breathe(ctx) }) // a slot for every node
 	w.puller = &puller{worker: w, writers: map[string]*writer{}, silences: silences{}}
 	w.assembler = assembler{
-		schedule: n.cfg.Schedule, window: snap.State.Next, replayed: snap.State.Replayed,
+		schedule: n.cfg.Schedule, window: snap.State.Next,
 		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
-	w.assembler.index.UseDisk(cfg.Scratch, cfg.Model.MemoryBytes/3)
+	if slices.ContainsFunc(snap.Fingerprints, func(f *cut.Fingerprints) bool { return len(f.Files) > 0 }) {
+		w.assembler.resumed = snap.State.Next
+	}
 	return w
 }
 
-// run works until the assignment or ctx ends, or the model's code fails. The leader then issues another assignment.
+// run works until the tenure or ctx ends, or the model's code fails. The leader then issues another tenure.
 func (w *worker) run(ctx context.Context, s state) {
 	defer close(w.ended)
 	defer w.accounts.close()
@@ -115,24 +114,23 @@ func (w *worker) run(ctx context.Context, s state) {
 	defer w.working.rest()
 	defer w.turn.Give()
 	err := model.Guard(func() error {
-		for act := (action{}); act.verb != stop && ctx.Err() == nil && w.assembler.index.Lost() == nil; {
+		for act := (action{}); act.verb != stop && ctx.Err() == nil; {
 			w.takeTurn(ctx)
 			obs := w.observe()
 			s, act = step(s, obs)
 			w.do(ctx, act, obs.snap)
 		}
-		w.checkScratch(w.assembler.index.Lost())
 		return nil
 	})
 	if err != nil {
-		slog.Error("A shard failed, and will be replaced", "tenure", w.assignment.ID, "error", err)
+		slog.Error("A shard failed, and will be replaced", "tenure", w.tenure.ID, "error", err)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.failure = &Failure{Assignment: w.assignment.ID, CountsOnly: position.CountsOnly{Window: w.assembler.window, Services: w.fit.fitter.Suspects()}}
+		w.failure = &Failure{Tenure: w.tenure.ID, Plain: cut.Plain{Window: w.assembler.window, Services: w.fit.fitter.Suspects()}}
 	}
 }
 
-// takeTurn waits for a core. That wait does not count as a stall.
+// takeTurn waits for a core, which is no sign of a stall.
 func (w *worker) takeTurn(ctx context.Context) {
 	urgency := background.Due
 	if w.fit.window > w.node.view.Current().State.Next {
@@ -145,7 +143,7 @@ func (w *worker) takeTurn(ctx context.Context) {
 	w.working.begin()
 }
 
-// breathe notes that a long step is making progress, and yields the core to more urgent work.
+// breathe notes progress within a step, and lets more urgent work go first.
 func (w *worker) breathe(ctx context.Context) {
 	if w.working.touch(); w.turn.Outranked() {
 		w.takeTurn(ctx)
@@ -166,18 +164,18 @@ func (w *worker) observe() observation {
 	full, crowded := w.fitMemory()
 	w.full.Store(full)
 	var passOver []string
-	for _, f := range snap.State.Deferred {
-		if w.noRoom || w.assembler.replaying() || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
+	for _, f := range snap.State.Aside {
+		if w.noRoom || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
 			passOver = append(passOver, f.Name)
 		}
 	}
 	return observation{
-		schedule: w.node.cfg.Schedule, assignment: w.assignment, snap: snap, sincePosition: time.Since(snap.Heard),
+		schedule: w.node.cfg.Schedule, tenure: w.tenure, snap: snap, sinceCut: time.Since(snap.Heard),
 		missing: missing, holdersAway: len(missing) > 0 && w.node.store.Away(missing), passOver: passOver, full: full, crowded: crowded,
 	}
 }
 
-func (w *worker) do(ctx context.Context, act action, snap *position.Snapshot) {
+func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
 	began := time.Now()
 	w.waited = 0
 	switch act.verb {
@@ -194,16 +192,16 @@ func (w *worker) do(ctx context.Context, act action, snap *position.Snapshot) {
 	case read:
 		w.read(ctx, act)
 	case resume:
-		w.resume(ctx, act.deferred)
+		w.resume(ctx, act.aside)
 	case seal:
 		w.seal()
 	case open:
 		w.assembler.open()
 	}
 	worked := time.Since(began) - w.waited
-	w.node.note(w, act, worked)
+	w.node.note(w.tenure, act.cut.Cut, worked)
 	if w.busy += worked; act.verb == seal {
-		// Another thread is no help on a machine with no core to spare, and moving partitions loses what joins split trees.
+		// Another lane is no help on a machine with no core to spare, and moving partitions loses what joins cut trees.
 		if worked, ok := background.Worked(); ok {
 			w.busy, w.worked = min(w.busy, worked-w.worked), worked
 		}
@@ -213,24 +211,23 @@ func (w *worker) do(ctx context.Context, act action, snap *position.Snapshot) {
 }
 
 // loadFiles also lets go of the windows that are committed.
-func (w *worker) loadFiles(snap *position.Snapshot) {
+func (w *worker) loadFiles(snap *cut.Snapshot) {
 	w.mu.Lock()
 	for ; len(w.sealed) > 0 && w.sealed[0].window < snap.State.Next; w.sealed = slices.Delete(w.sealed, 0, 1) {
 		w.sealed[0].scratch.Close()
 	}
 	w.mu.Unlock()
-	w.unheard, w.consumed = false, snap.Consumed
-	w.unread = slices.DeleteFunc(w.unread, func(u unread) bool { return u.seq < snap.State.Replay })
+	w.unheard = false
 	maps.DeleteFunc(w.resumed, func(name string, _ bool) bool {
-		return !slices.ContainsFunc(snap.State.Deferred, func(f position.Deferred) bool { return f.Name == name })
+		return !slices.ContainsFunc(snap.State.Aside, func(f cut.Aside) bool { return f.Name == name })
 	})
 	var files []dedup.File
 	for _, window := range snap.Fingerprints {
 		latest := window.LatestEnd(w.node.cfg.Schedule)
 		for _, f := range window.Files {
-			if f.Partitions.Overlaps(w.assignment.Partitions) {
+			if f.Partitions.Overlaps(w.tenure.Partitions) {
 				f.Until, f.Old, f.Latest = window.Until(), window.Old(snap.Last()), latest
-				if strings.HasPrefix(f.Name, fingerprintsDir+filePrefix(window.Window, w.assignment.ID)) {
+				if strings.HasPrefix(f.Name, fingerprintsDir+filePrefix(window.Window, w.tenure.ID)) {
 					f.Own = &window.Window
 				}
 				files = append(files, f.File)
@@ -242,25 +239,24 @@ func (w *worker) loadFiles(snap *position.Snapshot) {
 }
 
 func (w *worker) read(ctx context.Context, act action) {
-	a, p, c, began := &w.assembler, w.puller, act.position.Position, time.Now()
-	a.flooded = c.Shed && c.Refusal() == position.Behind
-	if a.begin(c); w.node.view.Current().Last().Shed { // the backlog gains too
-		w.fit.fitter.Shed(w.fit.mean, a.flooded)
-	}
-	p.ask(ctx, act.position)
+	a, p, c, began := &w.assembler, w.puller, act.cut.Cut, time.Now()
+	a.begin(c)
+	p.ask(ctx, act.cut)
 	skips := p.read(ctx, c, a)
 	if ctx.Err() != nil {
 		return
 	}
 	w.fit.result.Skipped = append(w.fit.result.Skipped, skips...)
-	if act.ahead.Position != nil {
+	if act.ahead.Cut != nil {
 		p.ask(ctx, act.ahead)
 	}
 	a.passIdle()
 	w.fit.drain(c.Time)
 	w.showChunks()
 	w.fit.prepare(c.Time)
-	w.awaitDisk(ctx)
+	if s := a.schedule; c.Time >= s.End(a.window)+int64(s.Grace)*3/4 { // by when few traces are left
+		a.index.Prepare()
+	}
 	if rate := w.node.cfg.Rate; rate > 0 {
 		w.working.rest()
 		w.turn.Give()
@@ -269,12 +265,13 @@ func (w *worker) read(ctx context.Context, act action) {
 	duplicateSpans.Add(float64(a.duplicates))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	a.duplicates = 0
+	w.ceiling.read(c.Bytes(), a.arrived, w.accounts.windows.Sure())
+	a.arrived, a.duplicates = 0, 0
 	w.next = c.Seq + 1
 }
 
-// resume reads the assignment's records in a file. If that fails for now, the file stays listed.
-func (w *worker) resume(ctx context.Context, file *position.Deferred) {
+// resume reads the tenure's records in a file. If that fails for now, the file stays listed.
+func (w *worker) resume(ctx context.Context, file *cut.Aside) {
 	if w.unheard {
 		return
 	}
@@ -288,16 +285,15 @@ func (w *worker) resume(ctx context.Context, file *position.Deferred) {
 		w.unheard = err != nil && time.Since(began) > firstTimeout
 	})
 	if err == nil {
-		w.assembler.resumedWriters = file.Writers
 		// Those of other partitions are counted already, and their fingerprints may be gone.
-		err = w.assembler.resume(data, file.Partitions.Without(file.Partitions.Without(w.assignment.Partitions)))
+		err = w.assembler.resume(data, file.Partitions.Without(file.Partitions.Without(w.tenure.Partitions)))
 	}
 	switch r := &w.fit.result; {
 	case errors.Is(err, store.ErrLost) || errors.Is(err, codec.ErrCorrupt):
-		slog.Error("Deferred records are lost", "file", file.Name, "error", err)
+		slog.Error("Records that were set aside are lost", "file", file.Name, "error", err)
 		r.Lost = append(r.Lost, file.Name)
 	case err != nil:
-		slog.Warn("Deferred records cannot be read yet", "file", file.Name, "error", err)
+		slog.Warn("Records that were set aside cannot be read yet", "file", file.Name, "error", err)
 		return
 	default:
 		r.Resumed = append(r.Resumed, file.Name)
@@ -307,26 +303,20 @@ func (w *worker) resume(ctx context.Context, file *position.Deferred) {
 
 func (w *worker) seal() {
 	a := &w.assembler
-	if a.finish(); a.index.Lost() != nil {
-		return
-	}
+	a.finish()
 	a.batch.Prune(w.fit.fitter.Values())
 	const mostProfiles = 32 << 10 // whose fingerprints a region keeps in etcd for one window
 	s := &sealed{window: a.window, fingerprints: a.index.Seal(a.window), result: w.fit.result}
-	s.fingerprints.MostProfiles = mostProfiles * w.assignment.Partitions.Len() / record.Partitions
+	s.fingerprints.MostProfiles = mostProfiles * w.tenure.Partitions.Len() / record.Partitions
 	s.result.Blind, s.result.Unchecked = s.fingerprints.Failure != nil, s.fingerprints.Unchecked
 	s.result.Writers = a.takeWriters()
-	a.moveTo(&s.result, w.assignment.Share())
-	if writers := a.deferred.writers.Names; w.noRoom {
-		left := a.deferred.leave()
-		for _, skip := range left {
-			w.leftOut(position.ByteRange{Segment: skip.Segment, From: skip.From, To: math.MaxInt64})
-		}
-		s.result.Skipped, w.noRoom = append(s.result.Skipped, left...), false
-	} else if file, arrivals := a.deferred.take(); file != nil {
-		s.deferred, s.result.Deferred = file, &position.Deferred{Partitions: w.assignment.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits, Writers: writers}
+	a.moveTo(&s.result, w.tenure.Share())
+	if w.noRoom {
+		s.result.Skipped, w.noRoom = append(s.result.Skipped, a.aside.leave()...), false
+	} else if file, arrivals := a.aside.take(); file != nil {
+		s.aside, s.result.Aside = file, &cut.Aside{Partitions: w.tenure.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits}
 	}
-	s.scratch, s.result.Consumed = w.fit.scratch, w.consumedBy()
+	s.bytes, s.scratch = w.fit.fitter.Bytes(), w.fit.scratch
 	w.fit.seal(func(chunks [][]*chunk, load []int) {
 		s.chunks, s.load = chunks, load
 		w.mu.Lock()

@@ -13,15 +13,13 @@ type Writers struct {
 	Arrived int64    `json:"arrived"` // the earliest that any of that data can have arrived
 }
 
-// writersOf describes data from a stretch of a segment, or from the file that is being resumed if that is nil.
-func (a *assembler) writersOf(stretch *Skip, since int64) Writers {
-	switch {
-	case stretch != nil:
-		return Writers{[]string{stretch.Segment.Writer()}, since}
-	case len(a.resumedWriters) > 0:
-		return Writers{a.resumedWriters, since}
+// note takes data from a stretch of a segment, or from a file of records that were set aside if that is nil.
+func (w *Writers) note(stretch *Skip, since int64) {
+	name := spool.AnyWriter
+	if stretch != nil {
+		name = stretch.Segment.Writer()
 	}
-	return Writers{[]string{spool.AnyWriter}, since}
+	w.Add(Writers{[]string{name}, since})
 }
 
 // Add joins other to w. The names stay in order.
@@ -44,7 +42,7 @@ func (a *assembler) noteWriter(s *source, verdicts []dedup.Verdict) {
 	}
 	if a.noted[s.number] != s.origin && slices.Contains(verdicts, dedup.New) {
 		a.noted[s.number] = s.origin
-		a.writers.Add(a.writersOf(s.stretch, s.since))
+		a.writers.note(s.stretch, s.since)
 	}
 }
 

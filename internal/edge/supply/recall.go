@@ -26,8 +26,8 @@ const (
 	// regionBytes bounds what all of a region's nodes give the shipper at once.
 	regionBytes = 48 << 20
 	// answers is how many recalls are under way at once. The lane has two more calls, for the rest.
-	answers = 2
-	maxGaps = 32
+	answers   = 2
+	maxLapses = 32
 )
 
 // Caller is a link.Lane.
@@ -36,26 +36,22 @@ type Caller interface {
 	Bulk(name string, body []byte) ([]byte, error)
 }
 
-// Ship sends the region's real traces, and answers recalls and searches, until ctx ends. It is
+// Ship sends the region's real traces, and answers recalls, until ctx ends. It is
 // for link.Config.Lane. Calls of it must not overlap.
 func (n *Node) Ship(ctx context.Context, lane Caller) {
 	var wg sync.WaitGroup
-	wg.Go(func() { n.uploader.run(ctx, lane) })
+	wg.Go(func() { n.courier.run(ctx, lane) })
 	var answering errgroup.Group
 	answering.SetLimit(answers)
-	tasks := newTasks(n, lane)
 	for ctx.Err() == nil {
 		var asks exact.Asks
 		wanted, err := call(lane, exact.RouteAsks, nil, &asks)
-		for _, job := range asks.Jobs {
-			wg.Go(func() { tasks.do(ctx, job) })
-		}
 		if err != nil {
 			clock.Sleep(ctx, time.Second)
 		} else if len(wanted) > 0 {
 			answering.Go(func() error {
-				found := n.find(ctx, wanted, lookup{TraceBytes: recallBytes})
-				_, err := lane.Call(exact.RouteAnswer, exact.Pack(exact.Answer{Numbers: asks.Numbers, Gaps: found.gaps}, found.pieces))
+				found := n.find(ctx, wanted, search{TraceBytes: recallBytes})
+				_, err := lane.Call(exact.RouteAnswer, exact.Pack(exact.Answer{Numbers: asks.Numbers, Lapses: found.lapses}, found.pieces))
 				return err
 			})
 		}
@@ -81,7 +77,7 @@ type reply[H any] struct {
 }
 
 // gather calls every node of the region, and waits for at most searchTime and
-// slack. request is given the node, and its share of regionBytes. If it returns nil, the node is not called, and counts as silent.
+// slack. request is given the node, and its share of regionBytes.
 func gather[H any](ctx context.Context, n *Node, path string, request func(m coord.Member, bytes int) any) []reply[H] {
 	ctx, cancel := context.WithTimeout(ctx, searchTime+slack)
 	defer cancel()
@@ -93,11 +89,8 @@ func gather[H any](ctx context.Context, n *Node, path string, request func(m coo
 		if !slices.ContainsFunc(live, func(l coord.Member) bool { return l.ID == m.ID }) {
 			continue
 		}
-		req := request(m, regionBytes/len(live))
-		if req == nil {
-			continue
-		}
 		calls++
+		req := request(m, regionBytes/len(live))
 		go func() { // not waited for, since a call to this node itself may hang on its disk
 			r := reply[H]{member: m}
 			var body []byte
@@ -120,26 +113,12 @@ func gather[H any](ctx context.Context, n *Node, path string, request func(m coo
 // haul is what the region's rings have of some traces.
 type haul struct {
 	pieces []exact.Piece
-	gaps   []exact.Gap // the first is the time before the rings' reach
+	lapses []exact.Lapse // the first is the time before the rings' reach
 	walked int
-	late   bool // a node ran out of time
-	silent []coord.Member
-}
-
-// note takes in how far back a node's ring reaches, and its gaps.
-func (h *haul) note(node coord.Member, since int64, gaps []exact.Gap) {
-	if reach := &h.gaps[0]; since > reach.To {
-		reach.To, reach.Why = since, "recall reaches back to "+exact.Clock(since)
-	}
-	for _, l := range gaps {
-		if l.Why = fmt.Sprintf("node %s %s (until %s)", node.Name, l.Why, exact.Clock(l.To)); !slices.Contains(h.gaps, l) {
-			h.gaps = append(h.gaps, l)
-		}
-	}
 }
 
 // find searches every ring. The pieces that it finds get the kinds and marks of the wanted ones.
-func (n *Node) find(ctx context.Context, wanted []exact.Piece, s lookup) (h haul) {
+func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul) {
 	tags := byTrace(wanted)
 	for _, id := range slices.SortedFunc(maps.Keys(tags), func(a, b span.TraceID) int { return bytes.Compare(a[:], b[:]) }) {
 		s.IDs = append(s.IDs, id[:]...)
@@ -148,31 +127,31 @@ func (n *Node) find(ctx context.Context, wanted []exact.Piece, s lookup) (h haul
 		}
 	}
 	s.Within = searchTime
-	h.gaps = []exact.Gap{{}}
+	h.lapses = []exact.Lapse{{}}
 	taken := map[span.TraceID]int{}
-	request := func(m coord.Member, bytes int) any {
-		if s.Bytes = bytes; s.skip != nil && s.skip(m) {
-			return nil
-		}
-		return s
-	}
-	for _, r := range gather[finding](ctx, n, findPath, request) {
+	for _, r := range gather[finding](ctx, n, findPath, func(_ coord.Member, bytes int) any { s.Bytes = bytes; return s }) {
 		if r.err != nil {
-			h.gaps, h.silent = append(h.gaps, n.roll.silent(r.member)), append(h.silent, r.member)
+			h.lapses = append(h.lapses, n.roll.silent(r.member))
 			continue
 		}
 		h.walked += r.header.Walked
-		h.late = h.late || r.header.Late
-		h.note(r.member, r.header.Since, r.header.Gaps)
+		if reach := &h.lapses[0]; r.header.Since > reach.To {
+			reach.To = r.header.Since
+			reach.Why = fmt.Sprintf("recall reaches back to %s", exact.Clock(reach.To))
+		}
+		for _, l := range r.header.Lapses {
+			l.Why = fmt.Sprintf("node %s %s (until %s)", r.member.Name, l.Why, exact.Clock(l.To))
+			h.lapses = append(h.lapses, l)
+		}
 		for _, p := range r.pieces {
 			if taken[p.Trace] += len(p.OTLP); taken[p.Trace] > s.TraceBytes {
-				p.OTLP, p.Marks = nil, exact.Truncated
+				p.OTLP, p.Marks = nil, exact.Cut
 			}
 			p.Kinds, p.Marks = tags[p.Trace].Kinds, p.Marks|tags[p.Trace].Marks
 			h.pieces = append(h.pieces, p)
 		}
 	}
-	h.gaps = fewer(append(h.gaps, n.roll.departed(h.gaps[0].To)...))
+	h.lapses = fewer(append(h.lapses, n.roll.departed(h.lapses[0].To)...))
 	return h
 }
 
@@ -186,15 +165,15 @@ func byTrace(wanted []exact.Piece) map[span.TraceID]exact.Piece {
 	return tags
 }
 
-// fewer folds the gaps past maxGaps into one.
-func fewer(gaps []exact.Gap) []exact.Gap {
-	if len(gaps) <= maxGaps {
-		return gaps
+// fewer folds the lapses past maxLapses into one.
+func fewer(lapses []exact.Lapse) []exact.Lapse {
+	if len(lapses) <= maxLapses {
+		return lapses
 	}
-	rest := exact.Gap{From: gaps[maxGaps-1].From, Why: "more nodes may lack requests"}
-	for _, l := range gaps[maxGaps-1:] {
+	rest := exact.Lapse{From: lapses[maxLapses-1].From, Why: "more nodes may lack requests"}
+	for _, l := range lapses[maxLapses-1:] {
 		rest.From = min(rest.From, l.From)
 		rest.To = max(rest.To, l.To)
 	}
-	return append(gaps[:maxGaps-1], rest)
+	return append(lapses[:maxLapses-1], rest)
 }

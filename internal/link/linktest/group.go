@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"tracefold/internal/base/vfs"
-	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/pki"
@@ -66,11 +65,8 @@ type Node struct {
 	Creds   *pki.Credentials
 	Cluster *coord.Cluster
 	Store   *store.Store
-	Peer    *peer.Node
-	// Staged tells a Region's shipper of a part.
-	Staged func(context.Context, spool.Target, spool.Content)
-	Tasks  sync.WaitGroup
-	Value  any // for the group's owner
+	Tasks   sync.WaitGroup
+	Value   any // for the group's owner
 
 	kill context.CancelFunc
 }
@@ -104,7 +100,7 @@ func (g *Group) Start(name string) {
 	port := peer.New(g.Net.Host(name), nil)
 	n.Tasks.Go(func() { _ = port.Serve(n.Ctx, name) })
 	n.Cluster = g.Coord.Join(n.Ctx, coord.Member{Name: name, ID: fmt.Sprintf("%s/%d", name, g.wiped[name])})
-	n.Peer, n.Store = port, store.New(n.Disk, n.Cluster, port)
+	n.Store = store.New(n.Disk, n.Cluster, port)
 	n.Tasks.Go(func() { _ = n.Store.Run(n.Ctx) })
 	g.serve(n)
 	g.mu.Lock()

@@ -2,13 +2,10 @@ package linktest
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/pki"
 )
@@ -21,7 +18,7 @@ func (w *World) NewRegion(name string, size int, window time.Duration, wan *WAN,
 	return Region{w.NewGroup(pki.Identity{Role: pki.Edge, Region: name, Name: name}, size, func(n *Node) {
 		sp := spool.New(n.Cluster, n.Store, name, window)
 		shipper := link.NewShipper(sp, n.Cluster, wan.Over(w.Net, n.Name), n.Creds, cfg)
-		n.Value, n.Staged = sp, shipper.SendEarly(n.Peer)
+		n.Value = sp
 		n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
 		n.Tasks.Go(func() { shipper.Run(n.Ctx) })
 	})}
@@ -36,34 +33,6 @@ func (r Region) Seal(windows ...spool.Window) bool {
 		}
 	}
 	return false
-}
-
-// InParts stages a window's model as its slots' owners would, in parts of about so many bytes. Every third stays in the main file.
-func (r Region) InParts(w spool.Window, partBytes int) spool.Window {
-	r.T.Helper()
-	n := r.Up(r.Names[slices.IndexFunc(r.Names, func(name string) bool { return r.Up(name) != nil })])
-	names, namesErr := model.NamesIn(w.Model)
-	target, err := n.Value.(*spool.Spool).Target(n.Ctx, w.Start)
-	w.Merged = new(spool.Merged)
-	for i, from := 0, 0; from < len(w.Model) && err == nil; i++ {
-		to := min(from+partBytes, len(w.Model))
-		for _, s := range names.Sections {
-			if s.From < to {
-				to = max(to, s.From+len(s.Blob))
-			}
-		}
-		part := []spool.Content{{Main: w.Model[from:to]}}
-		if i%3 > 0 {
-			part, err = target.Stage(n.Ctx, n.Store, true, [][]byte{w.Model[from:to]})
-		}
-		if from = to; err == nil {
-			w.Merged.Model.Append(part[0])
-		}
-	}
-	if err = errors.Join(namesErr, err); err != nil {
-		r.T.Fatal(err)
-	}
-	return w
 }
 
 func seal(n *Node, windows []spool.Window) bool {

@@ -1,14 +1,13 @@
 package spool
 
 import (
-	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"strings"
 	"time"
 
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model"
 )
 
@@ -51,39 +50,16 @@ type Origin struct {
 // Window is what one seal delivers.
 type Window struct {
 	Start time.Time
-	// Model is a whole model file, also for an idle window. Span index is the file of its model.SpanIndex, if any.
-	Model     []byte
-	SpanIndex []byte `json:"Reserve"`
-	// Merged stands for those two, if their slots' owners have staged them.
-	Merged  *Merged
-	Taken   model.Totals // by the shards
-	Dropped []string     // see Item
-	// Receipt is stored with the model, and is of use only if that loses its entry. See Spool.Receipts.
-	Receipt []byte
+	Model []byte // a whole model file, also for an idle window
+	// Reserve is the file of its model.Reserve, if any. MoreReserve continues that, and need not be in memory.
+	Reserve     []byte
+	MoreReserve scratch.Content
+	Taken       model.Totals // by the shards
+	Dropped     []string     // see Item
 	Marks
 	Origin
 	// MaySkip allows a gap before the window. The center takes it for an outage, since the chain is whole.
 	MaySkip bool
-}
-
-// Merged is a model and its span index, which may be empty.
-type Merged struct {
-	Model     Content
-	SpanIndex Content `json:"Reserve"`
-}
-
-func (w *Window) merged() *Merged {
-	return cmp.Or(w.Merged, &Merged{Content{Main: w.Model}, Content{Main: w.SpanIndex}})
-}
-
-// Summary returns that of the window's model, which is at the start of the main file.
-func (w *Window) Summary() (model.Summary, error) {
-	c := w.merged().Model
-	m, err := model.OpenAt(c.Bytes(), NewReader(context.Background(), nil, Location{Content: Content{Main: c.Main}}).ReadAt)
-	if err != nil {
-		return model.Summary{}, fmt.Errorf("the model of %s: %w", w.Start.UTC(), err)
-	}
-	return m.Summary(), nil
 }
 
 // Entry describes a sealed window. The entries of a region form a hash chain.
@@ -92,8 +68,8 @@ type Entry struct {
 	Length time.Duration
 	First  time.Time // the start of the chain's first window
 	Prev   string    // the Hash of the entry before, or a random value for the first
-	// Sealer names the run of the edge process that sealed the window. A restore from a backup ends every run. So if two
-	// entries have the same Sealer, there was no restore between them.
+	// Sealer names the run of the node that sealed the window. No run outlives a restore
+	// from a backup, so there was none between two entries that have the same.
 	Sealer string `json:",omitempty"`
 	// SealerStarted is when that run started, if the window had begun by then.
 	SealerStarted time.Time `json:",omitzero"`
@@ -103,9 +79,9 @@ type Entry struct {
 	// every entry up to the first that starts after Restored, since the center drops any that it has already.
 	Restored, RestoredFrom time.Time `json:",omitzero"`
 
-	ModelHash  string // see HashInParts
+	ModelHash  string
 	ModelBytes int64
-	Withheld   bool `json:",omitempty"` // the model has a span index
+	Withheld   bool `json:",omitempty"` // the model has a reserve
 	// Oldest and Newest are the starts of the outermost windows that the model
 	// has data for. They are zero for an empty model.
 	Oldest time.Time `json:",omitzero"`
@@ -126,18 +102,17 @@ type Entry struct {
 // Describe returns the entry of w in the chain that began at first, after the
 // entry whose hash is prev.
 func Describe(w Window, length time.Duration, first time.Time, prev string) (Entry, error) {
-	summary, err := w.Summary()
+	m, err := model.Open(w.Model)
 	if err != nil {
-		return Entry{}, err
+		return Entry{}, fmt.Errorf("the model of %s: %w", w.Start.UTC(), err)
 	}
-	m := w.merged()
 	e := Entry{
 		Start: w.Start.UTC(), Length: length, First: first.UTC(), Prev: prev,
-		ModelHash: m.Model.Hash(), ModelBytes: m.Model.Bytes(), Withheld: m.SpanIndex.Main != nil, Taken: w.Taken,
+		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.Reserve != nil, Taken: w.Taken,
 		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks}, Version: format.Version,
 		Origin: Origin{Writers: w.Writers, Arrived: w.Arrived.UTC()},
 	}
-	if held := summary.Windows; len(held) > 0 {
+	if held := m.Summary().Windows; len(held) > 0 {
 		e.Oldest, e.Newest = held[0].Start.UTC(), held[len(held)-1].Start.UTC()
 	}
 	for _, n := range w.Notes { // JSON must not change them, or the hash would change

@@ -34,7 +34,7 @@ func (s *Spool) Run(ctx context.Context) (failure error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	tasks.Go(func() { s.tendOrphans(ctx) })
-	tasks.Go(func() { s.followSpanIndexes(ctx) })
+	tasks.Go(func() { s.followReserves(ctx) })
 	s.kv.Watch(ctx, entryPrefix, func(all bool, changed []coord.Entry) {
 		s.mu.Lock()
 		defer s.mu.Unlock()

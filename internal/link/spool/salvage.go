@@ -31,59 +31,16 @@ func Lineage[T any](list []T, entry func(T) *Entry) []T {
 	return slices.CompactFunc(list, func(v, w T) bool { return entry(v).Start.Equal(entry(w).Start) })
 }
 
-// label is that of a model's main file.
-type label struct {
-	Item
-	Receipt []byte `json:",omitempty"` // see Window
-}
-
-// orphan is a file of a model that has outlived its entry.
+// orphan is a model that has outlived its entry.
 type orphan struct {
-	label
-	file  store.Orphan
-	slots []coord.Op // which name its slots' files again
-}
-
-// spooling returns the operations that put the model into the spool.
-func (o *orphan) spooling() []coord.Op {
-	return append(slices.Clip(o.slots), o.file.Op(), coord.Put(o.key(), format.WrapJSON(o.Item)))
-}
-
-// orphanedModels returns the region's models of which every file has been found. The rest of another may turn up later.
-func (s *Spool) orphanedModels(ctx context.Context) ([]*orphan, error) {
-	files, err := s.files.Orphans(ctx, filePrefix, slotPrefix)
-	slots := map[string]store.Orphan{}
-	files = slices.DeleteFunc(files, func(f store.Orphan) bool {
-		slots[f.Name] = f
-		return strings.HasPrefix(f.Name, slotPrefix)
-	})
-	return slices.DeleteFunc(s.readOrphans(files), func(o *orphan) bool {
-		for _, name := range o.Manifest.Files() {
-			slot, found := slots[name]
-			if !found {
-				return true
-			}
-			o.slots = append(o.slots, slot.Op())
-		}
-		return false
-	}), err
-}
-
-// Receipts returns those of the nameless models, which Salvage or TakeOver may spool again.
-func (s *Spool) Receipts(ctx context.Context) (receipts [][]byte, err error) {
-	list, err := s.orphanedModels(ctx)
-	for _, o := range list {
-		if o.Receipt != nil {
-			receipts = append(receipts, o.Receipt)
-		}
-	}
-	return receipts, err
+	Item
+	file store.Orphan
 }
 
 // readOrphans leaves out the models of other regions, which so stay on their disks.
 func (s *Spool) readOrphans(files []store.Orphan) (list []*orphan) {
 	for _, f := range files {
-		if o := (&orphan{label: label{Item: Item{File: f.Name}}, file: f}); format.UnwrapJSON(f.Label, &o.label) == nil && regionOf(f.Name) == s.region {
+		if o := (&orphan{Item{File: f.Name}, f}); format.UnwrapJSON(f.Label, &o.Entry) == nil && regionOf(f.Name) == s.region {
 			list = append(list, o)
 		}
 	}
@@ -92,8 +49,7 @@ func (s *Spool) readOrphans(files []store.Orphan) (list []*orphan) {
 
 // regionOf returns the region in the name of a model's file, before its window and a random part.
 func regionOf(file string) string {
-	_, name, _ := strings.Cut(file, "/")
-	parts := strings.Split(name, "-")
+	parts := strings.Split(strings.TrimPrefix(file, filePrefix), "-")
 	return strings.Join(parts[:max(len(parts)-2, 0)], "-")
 }
 
@@ -114,15 +70,15 @@ func (s *Spool) Salvage(ctx context.Context, t time.Time) (end time.Time, err er
 // salvage spools again the models from before the region lost its etcd data. It must
 // run before a new chain begins at start, so that they are shipped first.
 func (s *Spool) salvage(ctx context.Context, h head, start time.Time) error {
-	list, err := s.orphanedModels(ctx)
+	files, err := s.files.Orphans(ctx, filePrefix)
 	if err != nil {
 		return err
 	}
-	list = Lineage(list, func(o *orphan) *Entry { return &o.Entry })
+	list := Lineage(s.readOrphans(files), func(o *orphan) *Entry { return &o.Entry })
 	var pieces [][]coord.Op
 	for _, o := range list {
 		if o.Start.Before(start) {
-			pieces = append(pieces, o.spooling())
+			pieces = append(pieces, []coord.Op{o.file.Op(), coord.Put(o.key(), format.WrapJSON(o.Item))})
 		}
 	}
 	if ok, err := coord.Split(ctx, s.kv, []coord.Cond{h.unchanged()}, pieces); !ok {
@@ -148,11 +104,11 @@ func (s *Spool) TakeOver(ctx context.Context, t time.Time, conds []coord.Cond) e
 	if err != nil || h.Hash == "" {
 		return err
 	}
-	list, err := s.orphanedModels(ctx)
+	files, err := s.files.Orphans(ctx, filePrefix)
 	if err != nil {
 		return err
 	}
-	list = slices.DeleteFunc(list, func(o *orphan) bool {
+	list := slices.DeleteFunc(s.readOrphans(files), func(o *orphan) bool {
 		return !o.Start.Before(t) || o.First.Equal(h.First) && h.remembers(o.Sealer, o.End())
 	})
 	if list = Lineage(list, func(o *orphan) *Entry { return &o.Entry }); len(list) == 0 {
@@ -162,7 +118,7 @@ func (s *Spool) TakeOver(ctx context.Context, t time.Time, conds []coord.Cond) e
 	for _, o := range list {
 		h.Queued++
 		o.Queued = h.Next.Add(time.Duration(h.Queued) - s.window)
-		pieces = append(pieces, o.spooling())
+		pieces = append(pieces, []coord.Op{o.file.Op(), coord.Put(o.key(), format.WrapJSON(o.Item))})
 	}
 	if ok, err := coord.Split(ctx, s.kv, conds, append([][]coord.Op{{h.put()}}, pieces...)); !ok {
 		return errors.Join(errors.New("the models of another history were not taken over"), err)
@@ -199,13 +155,12 @@ func (s *Spool) Inherit(ctx context.Context, fence coord.Cond, sealers map[strin
 	return nil
 }
 
-// tendOrphans deletes this node's replicas of models that have no name, if the present chain of windows has gone past
-// them. Those were either confirmed or never committed. It keeps the models of any other chain, and those from before a
-// restore, which the region may have forgotten. It waits for TakeOverTime before it deletes one that the region does not
-// remember.
+// tendOrphans deletes this node's copies of models that the present chain has gone past:
+// those were confirmed, or never committed. It keeps those of any other chain, and those from
+// before a restore, which the region may have forgotten. Those that the region does not remember first get TakeOverTime.
 func (s *Spool) tendOrphans(ctx context.Context) {
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = time.Minute {
-		files, _ := s.files.OwnOrphans(ctx, filePrefix, slotPrefix)
+		files, _ := s.files.OwnOrphans(ctx, filePrefix)
 		if len(files) == 0 {
 			return
 		}

@@ -1,10 +1,6 @@
 // Package spool keeps a region's sealed windows, in order, until the center
 // confirms them. Entries are in the region's etcd and models in its store, so
-// any node can ship them. See docs/internals/formats/spool.md.
-//
-// A large model is several stored files: one main file from the leader, and the parts that its slots' owners have staged.
-// Its entry has a manifest of them, and one transaction writes the entry and names every file. So whatever crashes,
-// a window is either absent or whole, with each part synced on two nodes. They are deleted together too.
+// any node can ship them. See docs/formats/spool.md.
 package spool
 
 import (
@@ -43,9 +39,8 @@ var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 3, Oldest
 // Item is a spooled window.
 type Item struct {
 	Entry
-	File     string   `json:",omitempty"` // the name of the model's main file in the store
-	Inline   []byte   `json:",omitempty"` // or the model itself
-	Manifest Manifest `json:",omitempty"`
+	File   string `json:",omitempty"` // the model's name in the store
+	Inline []byte `json:",omitempty"` // or the model itself
 	// KeyBytes is the part of the model that is keys.
 	KeyBytes int64 `json:",omitempty"`
 	// Dropped is the keys that intake is known to have dropped from everything in the model.
@@ -64,27 +59,7 @@ func (it *Item) Bytes() int64 {
 	if it.Oldest.IsZero() {
 		return 0
 	}
-	return cost(it.ModelBytes, it.Manifest)
-}
-
-// Bytes is that of the window's Item.
-func (w *Window) Bytes() int64 {
-	if summary, _ := w.Summary(); len(summary.Windows) == 0 { // one that cannot be read is never spooled
-		return 0
-	}
-	return cost(w.merged().Model.Bytes(), w.merged().Model.Manifest)
-}
-
-func cost(modelBytes int64, m Manifest) int64 {
-	return modelBytes + EntryCost + FileCost*int64(len(m.Files()))
-}
-
-// Location returns where the item's model is.
-func (it *Item) Location() Location {
-	if it.File == "" {
-		return Location{Content: Content{Main: it.Inline}}
-	}
-	return located(it.File, it.ModelBytes, it.Manifest)
+	return it.ModelBytes + EntryCost
 }
 
 func (it *Item) key() string { return fmt.Sprintf("%s%020d", entryPrefix, it.Place().UnixNano()) }
@@ -132,7 +107,7 @@ type Spool struct {
 	sealer  string
 	started time.Time
 
-	reserved, lastSpanIndex atomic.Int64 // see SpanIndexBytes
+	reserved atomic.Int64 // see ReserveBytes
 
 	mu        sync.Mutex
 	items     []*Item // by Place
@@ -153,7 +128,7 @@ func New(kv coord.KV, files *store.Store, region string, window time.Duration) *
 func (s *Spool) Window() time.Duration { return s.window }
 
 // Stage stores the windows' models and returns the operations that append the
-// windows to the spool, at most 2*len(windows)+1, 2 more for a span index, and one for each slot's file. Windows must follow each
+// windows to the spool, at most 2*len(windows)+1, and 2 more for a reserve. Windows must follow each
 // other, and the last one committed, without a gap unless they MaySkip. The caller
 // commits the operations in one transaction, which must fail if another append has been
 // committed since Stage was called.
@@ -177,13 +152,13 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if w.Start.Before(h.Next) || w.Start.After(h.Next) && !w.MaySkip {
 			return nil, fmt.Errorf("cannot spool window %s: the next one is %s", w.Start.UTC(), h.Next)
 		}
-		m := w.merged()
-		it := &Item{Inline: m.Model.Main, Manifest: m.Model.Manifest, Dropped: w.Dropped}
+		it := &Item{Inline: w.Model, Dropped: w.Dropped}
 		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
 			return nil, err
 		}
-		summary, _ := w.Summary() // Describe has read it
-		it.KeyBytes = int64(summary.Bytes["links"])
+		if it.KeyBytes, err = keyBytes(w.Model); err != nil {
+			return nil, err
+		}
 		if it.Sealer, it.Earlier = s.sealer, h.Sealers; s.started.After(it.Start) {
 			it.SealerStarted = s.started.UTC()
 		}
@@ -195,24 +170,24 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 			h.RestoredAt, h.RestoredFrom = time.Time{}, time.Time{}
 		}
 		var reserving errgroup.Group
-		var spanIndexOps []coord.Op
+		var reserveOps []coord.Op
 		if it.Withheld {
-			reserving.Go(func() (err error) { spanIndexOps, err = s.stageSpanIndex(ctx, it.Entry, m.SpanIndex); return err })
+			reserving.Go(func() (err error) { reserveOps, err = s.stageReserve(ctx, it.Entry, w); return err })
 		}
-		ops, err = s.stage(ctx, append(ops, m.Model.naming()...), it, w.Receipt)
+		ops, err = s.stage(ctx, ops, it)
 		if err = cmp.Or(err, reserving.Wait()); err != nil {
 			return nil, err
 		}
-		ops, h.Next, h.Hash = append(ops, spanIndexOps...), it.End(), it.Hash()
+		ops, h.Next, h.Hash = append(ops, reserveOps...), it.End(), it.Hash()
 	}
 	return append(ops, h.put()), nil
 }
 
 // stage appends the operations that spool an item, and moves its model to the store unless that is empty.
-func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item, receipt []byte) ([]coord.Op, error) {
+func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item) ([]coord.Op, error) {
 	if len(it.Inline) > inlineBytes || !it.Oldest.IsZero() {
 		it.File = fmt.Sprintf("%s%s-%d-%s", filePrefix, s.region, it.Start.Unix(), rand.Text())
-		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(label{Item{Entry: it.Entry, Manifest: it.Manifest}, receipt}))
+		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(it.Entry))
 		if err != nil {
 			return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
 		}
@@ -231,15 +206,12 @@ func (s *Spool) head(ctx context.Context) (h head, err error) {
 	return h, err
 }
 
-// Open returns a Reader of an item's model, which reads under ctx.
-func (s *Spool) Open(ctx context.Context, it *Item) *Reader {
-	return NewReader(ctx, s.files, it.Location())
-}
-
-// Model reads all of an item's model. The error is store.ErrLost if some part has no copy left.
+// Model reads an item's model. The error is store.ErrLost if no copy is left.
 func (s *Spool) Model(ctx context.Context, it *Item) ([]byte, error) {
-	r := s.Open(ctx, it)
-	return r.ReadAt(0, r.Size())
+	if it.File == "" {
+		return it.Inline, nil
+	}
+	return s.files.Get(ctx, it.File)
 }
 
 // ErrChanged says that items are out of date. If a model was withdrawn, the center has yet to learn of that.
@@ -247,21 +219,21 @@ var ErrChanged = errors.New("the spool has changed since it was read")
 
 // Confirm removes items that the center has made durable. Removing them twice is harmless.
 func (s *Spool) Confirm(ctx context.Context, items []*Item) error {
-	for len(items) > 0 {
+	for some := range slices.Chunk(items, coord.BatchOps/2) {
 		var conds []coord.Cond
 		var ops []coord.Op
-		var it *Item
-		for ; len(items) > 0 && coord.Fits(ops); items = items[1:] {
-			it = items[0]
+		for _, it := range some {
 			conds, ops = append(conds, coord.Unchanged(it.key(), it.rev)), append(ops, coord.Delete(it.key()))
-			ops = append(ops, it.Manifest.deletion(it.File)...)
+			if it.File != "" {
+				ops = append(ops, store.DeleteOp(it.File))
+			}
 		}
 		if ok, err := s.kv.Txn(ctx, conds, ops...); err != nil {
 			return err
 		} else if ok {
 			continue
 		}
-		if last, _, err := s.Find(ctx, it.Place()); err != nil || last != nil {
+		if last, _, err := s.Find(ctx, some[len(some)-1].Place()); err != nil || last != nil {
 			return cmp.Or(err, ErrChanged)
 		}
 	}

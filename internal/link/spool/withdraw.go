@@ -8,6 +8,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
 )
 
 // Recount says that later models will have the spans of one that was withdrawn.
@@ -36,7 +37,11 @@ func (it *Item) Withdraw(empty []byte, r Recount) []coord.Op {
 	next := Item{Entry: it.Entry, Inline: empty}
 	next.Replaces, next.Recount = it.Hash(), r
 	next.ModelHash, next.ModelBytes, next.Withheld, next.Taken = Hash(empty), int64(len(empty)), false, model.Totals{}
-	return append(it.Manifest.deletion(it.File), coord.Put(it.key(), format.WrapJSON(next)))
+	ops := []coord.Op{coord.Put(it.key(), format.WrapJSON(next))}
+	if it.File != "" {
+		ops = append(ops, store.DeleteOp(it.File))
+	}
+	return ops
 }
 
 // Confirmed returns the start of a window that the center is known to have, with all before it. It may be zero.

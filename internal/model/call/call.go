@@ -5,7 +5,6 @@ package call
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"tracefold/internal/span"
 )
@@ -31,23 +30,6 @@ type Span struct {
 	Kind    span.Kind
 	Target  Target
 	To      string // its name
-	System  string // the kind of that database, or the broker of that topic
-	Query   Query
-}
-
-// Query is what tells a database client from one above it. It is stored.
-// Its low bits are 0, or one more than the place in verbs of the first word of the span's name.
-type Query uint8
-
-// OwnQuery is the bit of a span that is known to be no part of another call.
-const OwnQuery Query = 128
-
-var verbs = []string{"SELECT", "INSERT", "UPDATE", "DELETE"}
-
-// Verb returns the Query of a span's name or of a statement.
-func Verb(text string) Query {
-	word, _, _ := strings.Cut(text, " ")
-	return Query(slices.Index(verbs, word) + 1)
 }
 
 // setUp is the spans of Go's otelhttptrace that name a host. That may be a proxy, or another name of their request's peer.
@@ -56,24 +38,10 @@ var setUp = []string{"http.getconn", "http.dns", "http.connect", "http.tls"}
 // handling is the messaging operations that neither send nor receive. The last three are older names for settling.
 var handling = []string{"create", "settle", "ack", "nack", "modack"}
 
-// polls is what a shard gives to a consumer span that only receives.
-var polls = []*span.Pair{span.PollPair, span.FullPollPair, span.EmptyPollPair}
-
-// azureMessage is the names of the span that Azure's SDKs make for each message of a batch.
-var azureMessage = []string{"ServiceBus.message", "EventHubs.message", "Azure.ServiceBus.message", "Azure.EventHubs.message"}
-
-// createsMessage reports whether a row's spans create messages without saying so. Another span sends those.
-func createsMessage(row *span.Row) bool {
-	named := func(name string) bool {
-		return strings.EqualFold(name, row.Op.Name) || row.Op.Name == "Message" && strings.Contains(row.Value(span.DimPeer), strings.ToLower(strings.TrimSuffix(name, ".message")))
-	}
-	return row.Op.Kind == span.KindProducer && row.Value(span.DimMessaging) == "" && slices.ContainsFunc(azureMessage, named)
-}
-
 // Of returns what a row says of its spans.
 func Of(row *span.Row) Span {
 	s := Span{Service: row.Op.Service, Kind: row.Op.Kind}
-	if s.Kind == span.KindServer && row.Has(span.NestedPair) {
+	if s.Kind == span.KindServer && row.Value(span.DimNested) != "" {
 		s.Target = Repeats
 	}
 	if !s.Kind.Calls() && s.Kind != span.KindConsumer {
@@ -81,16 +49,13 @@ func Of(row *span.Row) Span {
 	}
 	switch database, topic, peer := row.Value(span.DimDatabase), row.Value(span.DimTopic), row.Value(span.DimPeer); {
 	case database != "":
-		s.Target, s.To, s.System = Database, database, row.Value(span.DimDBSystem)
-		if s.Query = Verb(row.Op.Name); row.Has(span.OwnQueryPair) {
-			s.Query |= OwnQuery
-		}
-	case row.Value(span.DimMessaging) == "receive", s.Kind == span.KindConsumer && slices.ContainsFunc(polls, row.Has):
-		s.Target, s.To, s.System = Receives, topic, peer
-	case slices.Contains(handling, row.Value(span.DimMessaging)), topic != "" && createsMessage(row):
+		s.Target, s.To = Database, database
+	case row.Value(span.DimMessaging) == "receive":
+		s.Target, s.To = Receives, topic
+	case slices.Contains(handling, row.Value(span.DimMessaging)):
 		s.Target, s.To = Handles, topic
 	case topic != "":
-		s.Target, s.To, s.System = Topic, topic, peer
+		s.Target, s.To = Topic, topic
 	case peer == "" || slices.Contains(setUp, row.Op.Name):
 	case cmp.Or(row.Value(span.DimMethod), row.Value(span.DimHTTPStatus), row.Value(span.DimRPCStatus)) != "":
 		s.Target, s.To = Request, peer
@@ -128,15 +93,11 @@ type Making[T any] struct {
 // Has reports whether a child is part of its parent's call.
 func (m Making[T]) Has(child *Span) bool {
 	switch lead := m.Span; {
-	case lead == nil || Crosses(lead, child) || !child.MayBePart() || child.Query&OwnQuery != 0:
+	case lead == nil || Crosses(lead, child) || !child.MayBePart():
 		return false
 	case !child.Kind.Calls() || child.Target == None:
 		return true
-	case lead.Target == Database && child.Target == Database: // a driver under a mapper, which may name only the system
-		verb := lead.Query &^ OwnQuery
-		otherVerb := child.Query != verb && child.Query != 0 && verb != 0
-		return (child.To == lead.To || child.To == lead.System) && (!m.Between || !otherVerb)
-	case lead.Stores(): // a second library or a transport, but under a callback it is another call
+	case lead.Stores(): // a driver or a transport, but under a callback it is another call
 		return !m.Between && (!child.Stores() || child.Target == lead.Target && child.To == lead.To)
 	default: // each request is a call, since it may be a retry
 		return child.Target == Host && child.To == lead.To
@@ -149,10 +110,7 @@ func (m Making[T]) AnsweredBy(child *Span) bool {
 	case lead == nil || m.Has(child):
 		return false
 	case lead.Target == Database:
-		if Crosses(lead, child) {
-			return child.Service == lead.To
-		}
-		return child.Target == Database && child.System == lead.To && child.Query&OwnQuery == 0 // a mapper that names only the system leaves the call to its driver
+		return child.Service == lead.To && Crosses(lead, child)
 	case lead.Target == Receives:
 		return child.Kind == span.KindConsumer && child.To == lead.To && !Crosses(lead, child)
 	default:

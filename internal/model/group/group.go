@@ -1,9 +1,9 @@
-// Package group counts the trees that have one row at their top and end in one window. Such a set of trees is a group. It
-// records their call paths, their shapes and their durations.
+// Package group counts the trees of one entry row and window: their call
+// paths, their shapes, and the durations in each cell.
 //
-// A group's trees are split into blocks of similar duration. A block says how many trees have each shape, and has a
-// histogram of durations, called a cell, for each call path. Package regen assigns those durations to spans. Only a timed
-// block says which duration really belonged to which tree.
+// A group's trees are split into blocks of like duration. A block says how many
+// trees have each shape, and has a cell of durations for each path. Package regen deals
+// them out. Which duration belongs to which tree is kept only roughly, and only for the sake of traits.
 package group
 
 import (
@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"tracefold/internal/model/hist"
-	"tracefold/internal/model/shared"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
@@ -44,7 +44,7 @@ func (o *Outline) Windows(buf []int64) []int64 {
 	return buf
 }
 
-// Shares are the values that a UsualStart's Gap and Offset stand for.
+// Shares are the values that a Habit's Gap and Offset stand for.
 var Shares = [...]float64{0.004, 0.02, 0.06, 0.15, 0.3, 0.5, 0.75, 0.95}
 
 // Certain is the Chance of what always happens.
@@ -57,7 +57,7 @@ type Junction struct {
 }
 
 // After names a junction by the path of the sibling before. The last of several spans of one
-// path has a junction of its own, as a call that follows a fan-out of like calls has other usual starts.
+// path has a junction of its own, as a call that follows a fan-out of like calls has other habits.
 func After(path, before int32, last bool) int32 {
 	if last && before == path {
 		return path + 1
@@ -65,8 +65,8 @@ func After(path, before int32, last bool) int32 {
 	return before
 }
 
-// UsualStart is where a path's spans usually start. See tree.Timing.
-type UsualStart struct {
+// Habit is where a path's spans usually start. See tree.Timing.
+type Habit struct {
 	With []Junction // by After; those with no chance are left out
 	// Distance is 0 for a place outside the parent where it never is. Otherwise
 	// it is 1, or the usual bit length of the distance for Before and Beyond.
@@ -76,12 +76,12 @@ type UsualStart struct {
 	Parallel bool // some path under it has a junction
 	// Skewed means that its spans are outside their parents by their clocks alone: each is an only child, and no longer than its parent.
 	Skewed bool
-	// Queued means that its spans are consumers, so that its cells have their waits.
+	// Queued means that its spans are consumers, so that its cells have Waits.
 	Queued bool
 	// Hangs means that its spans or their ancestors may end after their own parents, so that its cells have a Past.
 	Hangs bool
-	// Awaited says which ancestor, if any, usually waits for those of its spans that outlast their parents.
-	Awaited tree.Finish
+	// Held says which ancestor, if any, usually waits for those of its spans that outlast their parents.
+	Held tree.Finish
 	// Tie is 0 unless it usually ends together with its stage. Then it is 1 plus the eighths of the time that it is last.
 	Tie         uint8
 	Gap, Offset uint8 // indexes into Shares: when it opens a stage, and when it joins one
@@ -89,13 +89,13 @@ type UsualStart struct {
 }
 
 // Strays reports whether any span of the path is outside its parent.
-func (h *UsualStart) Strays() bool { return h.Distance != [tree.Places]uint8{} }
+func (h *Habit) Strays() bool { return h.Distance != [tree.Places]uint8{} }
 
 // An instant amid a sibling neither opens nor ends a stage, so its Gap and Tie are free to say what it is.
 const amidTie, amidGap = 1, uint8(len(Shares) - 1)
 
 // Amid reports whether the path's instants lie strictly within a sibling. Other instants overlap none.
-func (h *UsualStart) Amid() bool { return h.Tie == amidTie && h.Gap == amidGap }
+func (h *Habit) Amid() bool { return h.Tie == amidTie && h.Gap == amidGap }
 
 // Run is a shape, repeated.
 type Run struct{ Shape, Count uint32 }
@@ -158,9 +158,7 @@ type Cell struct {
 	Idle  Level // the share of their time in which the spans wait for no child, if Group.HasIdle
 	// Octaves has an element for each octave with any bins. It is nil if the path is always inside.
 	Octaves []Octave
-	// OwnWaits has the wait of each span, in the order of the block's trees, if the path is Queued. It is 0 for one that is not Beyond its parent.
-	OwnWaits []tree.Wait
-	// Waits only counts them, in a model before version 5.
+	// Waits has a tree.Wait for each span that is Beyond its parent, if the path is Queued.
 	Waits []Bin
 	// Past counts the spans that end after their piece's top, if the path Hangs and any do.
 	// Each element is a tier: the spans from its bucket up to that of the element before.
@@ -175,18 +173,19 @@ func (c *Cell) beyond() (n uint32) {
 	return n
 }
 
-// Block is trees that are assigned together. They are numbered run by run, and by duration within a run.
+// Block is trees that are dealt together. They are numbered run by run, and by duration within a run.
 type Block struct {
 	Roots []Run
 	Cells []Cell   // by path
 	Ends  []uint32 // by piece: the step of the window in which its top span ended. It is nil in a group that has not kept them
-	// Fractions says where in its step each top span ended, so that the pieces of a split tree can be fitted together.
-	// Only timed blocks and those of fragments have it. It is 0 for a fragment that has no key, or whose top is a server and so has an exact stamp.
-	Fractions       []uint16
-	Times           []Time   // by Site, or nil. A block with them is timed, and its cells have only their bins
-	CoarseDurations []uint16 // by Site, or nil; see coarseDurationScale
-	Pieces          uint32
-	Spans           uint32
+	// Fractions says where in its step each top span ended, so that the pieces of a cut tree can be fitted together.
+	// Only timed blocks and those of fragments have it.
+	Fractions []uint16
+	Times     []Time   // by Site, or nil. A block with them is timed, and its cells have only their bins
+	Grades    []uint16 // by Site, or nil; see gradeScale
+	Stands    []Stand  // likewise, with the grades
+	Pieces    uint32
+	Spans     uint32
 }
 
 // MaxSpans bounds one block, and so one piece.
@@ -195,18 +194,16 @@ const MaxSpans = 1 << 22
 // Group is the trees of one entry row, status and window, or some of them.
 type Group struct {
 	*Outline
-	UsualStarts []UsualStart // by path
-	Shapes      []Shape
-	Blocks      []Block
-	// Changes has those of each block's shared values, in order of Site. A group that was read has them as Shared. Both are nil if it keeps none.
-	Changes    [][]shared.Change
-	Shared     []shared.Numbered
-	Dictionary *shared.Dictionary // of Shared
-	Old        bool               // it is from a model of version 2
+	Habits []Habit // by path
+	Shapes []Shape
+	Blocks []Block
+	// Changes has those of each block, in order of Site. It is nil if the group has no traits, and when it comes from a guide.
+	Changes [][]trait.Change
+	Old     bool // it is from a model of version 2
 }
 
 // Grid returns what the buckets of a path's cells stand for.
-func (g *Group) Grid(path int32) hist.Grid { return hist.GridOf(int(g.UsualStarts[path].Scale), g.Old) }
+func (g *Group) Grid(path int32) hist.Grid { return hist.GridOf(int(g.Habits[path].Scale), g.Old) }
 
 // Census calls fn for each whole shape, with its number of trees and whether any of its spans failed.
 func (g *Group) Census(fn func(shape, trees uint32, failed bool)) {
@@ -258,9 +255,9 @@ func (g *Group) Origins(fn func(row uint32)) {
 }
 
 // HasIdle reports whether a cell keeps its Idle: if its spans have parallel calls, which durations alone do not add up.
-func (g *Group) HasIdle(c *Cell) bool { return c.Count > 1 && g.UsualStarts[c.Path].Parallel }
+func (g *Group) HasIdle(c *Cell) bool { return c.Count > 1 && g.Habits[c.Path].Parallel }
 
 // Repeats reports whether a span of a path starts when the sibling before it ends, by the path's Loop.
 func (g *Group) Repeats(path, before int32) bool {
-	return g.UsualStarts[path].Loop && before >= 0 && g.Paths[path].Operation == g.Paths[before].Operation
+	return g.Habits[path].Loop && before >= 0 && g.Paths[path].Operation == g.Paths[before].Operation
 }

@@ -7,7 +7,7 @@ import (
 	"tracefold/internal/model/tree"
 )
 
-// Whether a span ends after its piece's top follows from many durations and waits, which are assigned apart.
+// Whether a span ends after its piece's top follows from many durations and waits, which are dealt apart.
 // So a cell keeps the outcome: how many do, in tiers of duration that are finest for its slowest spans.
 
 const tierSizes, tierShares = 4, 8
@@ -17,13 +17,11 @@ var (
 	colTiers = entropy.NewColumn("timing/past", tierSizes*tierShares)
 )
 
-// hangs works out UsualStart.Hangs, once the path and its ancestors have their distances.
+// hangs works out Habit.Hangs, once the path and its ancestors have their distances.
 func (g *Group) hangs(path int32) bool {
-	trails := func(h *UsualStart) bool {
-		return h.Distance[tree.Late]|h.Distance[tree.Async]|h.Distance[tree.Beyond] > 0
-	}
+	trails := func(h *Habit) bool { return h.Distance[tree.Late]|h.Distance[tree.Async]|h.Distance[tree.Beyond] > 0 }
 	parent := g.Paths[path].Parent
-	return parent >= 0 && (g.UsualStarts[parent].Hangs || trails(&g.UsualStarts[parent]) || trails(&g.UsualStarts[path]))
+	return parent >= 0 && (g.Habits[parent].Hangs || trails(&g.Habits[parent]) || trails(&g.Habits[path]))
 }
 
 // tiers yields each tier's bins and its number of spans, from the slowest down. Each has at least an eighth as many as all above it.
@@ -77,25 +75,25 @@ func (c *Coder) past(cell *Cell, above uint8) uint8 {
 	}
 	// Under spans that are all past, most are.
 	turn := func(n uint32) uint32 { return [3]uint32{n, n, cell.Count - n}[above] }
-	left = turn(uint32(c.Below(colPast.In(3*min(log2(cell.Count), waitSizes-1)+int(above)), int(turn(left)), int(cell.Count)+1)))
+	left = turn(uint32(c.below(colPast.In(3*min(log2(cell.Count), waitSizes-1)+int(above)), int(turn(left)), int(cell.Count)+1)))
 	switch left {
 	case 0:
 		return 0
 	case cell.Count:
-		if c.Reading() {
+		if c.reading() {
 			cell.Past = take(&c.free, len(append(room(&c.free, 1), Bin{Count: left})))
 		}
 		return 2
 	}
 	rest, i := cell.Count, 0
 	for bins, size := range cell.tiers() {
-		if c.Reading() {
+		if c.reading() {
 			cell.Past = append(cell.Past, Bin{Bucket: bins[0].Bucket})
 		}
 		context := tierShares*min(log2(size)-1, tierSizes-1) + int(tierShares*uint64(left)/uint64(rest+1))
 		rest -= size
 		tier, least := &cell.Past[i], left-min(left, rest)
-		tier.Count = least + uint32(c.Below(colTiers.In(context), int(tier.Count)-int(least), int(min(size, left)-least)+1))
+		tier.Count = least + uint32(c.below(colTiers.In(context), int(tier.Count)-int(least), int(min(size, left)-least)+1))
 		left -= tier.Count
 		i++
 	}

@@ -32,10 +32,8 @@ func (s gapSum) or(otherwise float32) float32 {
 
 // outside is what a path's spans that are not inside their parents have in common.
 type outside struct {
-	// Only assigned trees need a distance. Timed ones are left out of it, since they have all the far skews.
 	distance [tree.Places]mean
-	timed    [tree.Places]bool     // some timed tree has the place
-	skewed   int32                 // votes; see UsualStart
+	skewed   int32                 // votes; see Habit
 	outlasts [tree.Last + 1]uint32 // the finishes of those that outlast their parents
 }
 
@@ -89,11 +87,9 @@ func (b *Builder) findPaths() {
 	b.drafts, b.standings, b.families, b.siblings = b.drafts[:0], b.standings[:0], b.families[:0], b.siblings[:0]
 	b.outsides = append(b.outsides[:0], outside{})
 	for m := 0; m < len(b.members) && b.left >= 0; m++ {
-		b.prefetch(b.members, m)
-		nodes, paths := b.members[m].Nodes, b.pathsOf(&b.members[m])
-		b.members[m].top = nodes[0].Bucket
+		nodes, paths := b.members[m].Nodes, b.members[m].paths
 		wanted := b.set.upTo(len(nodes))
-		b.walk(nodes, paths, wanted, b.members[m].timed)
+		b.walk(nodes, paths, wanted)
 		for i := range wanted.drain {
 			if b.sample(nodes, paths, i) {
 				b.addFamily(nodes[i:], paths[i:])
@@ -103,7 +99,7 @@ func (b *Builder) findPaths() {
 }
 
 // walk gives each span of one piece its path, and adds to wanted the spans whose families may be worth sampling.
-func (b *Builder) walk(nodes []tree.Node, paths []uint32, wanted set, timed bool) {
+func (b *Builder) walk(nodes []tree.Node, paths []uint32, wanted set) {
 	alone, p := len(b.members) == 1 && len(nodes) <= exactSpans, uint32(0)
 	if len(b.drafts) == 0 {
 		b.addDraft(0, &nodes[0], -1)
@@ -126,7 +122,7 @@ func (b *Builder) walk(nodes []tree.Node, paths []uint32, wanted set, timed bool
 		d := &b.drafts[p]
 		wanted[parent/64] |= uint64(boolInt(d.sampled < samples)&boolInt(nodes[parent].Size() > n.Size()+1)) << (parent % 64)
 		if n.Place() != tree.Inside {
-			b.addOutside(d, nodes, i, timed)
+			b.addOutside(d, nodes, i)
 			continue
 		}
 		d.finishes[n.Finish()]++
@@ -141,7 +137,7 @@ func (b *Builder) addDraft(key uint64, first *tree.Node, parent int32) {
 }
 
 // addOutside counts span i, which is not inside its parent.
-func (b *Builder) addOutside(d *draft, nodes []tree.Node, i uint32, timed bool) {
+func (b *Builder) addOutside(d *draft, nodes []tree.Node, i uint32) {
 	if d.outside == 0 {
 		d.outside, b.outsides = uint32(len(b.outsides)), append(b.outsides, outside{})
 	}
@@ -151,11 +147,7 @@ func (b *Builder) addOutside(d *draft, nodes []tree.Node, i uint32, timed bool) 
 	} else {
 		d.finishes[n.Finish()]++
 	}
-	if timed {
-		o.timed[n.Place()] = true
-	} else {
-		o.distance[n.Place()].add(float32(n.Distance()))
-	}
+	o.distance[n.Place()].add(float32(n.Distance()))
 	fits := nodes[i-1].Size() == n.Size()+1 && n.Bucket <= nodes[i-1].Bucket
 	o.skewed += int32(3*boolInt(fits) - 2) // two in three must
 }
@@ -231,8 +223,8 @@ func (b *Builder) findOrder() {
 // numberPaths numbers the drafts breadth first, and renumbers every span's path. It puts each family in their order.
 func (b *Builder) numberPaths(g *Group, scale func(row uint32) uint8) {
 	n := len(b.drafts)
-	b.numbers, b.pathList, b.usualStarts = reuse.Zeroed(b.numbers, 4*n), reuse.Resize(b.pathList, n), reuse.Resize(b.usualStarts, n)
-	g.Paths, g.UsualStarts = b.pathList, b.usualStarts
+	b.numbers, b.pathList, b.habits = reuse.Zeroed(b.numbers, 4*n), reuse.Resize(b.pathList, n), reuse.Resize(b.habits, n)
+	g.Paths, g.Habits = b.pathList, b.habits
 	// first is where each draft's children start in sorted, or 0.
 	sorted, first, number, queue := b.numbers[:n], b.numbers[n:2*n], b.numbers[2*n:3*n], b.numbers[3*n:3*n+1]
 	for d := 1; d < n; d++ {
@@ -261,8 +253,8 @@ func (b *Builder) numberPaths(g *Group, scale func(row uint32) uint8) {
 		for at := first[d]; at > 0 && int(at) < n && b.drafts[sorted[at]].parent == int32(d); at++ {
 			queue = append(queue, sorted[at])
 		}
-		path.End, g.UsualStarts[p] = int32(len(queue)), b.drafts[d].usualStart(&b.outsides[b.drafts[d].outside], scale(path.Row))
-		g.UsualStarts[p].Hangs = g.hangs(int32(p))
+		path.End, g.Habits[p] = int32(len(queue)), b.drafts[d].habit(&b.outsides[b.drafts[d].outside], scale(path.Row))
+		g.Habits[p].Hangs = g.hangs(int32(p))
 	}
 	for i, d := range b.paths {
 		b.paths[i] = number[d]
@@ -284,12 +276,12 @@ func (d *draft) path(f *tree.Forest, number []uint32) Path {
 	return p
 }
 
-func (d *draft) usualStart(out *outside, scale uint8) UsualStart {
-	h := UsualStart{Gap: level(d.gaps[0].or(d.gaps[1].or(64))), Offset: level(d.gaps[1].or(0)), Scale: scale, Skewed: out.skewed > 0}
+func (d *draft) habit(out *outside, scale uint8) Habit {
+	h := Habit{Gap: level(d.gaps[0].or(d.gaps[1].or(64))), Offset: level(d.gaps[1].or(0)), Scale: scale, Skewed: out.skewed > 0}
 	for place := 0; d.outside > 0 && place < tree.Places; place++ {
 		switch m := &out.distance[place]; {
-		case m.n == 0 && !out.timed[place]:
-		case m.n == 0 || !tree.Place(place).Measured():
+		case m.n == 0:
+		case !tree.Place(place).Measured():
 			h.Distance[place] = 1
 		default:
 			h.Distance[place] = uint8(min(m.or(0)+0.5, 63))
@@ -301,10 +293,10 @@ func (d *draft) usualStart(out *outside, scale uint8) UsualStart {
 	switch o := &out.outlasts; {
 	case o[tree.Queued] > 0:
 		h.Queued = true
-	case o[tree.AwaitedNear] > 4*(o[tree.Alone]+o[tree.AwaitedFar]):
-		h.Awaited = tree.AwaitedNear
-	case o[tree.AwaitedNear]+o[tree.AwaitedFar] > 4*o[tree.Alone]:
-		h.Awaited = tree.AwaitedFar
+	case o[tree.HeldNear] > 4*(o[tree.Alone]+o[tree.HeldFar]):
+		h.Held = tree.HeldNear
+	case o[tree.HeldNear]+o[tree.HeldFar] > 4*o[tree.Alone]:
+		h.Held = tree.HeldFar
 	}
 	if d.first.Amid() {
 		h.Tie, h.Gap = amidTie, amidGap
@@ -350,7 +342,7 @@ func (b *Builder) findLoops(g *Group) {
 		}
 	}
 	for p, v := range votes {
-		g.UsualStarts[p].Loop = v > 0 && g.Paths[g.Paths[p].Parent].End-g.Paths[g.Paths[p].Parent].First > 1
+		g.Habits[p].Loop = v > 0 && g.Paths[g.Paths[p].Parent].End-g.Paths[g.Paths[p].Parent].First > 1
 	}
 }
 
@@ -421,13 +413,13 @@ func (b *Builder) findJunctions(g *Group) {
 			}
 			j.Chance[joined] = uint8(math.Round(Certain * float64(c[1]) / float64(c[0]+c[1])))
 		}
-		if h := &g.UsualStarts[key>>32]; j.Chance != [2]uint8{} {
+		if h := &g.Habits[key>>32]; j.Chance != [2]uint8{} {
 			h.With = append(h.With, j)
-			g.UsualStarts[g.Paths[key>>32].Parent].Parallel = true
+			g.Habits[g.Paths[key>>32].Parent].Parallel = true
 		}
 	}
-	for i := range g.UsualStarts {
-		h := &g.UsualStarts[i]
+	for i := range g.Habits {
+		h := &g.Habits[i]
 		slices.SortFunc(h.With, func(x, y Junction) int { return cmp.Compare(x.After, y.After) })
 		if len(h.With) == 0 {
 			h.Offset = 0

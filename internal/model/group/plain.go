@@ -43,13 +43,6 @@ func (p *plain) times(g *Group) {
 		for j := range list(p, &b.Times, nil) {
 			p.time(&b.Times[j])
 		}
-		for j := range b.Cells {
-			if c := &b.Cells[j]; c.beyond() > 0 {
-				for k := range list(p, &c.OwnWaits, nil) {
-					number(p, &c.OwnWaits[k])
-				}
-			}
-		}
 	}
 }
 
@@ -114,28 +107,15 @@ func list[T any](p *plain, s *[]T, arena *[]T) []T {
 	return *s
 }
 
-// AppendPlainOutline appends only the start of what AppendPlain does, for ReadPlainOutline.
-func (o *Outline) AppendPlainOutline(dst []byte) []byte {
-	p := plain{b: dst}
-	p.outline(o)
-	return p.b
-}
-
-// ReadPlainOutline does not check that the outline makes sense.
-func ReadPlainOutline(r *codec.Reader) *Outline {
-	o := new(Outline)
-	(&plain{r: r}).outline(o)
-	return o
-}
-
-func (p *plain) outline(g *Outline) {
+func (p *plain) group(g *Group) {
+	p.old = g.Old
 	number(p, &g.Window)
 	number(p, &g.Pieces)
 	p.flag(&g.Fragment)
 	var last Path
 	for i := range list(p, &g.Paths, nil) {
 		path := &g.Paths[i]
-		if number(p, &path.Row); p.old {
+		if number(p, &path.Row); g.Old {
 			path.Operation = path.Row
 		} else {
 			number(p, &path.Operation)
@@ -147,13 +127,8 @@ func (p *plain) outline(g *Outline) {
 		p.from(path.First, &path.End)
 		last = *path
 	}
-}
-
-func (p *plain) group(g *Group) {
-	p.old = g.Old
-	p.outline(g.Outline)
-	for i := range list(p, &g.UsualStarts, nil) {
-		p.usualStart(&g.UsualStarts[i], int32(i))
+	for i := range list(p, &g.Habits, nil) {
+		p.habit(&g.Habits[i], int32(i))
 	}
 	for i := range list(p, &g.Shapes, nil) {
 		s := &g.Shapes[i]
@@ -174,7 +149,7 @@ func (p *plain) group(g *Group) {
 	}
 }
 
-func (p *plain) usualStart(h *UsualStart, path int32) {
+func (p *plain) habit(h *Habit, path int32) {
 	for _, v := range [...]*uint8{&h.Scale, &h.Gap, &h.Offset, &h.Tie} {
 		number(p, v)
 	}
@@ -189,7 +164,7 @@ func (p *plain) usualStart(h *UsualStart, path int32) {
 	}
 	if !p.old && h.Strays() {
 		p.flag(&h.Queued)
-		number(p, &h.Awaited)
+		number(p, &h.Held)
 	}
 	for i := range list(p, &h.With, nil) {
 		j := &h.With[i]

@@ -43,7 +43,7 @@ func (g *Group) Thin(b *Block, pieces uint32, unit func() float64) *Block {
 		case b.Times != nil:
 			thin.Cells = append(thin.Cells, Cell{Path: c.Path, Count: spans[c.Path]})
 		default:
-			thin.Cells = append(thin.Cells, thinCell(c, spans[c.Path], g.UsualStarts[c.Path].Scale, unit))
+			thin.Cells = append(thin.Cells, thinCell(c, spans[c.Path], g.Habits[c.Path].Scale, unit))
 		}
 	}
 	if b.Times != nil {
@@ -76,10 +76,6 @@ func thinCell(c Cell, count uint32, scale uint8, unit func() float64) Cell {
 			}
 			c.Octaves = append(c.Octaves, o)
 		}
-	}
-	if c.OwnWaits != nil {
-		some := sampler(uint32(len(c.OwnWaits)), count, unit())
-		c.OwnWaits = slices.DeleteFunc(slices.Clone(c.OwnWaits), func(tree.Wait) bool { return some(1) == 0 })
 	}
 	if len(waits) > 0 {
 		some := sampler(waiting, c.beyond(), unit())

@@ -51,14 +51,10 @@ func (d *Dense) AddEncoded(b []byte) bool {
 			}
 			count := v & 7
 			if count == 0 {
-				switch {
-				case at < len(b) && b[at] < 0x80:
+				if at < len(b) && b[at] < 0x80 {
 					count = 8 + uint64(b[at])
 					at++
-				case at+1 < len(b) && b[at+1] < 0x80:
-					count = 8 + uint64(b[at]&0x7f) + uint64(b[at+1])<<7
-					at += 2
-				default:
+				} else {
 					count, at = uvarint(b, at)
 					count += 8
 				}

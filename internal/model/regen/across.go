@@ -1,7 +1,7 @@
 package regen
 
 // A clipped query wants its part of each trace that has a match anywhere. The match may be in another
-// piece, of any window or region. So the query follows the links of every split piece in its range.
+// piece, of any window or region. So the query follows the links of every cut piece in its range.
 
 // filtered reports whether a query asks more of a span than its time and region.
 func (q *Query) filtered() bool {
@@ -32,7 +32,7 @@ func (sc *scope) cutPieces(fn func(piece)) {
 	}
 }
 
-// mayMatch reports, without assigning any, whether the pieces under a top may have a span that passes the filters.
+// mayMatch reports, without dealing any, whether the pieces under a top may have a span that passes the filters.
 func (s *search) mayMatch(top piece) bool {
 	for joints, k := []joint{{child: top}}, 0; k < min(len(joints), maxTraceSpans); k++ {
 		p := joints[k].child

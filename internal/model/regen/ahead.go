@@ -8,13 +8,13 @@ import (
 	"tracefold/internal/base/background"
 )
 
-// Assigning a block and its values is three quarters of regeneration, and needs no other block.
-// So a search for all traces has other cores assign the blocks that come next.
+// Dealing a block and its values is three quarters of regeneration, and needs no other block.
+// So a search for all traces has other cores deal the blocks that come next.
 
-// aheadSpans and aheadBlocks bound what waits, assigned or not.
+// aheadSpans and aheadBlocks bound what waits, dealt or not.
 const aheadSpans, aheadBlocks = 1 << 19, 256
 
-// job is a block that is assigned ahead. assigned stays nil if that fails.
+// job is a block that is dealt ahead. dealt stays nil if that fails.
 type job struct {
 	stretch
 	shared *groupView
@@ -22,12 +22,12 @@ type job struct {
 	block  int
 	values bool
 
-	assigned *assigned
-	done     chan struct{}
+	dealt *dealt
+	done  chan struct{}
 }
 
-// assignAhead yields the wanted blocks of whole trees in order, each when the engine has it.
-func (sc *scope) assignAhead() iter.Seq[stretch] {
+// dealAhead yields the wanted blocks of whole trees in order, each when the engine has it.
+func (sc *scope) dealAhead() iter.Seq[stretch] {
 	return func(yield func(stretch) bool) {
 		jobs := make(chan *job, aheadBlocks)
 		var workers sync.WaitGroup
@@ -46,8 +46,8 @@ func (sc *scope) assignAhead() iter.Seq[stretch] {
 		next := func() bool {
 			j := waiting[0]
 			waiting[0], waiting, spans = nil, waiting[1:], spans-int(j.spans)
-			if <-j.done; j.assigned != nil {
-				sc.keep(j.assigned, j.shared, j.block)
+			if <-j.done; j.dealt != nil {
+				sc.keep(j.dealt, j.shared, j.block)
 			}
 			return yield(j.stretch)
 		}
@@ -88,30 +88,30 @@ func (sc *scope) jobs(group int) (all []*job) {
 }
 
 func work(jobs <-chan *job) {
-	var d assigner
+	var d dealer
 	var view groupView // it keeps its cursors from one block of a group to the next
 	for j := range jobs {
 		if view.Group != j.view.Group {
 			view = j.view
-			view.cursors, view.valueSets = nil, nil
+			view.cursors, view.hands = nil, nil
 		}
 		j.run(&d, &view)
 	}
 }
 
-func (j *job) run(d *assigner, view *groupView) {
+func (j *job) run(d *dealer, view *groupView) {
 	defer close(j.done)
 	defer func() {
-		if recover() != nil { // the search will assign the block itself, and fail where that can be handled
-			*d, *view = assigner{}, groupView{}
+		if recover() != nil { // the search will deal the block itself, and fail where that can be handled
+			*d, *view = dealer{}, groupView{}
 		}
 	}()
-	out := view.assign(d, j.block)
+	out := view.deal(d, j.block)
 	if j.values && !slices.ContainsFunc(view.ops, func(op *opView) bool { return op.table() == nil }) {
-		out.findRecipients()
-		for poolRange := range out.valueSets {
-			out.assignValueSet(int32(poolRange))
+		out.seatAll()
+		for hand := range out.hands {
+			out.dealHand(int32(hand))
 		}
 	}
-	j.assigned = out
+	j.dealt = out
 }

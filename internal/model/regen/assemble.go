@@ -2,7 +2,7 @@ package regen
 
 import (
 	"math"
-	"tracefold/internal/model/legacy/attrs"
+	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -29,7 +29,7 @@ type fact struct {
 	parent   int32
 	size     int32 // of its subtree within its piece
 	// Its block, or its flat cell and input, and its place among the spans of that.
-	assigned *assigned
+	dealt    *dealt
 	flat     *flatCell
 	input    uint32
 	place    uint64
@@ -41,7 +41,7 @@ func (e *engine) assemble(top piece) *Trace {
 	e.trace.Spans, e.facts, e.joints = e.trace.Spans[:0], e.facts[:0], e.joints[:0]
 	e.seed, e.attached = top.seed(), e.attached[:0]
 	if top.number >= flatPiece {
-		e.trace.Fragment = top.source.flatForest().assign(e, top)
+		e.trace.Fragment = top.source.flatForest().deal(e, top)
 	} else {
 		e.trace.Fragment = e.addPiece(joint{child: top}, -1)
 	}
@@ -83,15 +83,11 @@ func (e *engine) addPiece(j joint, parent int32) bool {
 	g, spans := d.group, d.spans[top:top+d.spans[top].size]
 	base, seed := int32(len(e.facts)), p.seed()
 	if parent >= 0 {
-		a := attachment{top: base, parent: parent, base: j.base, lag: j.lag, mistimed: j.mistimed}
+		a := attachment{top: base, parent: parent, base: j.base, group: g, above: j.group, lag: j.lag, mistimed: j.mistimed}
 		a.ended, _ = e.ended(p)
+		a.late = !j.fostered && e.endedAfterTop(p)
 		if j.key != 0 && !j.fostered { // a claim may get another piece than the real one
 			a.afterTop, a.measured = e.between(j.parent, p)
-			if near, timed := e.ended(j.parent); !a.measured && timed && j.topEnd != 0 {
-				end, exact := e.exactEnd(p) // the parent's own place is a guess, so this only decides the side of its top's end
-				after := end - j.topEnd.Near(near.from)
-				a.late, a.early = exact && after > stitch.TopStep, exact && after < -stitch.TopStep
-			}
 		}
 		e.attached = append(e.attached, a)
 	}
@@ -102,7 +98,7 @@ func (e *engine) addPiece(j joint, parent int32) bool {
 				parent = e.facts[parent].parent
 			}
 		}
-		e.addSpan(p.source, fact{op: g.ops[s.path], from: g.windows[s.path], parent: parent, size: s.size, assigned: d, place: uint64(top) + uint64(i)},
+		e.addSpan(p.source, fact{op: g.ops[s.path], from: g.windows[s.path], parent: parent, size: s.size, dealt: d, place: uint64(top) + uint64(i)},
 			span.Span{ID: seed + uint64(i), Start: s.offset, End: s.duration, Status: g.Paths[s.path].Status})
 	}
 	next := len(e.joints)

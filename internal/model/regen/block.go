@@ -11,15 +11,15 @@ type Timed struct {
 	Path, Size int32 // Size is that of its subtree
 }
 
-// Blocks assigns single blocks, for statistics on their timing. The zero value is ready.
+// Blocks deals single blocks, for statistics on their timing. The zero value is ready.
 type Blocks struct {
-	assigner assigner
-	tree     []Timed
+	dealer dealer
+	tree   []Timed
 }
 
-// Assign calls fn with each tree of a block, in preorder. The tree is reused after fn returns.
-func (b *Blocks) Assign(g *group.Group, block *group.Block, seed uint64, fn func([]Timed)) {
-	d := b.assigner.assign(g, block, nil, seed)
+// Deal calls fn with each tree of a block, in preorder. The tree is reused after fn returns.
+func (b *Blocks) Deal(g *group.Group, block *group.Block, seed uint64, fn func([]Timed)) {
+	d := b.dealer.deal(g, block, nil, seed)
 	for _, top := range d.tops {
 		t := b.tree[:0]
 		for i, s := range d.spans[top : top+d.spans[top].size] {

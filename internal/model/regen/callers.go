@@ -13,7 +13,7 @@ import (
 // Callers sets callers[i] to the span that claims[i] describes, if m holds it.
 // If folding left several rows that it may have, only its service, kind and status are right, and its row is Unknown.
 // If it is not found, and may have been counted flat, it has no Row and is Coarsened.
-func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers []model.Boundary) (err error) {
+func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers []model.Cut) (err error) {
 	defer catch(&err)
 	e, wanted := newEngine(ctx, []Source{{Model: m}}, 0, false), map[entryKey][]int{}
 	for i, c := range claims {
@@ -29,7 +29,7 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 					if _, ok := verdicts[g]; !ok {
 						verdicts[g] = g.judge()
 					}
-					callers[i] = verdicts[g].Anchor(m, fitting[0].shape, at.node, g.cut)
+					callers[i] = verdicts[g].Anchor(fitting[0].shape, at.node, g.cut)
 					if !sure {
 						c := &callers[i]
 						c.Row, c.Open, c.Led, c.Lead = &span.Row{Op: g.ops[at.path].Op, Unknown: true}, false, false, nil
@@ -38,7 +38,7 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 			}
 		}
 	}
-	if !slices.ContainsFunc(callers, func(c model.Boundary) bool { return c.Row == nil }) {
+	if !slices.ContainsFunc(callers, func(c model.Cut) bool { return c.Row == nil }) {
 		return nil
 	}
 	flat := map[int64]bool{}
@@ -51,8 +51,8 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 	return nil
 }
 
-func (g *groupView) cut(path int32) model.Boundary {
-	return model.Boundary{End: model.End{Row: g.ops[path].row, Status: g.Paths[path].Status, Window: g.source.Model.Start(g.windows[path])}}
+func (g *groupView) cut(path int32) model.Cut {
+	return model.Cut{End: model.End{Row: g.ops[path].row, Status: g.Paths[path].Status, Window: g.source.Model.Start(g.windows[path])}}
 }
 
 func (g *groupView) judge() model.Verdicts {

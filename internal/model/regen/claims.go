@@ -11,8 +11,6 @@ import (
 	"tracefold/internal/span"
 )
 
-// Only the models of releases up to 732badbd have claims. See stitch.Claim.
-
 // entryKey is the pieces that a claim may mean.
 type entryKey struct {
 	region      string
@@ -60,11 +58,12 @@ var noClaims = &resolved{}
 
 // candidate is a run of pieces of one shape.
 type candidate struct {
-	g     *groupView
-	block *group.Block
-	shape uint32
-	first uint32 // piece
-	count uint32
+	g      *groupView
+	block  *group.Block
+	shape  uint32
+	first  uint32 // piece
+	count  uint32
+	byStep map[uint16][]uint32 // its pieces that may be free, by their stitch.ClaimedStep, once a claim needs them
 }
 
 // claimant is what the claims on one piece agree in.
@@ -114,9 +113,6 @@ func (e *engine) resolve(key entryKey) *resolved {
 				r.findLinked()
 			}
 			child := piece{s, c.Piece}
-			if e.isTree(child) && !e.countsAt(child, 0) {
-				continue
-			}
 			if j, ok := r.join(c.Claim, child); ok && e.isTree(child) {
 				out.parents[child], out.children[j.parent] = j.parent, append(out.children[j.parent], j)
 			}
@@ -268,7 +264,7 @@ func (r *resolver) join(c stitch.Claim, child piece) (joint, bool) {
 	}
 	at, found, sure := r.locate(c, append([]*candidate{chosen.candidate}, fitting...), rough)
 	r.unsure[child] = found && !sure
-	return joint{parent: chosen.piece(), node: at.node, child: child, mistimed: true}, sure
+	return joint{parent: chosen.piece(), node: at.node, child: child, mistimed: c.Step == 0 || chosen.step(chosen.number) != c.Step}, sure
 }
 
 // recognize returns the piece whose links have the claim's tag. Of several, it is the nearest to its duration.
@@ -307,8 +303,44 @@ func (c *candidate) makes(number uint32, claim stitch.Claim) bool {
 	return len(own) > 0 && claim.Name != 0 && own[0].Name == claim.Name
 }
 
-// choose returns a free piece of the claim's shape, as near as it can to its duration.
+// step returns the stitch.ClaimedStep of a piece, or 0 if it has not kept its time.
+func (c *candidate) step(number uint32) uint16 {
+	if c.block.Ends == nil {
+		return 0
+	}
+	return stitch.ClaimedStep(c.block.Ends[number-c.g.first[c.g.blockOf(piece{number: number})]])
+}
+
+// chooseByTime returns a free piece that ended in the claim's step, as near as it can to its duration.
+func (r *resolver) chooseByTime(claim stitch.Claim, c *candidate) (choice, bool) {
+	rank, found := c.rank(claim.Bucket)
+	if !found {
+		return choice{}, false
+	}
+	if c.byStep == nil {
+		c.byStep = map[uint16][]uint32{}
+		for number := c.first; number < c.first+c.count; number++ {
+			c.byStep[c.step(number)] = append(c.byStep[c.step(number)], number)
+		}
+	}
+	for numbers := c.byStep[claim.Step]; len(numbers) > 0; {
+		at, _ := slices.BinarySearch(numbers[:len(numbers)-1], c.first+uint32(rank*float64(c.count-1)))
+		it := choice{candidate: c, number: numbers[at]}
+		numbers = slices.Delete(numbers, at, at+1)
+		if c.byStep[claim.Step] = numbers; !r.taken[it.piece()] {
+			return it, true
+		}
+	}
+	return choice{}, false
+}
+
+// choose returns a free piece of the claim's shape, and of its time if there is one, as near as it can to its duration.
 func (r *resolver) choose(claim stitch.Claim, fitting []*candidate) (choice, bool) {
+	for i := 0; i < len(fitting) && claim.Step != 0; i++ {
+		if it, ok := r.chooseByTime(claim, fitting[i]); ok {
+			return it, true
+		}
+	}
 	for _, exact := range []bool{true, false} {
 		for _, c := range fitting {
 			rank, found := c.rank(claim.Bucket)
@@ -331,7 +363,7 @@ func (r *resolver) choose(claim stitch.Claim, fitting []*candidate) (choice, boo
 
 // rank returns the share of the block's pieces that are shorter than a fine bucket, and whether any is in it.
 func (c *candidate) rank(fine uint16) (share float64, found bool) {
-	cell, bucket, shorter := &c.block.Cells[0], fine>>(hist.FineScale-c.g.UsualStarts[0].Scale), uint32(0)
+	cell, bucket, shorter := &c.block.Cells[0], fine>>(hist.FineScale-c.g.Habits[0].Scale), uint32(0)
 	for _, b := range cell.Bins {
 		if b.Bucket >= bucket {
 			return float64(shorter+b.Count/2) / float64(cell.Count), b.Bucket == bucket

@@ -8,34 +8,33 @@ import (
 
 	"tracefold/internal/base/lru"
 	"tracefold/internal/model"
+	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/legacy/attrs"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
 
 // engine is the state of one call.
 type engine struct {
-	hasUncounted bool // some source that it has met has uncounted windows
+	ctx       context.Context
+	steps     int
+	querySeed uint64
+	sources   []*source // those that the call began with
+	shelf     Shelf
+	met       map[sourceKey]*source
+	held      map[windowKey][]*source // see holders
+	claiming  map[windowKey][]*source // see claimers
 
-	ctx         context.Context
-	steps       int
-	querySeed   uint64
-	sources     []*source // those that the call began with
-	modelLookup ModelLookup
-	met         map[sourceKey]*source
-	held        map[windowKey][]*source // see holders
-	claiming    map[windowKey][]*source // see claimers
-
-	assigner assigner
-	old      *attrs.Assigner
+	dealer dealer
+	old    *attrs.Dealer
 
 	// Whole trees are mostly read in order, and fragments at random.
 	groups [2]*lru.Cache[groupKey, *groupView]
-	blocks [2]*lru.Cache[blockKey, *assigned]
+	blocks [2]*lru.Cache[blockKey, *dealt]
 	last   *groupView
-	spans  int // assigned so far
+	spans  int // dealt so far
 
 	anchorsOf *lru.Cache[anchorsKey, []sourceEnd]
 	claims    map[entryKey]*resolved
@@ -46,8 +45,6 @@ type engine struct {
 // source is a Source with what has been worked out about it.
 type source struct {
 	Source
-	uncounted []int64 // the starts of the windows in which its spans do not count
-
 	id        uint32
 	seed      uint64
 	home      time.Time // its busiest window
@@ -68,7 +65,7 @@ type piece struct {
 	number uint32
 }
 
-// flatPiece marks the number of a tree that is assigned from flat cells.
+// flatPiece marks the number of a tree that is dealt from flat cells.
 const flatPiece = 1 << 31
 
 // opView is what each span of a row needs.
@@ -80,7 +77,6 @@ type opView struct {
 	number            int32 // within the service
 	coarsened, folded bool
 	values            atomic.Pointer[values.Table] // see table
-	sound             [4]uint64                    // some values of span.Span.RowKey that are known to give the row
 }
 
 type groupKey struct {
@@ -97,30 +93,30 @@ type blockKey struct {
 type groupView struct {
 	*group.Group
 	groupKey
-	links     stitch.Links // in order of piece
-	first     []uint32     // the number of each block's first piece, and of the piece after the last
-	ops       []*opView
-	services  []uint64 // by path
-	windows   []int64
-	slow      []uint16 // see slowBuckets
-	claims    *resolved
-	places    [][]model.Place
-	cursors   []cursor // by path
-	valueSets []int32  // by path; scratch for findRecipients
+	links   stitch.Links // in order of piece
+	first   []uint32     // the number of each block's first piece, and of the piece after the last
+	ops     []*opView
+	windows []int64
+	slow    []uint16 // see slowBuckets
+	claims  *resolved
+	places  [][]model.Place
+	cursors []cursor                        // by path
+	hands   []int32                         // by path; scratch for seatAll
+	calls   map[uint16]*[tree.Places]uint32 // see callsNear
 }
 
 // The spans and bins that the caches hold, for whole trees and for fragments.
 var cacheLimits = [2]int{2 << 20, 12 << 20}
 
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
-	e := &engine{ctx: ctx, querySeed: seed, old: attrs.NewAssigner(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{}, claiming: map[windowKey][]*source{},
+	e := &engine{ctx: ctx, querySeed: seed, old: attrs.NewDealer(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{}, claiming: map[windowKey][]*source{},
 		anchorsOf: lru.New[anchorsKey, []sourceEnd](anchorsLimit), claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}}
 	for i, limit := range cacheLimits {
-		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *assigned](limit)
+		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *dealt](limit)
 	}
 	e.sources = e.meet(sources)
-	if e.modelLookup = given(e.sources); len(sources) > 0 && sources[0].ModelLookup != nil {
-		e.modelLookup = sources[0].ModelLookup
+	if e.shelf = given(e.sources); len(sources) > 0 && sources[0].Shelf != nil {
+		e.shelf = sources[0].Shelf
 	}
 	return e
 }
@@ -178,8 +174,7 @@ func (e *engine) group(s *source, g int) *groupView {
 			weight += 4 * len(block.Cells)
 		}
 		for _, p := range v.Paths {
-			op := s.op(p.Row)
-			v.ops, v.services = append(v.ops, op), append(v.services, uint64(op.service.FirstRow))
+			v.ops = append(v.ops, s.op(p.Row))
 		}
 		v.addRootTwins()
 		groups.Add(v.groupKey, v, weight)
@@ -196,14 +191,14 @@ func (e *engine) groupOf(p piece) *groupView {
 	return e.group(p.source, p.source.catalog().GroupOf(p.number))
 }
 
-// block returns the assigned block of a piece, and the place of its top span there.
-func (e *engine) block(p piece) (*assigned, int32) {
+// block returns the dealt block of a piece, and the place of its top span there.
+func (e *engine) block(p piece) (*dealt, int32) {
 	g := e.groupOf(p)
 	b := g.blockOf(p)
 	d, ok := e.blocks[bit(g.Fragment)].Get(blockKey{g.groupKey, b})
 	if !ok {
 		g.prepare()
-		d = g.assign(&e.assigner, b)
+		d = g.deal(&e.dealer, b)
 		e.keep(d, g, b)
 	}
 	return d, d.tops[p.number-g.first[b]]
@@ -213,21 +208,21 @@ func (g *groupView) blockOf(p piece) int {
 	return sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
 }
 
-// prepare must come before assign.
+// prepare must come before deal.
 func (g *groupView) prepare() {
 	if g.slow == nil {
 		g.slow = slowBuckets(g.Group)
 	}
 }
 
-func (g *groupView) assign(with *assigner, block int) *assigned {
-	d := with.assignAimed(g.Group, &g.Blocks[block], g.slow, g.aims(block), g.source.seed+uint64(g.first[block]))
+func (g *groupView) deal(with *dealer, block int) *dealt {
+	d := with.deal(g.Group, &g.Blocks[block], g.slow, g.source.seed+uint64(g.first[block]))
 	d.group, d.block = g, block
 	return d
 }
 
-// keep puts an assigned block in its cache.
-func (e *engine) keep(d *assigned, g *groupView, block int) {
+// keep puts a dealt block in its cache.
+func (e *engine) keep(d *dealt, g *groupView, block int) {
 	check(e.ctx.Err())
 	d.group = g
 	e.blocks[bit(g.Fragment)].Add(blockKey{g.groupKey, block}, d, len(d.spans)+8)

@@ -12,7 +12,7 @@ import (
 // These are the ways to take a span across the end of its top, without changing any duration. See past.go.
 
 // carry tries to take a span across by moving it or an ancestor. It keeps the first move that helps the tiers on the whole.
-func (d *assigner) carry(i int32, move func(i, at int32, spans []assignedSpan) bool, spans []assignedSpan) bool {
+func (d *dealer) carry(i int32, move func(i, at int32, spans []dealtSpan) bool, spans []dealtSpan) bool {
 	for at, depth := i, 0; d.nodes[at].up > 0 && depth < maxDepth; at, depth = at-d.nodes[at].up, depth+1 {
 		if d.work++; move(i, at, spans) {
 			return true
@@ -21,15 +21,26 @@ func (d *assigner) carry(i int32, move func(i, at int32, spans []assignedSpan) b
 	return false
 }
 
+// pinned reports whether a child's stand says how much of its parent it covers, as that of a server whose caller gave up does.
+// To move it blames the caller for time that was not its own.
+func (d *dealer) pinned(child int32) bool {
+	return d.stands != nil && (d.nodes[child].place == tree.Async || d.nodes[child].place == tree.Ahead)
+}
+
+// slideLoose is slide for a child that is not pinned.
+func (d *dealer) slideLoose(i, child int32, spans []dealtSpan) bool {
+	return !d.pinned(child) && d.slide(i, child, spans)
+}
+
 // slide looks for another wait or skew for a child, which takes span i across.
-func (d *assigner) slide(i, child int32, spans []assignedSpan) bool {
+func (d *dealer) slide(i, child int32, spans []dealtSpan) bool {
 	n := &d.nodes[child]
-	return d.movable(child) && (d.swapPositions(i, child, spans) || !n.place.Awaited() && !d.waiting(child) && d.reskew(i, child, spans))
+	return d.movable(child) && (d.tradePositions(i, child, spans) || !n.place.Awaited() && !d.g.Habits[n.path].Queued && d.reskew(i, child, spans))
 }
 
 // reorder looks for another turn for a child among its siblings, which takes span i across. A model has
 // the usual order of a parent's operations, but not where each call comes of one that is called several times.
-func (d *assigner) reorder(i, child int32, spans []assignedSpan) bool {
+func (d *dealer) reorder(i, child int32, spans []dealtSpan) bool {
 	parent := child - d.nodes[child].up
 	if d.nodes[child].place != tree.Inside {
 		return false
@@ -72,9 +83,9 @@ func (d *assigner) reorder(i, child int32, spans []assignedSpan) bool {
 
 // exchange moves a child from one end of a stretch of time to the other, and its siblings there make way.
 // It returns the cost. It does nothing, and reports false, unless the child runs alone and no sibling is partly in the stretch.
-func (d *assigner) exchange(family []int32, child int32, from, to, by int64, spans []assignedSpan) (cost float32, ok bool) {
+func (d *dealer) exchange(family []int32, child int32, from, to, by int64, spans []dealtSpan) (cost float32, ok bool) {
 	own := spans[child]
-	within := func(s assignedSpan, from, to int64) bool { return s.offset < to && s.offset+s.duration > from }
+	within := func(s dealtSpan, from, to int64) bool { return s.offset < to && s.offset+s.duration > from }
 	way := int64(math.MaxInt64) // the child's duration, and its gap from the others
 	for _, c := range family {
 		switch s := spans[c]; {
@@ -99,33 +110,30 @@ func (d *assigner) exchange(family []int32, child int32, from, to, by int64, spa
 	return cost + d.move(child, by, spans), true
 }
 
-// waiting reports whether a span is a consumer that starts after its producer has ended.
-func (d *assigner) waiting(i int32) bool {
-	return d.nodes[i].place == tree.Beyond && d.g.UsualStarts[d.nodes[i].path].Queued
-}
-
 // movable reports whether a span's start concerns no sibling, and may be outside its parent: it waits in a queue, or is an only child.
-func (d *assigner) movable(i int32) bool {
-	n, h := &d.nodes[i], &d.g.UsualStarts[d.nodes[i].path]
-	return d.waiting(i) || h.Strays() && n.up == 1 && d.nodes[i-1].size == n.size+1
+func (d *dealer) movable(i int32) bool {
+	n, h := &d.nodes[i], &d.g.Habits[d.nodes[i].path]
+	if h.Queued {
+		return n.place == tree.Beyond
+	}
+	return h.Strays() && n.up == 1 && d.nodes[i-1].size == n.size+1
 }
 
-// swapPositions looks for another span of a child's cell whose wait or skew would take span i across.
-func (d *assigner) swapPositions(i, child int32, spans []assignedSpan) bool {
+// tradePositions looks for another span of a child's cell whose wait or skew would take span i across.
+func (d *dealer) tradePositions(i, child int32, spans []dealtSpan) bool {
 	n := &d.nodes[child]
-	h, scale := &d.poolRanges[n.path], d.g.UsualStarts[n.path].Scale
+	h, scale := &d.hands[n.path], d.g.Habits[n.path].Scale
 	from, to := h.from, h.to
-	if !d.waiting(child) { // places are counted by octave
+	if !d.g.Habits[n.path].Queued { // places are counted by octave
 		octave := func(k int32, of uint16) int { return cmp.Compare(d.nodes[k].bucket>>scale, of) }
-		first, _ := slices.BinarySearchFunc(d.pool[from:to], n.bucket>>scale, octave)
-		end, _ := slices.BinarySearchFunc(d.pool[from:to], n.bucket>>scale+1, octave)
+		first, _ := slices.BinarySearchFunc(d.deck[from:to], n.bucket>>scale, octave)
+		end, _ := slices.BinarySearchFunc(d.deck[from:to], n.bucket>>scale+1, octave)
 		from, to = from+int32(first), from+int32(end)
 	}
 	for range min(2*pastTries, 2*(to-from-1)) {
-		other := d.pool[from+int32(d.below(int(to-from)))]
+		other := d.deck[from+int32(d.below(int(to-from)))]
 		o := &d.nodes[other]
-		// A wait stays among trees of one shape, so that a topic's waits are right for the traces of any one service too.
-		if d.work++; !d.movable(other) || d.g.UsualStarts[n.path].Queued && d.nodes[d.topOf(other)].shape != d.nodes[d.topOf(child)].shape {
+		if d.work++; !d.movable(other) {
 			continue
 		}
 		by, ok := d.toLieLike(child, other, spans)
@@ -134,7 +142,9 @@ func (d *assigner) swapPositions(i, child int32, spans []assignedSpan) bool {
 			continue
 		}
 		if d.move(child, by, spans)+d.move(other, back, spans) < 0 {
-			n.place, o.place = o.place, n.place
+			if n.place, o.place = o.place, n.place; d.stands != nil {
+				n.detail, o.detail = o.detail, n.detail
+			}
 			return true
 		}
 		d.move(child, -by, spans)
@@ -144,7 +154,7 @@ func (d *assigner) swapPositions(i, child int32, spans []assignedSpan) bool {
 }
 
 // toLieLike returns the move that gives a span another's distance from its parent, and whether it then has the other's place too.
-func (d *assigner) toLieLike(i, other int32, spans []assignedSpan) (by int64, ok bool) {
+func (d *dealer) toLieLike(i, other int32, spans []dealtSpan) (by int64, ok bool) {
 	s, room, like, place := spans[i], spans[i-d.nodes[i].up].duration, spans[other], d.nodes[other].place
 	offset, more := like.offset, room-spans[other-d.nodes[other].up].duration
 	switch place {
@@ -160,16 +170,15 @@ func (d *assigner) toLieLike(i, other int32, spans []assignedSpan) (by int64, ok
 
 // reskew looks for another start for an only child that lies well outside its parent, as a skewed clock makes it.
 // A path keeps only the usual distance. The first guess is that its clock undoes the skew of its ancestors'.
-func (d *assigner) reskew(i, child int32, spans []assignedSpan) bool {
+func (d *dealer) reskew(i, child int32, spans []dealtSpan) bool {
 	s, room := &spans[child], spans[child-1].duration
-	h := &d.g.UsualStarts[s.path]
 	for try := range pastTries {
 		by := toInt(float64(d.across(i)) * (1 + float64(try)*d.unit()/4))
 		if try == 0 {
 			by = (room-s.duration)/2 - d.drift(child-1, spans) - s.offset
 		}
 		place, was := tree.PlaceOf(s.offset+by, s.duration, room), d.nodes[child].place
-		if (place == was || min(place, was) >= tree.Before && h.Distance[place] > 0 && !h.Queued) && d.crosses(i, by) {
+		if (place == was || min(place, was) >= tree.Before && d.g.Habits[s.path].Distance[place] > 0) && d.crosses(i, by) {
 			if d.move(child, by, spans) < 0 {
 				return true
 			}
@@ -179,29 +188,13 @@ func (d *assigner) reskew(i, child int32, spans []assignedSpan) bool {
 	return false
 }
 
-// bend moves a child of a skewed path by as little as takes span i across, even if that changes its place.
-// The counts of places then give way, which hundreds of other spans make up for, while an operation has few slow spans.
-func (d *assigner) bend(i, child int32, spans []assignedSpan) bool {
-	if h := &d.g.UsualStarts[spans[child].path]; !h.Skewed || h.Queued || !d.movable(child) {
-		return false
-	}
-	by := d.across(i)
-	if d.move(child, by, spans) < 0 {
-		return true
-	}
-	d.move(child, -by, spans)
-	return false
-}
-
 // across returns the least move that takes a span across.
-func (d *assigner) across(i int32) int64 {
-	return int64(bit(d.endings[i].past <= 0)) - d.endings[i].past
-}
+func (d *dealer) across(i int32) int64 { return int64(bit(d.endings[i].past <= 0)) - d.endings[i].past }
 
 // drift returns how much later a span starts than it would if it and its ancestors, but for consumers, were within their parents.
-func (d *assigner) drift(i int32, spans []assignedSpan) (sum int64) {
+func (d *dealer) drift(i int32, spans []dealtSpan) (sum int64) {
 	for depth := 0; d.nodes[i].up > 0 && depth < maxDepth; i, depth = i-d.nodes[i].up, depth+1 {
-		if n := &d.nodes[i]; !n.place.Awaited() && !d.g.UsualStarts[n.path].Queued {
+		if n := &d.nodes[i]; !n.place.Awaited() && !d.g.Habits[n.path].Queued {
 			sum += spans[i].offset - (spans[i-n.up].duration-spans[i].duration)/2
 		}
 	}
@@ -209,9 +202,9 @@ func (d *assigner) drift(i int32, spans []assignedSpan) (sum int64) {
 }
 
 // cross moves spans of a cell, by as little as it can, while their tiers have any to spare. Each keeps its place and its stage.
-func (d *assigner) cross(c *group.Cell, spans []assignedSpan) {
+func (d *dealer) cross(c *group.Cell, spans []dealtSpan) {
 	d.queue = d.queue[:0]
-	for _, i := range d.pool[d.poolRanges[c.Path].from:d.poolRanges[c.Path].to] {
+	for _, i := range d.deck[d.hands[c.Path].from:d.hands[c.Path].to] {
 		if d.surplus(i) {
 			d.queue = append(d.queue, i)
 		}
@@ -235,7 +228,7 @@ func (d *assigner) cross(c *group.Cell, spans []assignedSpan) {
 }
 
 // leeway returns as much of a move as a span can make, and still lie as it does against its parent and its siblings.
-func (d *assigner) leeway(i int32, by int64, spans []assignedSpan) int64 {
+func (d *dealer) leeway(i int32, by int64, spans []dealtSpan) int64 {
 	n, s := &d.nodes[i], &spans[i]
 	parent := i - n.up
 	if !n.place.Awaited() || n.place == tree.Early || spans[parent].size > wideFamily {

@@ -10,7 +10,7 @@ import (
 	"tracefold/internal/model/hist"
 )
 
-// A span is past if it ends after its tree's top. The last step of assigning moves spans
+// A span is past if it ends after its tree's top. The last step of dealing moves spans
 // until each tier of a cell has as many such spans as it really had. See group.Cell.Past.
 
 // tier is the spans of one cell with like durations.
@@ -30,14 +30,14 @@ func (t *tier) add(step int32) float32 {
 // ending is where a span ends.
 type ending struct {
 	past int64 // how long after its tree's top
-	at   int32 // that of its draw
+	at   int32 // that of its card
 }
 
 const (
 	pastRounds = 20
 	pastTries  = 8    // for each span that could move another
 	pastWork   = 1500 // times the block's spans: how many may be moved on trial
-	pastHeat   = 0.3  // the mean cost that a swap may add in the first round. The last two allow none.
+	pastHeat   = 0.3  // the mean cost that a trade may add in the first round. The last two allow none.
 	// slowShare of an operation's spans in a group count as slow. Those that are slow in the whole region are mostly among them.
 	slowShare = 0.12
 	// quickWeight is that of the other tiers. One tree can seldom suit all its spans, and people look at the slow ones.
@@ -54,7 +54,7 @@ func slowBuckets(g *group.Group) []uint16 {
 	totals, from := map[uint32]float64{}, map[uint32]uint16{}
 	for _, b := range g.Blocks {
 		for _, c := range b.Cells {
-			if operation := g.Paths[c.Path].Operation; g.UsualStarts[c.Path].Hangs {
+			if operation := g.Paths[c.Path].Operation; g.Habits[c.Path].Hangs {
 				totals[operation] += float64(c.Count)
 				for _, bin := range c.Bins {
 					counts = append(counts, count{operation, group.Bin{Bucket: fine(g, c.Path, bin.Bucket), Count: bin.Count}})
@@ -82,11 +82,11 @@ func slowBuckets(g *group.Group) []uint16 {
 }
 
 func fine(g *group.Group, path int32, bucket uint16) uint16 {
-	return bucket << (hist.FineScale - g.UsualStarts[path].Scale)
+	return bucket << (hist.FineScale - g.Habits[path].Scale)
 }
 
-// meetPast first moves whole subtrees whose start the model leaves open, or swaps their draws. Then it moves single spans within their parents.
-func (d *assigner) meetPast(b *group.Block, slow []uint16, spans []assignedSpan) {
+// meetPast first moves whole subtrees whose start the model leaves open, or trades their cards. Then it moves single spans within their parents.
+func (d *dealer) meetPast(b *group.Block, slow []uint16, spans []dealtSpan) {
 	if !d.findTiers(b, slow, spans) {
 		return
 	}
@@ -102,32 +102,34 @@ func (d *assigner) meetPast(b *group.Block, slow []uint16, spans []assignedSpan)
 		}
 		return found
 	}
-	shove := func(i int32) bool { return d.carry(i, d.shove, spans) }
-	slide := func(i int32) { d.carry(i, d.slide, spans) }
+	shove := func(i int32) bool { return d.stands != nil && d.carry(i, d.shove, spans) }
+	slide := func(i int32) { d.carry(i, d.slideLoose, spans) }
 	mend(1, 1, func(i int32) { shove(i) })
 	mend(1, 1, slide)
 	mend(quickWeight, 2, slide)
-	bend := func(i int32) { d.carry(i, d.bend, spans) }
-	mend(1, 3, bend)
 	for round, left := 0, true; round < pastRounds && left; round++ {
 		left = mend(1, 6, func(i int32) {
-			if !shove(i) && !d.carry(i, d.slide, spans) {
-				d.reassign(i, pastHeat*max(1-float32(round+2)/pastRounds, 0), spans)
+			if !shove(i) && !d.carry(i, d.slideLoose, spans) {
+				d.redeal(i, pastHeat*max(1-float32(round+2)/pastRounds, 0), spans)
 			}
 		})
 	}
-	for _, weight := range [...]float32{1, quickWeight, 1} { // last, as a swap of draws restores the usual order
+	for _, weight := range [...]float32{1, quickWeight, 1} { // last, as a trade of cards restores the usual order
 		mend(weight, 8, func(i int32) { d.carry(i, d.reorder, spans) })
 	}
+	mend(1, 10, func(i int32) { // pinned children move last, and only if the operation as a whole is still off
+		if t := d.tierOf(i); d.stands != nil && t.excess > 0 == (d.tiers[t.sum].excess > 0) && d.tiers[t.sum].excess != 0 {
+			d.carry(i, d.slide, spans)
+		}
+	})
 	for i := range b.Cells {
 		d.cross(&b.Cells[i], spans)
 	}
-	mend(1, 10, bend)
 }
 
 // findTiers fills in d.endings and d.tiers, and reports whether any tier is off.
-func (d *assigner) findTiers(b *group.Block, slow []uint16, spans []assignedSpan) bool {
-	if !slices.ContainsFunc(b.Cells, func(c group.Cell) bool { return d.g.UsualStarts[c.Path].Hangs }) {
+func (d *dealer) findTiers(b *group.Block, slow []uint16, spans []dealtSpan) bool {
+	if !slices.ContainsFunc(b.Cells, func(c group.Cell) bool { return d.g.Habits[c.Path].Hangs }) {
 		return false
 	}
 	d.endings, d.tierAt, d.tiers = reuse.Resize(d.endings, len(spans)), reuse.Zeroed(d.tierAt, len(spans)), append(d.tiers[:0], tier{})
@@ -136,14 +138,14 @@ func (d *assigner) findTiers(b *group.Block, slow []uint16, spans []assignedSpan
 	}
 	sums, long := map[uint32]int32{}, float32(math.MaxFloat32)
 	// A busy entry's slow trees may have a group to themselves, so in a block of like trees the long spans count as slow too.
-	if d.draws[len(d.tops)-1] < 2*d.draws[0] {
-		long = d.draws[0] / 4
+	if d.cards[len(d.tops)-1] < 2*d.cards[0] {
+		long = d.cards[0] / 4
 	}
 	for _, c := range b.Cells {
-		if !d.g.UsualStarts[c.Path].Hangs {
+		if !d.g.Habits[c.Path].Hangs {
 			continue
 		}
-		at, counts := d.poolRanges[c.Path].to-1, c.Past
+		at, counts := d.hands[c.Path].to-1, c.Past
 		if counts == nil {
 			counts = []group.Bin{{}}
 		}
@@ -153,9 +155,9 @@ func (d *assigner) findTiers(b *group.Block, slow []uint16, spans []assignedSpan
 		}
 		for _, bin := range counts {
 			t := tier{excess: -int32(bin.Count), weight: quickWeight}
-			for ; at >= d.poolRanges[c.Path].from && d.nodes[d.pool[at]].bucket >= bin.Bucket; at-- {
-				d.tierAt[at], t.excess = int32(len(d.tiers)), t.excess+int32(bit(d.endings[d.pool[at]].past > 0))
-				if fine(d.g, c.Path, d.nodes[d.pool[at]].bucket) >= slow[c.Path] || d.draws[at] > long {
+			for ; at >= d.hands[c.Path].from && d.nodes[d.deck[at]].bucket >= bin.Bucket; at-- {
+				d.tierAt[at], t.excess = int32(len(d.tiers)), t.excess+int32(bit(d.endings[d.deck[at]].past > 0))
+				if fine(d.g, c.Path, d.nodes[d.deck[at]].bucket) >= slow[c.Path] || d.cards[at] > long {
 					t.weight, t.sum = 1, sums[operation]
 				}
 			}
@@ -167,7 +169,7 @@ func (d *assigner) findTiers(b *group.Block, slow []uint16, spans []assignedSpan
 }
 
 // ending works out a span's, once its parent has one.
-func (d *assigner) ending(i int32, spans []assignedSpan) ending {
+func (d *dealer) ending(i int32, spans []dealtSpan) ending {
 	e := ending{at: d.nodes[i].at}
 	if parent := i - d.nodes[i].up; parent < i {
 		e.past = d.endings[parent].past - spans[parent].duration + spans[i].offset + spans[i].duration
@@ -176,10 +178,10 @@ func (d *assigner) ending(i int32, spans []assignedSpan) ending {
 }
 
 // tierOf returns a span's tier. That of a path which does not hang has no weight.
-func (d *assigner) tierOf(i int32) *tier { return &d.tiers[d.tierAt[d.endings[i].at]] }
+func (d *dealer) tierOf(i int32) *tier { return &d.tiers[d.tierAt[d.endings[i].at]] }
 
 // setEnding returns what the change adds to the tiers' weighted squares.
-func (d *assigner) setEnding(i int32, now ending) (cost float32) {
+func (d *dealer) setEnding(i int32, now ending) (cost float32) {
 	count := func(step int32) {
 		if t := d.tierOf(i); d.endings[i].past > 0 {
 			cost += t.add(step) + d.tiers[t.sum].add(step)
@@ -196,18 +198,18 @@ func (d *assigner) setEnding(i int32, now ending) (cost float32) {
 }
 
 // surplus reports whether a span's tier has too many on the span's side of the top's end.
-func (d *assigner) surplus(i int32) bool {
+func (d *dealer) surplus(i int32) bool {
 	t := d.tierOf(i)
 	return t.weight > 0 && t.excess != 0 && t.excess > 0 == (d.endings[i].past > 0)
 }
 
 // crosses reports whether a move takes a span's end to the other side of its top's.
-func (d *assigner) crosses(i int32, by int64) bool {
+func (d *dealer) crosses(i int32, by int64) bool {
 	return d.endings[i].past > 0 != (d.endings[i].past+by > 0)
 }
 
 // move starts a subtree later, and returns the cost.
-func (d *assigner) move(i int32, by int64, spans []assignedSpan) (cost float32) {
+func (d *dealer) move(i int32, by int64, spans []dealtSpan) (cost float32) {
 	spans[i].offset += by
 	d.work += int(spans[i].size)
 	for k := i; k < i+spans[i].size; k++ {

@@ -25,9 +25,7 @@ type search struct {
 	bySource    map[*source]*scope
 	wanted      map[blockKey]bool // see mayMatch
 	found       int
-	sinceRoom   int                                   // see makeRoom
 	windows     map[*model.Service]map[uint32][]int64 // see rowWindows
-	scoped      scopedBlock
 	byRow       map[*opView]*tagged
 	searches    map[*values.Table]*values.Search
 }
@@ -126,10 +124,10 @@ func (s *search) wantsDuration(ns int64, grid hist.Grid) bool {
 
 // grid returns the buckets in which the model kept a span's duration.
 func (f *fact) grid() hist.Grid {
-	if f.assigned == nil {
+	if f.dealt == nil {
 		return f.flat.Grid
 	}
-	return f.assigned.group.Grid(f.assigned.spans[f.place].path)
+	return f.dealt.group.Grid(f.dealt.spans[f.place].path)
 }
 
 func (sc *scope) wantsBlock(g *groupView, b int) bool {
@@ -144,7 +142,7 @@ func (sc *scope) wantsBlock(g *groupView, b int) bool {
 type stretch struct {
 	source   *source
 	from, to uint32
-	spans    uint32 // that must be assigned for any of them
+	spans    uint32 // that must be dealt for any of them
 }
 
 // blocks returns the blocks of a group that may have a span that the query wants.
@@ -177,13 +175,12 @@ func (sc *scope) flatTops() (tops []stretch) {
 	return tops
 }
 
-// all emits every trace. It first finds the tops above the wanted split pieces, so
-// that it can then assign each block of whole trees once, in order.
+// all emits every trace. It first finds the tops above the wanted cut pieces, so
+// that it can then deal each block of whole trees once, in order.
 func (s *search) all() {
 	across, above, opened := s.Clip && s.filtered(), map[*source][]uint32{}, map[*source]*scope{}
 	climb := func(p piece) {
 		s.step()
-		s.makeRoom(p.source)
 		top := s.top(p)
 		above[top.source] = append(above[top.source], top.number)
 	}
@@ -202,10 +199,7 @@ func (s *search) all() {
 	}
 	for _, src := range slices.SortedFunc(maps.Keys(above), compareSources) {
 		slices.Sort(above[src])
-		tops := slices.DeleteFunc(slices.Compact(above[src]), func(number uint32) bool {
-			s.makeRoom(src)
-			return across && !s.mayMatch(piece{src, number})
-		})
+		tops := slices.DeleteFunc(slices.Compact(above[src]), func(number uint32) bool { return across && !s.mayMatch(piece{src, number}) })
 		if sc := opened[src]; sc != nil {
 			tops = sc.emitAll(tops)
 		}
@@ -248,13 +242,13 @@ func (sc *scope) emitAll(tops []uint32) []uint32 {
 			}
 		}
 	}
-	emit(sc.assignAhead())
+	emit(sc.dealAhead())
 	emit(slices.Values(sc.flatTops()))
 	return tops
 }
 
 // sample emits up to Limit traces. It takes a few from each of several groups,
-// since each costs the assigning of a block. If that is not enough, it goes through everything.
+// since each costs the dealing of a block. If that is not enough, it goes through everything.
 func (s *search) sample() {
 	r, scopes := random(s.Seed), s.scopes()
 	drawOrder(&r, scopes, func(sc *scope) float64 { return float64(sc.spans) })
@@ -274,8 +268,8 @@ func (s *search) sample() {
 	}
 }
 
-// thrift is the spans assigned after which a search passes over large blocks, unless it needs them.
-const thrift = 40_000
+// thrift is the spans dealt after which a search passes over large blocks, unless it needs them.
+const thrift = 300_000
 
 // sample emits traces until goal are found, at most each from one group.
 func (sc *scope) sample(r *random, goal, each int) {
@@ -337,7 +331,7 @@ func (s *search) mayPass(p piece) bool {
 	d, top := s.block(p)
 	for i := top; i < top+d.spans[top].size; i++ {
 		sp := &d.spans[i]
-		if s.wantsDuration(sp.duration, d.group.Grid(sp.path)) && s.passes(d.group.ops[sp.path], d.group.Paths[sp.path].Status, func() recipient { return s.recipient(d, i) }) {
+		if s.wantsDuration(sp.duration, d.group.Grid(sp.path)) && s.passes(d.group.ops[sp.path], d.group.Paths[sp.path].Status, func() seat { return s.seat(d, i) }) {
 			return true
 		}
 	}
@@ -360,7 +354,7 @@ func drawOrder[T any](r *random, items []T, weight func(T) float64) {
 	}
 }
 
-func (s *search) passes(op *opView, status span.Status, find func() recipient) bool {
+func (s *search) passes(op *opView, status span.Status, find func() seat) bool {
 	return (s.Service == "" || op.Service == s.Service) && (s.Operation == "" || op.Name == s.Operation) &&
 		s.wantsStatus(status) && (s.Rows == nil || s.Rows(op.row)) && s.hasTags(op, status, find)
 }
@@ -372,7 +366,7 @@ func (s *search) shows(sp *Span) bool {
 // nested reports whether a span of the trace at hand is span.Kind.Nested.
 func (s *search) nested(i int) bool {
 	own := s.facts[i].op
-	return own.row.Has(span.NestedPair) || own.Kind.Nested(func(yield func(span.Kind) bool) {
+	return own.row.Value(span.DimNested) != "" || own.Kind.Nested(func(yield func(span.Kind) bool) {
 		for p := s.facts[i].parent; p >= 0 && s.facts[p].op.ServiceHash == own.ServiceHash && yield(s.facts[p].op.Kind); {
 			p = s.facts[p].parent
 		}
@@ -382,31 +376,29 @@ func (s *search) nested(i int) bool {
 // emit passes on the trace under a top, if the query selects it.
 func (s *search) emit(top piece) {
 	s.step()
-	s.makeRoom(top.source)
-	t, wanted, assigned := s.assemble(top), false, false
+	t, wanted, dealt := s.assemble(top), false, false
 	if s.Clip && !slices.ContainsFunc(t.Spans, func(sp Span) bool { return s.shows(&sp) }) {
 		return
 	}
 	for i := 0; i < len(t.Spans) && !wanted; i++ {
 		sp := &t.Spans[i]
 		op := s.facts[i].op
-		wanted = (s.Clip || s.shows(sp)) && s.facts[i].counts() && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
-			s.passes(op, sp.Status, func() recipient { return s.recipientOf(i) }) && (!s.Unnested || !s.nested(i))
+		wanted = (s.Clip || s.shows(sp)) && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
+			s.passes(op, sp.Status, func() seat { return s.seatOf(i) }) && (!s.Unnested || !s.nested(i))
 		if wanted && len(s.Tags) > 0 && op.table() == nil {
-			if !assigned {
-				s.assignValues()
+			if !dealt {
+				s.dealValues()
 			}
-			wanted, assigned = s.showsTags(op, sp), true
+			wanted, dealt = s.showsTags(op, sp), true
 		}
 	}
 	if !wanted {
 		return
 	}
-	if !s.Bare && !assigned {
-		s.loadTables()
-		s.assignValues()
+	if !s.Bare && !dealt {
+		s.dealValues()
 	}
-	if s.finish(); s.Match != nil && !s.Match(t) {
+	if s.adoptTwins(); s.Match != nil && !s.Match(t) {
 		return
 	}
 	if s.Clip {

@@ -9,18 +9,12 @@ import (
 )
 
 // showRow mends a span whose row depends on a value that was not kept, so that whoever derives the row again gets the same one.
-func (v *opView) showRow(s *span.Span) {
-	key := s.RowKey()
-	known := &v.sound[key%uint64(len(v.sound))]
-	if *known == key {
-		return
-	}
+func showRow(s *span.Span) {
 	again := *s
 	if again.Derive(); again.Row.Hash == s.Row.Hash {
-		*known = key
 		return
 	}
-	shown := append(make([]string, 0, 32), span.DimSampling, span.DimAdded) // one is in the trace state, and the other is no attribute
+	shown := map[string]bool{span.DimSampling: true, span.DimAdded: true} // one is in the trace state, and the other is no attribute
 	// missing returns the row's value for a placeholder, or nil if the row has no need of it.
 	missing := func(p *span.Pair) *span.Pair {
 		if !p.Opaque {
@@ -28,7 +22,7 @@ func (v *opView) showRow(s *span.Span) {
 		}
 		dimension := span.Feeds(p.Key)
 		if value := s.Row.Value(dimension); value != "" && again.Row.Value(dimension) != value {
-			shown = append(shown, dimension)
+			shown[dimension] = true
 			return span.NewPair(p.Key, span.TypeString, value)
 		}
 		return nil
@@ -43,27 +37,25 @@ func (v *opView) showRow(s *span.Span) {
 	route, peer := s.Row.Value(span.DimRoute), s.Row.Value(span.DimPeer)
 	for i, a := range s.Attrs {
 		if !a.Opaque {
-			shown = append(shown, a.Key)
+			shown[a.Key] = true
 			continue
 		}
 		// The placeholder of a path or a URL gets the part that the row knows. Any other source is its dimension.
-		show := func(dimension, text string) {
-			p := *a.Pair
-			p.Value, s.Attrs[i].Pair, shown = text, &p, append(shown, dimension)
-		}
+		p, other := *a.Pair, values.Text(a.Pair)
 		switch use, server := span.UseOf(a.Key), s.Op.Kind == span.KindServer && route != ""; {
 		case server && use == span.UsePath:
-			show(span.DimRoute, route+"?"+values.Text(a.Pair))
+			p.Value, shown[span.DimRoute] = route+"?"+other, true
 		case server && use == span.UseURL:
-			show(span.DimRoute, values.Text(a.Pair)+"://"+route)
+			p.Value, shown[span.DimRoute] = other+"://"+route, true
 		case peer != "" && use == span.UseURL:
-			show(span.DimPeer, values.Text(a.Pair)+"://"+peer)
+			p.Value, shown[span.DimPeer] = other+"://"+peer, true
 		default:
-			s.Attrs[i].Pair = cmp.Or(missing(a.Pair), a.Pair)
+			p = *cmp.Or(missing(a.Pair), a.Pair)
 		}
+		s.Attrs[i].Pair = &p
 	}
 	for _, d := range s.Row.Dimensions {
-		if again.Row.Value(d.Key) != d.Value && !slices.Contains(shown, d.Key) && !slices.ContainsFunc(s.Resource.Attrs, func(p *span.Pair) bool { return p.Key == d.Key }) {
+		if !shown[d.Key] && again.Row.Value(d.Key) != d.Value && !slices.ContainsFunc(s.Resource.Attrs, func(p *span.Pair) bool { return p.Key == d.Key }) {
 			s.Attrs = append(s.Attrs, span.Attr{Pair: d})
 		}
 	}

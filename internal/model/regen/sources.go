@@ -12,18 +12,16 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// ModelLookup finds the models that a trace may go on in. Its answers do not depend on the
+// Shelf finds the models that a trace may go on in. Its answers do not depend on the
 // query, so a trace is the same wherever it is met. A model always comes with one pointer.
-type ModelLookup interface {
+type Shelf interface {
 	// Holding returns a region's models that have data for a window, given as a number of windows since 1970.
 	Holding(region string, window int64) ([]Source, error)
 	// Near returns the models whose pieces may join those of one, itself included. Each has that one in turn.
 	Near(Source) ([]Source, error)
-	// Counts reports whether a model's spans count in the window with a start. See uncounted.go.
-	Counts(of Source, window time.Time) bool
 }
 
-// given is the ModelLookup of a call that has all its sources from the start.
+// given is the Shelf of a call that has all its sources from the start.
 type given []*source
 
 func (g given) Holding(region string, window int64) (found []Source, _ error) {
@@ -46,8 +44,6 @@ func (g given) Near(of Source) (found []Source, _ error) {
 	}
 	return found, nil
 }
-
-func (given) Counts(Source, time.Time) bool { return true }
 
 func (s *source) newest() time.Time {
 	windows := s.Model.Summary().Windows
@@ -82,9 +78,6 @@ func (e *engine) meet(sources []Source) (met []*source) {
 			s.id = uint32(s.seed)
 			for _, w := range summary.Windows {
 				s.spans += w.Spans
-				if src.ModelLookup != nil && !src.ModelLookup.Counts(src, w.Start) {
-					s.uncounted, e.hasUncounted = append(s.uncounted, w.Start.UnixNano()), true
-				}
 			}
 			e.met[key] = s
 		}
@@ -101,7 +94,7 @@ func compareSources(a, b *source) int {
 // near returns the sources whose pieces may join those of s, itself included.
 func (e *engine) near(s *source) []*source {
 	if s.near == nil {
-		s.near = e.meet(must(e.modelLookup.Near(s.Source)))
+		s.near = e.meet(must(e.shelf.Near(s.Source)))
 	}
 	return s.near
 }
@@ -110,7 +103,7 @@ func (e *engine) near(s *source) []*source {
 func (e *engine) holders(region string, window int64) []*source {
 	found, ok := e.held[windowKey{region, window}]
 	if !ok {
-		found = e.meet(must(e.modelLookup.Holding(region, window)))
+		found = e.meet(must(e.shelf.Holding(region, window)))
 		e.held[windowKey{region, window}] = found
 		for _, s := range found {
 			e.noteRenamed(s, window)

@@ -5,10 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"tracefold/internal/base/reuse"
 	"tracefold/internal/model"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/shared"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
@@ -57,7 +55,7 @@ func (s *search) verdict(op *opView, class int) *values.Verdict {
 			s.searches[table] = table.Search(s.least, s.most)
 		}
 		v = s.searches[table].Judge(class, t.tags)
-		if v.Unknown == "" && s.Unknown != nil && !table.ByWindow() && v.Assigned() && s.mixesWindows(op) {
+		if v.Unknown == "" && s.Unknown != nil && !table.ByWindow() && v.Dealt() && s.mixesWindows(op) {
 			v.Unknown = UnknownWindow
 		}
 	}
@@ -107,7 +105,7 @@ func (s *search) mayHaveTags(op *opView, status span.Status) (some bool) {
 	return some
 }
 
-// cellHasTags reports, without assigning its block, whether a cell may have a match.
+// cellHasTags reports, without dealing its block, whether a cell may have a match.
 func (s *search) cellHasTags(g *groupView, block int, c *group.Cell) bool {
 	op := g.ops[c.Path]
 	if len(s.Tags) == 0 || op.table() == nil {
@@ -115,13 +113,10 @@ func (s *search) cellHasTags(g *groupView, block int, c *group.Cell) bool {
 	}
 	class := g.class(c.Path)
 	v := s.verdict(op, class)
-	if !v.Some || op.table().Bands(class) == 0 || g.source.agrees() { // whose tuples may be anywhere
+	if !v.Some || op.table().Bands(class) == 0 || g.source.agrees() { // whose cards may be anywhere
 		return v.Some
 	}
-	if v.Shared() {
-		return s.treesHaveTags(g, block, c.Path, v)
-	}
-	first := g.ordinals(nil, &op.table().Layout, c.Path, class, block)
+	first := g.ordinals(nil, c.Path, class, block)
 	counts := make([]uint32, len(first))
 	model.CountBands(counts, g.Group, c, &op.table().Layout, class)
 	for band, n := range counts {
@@ -132,45 +127,14 @@ func (s *search) cellHasTags(g *groupView, block int, c *group.Cell) bool {
 	return false
 }
 
-// scopedBlock is the shared values of the block that a search looked at last.
-type scopedBlock struct {
-	blockKey
-	sites        []group.Site
-	scopes       []shared.Scope
-	sets         shared.Sets
-	last, before []int32 // by path and by site: the last site of that path so far, plus one
-}
-
-// treesHaveTags is cellHasTags for a verdict that goes by shared values.
-func (s *search) treesHaveTags(g *groupView, block int, path int32, v *values.Verdict) bool {
-	b := &s.scoped
-	if key := (blockKey{g.groupKey, block}); b.blockKey != key {
-		b.sets.Reset()
-		b.blockKey, b.sites = key, g.Sites(b.sites, &g.Blocks[block])
-		b.scopes, b.last, b.before = g.scopes(b.scopes, block, b.sites, &b.sets), reuse.Resize(b.last, len(g.Paths)), reuse.Resize(b.before, len(b.sites))
-		for _, c := range g.Blocks[block].Cells {
-			b.last[c.Path] = 0
-		}
-		for i, site := range b.sites {
-			b.before[i], b.last[site.Path] = b.last[site.Path], int32(i+1)
-		}
-	}
-	for at := b.last[path]; at > 0; at = b.before[at-1] {
-		if scope := b.scopes[at-1]; v.MayHold(g.ops[path].table(), &values.Home{Resource: scope.Resource, Shared: b.sets.Pairs(scope.Set)}) {
-			return true
-		}
-	}
-	return false
-}
-
 // hasTags reports whether a span is a match that the model vouches for. In a
 // model of version 2 it may be one, and showsTags decides once it has its values.
-func (s *search) hasTags(op *opView, status span.Status, find func() recipient) bool {
+func (s *search) hasTags(op *opView, status span.Status, find func() seat) bool {
 	if len(s.Tags) == 0 || !s.mayHaveTags(op, status) || op.table() == nil {
 		return s.mayHaveTags(op, status)
 	}
 	at := find()
-	return s.verdict(op, at.class).Holds(at.valueSet, at.recipient, at.band)
+	return s.verdict(op, at.class).Holds(at.hand, at.seat, at.band)
 }
 
 func (s *search) showsTags(op *opView, sp *Span) bool {

@@ -49,7 +49,7 @@ func TestABurstRegeneratesWhereItWas(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cfg, r, sent := model.Config{Window: c.window}, rand.New(rand.NewPCG(1, 2)), 0
 			f := model.NewFitter(cfg)
-			f.CountsOnly = func(uint64) bool { return c.plain }
+			f.Plain = func(uint64) bool { return c.plain }
 			for i := range 6000 {
 				at := time.Duration(i) * 10 * time.Millisecond
 				during := at >= begins && at < ends
@@ -78,7 +78,7 @@ func TestABurstRegeneratesWhereItWas(t *testing.T) {
 
 // The callers hide the failures, so their trees are all alike, and only its time tells which one a late span belongs to.
 func TestABurstOfLateSpansRegeneratesWhereItWas(t *testing.T) {
-	f, r := model.NewFitter(model.Config{CrossRegion: true}), rand.New(rand.NewPCG(1, 2))
+	f, r := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(1, 2))
 	var all [][]span.Span
 	for i := range 3000 {
 		at := time.Duration(i) * 20 * time.Millisecond

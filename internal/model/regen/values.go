@@ -3,47 +3,43 @@ package regen
 import (
 	"slices"
 	"sort"
-	"sync"
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model"
+	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/legacy/attrs"
-	"tracefold/internal/model/shared"
 	"tracefold/internal/model/values"
 )
 
-// recipient is where a span has its values: a recipient of a value set.
-type recipient struct {
-	valueSet    *values.ValueSet
-	recipient   int32
+// seat is where a span has its values: a seat of a hand.
+type seat struct {
+	hand        *values.Hand
+	seat        int32
 	class, band int
 }
 
-// seating is the value sets of an assigned block. Each path has one, which is made when it is first needed.
+// seating is the hands of a dealt block. Each path has one, which is made when it is first needed.
 type seating struct {
-	recipients []seated       // by span
-	valueSets  []pathValueSet // by cell
-	scopes     []shared.Scope // by span
-	sets       shared.Sets
+	seats []seated   // by span
+	hands []pathHand // by cell
 }
 
-type seated struct{ valueSet, recipient int32 }
+type seated struct{ hand, seat int32 }
 
-type pathValueSet struct {
+type pathHand struct {
 	spans       []int32
-	recipients  []values.Recipient
+	seats       []values.Seat
 	class       int
-	path, above int32 // the value set of its parent, or -1
-	*values.ValueSet
+	path, above int32 // the hand of its parent, or -1
+	*values.Hand
 }
 
 // table returns the values of a row's service, or nil if its model is of version 2.
 func (v *opView) table() *values.Table {
 	t := v.values.Load()
 	if t == nil {
-		t = must(v.service.Tuples())
+		t = must(v.service.Cards())
 		v.values.Store(t)
 	}
 	return t
@@ -52,19 +48,12 @@ func (v *opView) table() *values.Table {
 func (v *opView) caller() values.Caller { return values.CallerOf(v.ServiceHash, v.row.Hash) }
 
 // class returns the class of a path's spans.
-func (g *groupView) class(path int32) int { return g.classIn(&g.ops[path].table().Layout, path) }
-
-func (g *groupView) classIn(layout *values.Layout, path int32) int {
+func (g *groupView) class(path int32) int {
 	var caller values.Caller
 	if parent := g.Paths[path].Parent; parent >= 0 {
 		caller = g.ops[parent].caller()
 	}
-	return layout.Class(int(g.ops[path].number), g.Paths[path].Status, g.windows[path], caller)
-}
-
-// scopes returns the shared values of each of a block's sites, in the memory of buf.
-func (g *groupView) scopes(buf []shared.Scope, block int, sites []group.Site, sets *shared.Sets) []shared.Scope {
-	return g.Scopes(buf, block, sites, g.services, sets)
+	return g.ops[path].table().Class(int(g.ops[path].number), g.Paths[path].Status, g.windows[path], caller)
 }
 
 // cursor is a path's next ordinal in each band, at the start of a block.
@@ -74,9 +63,9 @@ type cursor struct {
 }
 
 // ordinals returns the first ordinal in each band of a path's spans in a block, in the memory of buf.
-func (g *groupView) ordinals(buf []uint32, layout *values.Layout, path int32, class, block int) []uint32 {
+func (g *groupView) ordinals(buf []uint32, path int32, class, block int) []uint32 {
 	g.cursors = reuse.Extend(g.cursors, len(g.Paths))
-	c := &g.cursors[path]
+	layout, c := &g.ops[path].table().Layout, &g.cursors[path]
 	if c.next == nil || c.block > block {
 		*c = cursor{next: reuse.Zeroed(c.next, max(layout.Bands(class), 1))}
 		for _, p := range g.places[path] {
@@ -97,71 +86,59 @@ func cellOf(cells []group.Cell, path int32) int {
 	return sort.Search(min(len(cells), int(path)), func(i int) bool { return cells[i].Path >= path })
 }
 
-// recipient returns the recipient of one of the block's spans.
-func (d *assigned) recipient(i int32) recipient {
-	if d.recipients == nil {
-		d.findRecipients()
+// seat returns the seat of one of the block's spans.
+func (d *dealt) seat(i int32) seat {
+	if d.seats == nil {
+		d.seatAll()
 	}
-	at := d.recipients[i]
-	h := &d.valueSets[at.valueSet]
-	if h.ValueSet == nil {
-		d.assignValueSet(at.valueSet)
+	at := d.seats[i]
+	h := &d.hands[at.hand]
+	if h.Hand == nil {
+		d.dealHand(at.hand)
 	}
-	if t, s := d.group.ops[h.path].table(), h.recipients[at.recipient]; t.Partial() && h.class >= 0 && s.Ordinal >= t.Spans(h.class, s.Band) {
-		return recipient{valueSet: t.Assign(-1, nil, nil, nil), class: -1}
+	if t, s := d.group.ops[h.path].table(), h.seats[at.seat]; t.Partial() && h.class >= 0 && s.Ordinal >= t.Spans(h.class, s.Band) {
+		return seat{hand: t.Deal(-1, nil, nil, nil), class: -1}
 	}
-	return recipient{h.ValueSet, at.recipient, h.class, h.recipients[at.recipient].Band}
+	return seat{h.Hand, at.seat, h.class, h.seats[at.seat].Band}
 }
 
-func (d *assigned) findRecipients() {
+func (d *dealt) seatAll() {
 	g, cells := d.group, d.group.Blocks[d.block].Cells
-	d.recipients, d.valueSets, g.valueSets = make([]seated, len(d.spans)), make([]pathValueSet, len(cells)), reuse.Extend(g.valueSets, len(g.Paths))
-	d.scopes = make([]shared.Scope, len(d.spans))
-	bySite := g.scopes(nil, d.block, g.Sites(make([]group.Site, 0, len(d.spans)), &g.Blocks[d.block]), &d.sets)
-	spans, recipients := make([]int32, len(d.spans)), make([]values.Recipient, len(d.spans))
+	d.seats, d.hands, g.hands = make([]seated, len(d.spans)), make([]pathHand, len(cells)), reuse.Extend(g.hands, len(g.Paths))
+	spans, seats := make([]int32, len(d.spans)), make([]values.Seat, len(d.spans))
 	for i := range cells {
-		c, h := &cells[i], &d.valueSets[i]
-		*h = pathValueSet{spans: spans[:0:c.Count], recipients: recipients[:0:c.Count], path: c.Path, above: -1}
-		if g.valueSets[c.Path], spans, recipients = int32(i), spans[c.Count:], recipients[c.Count:]; c.Path > 0 {
-			h.above = g.valueSets[g.Paths[c.Path].Parent]
+		c, h := &cells[i], &d.hands[i]
+		*h = pathHand{spans: spans[:0:c.Count], seats: seats[:0:c.Count], path: c.Path, above: -1}
+		if g.hands[c.Path], spans, seats = int32(i), spans[c.Count:], seats[c.Count:]; c.Path > 0 {
+			h.above = g.hands[g.Paths[c.Path].Parent]
 		}
 	}
-	tops := d.tops // what a block keeps of each tree goes by its number
-	if g.Blocks[d.block].CoarseDurations != nil {
-		tops = slices.Sorted(slices.Values(tops))
-	}
-	for _, top := range tops {
-		bySite = bySite[copy(d.scopes[top:top+d.spans[top].size], bySite):]
-		for i := top; i < top+d.spans[top].size; i++ { // in preorder, so a span's parent has the last recipient of its value set
-			at := g.valueSets[d.spans[i].path]
-			h, s := &d.valueSets[at], values.Recipient{}
-			if h.above >= 0 {
-				s.Parent = int32(len(d.valueSets[h.above].spans) - 1)
-			}
-			d.recipients[i] = seated{at, int32(len(h.spans))}
-			h.spans, h.recipients = append(h.spans, i), append(h.recipients, s)
+	for i := range d.spans { // in preorder, so a span's parent has the last seat of its hand
+		at := g.hands[d.spans[i].path]
+		h, s := &d.hands[at], values.Seat{}
+		if h.above >= 0 {
+			s.Parent = int32(len(d.hands[h.above].spans) - 1)
 		}
+		d.seats[i] = seated{at, int32(len(h.spans))}
+		h.spans, h.seats = append(h.spans, int32(i)), append(h.seats, s)
 	}
 }
 
-// assignValueSet assigns a value set, after those of its ancestors.
-func (d *assigned) assignValueSet(valueSet int32) {
+// dealHand deals a hand, after those of its ancestors.
+func (d *dealt) dealHand(hand int32) {
 	g, todo, next := d.group, make([]int32, 0, 32), make([]uint32, 0, 32)
-	for ; valueSet >= 0 && d.valueSets[valueSet].ValueSet == nil; valueSet = d.valueSets[valueSet].above { // not by recursion, since a trace may be very deep
-		todo = append(todo, valueSet)
+	for ; hand >= 0 && d.hands[hand].Hand == nil; hand = d.hands[hand].above { // not by recursion, since a trace may be very deep
+		todo = append(todo, hand)
 	}
-	room := spareHomes.Get().(*[]values.Home)
-	defer spareHomes.Put(room)
-	for _, valueSet := range slices.Backward(todo) {
-		h := &d.valueSets[valueSet]
+	for _, hand := range slices.Backward(todo) {
+		h := &d.hands[hand]
 		p, t := h.path, g.ops[h.path].table()
 		var homes []values.Home
 		if h.class = g.class(p); t.Bands(h.class) > 0 {
-			next, grid := g.ordinals(next, &t.Layout, p, h.class, d.block), g.Grid(p)
-			homes = d.homes(reuse.Zeroed(*room, len(h.spans)), valueSet, next)
-			*room = homes
+			next, grid := g.ordinals(next, p, h.class, d.block), g.Grid(p)
+			homes = d.homes(hand, next)
 			for j, i := range h.spans {
-				s := &h.recipients[j]
+				s := &h.seats[j]
 				if len(next) > 1 {
 					lo, _ := grid.Bounds(grid.Of(d.spans[i].duration))
 					s.Band = t.Band(h.class, lo)
@@ -170,69 +147,68 @@ func (d *assigned) assignValueSet(valueSet int32) {
 				next[s.Band]++
 			}
 		}
-		if g.source.agreement != nil && !t.Partial() { // or tuples would be swapped to recipients that show none
-			h.ValueSet = t.ValueSet(h.class, g.source.agreement[[2]uint32{g.first[d.block], uint32(p)}])
+		if g.source.agreement != nil && !t.Partial() { // or cards would be traded to seats that show none
+			h.Hand = t.Hand(h.class, g.source.agreement[[2]uint32{g.first[d.block], uint32(p)}])
 			continue
 		}
-		var above *values.ValueSet
+		var above *values.Hand
 		if h.above >= 0 && !g.source.agrees() && !t.Partial() {
-			above = d.valueSets[h.above].ValueSet
+			above = d.hands[h.above].Hand
 		}
-		h.ValueSet = t.Assign(h.class, h.recipients, homes, above)
+		h.Hand = t.Deal(h.class, h.seats, homes, above)
 	}
 }
 
-var spareHomes = sync.Pool{New: func() any { return new([]values.Home) }}
-
-// homes fills in and returns those of a value set's spans, given its first ordinal in each band.
-func (d *assigned) homes(homes []values.Home, valueSet int32, first []uint32) []values.Home {
-	h, b := &d.valueSets[valueSet], &d.group.Blocks[d.block]
-	t, next := d.group.ops[h.path].table(), append(make([]uint32, 0, 32), first...)
-	left := append(make([]uint32, 0, 32), make([]uint32, len(next))...)
-	model.CountBands(left, d.group.Group, &b.Cells[valueSet], &t.Layout, h.class)
+// homes returns those of a hand's spans, given its first ordinal in each band, or nil if its block has no grades.
+func (d *dealt) homes(hand int32, first []uint32) []values.Home {
+	h, b := &d.hands[hand], &d.group.Blocks[d.block]
+	if b.Grades == nil {
+		return nil
+	}
+	t, homes, next := d.group.ops[h.path].table(), make([]values.Home, len(h.spans)), append(make([]uint32, 0, 32), first...)
 	for j, i := range h.spans {
 		if len(next) > 1 {
-			homes[j].Band = model.TakeBand(left, t.Band(h.class, d.group.Least(b, &b.Cells[valueSet], int(i))))
+			homes[j].Band = t.Band(h.class, d.group.Least(&b.Cells[hand], b.Grades[i]))
 		}
-		homes[j].Ordinal, homes[j].Resource, homes[j].Shared = next[homes[j].Band], d.scopes[i].Resource, d.sets.Pairs(d.scopes[i].Set)
+		homes[j].Ordinal = next[homes[j].Band]
 		next[homes[j].Band]++
 	}
 	return homes
 }
 
-// flatRecipients is some of an input's spans in a flat cell, which have consecutive ordinals.
-type flatRecipients struct {
+// flatSeats is some of an input's spans in a flat cell, which have consecutive ordinals.
+type flatSeats struct {
 	from, to uint64 // their places in the input
 	class    int
-	values.Recipient
+	values.Seat
 }
 
-// findFlatRecipients gives the spans of a row and status in all flat cells the ordinals that the trees have left. A flat cell knows neither
+// seatFlat gives the spans of a row and status in all flat cells the ordinals that the trees have left. A flat cell knows neither
 // which durations came under which caller, nor the callers that close a cycle. So a span takes an ordinal of its own class and band
 // while there are any, then of its class, and then any that its row has in its window. Each is then taken once. A span that is left has no values.
-func (f *flatForest) findFlatRecipients(op *opView, key flat.Key) {
+func (f *flatForest) seatFlat(op *opView, key flat.Key) {
 	t := op.table()
 	from, to := t.Classes(int(op.number), key.Status)
 	taken, granted := must(op.source.Model.Taken(op.service)), map[int]uint32{}
 	type wish struct {
-		flatRecipients
-		recipients *[]flatRecipients
-		window     int64
+		flatSeats
+		seats  *[]flatSeats
+		window int64
 	}
 	var wishes []wish
 	for _, cell := range f.alike[key] {
-		cell.recipients = make([][]flatRecipients, len(cell.inputs)-1)
-		for input := range uint32(len(cell.recipients)) {
+		cell.seats = make([][]flatSeats, len(cell.inputs)-1)
+		for input := range uint32(len(cell.seats)) {
 			var caller values.Caller
 			if input >= 2 {
 				caller = op.source.op(cell.callers[input-2]).caller()
 			}
-			s := flatRecipients{class: t.Class(int(op.number), cell.Status, cell.Window, caller)}
+			s := flatSeats{class: t.Class(int(op.number), cell.Status, cell.Window, caller)}
 			for ; s.to < cell.count(input) && s.class >= 0; s.Band++ {
 				s.from, s.to = s.to, uint64(sort.Search(int(cell.count(input)), func(j int) bool {
 					return t.Band(s.class, cell.duration(cell.rank(input, uint64(j)))) > s.Band
 				}))
-				wishes = append(wishes, wish{s, &cell.recipients[input], cell.Window})
+				wishes = append(wishes, wish{s, &cell.seats[input], cell.Window})
 			}
 		}
 	}
@@ -243,7 +219,7 @@ func (f *flatForest) findFlatRecipients(op *opView, key flat.Key) {
 			first += taken[at]
 		}
 		if n := min(w.to-w.from, uint64(t.Spans(class, band)-min(first, t.Spans(class, band)))); n > 0 {
-			*w.recipients = append(*w.recipients, flatRecipients{w.from, w.from + n, class, values.Recipient{Band: band, Ordinal: first}})
+			*w.seats = append(*w.seats, flatSeats{w.from, w.from + n, class, values.Seat{Band: band, Ordinal: first}})
 			w.from, granted[at] = w.from+n, granted[at]+uint32(n)
 		}
 	}
@@ -266,27 +242,27 @@ func (f *flatForest) findFlatRecipients(op *opView, key flat.Key) {
 	}
 }
 
-// recipientOf returns the recipient of a span of the trace at hand.
-func (e *engine) recipientOf(i int) recipient {
+// seatOf returns the seat of a span of the trace at hand.
+func (e *engine) seatOf(i int) seat {
 	f := &e.facts[i]
-	if f.assigned != nil {
-		return e.recipient(f.assigned, int32(f.place))
+	if f.dealt != nil {
+		return e.seat(f.dealt, int32(f.place))
 	}
-	if f.flat.recipients == nil {
-		f.op.source.flat.findFlatRecipients(f.op, f.flat.class())
+	if f.flat.seats == nil {
+		f.op.source.flat.seatFlat(f.op, f.flat.class())
 	}
-	at := flatRecipients{class: -1}
-	for _, s := range f.flat.recipients[f.input] {
+	at := flatSeats{class: -1}
+	for _, s := range f.flat.seats[f.input] {
 		if s.from <= f.place && f.place < s.to {
 			at = s
 			at.Ordinal += uint32(f.place - s.from)
 		}
 	}
-	return recipient{f.op.table().Assign(at.class, []values.Recipient{at.Recipient}, nil, nil), 0, at.class, at.Band}
+	return seat{f.op.table().Deal(at.class, []values.Seat{at.Seat}, nil, nil), 0, at.class, at.Band}
 }
 
-// assignValues gives the trace at hand its attributes and resources.
-func (e *engine) assignValues() {
+// dealValues gives the trace at hand its attributes and resources.
+func (e *engine) dealValues() {
 	spans := e.trace.Spans
 	if slices.ContainsFunc(e.facts, func(f fact) bool { return f.op.table() == nil }) {
 		e.targets = reuse.Resize(e.targets, len(e.facts))
@@ -294,14 +270,14 @@ func (e *engine) assignValues() {
 			old, _ := must(f.op.service.Values()).(*attrs.Table)
 			e.targets[i] = attrs.Target{Span: &spans[i].Span, Table: old, Parent: f.parent, Op: f.op.number}
 		}
-		e.old.Assign(e.targets, e.seed)
+		e.old.Deal(e.targets, e.seed)
 	}
 	e.attrs = e.attrs[:0]
 	for i := range spans {
 		if e.facts[i].op.table() != nil {
-			s := e.recipientOf(i)
-			e.attrs = s.valueSet.Fill(s.recipient, &spans[i].Span, e.attrs)
-			e.facts[i].op.showRow(&spans[i].Span)
+			s := e.seatOf(i)
+			e.attrs = s.hand.Fill(s.seat, &spans[i].Span, e.attrs)
+			showRow(&spans[i].Span)
 		}
 	}
 }

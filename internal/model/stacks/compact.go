@@ -1,8 +1,8 @@
 package stacks
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -36,9 +36,6 @@ var (
 // UnknownService is the service of a profile whose labels name none.
 const UnknownService = "unknown_service"
 
-// DefaultPeriod is the time of a sample if neither the profile nor its sender says.
-const DefaultPeriod = 10 * time.Millisecond
-
 // Meta is what the sender said beside a profile.
 type Meta struct {
 	// Labels give the service (service_name or service.name) and the version
@@ -57,8 +54,6 @@ type Meta struct {
 	SampleTypes SampleTypes
 	// Spent is shared by the profiles of one request. It is nil for a profile on its own.
 	Spent *Spent
-
-	dropOperations bool
 }
 
 func (m Meta) spent() *Spent {
@@ -70,7 +65,7 @@ func (m Meta) spent() *Spent {
 
 func (m Meta) period() uint64 {
 	if m.Period <= 0 {
-		return uint64(DefaultPeriod)
+		return uint64(10 * time.Millisecond)
 	}
 	return uint64(m.Period)
 }
@@ -82,33 +77,19 @@ type Compacted struct {
 	End     int64 // in Unix nanoseconds, by the profile's own fields; 0 if it has no time
 }
 
-var bodyFormat = codec.Format{Name: "profile record", Magic: "TFpr", Version: 4, Oldest: 1}
-
-// From version firstWithSum on, a record begins with the sum for its Fingerprint.
-const firstWithSum, sumBytes = 4, 8
-
-// openBody returns a reader of a Compacted's Body, from its service on.
-func openBody(body []byte) (*codec.Reader, error) {
-	b, err := bodyFormat.Unwrap(body)
-	r := codec.NewReader(b)
-	if err == nil && codec.VersionOf(body) >= firstWithSum {
-		r.Take(sumBytes)
-	}
-	return r, err
-}
+var bodyFormat = codec.Format{Name: "profile record", Magic: "TFpr", Version: 3, Oldest: 1}
 
 // record writes Compacteds, and reuses its memory.
 type record struct {
 	service, version string
 	body, draft      []byte
-	sum              uint64
 }
 
 func (r *record) begin(meta Meta) {
 	l := meta.Labels
 	r.service = span.Shorten(cmp.Or(l["service_name"], l["service.name"], UnknownService), span.MaxKeyBytes)
 	r.version = span.Shorten(meta.version(), span.MaxDimensionBytes)
-	r.body, r.sum = codec.AppendBytes(append(r.body[:0], make([]byte, sumBytes)...), r.service), 0
+	r.body = codec.AppendBytes(r.body[:0], r.service)
 }
 
 // add adds the builder's stacks as one profile of a type, or a part of one.
@@ -117,27 +98,21 @@ func (r *record) add(typ string, part Part, b *builder) {
 		b.profiles = 0
 	}
 	r.draft, _ = b.appendDraft(r.draft[:0])
-	key := Key{Type: typ, Part: part, Version: r.version}
-	if r.body = appendEntry(r.body, key, b.nanos, r.draft); !b.mayNeedPruning() {
-		r.sum += b.sum(key)
-		return
-	}
-	pruned := newBuilder() // an earlier release's record of this profile has only what the draft has
-	defer pruned.release()
-	r.sum += pruned.sumAsSent(key, r.draft)
+	r.body = appendEntry(r.body, Key{Type: typ, Part: part, Version: r.version}, b.nanos, r.draft)
 }
 
 func (r *record) finish(end int64) Compacted {
-	binary.LittleEndian.PutUint64(r.body, r.sum)
-	return Compacted{bodyFormat.Join(r.body), r.service, end}
+	r.draft = bodyFormat.Wrap(r.draft[:0], r.body)
+	return Compacted{bytes.Clone(r.draft), r.service, end}
 }
 
 // ServiceOf returns the service of a Compacted's Body.
 func ServiceOf(body []byte) (string, error) {
-	r, err := openBody(body)
+	b, err := bodyFormat.Unwrap(body)
 	if err != nil {
 		return "", err
 	}
+	r := codec.NewReader(b)
 	return r.Text(), r.Err()
 }
 
@@ -160,10 +135,11 @@ func SamplesOf(body []byte) (samples uint64, _ error) {
 
 // entriesOf opens a Compacted's Body. Version 1 has packed series in place of drafts.
 func entriesOf(body []byte) (*codec.Reader, error) {
-	r, err := openBody(body)
+	b, err := bodyFormat.Unwrap(body)
 	if err != nil {
 		return nil, err
 	}
+	r := codec.NewReader(b)
 	if r.Bytes(); codec.VersionOf(body) > 1 {
 		return r, r.Err()
 	}

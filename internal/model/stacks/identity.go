@@ -3,27 +3,26 @@ package stacks
 import (
 	"encoding/binary"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/reuse"
 )
 
 // Fingerprint is equal for a profile and its duplicates. It adds the end, the samples and each stack's time in a Compacted's Body
-// to the identity from intake, as some senders give every profile the same push id. It leaves out the version and the operations, which only some
-// edges may drop, and the files and parts, which bodies of version 2 lack.
+// to the identity from intake, as some senders give every profile the same push id. It leaves out the version, which only some
+// edges may drop, and the files and parts, which bodies of version 2 lack. Those of version 1 have other stacks than a resend might, so they have only an Outline.
 func Fingerprint(identity uint64, end int64, body []byte) uint64 {
-	b, err := bodyFormat.Unwrap(body)
-	if err != nil || codec.VersionOf(body) < firstWithSum {
-		return fingerprintOfDrafts(identity, end, body, (*builder).sumAsSent)
+	r, err := entriesOf(body)
+	if err != nil || codec.VersionOf(body) == 1 {
+		return Outline(identity, end)
 	}
-	return withSum(identity, end, codec.NewReader(b).Uint64())
-}
-
-func withSum(identity uint64, end int64, sum uint64) uint64 {
+	var sum uint64
+	for r.Len() > 0 && r.Err() == nil {
+		key, _, draft := readEntry(r)
+		sum += sumOf(key, draft)
+	}
 	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(end)), sum), identity)
 }
 
@@ -32,31 +31,21 @@ func Outline(identity uint64, end int64) uint64 {
 	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(end)), identity)
 }
 
-// sum adds up the builder's samples and times, each multiplied by a hash of what it belongs to. So the order of
-// the stacks does not matter. Intake puts it in the record, since it has the tree at hand. It must never change.
-func (b *builder) sum(key Key) uint64 {
-	b.hashes = reuse.Resize(b.hashes, len(b.names)+len(b.vertices))
-	names, paths := b.hashes[:len(b.names)], b.hashes[len(b.names):]
-	paths[0] = xxh3.HashString(key.Type)
+// sumOf adds up a draft's samples and times, each multiplied by a hash of what it belongs to.
+func sumOf(key Key, draft []byte) uint64 {
+	b := newBuilder()
+	defer b.release()
+	if b.addDraft(draft) != nil {
+		return 0
+	}
+	paths := append(make([]uint64, 0, len(b.vertices)), xxh3.HashString(key.Type))
 	sum := b.samples * (paths[0]>>1 | 1)
-	if key.Part == SamplesOnly {
-		return sum
-	}
-	for fn, symbol := range b.names {
-		name := nameOf(symbol)
-		if names[fn] = xxh3.HashString(name) | 1; isOperation(name) {
-			names[fn] = 0
-		}
-	}
-	for i := range b.vertices {
+	for i := 0; i < len(b.vertices) && key.Part != SamplesOnly; i++ {
 		v := &b.vertices[i]
 		if i > 0 {
-			high, low := bits.Mul64(paths[v.parent]^0x9e3779b97f4a7c15, names[v.fn])
-			if paths[i] = high ^ low; names[v.fn] == 0 {
-				paths[i] = paths[v.parent]
-			}
+			paths = append(paths, xxh3.HashStringSeed(sourceOf(b.names[v.fn]).name, paths[v.parent]))
 		}
-		sum += (v.self + v.pruned) * (paths[i] | 1)
+		sum += (v.self + v.cut) * (paths[i] | 1)
 	}
 	return sum
 }
@@ -77,10 +66,8 @@ func (m Meta) version() string {
 }
 
 // Without returns m without the version labels that are among some dropped keys. The key of the
-// attribute, service.version, stands for all of them. Any of OperationLabels stands for all of those.
-// No other label is stored, but for the service's name.
+// attribute, service.version, stands for all of them. No other label is stored, but for the service's name.
 func (m Meta) Without(dropped []string) Meta {
-	m.dropOperations = slices.ContainsFunc(dropped, func(key string) bool { return slices.Contains(OperationLabels, key) })
 	for _, label := range versionLabels {
 		if slices.Contains(dropped, label) || slices.Contains(dropped, "service.version") {
 			m.Labels = maps.Clone(m.Labels)

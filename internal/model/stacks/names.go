@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 )
 
-// A longer name is truncated, at a character's boundary.
+// A longer name is cut, at a character's boundary.
 const maxName = 1024
 
 // generated lists the names that a runtime numbers anew in each process.

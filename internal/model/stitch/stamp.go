@@ -8,13 +8,12 @@ import (
 	"tracefold/internal/span"
 )
 
-// Stamp is when one end of a split edge ended by its own host's clock, or for a consumer, when it
+// Stamp is when one end of a cut edge ended by its own host's clock, or for a consumer, when it
 // started. The two ends' stamps show whether their clocks disagree by more than a call takes,
 // and whether the fragment outlasts its parent, which neither model can know alone.
 //
-// Its low bits count Ticks, on a dial that goes round in 137 s. The two ends of a call or a message may have
-// different clocks, so the stamp of a client, server, producer or consumer is exact.
-// It has a bit that says so, and above it the steps of 66 µs within the tick, and the dial's turns in 73 minutes.
+// Its low bits count Ticks, on a dial that goes round in 137 s. That of a producer or consumer
+// has a bit that says so, and above it the steps of 66 µs within the tick, and the dial's turns in 73 minutes.
 type Stamp uint32
 
 const (
@@ -39,16 +38,14 @@ const (
 var colStamp = entropy.NewColumn("links/stamp", 2)
 
 // AnchorStamp returns the stamp of a parent. Times are in Unix nanoseconds.
-func AnchorStamp(kind span.Kind, end int64) Stamp {
-	return stamp(end, kind == span.KindProducer || kind == span.KindClient)
-}
+func AnchorStamp(kind span.Kind, end int64) Stamp { return stamp(end, kind == span.KindProducer) }
 
 // FragmentStamp returns the stamp of a fragment's top span.
 func FragmentStamp(kind span.Kind, start, end int64) Stamp {
 	if kind == span.KindConsumer {
 		return stamp(start, true)
 	}
-	return stamp(end, kind == span.KindServer)
+	return stamp(end, false)
 }
 
 func stamp(at int64, isMessage bool) Stamp {
@@ -66,19 +63,14 @@ func (s Stamp) Append(dst []byte) []byte { return binary.AppendUvarint(dst, uint
 // ReadStamp reads what Append wrote.
 func ReadStamp(r *codec.Reader) Stamp { return Stamp(r.Uvarint()) }
 
-// Near returns the time of an exact stamp, in Unix nanoseconds, that is nearest to a guess.
-func (s Stamp) Near(guess int64) int64 {
-	at, _ := s.Since(message).Near(guess)
-	return at
+func (s Stamp) encode(w *entropy.Writer) {
+	w.Bits(colStamp, uint64(s%dial), DialBits)
+	if w.Bool(colStamp.In(1), s&message != 0); s&message != 0 {
+		w.Bits(colStamp, uint64(s>>(DialBits+1)), messageBits)
+	}
 }
 
-// inSteps returns the time of an exact stamp.
-func (s Stamp) inSteps() int64 {
-	above := int64(s >> (DialBits + 1))
-	return (above/steps*dial+int64(s%dial))*steps + above%steps
-}
-
-// decodeStamp reads one of a model before version 5. old is set for version 2.
+// decodeStamp reads what encode wrote, or if old is set, the stamp of a model of version 2.
 func decodeStamp(r *entropy.Reader, old bool) Stamp {
 	if old {
 		return oldStamp | Stamp(r.Bits(colStamp, oldDialBits))
@@ -102,7 +94,7 @@ func (l *Links) MarkOld() {
 // Lag is the time from an anchor's stamp to its fragment's, but for whole turns of their dial. The zero Lag says nothing.
 type Lag struct {
 	time, turn int64
-	Exact      bool // both stamps are. Any other is off by up to a Tick.
+	Exact      bool // it is a wait from a producer to its consumer. Any other is off by up to a Tick.
 	Old        bool // it is from start to start
 }
 

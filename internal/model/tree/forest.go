@@ -5,70 +5,41 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/hist"
-	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/span"
 )
 
 // Piece is a tree, or a fragment of one.
 type Piece struct {
-	Nodes                            []Node // in preorder, with children by start
-	Window                           int64
-	boundaries, keys, changes, exact []byte // as in the log
-	glossary                         *[]byte
-	Step                             uint32 // see Head
-	Fraction, Rank                   uint16 // likewise
-	Fragment, Keep, twinned, local   bool
+	Nodes                                   []Node // in preorder, with children by start
+	Window                                  int64
+	cuts, changes, exact                    []byte // as in the log
+	traits                                  *trait.Dictionary
+	Step                                    uint32 // see Head
+	Fraction, Rank                          uint16 // likewise
+	Fragment, Keep, claimed, twinned, local bool
 }
 
-// IsSplit reports whether the piece is a fragment, or has anchors of its own.
-func (p *Piece) IsSplit() bool { return len(p.boundaries) > 0 }
+// IsCut reports whether the piece has any cut edge.
+func (p *Piece) IsCut() bool { return len(p.cuts) > 0 }
 
-// HasChanges reports whether the piece has any shared values.
+// HasChanges reports whether the piece has any traits.
 func (p *Piece) HasChanges() bool { return len(p.changes) > 0 }
 
-// Changes returns those of the piece's shared values.
-func (p *Piece) Changes() shared.Logged {
-	return shared.Logged{Changes: p.changes, Glossary: *p.glossary}
+// AppendChanges appends the piece's, in any order.
+func (p *Piece) AppendChanges(dst []trait.Change) []trait.Change {
+	return p.traits.Decode(dst, p.changes, len(p.Nodes))
 }
 
-// HasKeys reports whether the piece has keys.
-func (p *Piece) HasKeys() bool { return len(p.keys) > 0 }
-
-// PackedKeys returns the piece's keys as the log has them.
-func (p *Piece) PackedKeys() stitch.Packed { return p.keys }
-
-// PrefetchNodes has the CPU load the piece's first nodes, as the pieces of a group lie far apart.
-func (p *Piece) PrefetchNodes() {
-	const perLine = 4
-	for i := 0; i < min(len(p.Nodes), 32)+perLine-1; i += perLine {
-		prefetch.At(p.Nodes, i)
-	}
-}
-
-// PrefetchLogged does the same for its keys and changes.
-func (p *Piece) PrefetchLogged() {
-	for i := 0; i < min(len(p.keys), 512); i += prefetch.LineBytes {
-		prefetch.At(p.keys, i)
-	}
-	prefetch.At(p.changes, 0)
-	prefetch.At(p.changes, len(p.changes))
-}
-
-// Keys sets k, and reuses its memory. It gets one for each of the Nodes.
-func (p *Piece) Keys(k *stitch.Keys) {
-	if k.ReadWhole(codec.NewReader(p.keys)); len(k.Spans) != len(p.Nodes) {
-		k.Spans = reuse.Zeroed(k.Spans, len(p.Nodes))
-	}
-}
-
-// Boundaries sets c, and reuses its memory.
-func (p *Piece) Boundaries(c *Boundaries) {
-	r := codec.NewReader(p.boundaries)
-	if c.Local, c.Anchors = p.local, c.Anchors[:0]; p.Fragment {
+// Cuts sets c, and reuses its memory.
+func (p *Piece) Cuts(c *Cuts) {
+	r := codec.NewReader(p.cuts)
+	if c.Claimed, c.Local, c.Anchors = p.claimed, p.local, c.Anchors[:0]; p.claimed {
+		c.Claim = stitch.ReadClaim(r)
+	} else if p.Fragment {
 		c.Key, c.Check = stitch.ReadKeyWith(r)
 		c.Stamp = stitch.ReadStamp(r)
 	}
@@ -88,10 +59,6 @@ func (p *Piece) Boundaries(c *Boundaries) {
 // Forest is the pieces of one slot, from all shards. It points into their logs.
 type Forest struct {
 	Pieces []Piece
-	// FlatKeys has those of the spans that shards counted flat. Each element is any number of whole stitch.Keys.
-	FlatKeys [][]byte
-	// Unplaced has the fragments among those spans.
-	Unplaced []stitch.Unplaced
 	// Ops has a number for each row, which is equal for the rows of one operation, and less than their count. The caller keeps it up.
 	Ops []uint32
 
@@ -126,21 +93,6 @@ func (f *Forest) Release() {
 	*f = Forest{Ops: f.Ops}
 }
 
-// Hints surveys the shared values of a few pieces.
-func (f *Forest) Hints() []shared.Hint {
-	const surveyed = 256
-	var sample [][]shared.Change
-	var places []uint32
-	for i := 0; i < len(f.Pieces); i += 1 + len(f.Pieces)/surveyed {
-		p := &f.Pieces[i]
-		for len(places) < len(p.Nodes) {
-			places = append(places, uint32(len(places)))
-		}
-		sample = append(sample, p.Changes().Decode(nil, places))
-	}
-	return shared.Survey(sample)
-}
-
 // Label returns the label of a node.
 func (f *Forest) Label(n *Node) Label {
 	if n.Label()&1 == 0 {
@@ -173,9 +125,9 @@ func (f *Forest) Relabel(replace func(row uint32) uint32) {
 	}
 }
 
-// Read adds some of a shard's log. rows maps the shard's row numbers to the forest's plus one, or to 0. glossary is the shard's too; see shared.Logged.
-func (f *Forest) Read(r *codec.Reader, rows []uint32, glossary *[]byte) {
-	*glossary = append(*glossary, r.Bytes()...)
+// Read adds some of a shard's log. rows maps the shard's row numbers to the forest's plus one, or to 0. traits is the shard's too.
+func (f *Forest) Read(r *codec.Reader, rows []uint32, traits *trait.Dictionary) {
+	traits.Read(r)
 	pieces, words := r.Count(), r.Bytes()
 	if f.memory == nil {
 		f.memory = memories.Get()
@@ -188,12 +140,9 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, glossary *[]byte) {
 		flags := r.Byte()
 		window += r.Varint()
 		end := r.Uvarint()
-		p := Piece{Window: window, Step: uint32(end >> 16), Fraction: uint16(end), glossary: glossary, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
-		if flags&headBoundaries != 0 {
-			p.boundaries = r.Bytes()
-		}
-		if flags&headKeys != 0 {
-			p.keys = r.Take(int(r.Uint32()))
+		p := Piece{Window: window, Step: uint32(end >> 16), Fraction: uint16(end), traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
+		if flags&headCuts != 0 {
+			p.cuts = r.Bytes()
 		}
 		if flags&headChanges != 0 {
 			p.changes = r.Bytes()
@@ -210,10 +159,6 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, glossary *[]byte) {
 	if !sound || pieces > 0 || len(free) > 0 {
 		r.Fail("a bad span in a log")
 	}
-	if flat := r.Bytes(); len(flat) > 0 {
-		f.FlatKeys = append(f.FlatKeys, flat)
-	}
-	f.Unplaced = stitch.ReadUnplaced(r, f.Unplaced)
 }
 
 // hasExtras stands for the depth of a span whose extras have it.

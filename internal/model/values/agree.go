@@ -11,27 +11,27 @@ import (
 
 // Sitter is a span of a regenerated tree.
 type Sitter struct {
-	ValueSet        *ValueSet
-	Band            int
-	Recipient, Tree int32 // those of one tree must be together
+	Hand       *Hand
+	Band       int
+	Seat, Tree int32 // those of one tree must be together
 }
 
-// Tuples is what a ValueSet holds. It keeps no Table alive.
-type Tuples [][]int32
+// Cards is what a Hand holds. It keeps no Table alive.
+type Cards [][]int32
 
-// Tuples returns what the value set holds.
-func (h *ValueSet) Tuples() Tuples { return h.tuples }
+// Cards returns what the hand holds.
+func (h *Hand) Cards() Cards { return h.cards }
 
-// ValueSet returns the ValueSet of a class that held some tuples.
-func (t *Table) ValueSet(class int, tuples Tuples) *ValueSet {
-	h := t.Assign(class, nil, nil, nil)
-	h.tuples = tuples
+// Hand returns the Hand of a class that held some cards.
+func (t *Table) Hand(class int, cards Cards) *Hand {
+	h := t.Deal(class, nil, nil, nil)
+	h.cards = cards
 	return h
 }
 
-// holding is the tuple that a span has of one factor, or a value that is fixed in its class. It may swap with the others of its pool.
+// holding is the card that a span has of one factor, or a value that is fixed in its class. It may trade with the others of its pool.
 type holding struct {
-	tuple      *int32
+	card       *int32
 	table      *Table
 	factor     *factor // nil for a fixed value
 	pool       uint32
@@ -49,19 +49,19 @@ type market struct {
 	fixed  []uint64
 }
 
-// mostMarkets is how many columns are swapped.
+// mostMarkets is how many columns are traded.
 const mostMarkets = 12
 
-// Agree swaps tuples among the spans of each class, so that those of one tree have the same values where they can.
+// Agree trades cards among the spans of each class, so that those of one tree have the same values where they can.
 // Every count stays as it is, and so does each cause's in each band. journal/agreement.md has the reasons.
 func Agree(spans []Sitter) {
 	x := &trader{}
 	for _, m := range x.open(spans) {
-		x.swap(m)
+		x.trade(m)
 	}
 }
 
-// trader swaps one column after another. Spans that then agree go on swapping only with those that have the same value.
+// trader trades one column after another. Spans that then agree go on trading only with those that have the same value.
 type trader struct {
 	holdings []holding
 	pools    uint32 // how many numbers they have had
@@ -80,27 +80,27 @@ const (
 	ofValues = iota // by hash
 	ofLots          // by pool
 	ofStocks        // the first, by lot and value
-	ofQuotas        // by lot, subset and band
+	ofQuotas        // by lot, pile and band
 )
 
-// seeker is a wish that is being swapped.
+// seeker is a wish that is being traded.
 type seeker struct {
 	holding, band int32
 	lot           uint32
-	tuple, under  int32 // what it brought, and who brought the tuple under that in its stock
+	card, under   int32 // what it brought, and who brought the card under that in its stock
 }
 
-// lot is a pool's tuples that nobody has taken yet.
+// lot is a pool's cards that nobody has taken yet.
 type lot struct {
 	left   int32
 	stocks []uint32
 }
 
-// stock is those with one value and one subset.
+// stock is those with one value and one pile.
 type stock struct {
-	value, next uint32 // the stock of another subset
+	value, next uint32 // the stock of another pile
 	left, top   int32
-	subset      uint16 // 0 if its factor has no quotas
+	pile        uint16 // 0 if its factor has no quotas
 }
 
 // open makes the holdings, and returns the markets, those first whose values say most about a tree.
@@ -113,7 +113,7 @@ func (x *trader) open(spans []Sitter) (markets []*market) {
 	stalls := map[*Class]*stall{}
 	of, holdings := make([]*stall, len(spans)), 0
 	for i, s := range spans {
-		t, c := s.ValueSet.table, s.ValueSet.class
+		t, c := s.Hand.table, s.Hand.class
 		if of[i] = stalls[c]; of[i] == nil {
 			of[i] = &stall{pool: x.pools}
 			stalls[c], x.pools = of[i], x.pools+uint32(len(c.factors)+len(c.fixed))
@@ -141,10 +141,10 @@ func (x *trader) open(spans []Sitter) (markets []*market) {
 	}
 	x.holdings = make([]holding, 0, holdings)
 	for i, s := range spans {
-		t, c, pool, ms := s.ValueSet.table, s.ValueSet.class, of[i].pool, of[i].markets
+		t, c, pool, ms := s.Hand.table, s.Hand.class, of[i].pool, of[i].markets
 		for k := range c.factors {
 			f := &c.factors[k]
-			x.holdings = append(x.holdings, holding{&s.ValueSet.tuples[k][s.Recipient], t, f, pool + uint32(k), s.Tree, int32(s.Band * bit(f.quotas != nil))})
+			x.holdings = append(x.holdings, holding{&s.Hand.cards[k][s.Seat], t, f, pool + uint32(k), s.Tree, int32(s.Band * bit(f.quotas != nil))})
 			for j, m := range ms[:len(f.columns)] {
 				m.add(len(x.holdings)-1, j)
 			}
@@ -181,11 +181,11 @@ func (c *Class) columns(fn func(column int)) {
 
 func stockKey(lot, value uint32) uint64 { return uint64(lot)<<32 | uint64(value) }
 
-func (s *seeker) quotaKey(subset uint16) uint64 {
-	return uint64(s.lot)<<32 | uint64(subset)<<16 | uint64(s.band)
+func (s *seeker) quotaKey(pile uint16) uint64 {
+	return uint64(s.lot)<<32 | uint64(pile)<<16 | uint64(s.band)
 }
 
-// collect puts the tuples of a market's wishes in stocks, and returns each tree's seekers.
+// collect puts the cards of a market's wishes in stocks, and returns each tree's seekers.
 func (x *trader) collect(m *market) (trees [][]int32) {
 	for i := range x.numbers {
 		x.numbers[i].Reset(1 << 10)
@@ -194,23 +194,23 @@ func (x *trader) collect(m *market) (trees [][]int32) {
 	places, from := make([]int32, len(m.wishes)), 0
 	for i, w := range m.wishes {
 		h := &x.holdings[w.holding]
-		s, subset := seeker{holding: w.holding, band: h.band}, uint16(0)
+		s, pile := seeker{holding: w.holding, band: h.band}, uint16(0)
 		var hash uint64
 		if f := h.factor; f == nil {
 			hash = m.fixed[w.at]
-		} else if s.tuple, hash = *h.tuple, h.table.columns[f.columns[w.at]].hashes[f.tuple(int(*h.tuple))[w.at]]; f.quotas != nil {
-			subset = h.table.causesOf(f, int(s.tuple))
+		} else if s.card, hash = *h.card, h.table.columns[f.columns[w.at]].hashes[f.card(int(*h.card))[w.at]]; f.quotas != nil {
+			pile = h.table.causesOf(f, int(s.card))
 		}
 		value := x.numbers[ofValues].Add(hash, uint32(len(x.uses)+1)) - 1
 		s.lot = x.numbers[ofLots].Add(uint64(h.pool), uint32(len(x.lots)+1)) - 1
-		quota := x.numbers[ofQuotas].Add(s.quotaKey(subset), uint32(len(x.quotas)))
+		quota := x.numbers[ofQuotas].Add(s.quotaKey(pile), uint32(len(x.quotas)))
 		x.uses, x.lots, x.quotas = reuse.Extend(x.uses, int(value)+1), reuse.Extend(x.lots, int(s.lot)+1), reuse.Extend(x.quotas, int(quota)+1)
 		at := x.numbers[ofStocks].Add(stockKey(s.lot, value), uint32(len(x.stocks)))
-		for ; int(at) < len(x.stocks) && x.stocks[at].subset != subset; at = x.stocks[at].next {
+		for ; int(at) < len(x.stocks) && x.stocks[at].pile != pile; at = x.stocks[at].next {
 			x.stocks[at].next = cmp.Or(x.stocks[at].next, uint32(len(x.stocks)))
 		}
 		if int(at) == len(x.stocks) {
-			x.stocks, x.lots[s.lot].stocks = append(x.stocks, stock{value: value, subset: subset}), append(x.lots[s.lot].stocks, at)
+			x.stocks, x.lots[s.lot].stocks = append(x.stocks, stock{value: value, pile: pile}), append(x.lots[s.lot].stocks, at)
 		}
 		s.under, x.stocks[at].top = x.stocks[at].top, int32(i)
 		x.stocks[at].left++
@@ -228,7 +228,7 @@ func (x *trader) collect(m *market) (trees [][]int32) {
 func (x *trader) find(s *seeker, value uint32) (at, quota uint32) {
 	for at = x.numbers[ofStocks].Find(stockKey(s.lot, value)); at != 0; at = x.stocks[at].next {
 		if x.stocks[at].left > 0 {
-			if quota = x.numbers[ofQuotas].Find(s.quotaKey(x.stocks[at].subset)); x.quotas[quota] > 0 {
+			if quota = x.numbers[ofQuotas].Find(s.quotaKey(x.stocks[at].pile)); x.quotas[quota] > 0 {
 				return at, quota
 			}
 		}
@@ -236,8 +236,8 @@ func (x *trader) find(s *seeker, value uint32) (at, quota uint32) {
 	return 0, 0
 }
 
-// swap gives each of a market's wishes a tuple.
-func (x *trader) swap(m *market) {
+// trade gives each of a market's wishes a card.
+func (x *trader) trade(m *market) {
 	trees := x.collect(m)
 	// A small lot says most about a tree, and leaves it the least choice.
 	size := func(i int32) int64 { return int64(x.lots[x.seekers[i].lot].left)<<32 | int64(x.seekers[i].lot) }
@@ -279,8 +279,8 @@ func (x *trader) serve(tree []int32, round int) []int32 {
 			continue
 		}
 		h, st := &x.holdings[s.holding], &x.stocks[at]
-		if h.tuple != nil {
-			*h.tuple = x.seekers[st.top].tuple
+		if h.card != nil {
+			*h.card = x.seekers[st.top].card
 		}
 		h.pool, st.top, st.left = x.pools+x.numbers[ofStocks].Find(stockKey(s.lot, value)), x.seekers[st.top].under, st.left-1
 		x.lots[s.lot].left--
@@ -304,7 +304,7 @@ func (x *trader) choose(tree []int32) (best uint32) {
 			l.stocks[i], l.stocks, i = l.stocks[len(l.stocks)-1], l.stocks[:len(l.stocks)-1], i-1
 			continue
 		}
-		if x.quotas[x.numbers[ofQuotas].Find(first.quotaKey(st.subset))] == 0 {
+		if x.quotas[x.numbers[ofQuotas].Find(first.quotaKey(st.pile))] == 0 {
 			continue
 		}
 		share := x.uses[st.value]

@@ -25,15 +25,15 @@ func (b *builder) band(c *Class, s *spans) {
 		if !slices.ContainsFunc(f.columns, func(column int) bool { return b.causal>>column&1 == 1 }) {
 			continue
 		}
-		b.someSubsets = t.subset(f, b.someSubsets[:0])
-		if f.subsets = b.subsets.Clone(b.someSubsets); len(f.subsets) == 1 && f.subsets[0].causes == 0 {
+		b.somePiles = t.pile(f, b.somePiles[:0])
+		if f.piles = b.piles.Clone(b.somePiles); len(f.piles) == 1 && f.piles[0].causes == 0 {
 			continue
 		}
 		if places == nil {
 			least, places, c.bands = b.narrowBands(s.buckets)
 		}
-		for p := range f.subsets {
-			b.subsetOf[f.subsets[p].causes] = uint16(p)
+		for p := range f.piles {
+			b.pileOf[f.piles[p].causes] = uint16(p)
 		}
 		b.bySpan = reuse.Zeroed(b.bySpan, len(s.buckets))
 		causes := b.bySpan
@@ -44,16 +44,16 @@ func (b *builder) band(c *Class, s *spans) {
 				}
 			}
 		}
-		f.quotas = b.counts.Zeroed(len(c.bands) * len(f.subsets))
+		f.quotas = b.counts.Zeroed(len(c.bands) * len(f.piles))
 		for at, bucket := range s.buckets {
-			f.quotas[int(places[bucket-least])*len(f.subsets)+int(b.subsetOf[causes[at]])]++
+			f.quotas[int(places[bucket-least])*len(f.piles)+int(b.pileOf[causes[at]])]++
 		}
 		for band := range c.bands {
 			for p, n := range f.band(band) {
-				b.addDuration(f.subsets[p].causes, c.bands[band].from, n)
+				b.addDuration(f.piles[p].causes, c.bands[band].from, n)
 			}
 		}
-		if len(f.subsets) == 1 {
+		if len(f.piles) == 1 {
 			f.quotas = nil
 		}
 	}
@@ -109,13 +109,9 @@ var percents = []uint64{1, 50, 90, 99}
 func (b *builder) widenBands() {
 	t := b.t
 	var edges [buckets + 1]uint16 // the causes that need a band to start here
-	var tails [buckets + 1]uint16 // those of them that are shared, and whose p99 that edge decides
 	for i := range t.causes {
 		c := &t.causes[i]
-		// A span that is aimed at a band tends to get its nearest duration, so a wide band would make the cause seem slighter.
-		k := b.found[i].key
-		width := 1 << scale >> bit((k.shared || k.resource) && t.isChief(i))
-		for bucket := 0; bucket < buckets; bucket += width {
+		for bucket := 0; bucket < buckets; bucket += 1 << scale {
 			edges[bucket] |= 1 << i
 		}
 		for j := 0; j < 2*len(percents) && len(c.pairs) == 1; j++ {
@@ -123,14 +119,6 @@ func (b *builder) widenBands() {
 				edges[bucket] |= 1 << i
 				edges[bucket+1] |= 1 << i
 			}
-		}
-		all, _ := percentile(&b.durations[i][0], 99)
-		servers, ok := percentile(&b.durations[i][1], 99)
-		if c.tails = [2]uint16{all, all}; ok {
-			c.tails = [2]uint16{min(all, servers), max(all, servers)}
-		}
-		for j := 0; j < 4 && (k.shared || k.resource); j++ {
-			tails[int(c.tails[j/2])+j%2] |= 1 << i
 		}
 		if high, _ := percentile(&b.durations[i][0], 95); c.reported() {
 			for bucket, n := range b.durations[i][0] {
@@ -143,18 +131,18 @@ func (b *builder) widenBands() {
 		}
 	}
 	for i := range t.classes {
-		t.classes[i].widen(&edges, &tails)
+		t.classes[i].widen(&edges)
 	}
 }
 
-func (c *Class) widen(edges, tails *[buckets + 1]uint16) {
+func (c *Class) widen(edges *[buckets + 1]uint16) {
 	var causes uint16
 	banded := make([]*factor, 0, 8)
 	for i := range c.factors {
 		if f := &c.factors[i]; f.quotas != nil {
 			banded = append(banded, f)
-			for _, p := range f.subsets {
-				causes |= p.causes ^ f.subsets[0].causes
+			for _, p := range f.piles {
+				causes |= p.causes ^ f.piles[0].causes
 			}
 		}
 	}
@@ -185,21 +173,20 @@ func (c *Class) widen(edges, tails *[buckets + 1]uint16) {
 		}
 		return false
 	})
-	// Neighbours whose spans are all of the same subsets need no edge between them, unless aims must know of it.
+	// Neighbours whose spans are all of the same piles need no edge between them.
 	merge(func(last, next int) bool {
-		decides := slices.ContainsFunc(tails[c.bands[last].from+1:c.bands[next].from+1], func(of uint16) bool { return of&causes != 0 })
-		return decides || slices.ContainsFunc(banded, func(f *factor) bool {
+		return slices.ContainsFunc(banded, func(f *factor) bool {
 			p := slices.Index(f.band(last), c.bands[last].n)
 			return p < 0 || f.band(next)[p] != c.bands[next].n
 		})
 	})
 	c.bands[0].from = 0
 	for _, f := range banded {
-		if f.quotas = f.quotas[:len(c.bands)*len(f.subsets)]; len(c.bands) == 1 {
+		if f.quotas = f.quotas[:len(c.bands)*len(f.piles)]; len(c.bands) == 1 {
 			f.quotas = nil
 		}
 	}
 }
 
-// band returns each subset's spans in a band.
-func (f *factor) band(band int) []uint32 { return f.quotas[band*len(f.subsets):][:len(f.subsets)] }
+// band returns each pile's spans in a band.
+func (f *factor) band(band int) []uint32 { return f.quotas[band*len(f.piles):][:len(f.piles)] }

@@ -7,8 +7,8 @@ import (
 	"tracefold/internal/span"
 )
 
-// tuple is where a value is counted. In the columns of events and rare keys its value is a pair plus one.
-type tuple struct{ column, value uint32 }
+// card is where a value is counted. In the columns of events and rare keys its value is a pair plus one.
+type card struct{ column, value uint32 }
 
 // classMemory is what a service's classes are made of.
 type classMemory struct {
@@ -16,7 +16,7 @@ type classMemory struct {
 	factors reuse.Slab[factor]
 	columns reuse.Slab[int]
 	counts  reuse.Slab[uint32]
-	subsets reuse.Slab[subset]
+	piles   reuse.Slab[pile]
 	bands   reuse.Slab[band]
 	classes []Class
 }
@@ -26,18 +26,17 @@ func (m *classMemory) resetClasses() {
 	m.factors.Reset()
 	m.columns.Reset()
 	m.counts.Reset()
-	m.subsets.Reset()
+	m.piles.Reset()
 	m.bands.Reset()
 }
 
 // count makes the service's classes. It gives up, and reports so, if its sets of pairs take more than some bytes.
 func (b *builder) count(bytes int64) bool {
 	t := b.t
-	f := &filler{builder: b, trees: newBundler(t, bytes), mayDerive: b.derivable()}
+	f := &filler{builder: b, trees: newBundler(t, bytes)}
 	b.numberResources(f.trees)
 	b.ties = [maxColumns][maxColumns]tie{}
 	t.markCauses()
-	b.findPeriods()
 	clear(b.durations[:len(t.causes)])
 	// Large rows come first, since they show which keys decide others.
 	order := make([]uint64, len(b.rows))
@@ -77,7 +76,7 @@ func (b *builder) count(bytes int64) bool {
 	return true
 }
 
-// numberResources gives each resource its tuple. Those that differ only in trimmed values share one.
+// numberResources gives each resource its card. Those that differ only in trimmed values share one.
 func (b *builder) numberResources(trees *bundler) {
 	type resource struct {
 		id    uint32
@@ -97,7 +96,7 @@ func (b *builder) numberResources(trees *bundler) {
 		for _, pair := range r.pairs {
 			node = trees.add(node, pair)
 		}
-		b.tuples[r.id] = tuple{resourceColumn, trees.value(resourceColumn, node)}
+		b.cards[r.id] = card{resourceColumn, trees.value(resourceColumn, node)}
 	}
 }
 
@@ -106,10 +105,8 @@ type spans struct {
 	fixed   []fixed // in order
 	varying []cells // likewise; some may be constant after all
 	buckets []uint16
-	moments []Moment
 	callers []uint32
-	derived uint64 // see Class
-	traces  int    // of the whole row in the window
+	traces  int // of the whole row in the window
 }
 
 // cells is one column's value for each span.
@@ -123,8 +120,7 @@ type filler struct {
 	*builder
 	trees *bundler
 	spans
-	mayDerive uint64
-	n         int
+	n int
 	// By column. One has no cells as long as its spans so far have one value.
 	cells   [maxColumns][]uint32
 	same    [maxColumns]struct{ value, spans uint32 }
@@ -132,7 +128,7 @@ type filler struct {
 }
 
 func (f *filler) fill(r *row) *spans {
-	f.n, f.spans = r.spans, spans{fixed: f.fixed[:0], varying: f.varying[:0], buckets: reuse.Resize(f.buckets, r.spans), moments: reuse.Resize(f.moments, r.spans), callers: f.room.Take(r.spans), traces: r.traces, derived: f.mayDerive}
+	f.n, f.spans = r.spans, spans{fixed: f.fixed[:0], varying: f.varying[:0], buckets: reuse.Resize(f.buckets, r.spans), callers: f.room.Take(r.spans), traces: r.traces}
 	from := 0
 	for _, s := range r.segments {
 		const stretch = 1 << 12 // which bounds bundled
@@ -147,9 +143,6 @@ func (f *filler) fill(r *row) *spans {
 			f.fixed = append(f.fixed, fixed{column, same.value})
 		} else if f.cells[column] != nil || same.value != absent {
 			f.varying = append(f.varying, cells{column, f.open(uint32(column))})
-			if column == resourceColumn && slices.Contains(f.cells[column], absent) {
-				f.derived &^= 1 << column
-			}
 		}
 		if (column == eventColumn || column == rareColumn) && f.cells[column] != nil {
 			apply(f.cells[column], func(node uint32) uint32 { return f.trees.value(column, node) })
@@ -177,16 +170,9 @@ func (f *filler) add(s *segment, from int) {
 	buckets, callers := f.buckets[from:][:s.spans], f.callers[from:][:s.spans]
 	for i := range buckets {
 		buckets[i], callers[i] = uint16(s.cells[i*s.width+headCell]%newTraceOfRow), s.cells[i*s.width+callerCell]
-		f.moments[from+i] = momentIn(s.cells[i*s.width+headCell])
 	}
 	f.addCells(s, resourceColumn, resourceCell, from)
-	var inTrees, seen uint64 = 1 << resourceColumn, 0
 	for _, a := range s.attrs {
-		own := uint64(1) << (f.keys[a.key].column % maxColumns)
-		if inTrees &^= own; a.shared && seen&own == 0 { // a tree keeps only one value of a key that comes twice
-			inTrees |= own
-		}
-		seen |= own
 		switch column := uint32(f.keys[a.key].column); {
 		case column < bundles:
 			for i := range s.spans {
@@ -194,19 +180,18 @@ func (f *filler) add(s *segment, from int) {
 				if a.cell > 0 {
 					id = s.cells[i*s.width+int(a.cell)]
 				}
-				if c := f.tuples[id]; c.column == column && column != resourceColumn {
+				if c := f.cards[id]; c.column == column && column != resourceColumn {
 					f.bundled = append(f.bundled, uint64(c.value-1)<<32|uint64(from+i))
 				}
 			}
 		case len(f.t.columns[column].values) == 2:
-			f.addSame(tuple{column, 1}, from, s.spans)
+			f.addSame(card{column, 1}, from, s.spans)
 		case a.cell == 0:
-			f.addSame(f.tuples[a.id], from, s.spans)
+			f.addSame(f.cards[a.id], from, s.spans)
 		default:
 			f.addCells(s, column, a.cell, from)
 		}
 	}
-	f.derived &= inTrees
 	slices.Sort(f.bundled)
 	var pair, column, node, next uint32
 	for i, has := range f.bundled {
@@ -224,7 +209,7 @@ func (f *filler) add(s *segment, from int) {
 }
 
 // addSame gives n spans one value.
-func (f *filler) addSame(c tuple, from, n int) {
+func (f *filler) addSame(c card, from, n int) {
 	if same := &f.same[c.column]; f.cells[c.column] == nil && int(same.spans) == from && (from == 0 || same.value == c.value) {
 		same.value, same.spans = c.value, same.spans+uint32(n)
 		return
@@ -236,10 +221,10 @@ func (f *filler) addSame(c tuple, from, n int) {
 }
 
 // addCells gives a segment's spans their values of a column.
-func (f *filler) addCells(s *segment, column uint32, cell uint16, from int) {
-	ids, tuples, width, cells := s.cells[cell:], f.tuples, s.width, f.open(column)[from:][:s.spans]
+func (f *filler) addCells(s *segment, column, cell uint32, from int) {
+	ids, cards, width, cells := s.cells[cell:], f.cards, s.width, f.open(column)[from:][:s.spans]
 	for i := range cells {
-		c := tuples[ids[i*width]]
+		c := cards[ids[i*width]]
 		cells[i] = c.value & -uint32(bit(c.column == column)) // only a damaged chunk has another's
 	}
 }

@@ -5,16 +5,14 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-
-	"tracefold/internal/base/reuse"
 )
 
 // A class keeps its combinations whole while they are few: a quarter of its spans up to
-// mostRepeated, and its share of the serviceTuples that any service may have, and leastTuples.
+// mostRepeated, and its share of the serviceCards that any service may have, and leastCards.
 const (
-	mostRepeated  = 4096
-	serviceTuples = 512
-	leastTuples   = 2
+	mostRepeated = 4096
+	serviceCards = 512
+	leastCards   = 2
 	// Columns are tested for dependence in classes of leastTested spans or more, mostTested of them.
 	leastTested, mostTested = 16, 16
 	// In classes of under alwaysTested spans, two columns are taken as independent once clearTests larger ones have found them so.
@@ -26,10 +24,10 @@ const (
 // joiner is the memory for joining columns.
 type joiner struct {
 	counter
-	ties        [maxColumns][maxColumns]tie // of a column with an earlier one
-	met         [1 << 16]uint16             // all zero between uses
-	subsetOf    [1 << maxCauses]uint16
-	someSubsets []subset
+	ties      [maxColumns][maxColumns]tie // of a column with an earlier one
+	met       [1 << 16]uint16             // all zero between uses
+	pileOf    [1 << maxCauses]uint16
+	somePiles []pile
 }
 
 // tie is what a service's classes so far have shown of two columns.
@@ -54,7 +52,7 @@ func (j *joiner) sample(values []uint32) []uint32 {
 }
 
 // dependence is the share of spans that would get a combination that never came, if two samples
-// were assigned apart, beyond what the sample is too small to show. It is 0 unless that is sure.
+// were dealt apart, beyond what the sample is too small to show. It is 0 unless that is sure.
 func (j *joiner) dependence(a, b []uint32, sizeOfB int) float64 {
 	stride, n := uint32(sizeOfB|1), len(a)
 	once, never := 0, 0
@@ -81,13 +79,12 @@ func (j *joiner) dependence(a, b []uint32, sizeOfB int) float64 {
 
 // limit is the most combinations that n spans keep whole.
 func (b *builder) limit(n int) int {
-	return min(n/4, mostRepeated) + int(serviceTuples*uint64(n)/b.spans) + leastTuples
+	return min(n/4, mostRepeated) + int(serviceCards*uint64(n)/b.spans) + leastCards
 }
 
 // divide adds the class of a row and status, or a class for each of its callers if its values follow those.
 func (b *builder) divide(c Class, s *spans) {
 	s.settle()
-	c.derived = s.derived
 	if b.folded != (Services{}) {
 		apply(s.callers, func(caller uint32) uint32 { return caller * uint32(bit(!b.folded.has(Caller(caller)))) })
 	}
@@ -115,9 +112,8 @@ func (b *builder) divide(c Class, s *spans) {
 			}
 			part.varying = append(part.varying, cells{col.column, values})
 		}
-		part.moments = part.moments[:0]
 		for _, at := range order[:n] {
-			part.buckets, part.moments = append(part.buckets, s.buckets[uint32(at)]), append(part.moments, s.moments[uint32(at)])
+			part.buckets = append(part.buckets, s.buckets[uint32(at)])
 		}
 		c.caller, order = Caller(order[0]>>32), order[n:]
 		b.callersUsed.add(c.caller)
@@ -163,7 +159,7 @@ func (b *builder) followsCaller(s *spans, few group) bool {
 	if len(s.varying) == 0 || !b.joint || constant(s.callers) {
 		return false
 	}
-	limit := b.limit(n) - leastTuples
+	limit := b.limit(n) - leastCards
 	whole := few.size() > 0 && few.size() <= limit
 	if !whole && n < 4*leastTested {
 		return false
@@ -200,11 +196,6 @@ func (b *builder) addClass(c Class, s *spans, few group) {
 	c.factors, c.varies = b.factors.Take(len(groups)), len(groups) > 0
 	for i, g := range groups {
 		c.factors[i] = b.factor(s.varying, g)
-		if wanted := b.periods.periodsOf(&c, c.factors[i].columns); wanted != 0 && b.joint {
-			b.countByPeriod(&c.factors[i], s, g.columns, wanted)
-		} else if wanted != 0 {
-			b.lostDependencies = true
-		}
 	}
 	b.band(&c, s)
 	b.classes = append(b.classes, c)
@@ -284,32 +275,26 @@ func (b *builder) links(links []link, s *spans, singles []group) []link {
 	return links
 }
 
-// factor makes a group's tuples.
-func (b *builder) factor(cols []cells, g group) factor {
-	columns := b.columns.Take(bits.OnesCount64(g.columns))[:0]
+// factor makes a group's cards.
+func (b *builder) factor(cols []cells, g group) (f factor) {
+	width := bits.OnesCount64(g.columns)
+	f.columns, f.counts, f.values = b.columns.Take(width)[:0], b.counts.Clone(g.counts), b.counts.Take(g.size()*width)
 	for set := g.columns; set != 0; set &= set - 1 {
-		columns = append(columns, cols[bits.TrailingZeros64(set)].column)
+		f.columns = append(f.columns, cols[bits.TrailingZeros64(set)].column)
 	}
-	return b.counter.factor(b.t, &b.counts, columns, cols, g)
-}
-
-// factor makes the tuples of a group of some columns, in some memory.
-func (c *counter) factor(t *Table, memory *reuse.Slab[uint32], numbers []int, cols []cells, g group) factor {
-	width := len(numbers)
-	f := factor{columns: numbers, counts: memory.Clone(g.counts), values: memory.Take(g.size() * width)}
 	if g.firsts == nil {
 		shift := 0
 		for j, column := range slices.Backward(f.columns) {
-			size := t.columns[column].bits()
-			for tuple, key := range g.keys {
-				f.values[tuple*width+j] = key >> shift & (1<<size - 1)
+			size := b.t.columns[column].bits()
+			for card, key := range g.keys {
+				f.values[card*width+j] = key >> shift & (1<<size - 1)
 			}
 			shift += size
 		}
 		return f
 	}
 	var room [maxColumns][]uint32
-	columns, order := chosen(room[:0], cols, g.columns), c.room.Take(g.size())
+	columns, order := chosen(room[:0], cols, g.columns), b.room.Take(g.size())
 	for i := range order {
 		order[i] = uint32(i)
 	}
@@ -321,10 +306,10 @@ func (c *counter) factor(t *Table, memory *reuse.Slab[uint32], numbers []int, co
 		}
 		return 0
 	})
-	for tuple, i := range order {
-		f.counts[tuple] = g.counts[i]
+	for card, i := range order {
+		f.counts[card] = g.counts[i]
 		for j, values := range columns {
-			f.values[tuple*width+j] = values[g.firsts[i]]
+			f.values[card*width+j] = values[g.firsts[i]]
 		}
 	}
 	return f

@@ -112,9 +112,9 @@ type Verdict struct {
 	Some    bool   // it has any
 	Unknown string // why others may have matched too, or ""
 
-	pool   *pool // nil if all match
+	deck   *deck // nil if all match
 	factor int
-	tuples []bool // by band and tuple
+	cards  []bool // by band and card
 }
 
 // Judge looks in a class for spans that have all the tags.
@@ -128,7 +128,7 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 		return v
 	}
 	c := &t.classes[class]
-	// Each factor that some tags depend on, with what its tuples have of all those.
+	// Each factor that some tags depend on, with what its cards have of all those.
 	depends, sure, unkept := map[int][]presence{}, true, ""
 	for _, tag := range tags {
 		everywhere, factors := s.locate(c, tag)
@@ -141,7 +141,7 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 			}
 			everywhere = mayHave
 		}
-		if everywhere == mayHave || slices.ContainsFunc(factors, func(f located) bool { return slices.Contains(f.tuples, mayHave) }) {
+		if everywhere == mayHave || slices.ContainsFunc(factors, func(f located) bool { return slices.Contains(f.cards, mayHave) }) {
 			unkept = UnknownValue(tag.Key)
 		}
 		if len(factors) == 0 {
@@ -152,15 +152,15 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 			v.Unknown = UnknownTogether
 		}
 		f := factors[0]
-		for tuple, p := range depends[f.factor] {
-			f.tuples[tuple] = min(f.tuples[tuple], p)
+		for card, p := range depends[f.factor] {
+			f.cards[card] = min(f.cards[card], p)
 		}
-		depends[f.factor] = f.tuples
+		depends[f.factor] = f.cards
 	}
-	for i, tuples := range depends {
-		if slices.Max(tuples) == lacks {
+	for i, cards := range depends {
+		if slices.Max(cards) == lacks {
 			return v
-		} else if slices.Min(tuples) < has {
+		} else if slices.Min(cards) < has {
 			sure, v.factor = sure && v.factor < 0, i
 		}
 	}
@@ -196,12 +196,12 @@ func (s *Search) notModelled(c *Class, key string) bool {
 	return everywhere != lacks || len(factors) > 0
 }
 
-// Assigned reports whether only some of the class's spans match, so that which ones is by chance.
-func (v *Verdict) Assigned() bool { return v.Some && v.pool != nil }
+// Dealt reports whether only some of the class's spans match, so that which ones is by chance.
+func (v *Verdict) Dealt() bool { return v.Some && v.deck != nil }
 
 type located struct {
 	factor int
-	tuples []presence
+	cards  []presence
 }
 
 // locate returns whether all of a class's spans have a tag, and the factors in which some may.
@@ -218,36 +218,42 @@ func (s *Search) locate(c *Class, tag Tag) (everywhere presence, factors []locat
 	}
 	for i := range c.factors {
 		f := &c.factors[i]
-		tuples := make([]presence, len(f.counts))
-		for tuple := range tuples {
-			for j, value := range f.tuple(tuple) {
-				tuples[tuple] = max(tuples[tuple], in(f.columns[j], value))
+		cards := make([]presence, len(f.counts))
+		for card := range cards {
+			for j, value := range f.card(card) {
+				cards[card] = max(cards[card], in(f.columns[j], value))
 			}
 		}
-		if slices.Max(tuples) > lacks {
-			factors = append(factors, located{i, tuples})
+		if slices.Max(cards) > lacks {
+			factors = append(factors, located{i, cards})
 		}
 	}
 	return everywhere, factors
 }
 
-// vouch chooses the tuples of a verdict's factor that match. Under a filter on
+// vouch chooses the cards of a verdict's factor that match. Under a filter on
 // duration, only a cause's quotas can show that a span had both.
-func (s *Search) vouch(v *Verdict, c *Class, tuples []presence) {
-	f, anyLength := &c.factors[v.factor], s.least <= 0 && s.most == math.MaxInt64
-	v.Some, v.pool, v.tuples = false, s.table.pool(c, f), make([]bool, len(c.bands)*len(tuples))
+func (s *Search) vouch(v *Verdict, c *Class, cards []presence) {
+	f := &c.factors[v.factor]
+	v.Some, v.deck, v.cards = false, s.table.deck(c, f), make([]bool, len(c.bands)*len(cards))
 	for i, b := range c.bands {
-		lo, hi := c.bounds(i)
-		for p, subset := range f.subsets {
-			if hi < s.least || lo > s.most || !anyLength && f.quotas != nil && f.band(i)[p] == 0 {
+		lo, hi := int64(0), int64(math.MaxInt64)
+		if i > 0 {
+			lo, _ = grid.Bounds(b.from)
+		}
+		if i+1 < len(c.bands) {
+			_, hi = grid.Bounds(c.bands[i+1].from - 1)
+		}
+		for p, pile := range f.piles {
+			if hi < s.least || lo > s.most || f.quotas != nil && f.band(i)[p] == 0 {
 				continue
 			}
-			alike := f.quotas != nil && !slices.ContainsFunc(subset.tuples, func(tuple int32) bool { return tuples[tuple] != has })
-			known := anyLength || alike && (lo >= s.least && hi <= s.most || f.band(i)[p] == b.n)
-			for _, tuple := range subset.tuples {
-				if tuples[tuple] == has && known {
-					v.Some, v.tuples[i*len(tuples)+int(tuple)] = true, true
-				} else if tuples[tuple] == has {
+			alike := f.quotas != nil && !slices.ContainsFunc(pile.cards, func(card int32) bool { return cards[card] != has })
+			known := s.least <= 0 && s.most == math.MaxInt64 || alike && (lo >= s.least && hi <= s.most || f.band(i)[p] == b.n)
+			for _, card := range pile.cards {
+				if cards[card] == has && known {
+					v.Some, v.cards[i*len(cards)+int(card)] = true, true
+				} else if cards[card] == has {
 					v.Unknown = UnknownDuration
 				}
 			}
@@ -255,34 +261,19 @@ func (s *Search) vouch(v *Verdict, c *Class, tuples []presence) {
 	}
 }
 
-// Shared reports whether a span's tree decides if it matches. MayHold then takes the place of Among.
-func (v *Verdict) Shared() bool { return v.Assigned() && v.pool.shared }
-
-// MayHold reports whether a span is a match if it is assigned the right duration.
-func (v *Verdict) MayHold(t *Table, home *Home) bool {
-	for band, tuple := 0, t.sharedTuple(v.pool.factor, home); band < len(v.pool.bands); band++ {
-		if v.holds(band, tuple) {
-			return true
-		}
-	}
-	return false
-}
-
 // Among reports whether any of n places of a band, from an ordinal on, has a match.
 func (v *Verdict) Among(band int, ordinal, n uint32) bool {
 	for i := uint32(0); i < n && v.Some; i++ {
-		if v.pool == nil || v.holds(band, v.pool.tuple(band, ordinal+i)) {
+		if v.deck == nil || v.holds(band, v.deck.card(band, ordinal+i)) {
 			return true
 		}
 	}
 	return false
 }
 
-// Holds reports whether a recipient of a value set of the class, which is in a band, is a match.
-func (v *Verdict) Holds(h *ValueSet, recipient int32, band int) bool {
-	return v.Some && (v.pool == nil || v.holds(band, h.tuples[v.factor][recipient]))
+// Holds reports whether a seat of a hand of the class, which is in a band, is a match.
+func (v *Verdict) Holds(h *Hand, seat int32, band int) bool {
+	return v.Some && (v.deck == nil || v.holds(band, h.cards[v.factor][seat]))
 }
 
-func (v *Verdict) holds(band int, tuple int32) bool {
-	return v.tuples[band*len(v.pool.counts)+int(tuple)]
-}
+func (v *Verdict) holds(band int, card int32) bool { return v.cards[band*len(v.deck.counts)+int(card)] }

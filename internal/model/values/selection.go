@@ -99,14 +99,14 @@ func (t *Table) withCauses(c *Class, band int) (spans [maxCauses]uint32) {
 	}
 	for i := range c.factors {
 		f := &c.factors[i]
-		for p, subset := range f.subsets {
+		for p, pile := range f.piles {
 			switch {
 			case f.quotas != nil:
-				add(subset.causes, f.band(band)[p])
-			case len(f.subsets) == 1:
-				add(subset.causes, c.bands[band].n)
+				add(pile.causes, f.band(band)[p])
+			case len(f.piles) == 1:
+				add(pile.causes, c.bands[band].n)
 			default: // the class has one band
-				add(subset.causes, subset.spans)
+				add(pile.causes, pile.spans)
 			}
 		}
 	}

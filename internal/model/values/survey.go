@@ -23,14 +23,13 @@ type builder struct {
 	server        bool       // the row at hand is a server's
 	causal        uint64     // a bit for each column that has a cause
 
-	unshared                     bool // see logged
 	lostValues, lostDependencies bool
-	// By level: about how many counts it has, and how many bytes of words.
-	entries, wordBytes [Levels]float64
-	keptValues         [Levels]int
+	// By rung: about how many counts it has, and how many bytes of words.
+	entries, wordBytes [Rungs]float64
+	keptValues         [Rungs]int
 }
 
-// scratch is the memory that one service value sets to the next.
+// scratch is the memory that one service hands to the next.
 type scratch struct {
 	rows     []row
 	segments []*segment
@@ -40,13 +39,12 @@ type scratch struct {
 	// By place in Owner.values.
 	tallies []tally  // all zero between groups
 	uses    []uint32 // all zero between services
-	tuples  []tuple
+	cards   []card
 	inGroup []uint32 // those with a tally
 	inRow   []*key
 	inOp    []uint32 // of used: those that the operation at hand has
 	touched uint32   // keeps loads from being optimized away
 
-	periods periodFinder
 	joiner
 	classMemory
 	durations [maxCauses][2][buckets]uint32 // of all of a cause's spans, and of its server spans
@@ -70,7 +68,7 @@ const alwaysSuspect, leastSuspect = 256, 8
 
 func (b *builder) begin() {
 	b.rows, b.used = b.rows[:0], append(b.used[:0], used{})
-	b.tallies, b.tuples = reuse.Resize(b.tallies, len(b.values)), reuse.Resize(b.tuples, len(b.values))
+	b.tallies, b.cards = reuse.Resize(b.tallies, len(b.values)), reuse.Resize(b.cards, len(b.values))
 	b.uses = reuse.Resize(b.uses, len(b.values))
 	b.suspects.Reset()
 	b.resetClasses()
@@ -106,15 +104,13 @@ type key struct {
 	inSlot   int      // how many values it has there
 	sizes    []uint32 // by integer: its place in Owner.values, or 0
 	resource bool
-	shared   bool // on some shard
 	keyStats
 }
 
 // keyStats is what is known of a key in the service at hand.
 type keyStats struct {
-	listed   bool // in usedKeys
-	digested bool // a shard had only the digest of some use
-	values   []uint32
+	listed bool // in usedKeys
+	values []uint32
 	// The places in Owner.values of those that are too rare to be weighed, or to be kept of an id. They are not in values.
 	rare         []uint32
 	rareUses     uint64

@@ -18,10 +18,8 @@ var errUnavailable = errors.New("no quorum is reachable")
 // Mem stands in for a group's etcd in tests. It uses no sockets, and starts no
 // goroutine that outlives the members' contexts.
 type Mem struct {
-	Epoch int64 // see Cluster.Epoch; set it before any Join
-	// ReadDelay is how long the answer to a read is on its way, while the keys may change. Set it before any Join.
-	ReadDelay time.Duration
-	voters    int
+	Epoch  int64 // see Cluster.Epoch; set it before any Join
+	voters int
 
 	mu       sync.Mutex
 	rev      int64
@@ -209,7 +207,6 @@ func (c *memClient) read(ctx context.Context, key string, prefix bool) (entries 
 		entries = c.find(key, prefix)
 		return nil
 	})
-	time.Sleep(c.ReadDelay)
 	return entries, err
 }
 

@@ -95,7 +95,7 @@ func TestTheFirstOpeningAfterAnUpgradeMayBeCutShort(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		g.downgrade(name, func(s *state) { s.Group, s.Seated = 0, 0 })
 	}
-	port := g.failBootstrap()
+	port := g.failOpening()
 	g.start("b", "c")
 	if check(t, port.Close()); g.id("a") != id {
 		t.Fatal("a joined as a new disk")

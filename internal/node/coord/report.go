@@ -40,7 +40,7 @@ type report struct {
 	Beat      int64
 	Seen      map[string]int64 // only if the asker is starting
 	Saw       position         // the furthest that it, or any node that asked, has seen committed
-	Stuck     bool             // it is stopped, and its disk is full, failing or hung or its last bootstrap failed, so it counts as absent
+	Stuck     bool             // it is held, and its disk is full, failing or hung or its last opening failed, so it counts as absent
 	Unread    bool             // it is stuck because reads of its etcd data fail
 	Forced    bool             // the operator has told it to stop waiting
 	Gone      bool             `json:"-"`
@@ -53,17 +53,16 @@ type report struct {
 
 	// About its disk. See state.
 	standing
-	Epoch       int64
-	Promised    int64 `json:"Pledged"`
-	Trust       trust
-	Old, Copied bool
-	Log         position // the end of its log. While etcd runs, only the bootstrap is known
-	Members     int      // how many of etcd's members vote there, at the least
+	Epoch, Pledged int64
+	Trust          trust
+	Old, Copied    bool
+	Log            position // the end of its log. While etcd runs, only the opening is known
+	Members        int      // how many of etcd's members vote there, at the least
 
 	// About its running etcd.
 	Leading bool     // proven, if the asker is starting
 	Led     bool     // it has a leader, or is one
-	Guests  []string // the runs that promised themselves to its bootstrap
+	Guests  []string // the runs that pledged themselves to its opening
 	Applied position // zero until the group has committed something on two disks
 	Digest  digest
 }
@@ -73,10 +72,10 @@ func (n *node) report() report {
 	s := n.disk.get()
 	n.mu.Lock()
 	r, server, testified := n.self, n.server, n.testified != 0
-	r.Stuck = r.Phase == stopped && (r.Unread || time.Since(n.wrote) > deadlockWait || time.Now().Before(n.givesWay))
+	r.Stuck = r.Phase == held && (r.Unread || time.Since(n.wrote) > deadlockWait || time.Now().Before(n.givesWay))
 	n.mu.Unlock()
 	r.Seen, r.ID, r.Beat, r.Saw = nil, s.ID, s.Beat, later(r.Saw, s.Saw)
-	r.Epoch, r.Promised, r.Trust, r.Old, r.Copied = s.Epoch, s.Promised, min(r.Trust, s.Trust), s.Old, s.Copied
+	r.Epoch, r.Pledged, r.Trust, r.Old, r.Copied = s.Epoch, s.Pledged, min(r.Trust, s.Trust), s.Old, s.Copied
 	l := s.List
 	if l.Voters == nil {
 		l.Voters = n.Seed
@@ -88,7 +87,7 @@ func (n *node) report() report {
 		return r
 	}
 	server.describe(&r, l.majority())
-	if r.Serving = r.Serving && l.has(n.Name); r.Serving && r.Phase == bootstrap {
+	if r.Serving = r.Serving && l.has(n.Name); r.Serving && r.Phase == opening {
 		r.Phase = voting
 		n.setPhase(voting)
 	}
@@ -128,7 +127,7 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	s := n.disk.get()
 	h := hello{Name: n.Name, Saw: s.Saw, standing: standing{n.origin(), s.List, n.report().Serving}}
 	n.mu.Lock()
-	epoch, bootstrap, last := n.epoch, n.bootstrap, n.watched[v.Name]
+	epoch, opening, last := n.epoch, n.opening, n.watched[v.Name]
 	n.mu.Unlock()
 	if epoch != 0 {
 		h.Beat = s.Beat
@@ -147,9 +146,9 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 		return r, err
 	}
 	switch {
-	case r.Log.Bootstrap < bootstrap:
+	case r.Log.Opening < opening:
 		return r, fmt.Errorf("voter %s has missed a start of the group", v.Name)
-	case r.Epoch != epoch || r.Log.Bootstrap > bootstrap && n.running() != nil:
+	case r.Epoch != epoch || r.Log.Opening > opening && n.running() != nil:
 		err = fmt.Errorf("%w: the group has started again", ErrRejoin)
 	case r.Run != last.Run && r.ID == last.ID && r.FirstBeat < last.Beat:
 		err = fmt.Errorf("%w: voter %s went back to an old disk, unnoticed by the others", ErrRejoin, v.Name)
@@ -160,7 +159,7 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.watched[v.Name], n.bootstrap = r, max(n.bootstrap, r.Log.Bootstrap)
+	n.watched[v.Name], n.opening = r, max(n.opening, r.Log.Opening)
 	return r, nil
 }
 
@@ -251,9 +250,9 @@ func (n *node) beat(ctx context.Context) {
 	var last survey
 	for failing := false; ctx.Err() == nil; clock.Sleep(ctx, beatEvery) {
 		n.mu.Lock()
-		seen, server, bootstrap, testified := maps.Clone(n.self.Seen), n.server, n.bootstrap, n.testified
+		seen, server, opening, testified := maps.Clone(n.self.Seen), n.server, n.opening, n.testified
 		n.mu.Unlock()
-		if testified != 0 && testified != bootstrap { // a node that is no voter has lived through a bootstrap
+		if testified != 0 && testified != opening { // a node that is no voter has lived through an opening
 			if lossy, _ := n.testify(ctx); lossy { // a failure is tried again
 				n.cluster.end(fmt.Errorf("%w: the group has lost what this node saw", ErrRejoin))
 			}
@@ -270,7 +269,7 @@ func (n *node) beat(ctx context.Context) {
 			}
 			s.Beat++
 			for _, r := range last {
-				if testified != 0 && r.Applied.Bootstrap == testified {
+				if testified != 0 && r.Applied.Opening == testified {
 					s.Saw = later(s.Saw, r.Applied)
 				}
 			}

@@ -119,10 +119,7 @@ func (c *Cluster) register(first bool) (*session, error) {
 		return nil, err
 	}
 	s := &session{presence: presence{self.Name, newID(self.Name), lease}}
-	if record.Leaving && self.Session == "" { // it has been started again, so it is wanted
-		record.Draining, record.Leaving = false, false
-	}
-	self.Session, self.Draining, self.Leaving = "", record.Draining, record.Leaving
+	self.Session, self.Draining = "", record.Draining
 	rev, err := c.backend.txn(ctx, []Cond{Unchanged(known.Key, known.Rev), Unchanged(live.Key, 0)},
 		[]Op{Put(known.Key, encode(self)), s.put(live.Key)})
 	if rev == 0 {

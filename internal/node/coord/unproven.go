@@ -13,7 +13,7 @@ import (
 )
 
 // A start of the group by fewer than all its disks proves nothing about the rest. This
-// file keeps account of such bootstraps, so that what they may have lost is never hidden.
+// file keeps account of such openings, so that what they may have lost is never hidden.
 
 // RestoredKey is rewritten when the group starts from copies of its voters' directories,
 // and so may have lost whatever it did after they were made. It holds the time, as text.
@@ -23,10 +23,10 @@ const RestoredKey = "restored"
 const KeptDir = "kept"
 
 const (
-	bootstrapPrefix = ownPrefix + "opening/" // by number: an bootstrapRecord
-	unprovenPrefix  = ownPrefix + "unproven/"
-	unheardPrefix   = unprovenPrefix + "unheard/" // by voter: a Stretch with no end
-	lostPrefix      = unprovenPrefix + "lost/"    // by bootstrap: a Stretch
+	openingPrefix  = ownPrefix + "opening/" // by number: an openingRecord
+	unprovenPrefix = ownPrefix + "unproven/"
+	unheardPrefix  = unprovenPrefix + "unheard/" // by voter: a Stretch with no end
+	lostPrefix     = unprovenPrefix + "lost/"    // by opening: a Stretch
 )
 
 // Stretch is a time from which the group may lack what it committed.
@@ -55,28 +55,28 @@ func Unproven(ctx context.Context, kv KV) (list []Stretch, err error) {
 	return list, err
 }
 
-// bootstrapRecord lets any node find out later whether a bootstrap lost what it saw committed.
-type bootstrapRecord struct {
+// openingRecord lets any node find out later whether an opening lost what it saw committed.
+type openingRecord struct {
 	Number int64
 	From   position  // the end of the log that it started from
 	Since  time.Time // when that log was last current
 	Marked bool      // it was reported as a loss at once
 }
 
-// passedOver reports whether the bootstrap lacks something that was seen committed before it.
-func (o bootstrapRecord) passedOver(saw position) bool {
-	return saw.Bootstrap < o.Number && saw.compare(o.From) > 0
+// passedOver reports whether the opening lacks something that was seen committed before it.
+func (o openingRecord) passedOver(saw position) bool {
+	return saw.Opening < o.Number && saw.compare(o.From) > 0
 }
 
-func (o bootstrapRecord) loss(reason string) (key string, value []byte) {
+func (o openingRecord) loss(reason string) (key string, value []byte) {
 	return fmt.Sprint(lostPrefix, o.Number), encode(Stretch{Reason: reason, Since: o.Since, Until: time.Now()})
 }
 
-// account returns the epoch of a bootstrap, and the keys that it must write before anyone joins.
+// account returns the epoch of an opening, and the keys that it must write before anyone joins.
 func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 	best, unheard := a.with.best(), n.voter.unheard(a.with)
 	// No log has a list that the operator made without a quorum. Those that it left out may have more.
-	forced := best.List.Bootstrap > best.Log.Bootstrap
+	forced := best.List.Opening > best.Log.Opening
 	for _, f := range best.List.Former {
 		if forced && f.ID == "" {
 			unheard = append(unheard, f.Name)
@@ -86,7 +86,7 @@ func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 		return a.number, nil
 	}
 	keys = map[string][]byte{}
-	maps.Copy(keys, n.disk.get().Unwritten) // from a bootstrap that a crash cut short
+	maps.Copy(keys, n.disk.get().Unwritten) // from an opening that a crash cut short
 	epoch = best.Epoch
 	if forced || len(a.with.where(report.sound)) < n.voter.majority() {
 		slog.Warn("too few voters have sound data, so the group starts a new epoch from the best log, which is this node's", "node", n.Name)
@@ -94,7 +94,7 @@ func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 	} else if len(unheard) == 0 && best.Log.compare(a.with.saw()) >= 0 {
 		return epoch, keys
 	}
-	o := bootstrapRecord{Number: a.number, From: best.Log, Since: n.disk.get().Current}
+	o := openingRecord{Number: a.number, From: best.Log, Since: n.disk.get().Current}
 	if o.Since.IsZero() {
 		o.Since = time.Now()
 	}
@@ -113,7 +113,7 @@ func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 			keys[unheardPrefix+name] = encode(Stretch{Since: o.Since})
 		}
 	}
-	keys[fmt.Sprint(bootstrapPrefix, o.Number)] = encode(o)
+	keys[fmt.Sprint(openingPrefix, o.Number)] = encode(o)
 	return epoch, keys
 }
 
@@ -136,17 +136,17 @@ func (s *server) writeAccount(ctx context.Context, keys map[string][]byte) error
 	return nil
 }
 
-func decodeBootstraps(entries []Entry) (list []bootstrapRecord) {
+func decodeOpenings(entries []Entry) (list []openingRecord) {
 	for _, e := range entries {
-		list = append(list, decode[bootstrapRecord](e))
+		list = append(list, decode[openingRecord](e))
 	}
 	return list
 }
 
-// keepIfPassedOver returns the bootstraps that lost something which this node saw committed.
+// keepIfPassedOver returns the openings that lost something which this node saw committed.
 // Its files may then be the last of that, so it first links them where nothing deletes them.
-func (n *node) keepIfPassedOver(bootstraps []bootstrapRecord) (lossy []bootstrapRecord, err error) {
-	for _, o := range bootstraps {
+func (n *node) keepIfPassedOver(openings []openingRecord) (lossy []openingRecord, err error) {
+	for _, o := range openings {
 		if o.passedOver(n.disk.get().Saw) {
 			lossy = append(lossy, o)
 		}
@@ -166,16 +166,16 @@ func (n *node) keepIfPassedOver(bootstraps []bootstrapRecord) (lossy []bootstrap
 	return lossy, linkAll(n.Dir, dirs, to)
 }
 
-// testify tells the group, and the caller, whether a bootstrap lost anything that this node saw committed.
+// testify tells the group, and the caller, whether an opening lost anything that this node saw committed.
 func (n *node) testify(ctx context.Context) (lost bool, err error) {
 	n.mu.Lock()
-	bootstrap := n.bootstrap
+	opening := n.opening
 	n.mu.Unlock()
-	entries, err := n.cluster.List(ctx, bootstrapPrefix)
+	entries, err := n.cluster.List(ctx, openingPrefix)
 	if err != nil {
 		return false, err
 	}
-	lossy, err := n.keepIfPassedOver(decodeBootstraps(entries))
+	lossy, err := n.keepIfPassedOver(decodeOpenings(entries))
 	if err != nil {
 		return false, err
 	}
@@ -186,16 +186,16 @@ func (n *node) testify(ctx context.Context) (lost bool, err error) {
 		}
 	}
 	if second := n.disk.get().Abandoned; second != 0 {
-		o := bootstrapRecord{Number: second, Since: time.UnixMilli(second)}
+		o := openingRecord{Number: second, Since: time.UnixMilli(second)}
 		ops = append(ops, Put(o.loss("former voters ran on their own for a while, so acknowledged data may be lost")))
 	}
 	if _, err = n.cluster.Txn(ctx, nil, ops...); err == nil {
-		err = n.disk.update(func(s *state) { s.Saw, s.Abandoned = later(s.Saw, position{Bootstrap: bootstrap}), 0 })
+		err = n.disk.update(func(s *state) { s.Saw, s.Abandoned = later(s.Saw, position{Opening: opening}), 0 })
 	}
 	if err == nil {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.testified = bootstrap
+		n.testified = opening
 	}
 	return len(lossy) > 0, err
 }

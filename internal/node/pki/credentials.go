@@ -84,9 +84,7 @@ func (b Bundle) parse() (*keys, error) {
 	if !roots.AppendCertsFromPEM(b.CA) {
 		return nil, errors.New("the authority's file holds no certificate")
 	}
-	chain := x509.NewCertPool()
-	chain.AppendCertsFromPEM(b.Cert)
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, Intermediates: chain}); err != nil {
+	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
 		return nil, err
 	}
 	k := &keys{pair: pair, roots: roots}

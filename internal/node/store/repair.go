@@ -190,26 +190,19 @@ func (r *repairer) prepare(ctx context.Context, t *task) (err error) {
 
 // obtain makes sure of a sound local copy.
 func (r *repairer) obtain(ctx context.Context, t task) error {
-	if err := r.verify(ctx, t); !errors.Is(err, errNoCopy) || r.copies.has(t.ID) {
+	req := newReadRequest(t.name, t.Object, 0, t.Size)
+	if _, err := r.serveRead(ctx, req); !errors.Is(err, errNoCopy) || r.copies.has(t.ID) {
 		return err
 	}
 	if err := checkRoom(r.copies.disk, t.diskSize()); err != nil {
 		return err
 	}
-	content, err := r.askLive(ctx, newReadRequest(t.name, t.Object, 0, t.Size), t.holders)
+	content, err := r.askLive(ctx, req, t.holders)
 	if err != nil {
 		return err
 	}
 	if err = r.copies.write(t.Object, Ticket{}, bytes.NewReader(content)); err == nil {
 		fetchedTotal.Inc()
-	}
-	return err
-}
-
-// verify reads the local copy, a piece at a time: every new file's third copy comes this way.
-func (r *repairer) verify(ctx context.Context, t task) (err error) {
-	for at := int64(0); at < max(t.Size, 1) && err == nil; at += scrubChunk {
-		_, err = r.serveRead(ctx, newReadRequest(t.name, t.Object, at, min(scrubChunk, t.Size-at)))
 	}
 	return err
 }

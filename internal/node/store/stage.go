@@ -41,15 +41,6 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 
 // StageContent is StageLabelled for data that need not be in memory. The label may be nil.
 func (s *Store) StageContent(ctx context.Context, name string, data scratch.Content, label []byte) (Ref, error) {
-	return s.stage(ctx, name, data, label, nil)
-}
-
-// StageBeside is StageLabelled for an empty file that must not outlast some others, unless it gets its name.
-func (s *Store) StageBeside(ctx context.Context, name string, label []byte, others []Ref) (Ref, error) {
-	return s.stage(ctx, name, nil, label, others)
-}
-
-func (s *Store) stage(ctx context.Context, name string, data scratch.Content, label []byte, beside []Ref) (Ref, error) {
 	if label != nil {
 		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
 	}
@@ -64,17 +55,8 @@ func (s *Store) stage(ctx context.Context, name string, data scratch.Content, la
 		return Ref{}, fmt.Errorf("storing %s: %w", name, err)
 	}
 	s.mu.RLock()
-	tickets := s.tickets
+	ref := Ref{Name: name, Object: Object{rand.Uint64(), data.Len(), sum, int64(len(label))}, Ticket: s.tickets.newest()}
 	s.mu.RUnlock()
-	ref := Ref{Name: name, Object: Object{rand.Uint64(), data.Len(), sum, int64(len(label))}, Ticket: tickets.newest()}
-	for _, other := range beside {
-		if other.Ticket.Rev < ref.Ticket.Rev {
-			ref.Ticket = other.Ticket
-		}
-	}
-	if tickets.expired(ref.Ticket) {
-		return Ref{}, fmt.Errorf("storing %s: the files that it goes with were staged too long ago", name)
-	}
 
 	need := min(syncedCopies, s.cluster.Size())
 	req := putRequest{ref.Object, ref.Ticket}
@@ -84,8 +66,7 @@ func (s *Store) stage(ctx context.Context, name string, data scratch.Content, la
 	holders, err := hedge(ctx, targets, wantedCopies, need, 5*patience(ref.Size), func(m coord.Member) (string, error) {
 		id, err := s.put(m, req, data)
 		go func() {
-			// A copy that is no longer wanted when it arrives would otherwise stay until its ticket expires.
-			if <-ended; err == nil && (ref.Holders == nil || s.discarded.Contains(req.ID)) {
+			if <-ended; err == nil && ref.Holders == nil { // or each retry would leave a copy, until its ticket expires
 				s.drop(m, req.ID)
 			}
 		}()
@@ -99,10 +80,9 @@ func (s *Store) stage(ctx context.Context, name string, data scratch.Content, la
 }
 
 func sumOf(data scratch.Content) (uint64, error) {
-	var memory []byte
 	hash := xxh3.New()
 	for _, piece := range data {
-		b, err := piece.BytesIn(&memory)
+		b, err := piece.Bytes()
 		if err != nil {
 			return 0, err
 		}
@@ -126,25 +106,11 @@ func (s *Store) put(m coord.Member, req putRequest, content scratch.Content) (st
 
 // Discard deletes the copies of a staged file, which no transaction may have named or ever name.
 func (s *Store) Discard(ref Ref) {
-	s.discarded.Add(ref.ID, struct{}{}) // staging returns with two copies, so the third may still be on its way
 	var drops sync.WaitGroup
 	for _, m := range s.cluster.Live() {
 		drops.Go(func() { s.drop(m, ref.ID) })
 	}
 	drops.Wait()
-}
-
-// DiscardUnnamed is Discard for a file that a transaction may have named, but that none can name any more. It spares the file if one has.
-func (s *Store) DiscardUnnamed(ctx context.Context, ref Ref) {
-	s.mu.RLock()
-	named := s.named[ref.ID]
-	s.mu.RUnlock()
-	if named {
-		return
-	}
-	if _, err := s.lookup(ctx, ref.Name); errors.Is(err, ErrNotFound) { // the cache may lag
-		s.Discard(ref)
-	}
 }
 
 // drop has a node delete its copy of an object. If that fails, the ticket sees to it.

@@ -5,9 +5,6 @@
 // A file is staged first, and then named by the caller's own transaction. Give new
 // content a new name: readers cache names, so one that is reused can give the old
 // content for a moment.
-//
-// Staging returns once two nodes have synced the file, so a named file survives the loss of any one node. If the caller
-// crashes before it names a file, the store deletes it later.
 package store
 
 import (
@@ -23,8 +20,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/vfs"
@@ -64,8 +59,6 @@ type Store struct {
 	node    *peer.Node
 	copies  *copies
 	failing failingReads
-	// discarded has the objects that this node has discarded lately.
-	discarded *lru.Cache[uint64, struct{}]
 
 	life     context.Context // ends with Run
 	stop     context.CancelFunc
@@ -92,7 +85,6 @@ func New(disk vfs.FS, cluster *coord.Cluster, node *peer.Node) *Store {
 		searched: make(chan struct{}), started: time.Now(), orphans: map[uint64]Orphan{},
 		records: map[string]record{}, named: map[uint64]bool{}, dirty: map[string]time.Time{}, unreadable: map[string]bool{}}
 	s.fresh = map[uint64]time.Time{}
-	s.discarded, _ = lru.New[uint64, struct{}](4096) // a window has at most 768 files of slots
 	s.lacking.Store(-1)
 	s.life, s.stop = context.WithCancel(context.Background())
 	peer.HandleUpload(node, putPath, s.servePut)

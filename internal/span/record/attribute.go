@@ -15,15 +15,16 @@ import (
 const resourceAttributeTag, spanAttributeTag = 1<<3 | 2, 9<<3 | 2
 
 // attributes takes the fields with a tag from pos on, for as long as their sizes have one byte, and
-// returns where it stopped. Unless keys are dropped, it does not look into those.
+// returns where it stopped. A wrong guess at a branch costs as much as two attributes, so the
+// short ones go through a loop without one, which only hashes them.
 func (w *walk) attributes(tag byte, pos, end int) int {
 	for buf := w.buf[:end]; pos+2 <= end && buf[pos] == tag && w.err == nil; {
-		first := len(w.waiting)
-		if pos = w.takeShort(buf, pos, tag, w.owner); w.dropLengths != 0 {
-			w.dropWaiting(first)
-		}
-		if pos+2 > end || buf[pos] != tag {
-			break
+		if w.dropLengths == 0 {
+			var n int
+			n, pos = hashShort(buf[:min(end, len(w.buf)-2)], pos, uint64(tag), w.attrs[len(w.attrs):cap(w.attrs)])
+			if w.attrs = w.attrs[:len(w.attrs)+n]; pos+2 > end || buf[pos] != tag {
+				break
+			}
 		}
 		from, to := pos+2, pos+2+int(buf[pos+1])
 		if buf[pos+1] >= 0x80 || to > end {
@@ -35,45 +36,21 @@ func (w *walk) attributes(tag byte, pos, end int) int {
 	return pos
 }
 
-// dropWaiting takes those with dropped keys out of the short attributes that wait, from first on.
-func (w *walk) dropWaiting(first int) {
-	kept := first
-	for i := first; i < len(w.waiting); i++ {
-		x := w.waiting[i].extent()
-		if n, wanted := w.wants(int(x.from)-2, int(x.from), int(x.to)); wanted {
-			w.waiting[kept] = w.waiting[i]
-			w.waiting[kept].setNote(n)
-			kept++
-		}
-	}
-	w.waiting = w.waiting[:kept]
-}
-
-// wants reads the KeyValue in [from, to) of the field that starts at field. It returns its note, and false if its key is dropped.
-func (w *walk) wants(field, from, to int) (_ note, wanted bool) {
-	var a attr
-	if wanted = usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)) || w.keyValue(&a, field, from, to, 0); !wanted {
-		w.droppedPairs = append(w.droppedPairs, between(from, to))
-	}
-	return a.note, wanted
-}
-
 // minTooDeep is the fewest bytes of a value that is nested too deep. A longer one is checked at once, so that Scrub cuts it.
 const minTooDeep = 4 * MaxNesting
 
 // attribute takes the KeyValue in [from, to) of the field that starts at field, unless its key is dropped.
 func (w *walk) attribute(field, from, to int) {
+	var a attr
 	switch {
 	case to-from > maxTextBytes:
 		w.fail("%w: an attribute is over %d MiB", ErrLimit, maxTextBytes>>20+1)
-	case w.count()-w.madeAttrs > MaxAttributes:
+	case len(w.attrs)-w.madeAttrs > MaxAttributes:
 		w.tooManyAttributes()
-	case w.dropLengths == 0 && to-from < minTooDeep:
-		w.take(between(from, to), plain, w.owner)
+	case w.dropLengths == 0 && to-from < minTooDeep, usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)), w.keyValue(&a, field, from, to, 0):
+		w.attrs = append(w.attrs, w.text(between(from, to), a.note))
 	default:
-		if n, wanted := w.wants(field, from, to); wanted {
-			w.take(between(from, to), n, w.owner)
-		}
+		w.unscreened = append(w.unscreened, between(from, to))
 	}
 }
 
@@ -89,38 +66,20 @@ func (w *walk) made(n note, value extent) extent {
 
 func (w *walk) addMade(n note, value extent) {
 	if value.len() > 0 {
-		w.take(value, n, w.owner)
+		w.attrs = append(w.attrs, w.text(value, n))
 		w.madeAttrs++
 	}
 }
 
 // endAttributes returns the attributes of a span or resource, which start at first.
 func (w *walk) endAttributes(first int) extent {
-	if w.count()-first > MaxSpanAttributes && w.err == nil {
-		w.truncatedAttributes(first)
+	if len(w.attrs)-first > MaxSpanAttributes && w.err == nil {
+		w.attrs = w.attrs[:first+len(appendDistinct(w.attrs[first:first], w.attrs[first:], w.Batch, w.attrs[first:]))]
 	}
-	if w.count()-w.madeAttrs > MaxAttributes {
+	if len(w.attrs)-w.madeAttrs > MaxAttributes {
 		w.tooManyAttributes()
 	}
-	return between(first, w.count())
-}
-
-// truncatedAttributes leaves out those past MaxSpanAttributes, which are the last that wait. It screens those, as no later step sees them.
-func (w *walk) truncatedAttributes(first int) {
-	sent := w.waiting[first-len(w.attrs):]
-	alone := Batch{buf: w.buf, roles: w.Batch.roles, attrTable: &attrTable{texts: sent}}
-	for i := range sent {
-		alone.attrs = append(alone.attrs, uint32(i))
-	}
-	kept := alone.appendDistinct(nil, alone.attrs)
-	w.contents.Partial, w.waiting, w.err = true, w.waiting[:first-len(w.attrs)], alone.err
-	for i := range sent {
-		if len(kept) > 0 && int(kept[0]) == i {
-			w.waiting, kept = append(w.waiting, sent[i]), kept[1:]
-		} else {
-			w.screenAttributes(sent[i : i+1])
-		}
-	}
+	return between(first, len(w.attrs))
 }
 
 // The tags in a KeyValue, and in an AnyValue.
@@ -181,18 +140,17 @@ func usualAttribute(a *attr, buf []byte, pos int) bool {
 		return false
 	}
 	a.key, a.keyLen, a.typ, a.value = key.from, uint16(key.len()), scalarTypes[v[0]>>3], extent{value.from + 1, value.to}
-	a.usual = true
 	return true
 }
 
-// appendDistinct appends those of some places in texts that count: the first with each key, and
+// appendDistinct appends the items that stand for those of attrs that count: the first with each key, and
 // each name of an event. It keeps at most MaxSpanAttributes, among them all that bear on rows.
-func (b *Batch) appendDistinct(dst, attrs []uint32) []uint32 {
+func appendDistinct[T any](dst, items []T, b *Batch, attrs []text) []T {
 	room := MaxSpanAttributes // for the others
 	if len(attrs) > room {
 		onRows := map[uint64]bool{}
-		for _, t := range attrs {
-			if key := xxh3.Hash(b.key(b.read(&b.texts[t]))); b.roles[key].onRows() {
+		for i := range attrs {
+			if key := xxh3.Hash(b.key(b.read(&attrs[i]))); b.roles[key].onRows() {
 				onRows[key] = true
 			}
 		}
@@ -200,16 +158,17 @@ func (b *Batch) appendDistinct(dst, attrs []uint32) []uint32 {
 	}
 	var filter [16]uint64
 	keys, ofEvents := make([]uint64, 0, 64), false
-	for _, t := range attrs {
-		a, key := b.readAt(t, new(attr))
-		other := len(attrs) <= MaxSpanAttributes || !b.roles[xxh3.Hash(b.key(a))].onRows()
+	for i := range attrs {
+		a := b.read(&attrs[i])
+		key := xxh3.Hash(b.key(a))
+		other := len(attrs) <= MaxSpanAttributes || !b.roles[key].onRows()
 		if other && room == 0 {
 			continue
 		}
 		word, bit := &filter[key>>6&15], uint64(1)<<(key&63)
 		if ofEvents && a.note == madeEvent || *word&bit == 0 || !slices.Contains(keys, key) {
 			*word |= bit
-			dst, keys, room, ofEvents = append(dst, t), append(keys, key), room-int(one(other)), a.note == madeEvent
+			dst, keys, room, ofEvents = append(dst, items[i]), append(keys, key), room-int(one(other)), a.note == madeEvent
 		}
 	}
 	return dst
@@ -263,7 +222,7 @@ func (w *walk) anyValue(a *attr, pos, end, depth int) {
 		case 5, 6, 7, 8:
 			a.typ, a.value, a.note = span.TypeOther, between(field, pos), plain
 			if num <= 6 && depth == MaxNesting {
-				w.truncateDeep(between(from, pos))
+				w.cutDeep(between(from, pos))
 				a.note = unkeepable
 			} else if num <= 6 && !w.list(num == 6, from, pos, depth+1) {
 				a.note = unkeepable
@@ -272,8 +231,8 @@ func (w *walk) anyValue(a *attr, pos, end, depth int) {
 	}
 }
 
-// truncateDeep has Scrub empty a list that is nested too deep. It may hold dropped keys, and could overflow a reader's stack.
-func (w *walk) truncateDeep(list extent) {
+// cutDeep has Scrub empty a list that is nested too deep. It may hold dropped keys, and could overflow a reader's stack.
+func (w *walk) cutDeep(list extent) {
 	if list.len() >= minBlank { // a shorter one holds no key
 		w.drop(list)
 	}

@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"unsafe"
 
@@ -17,30 +16,6 @@ import (
 // Credentials must reach no dictionary, hash or file. So the walk looks for them in every attribute, name and
 // message, and notes an edit for each. If there are any, Parser.Traces writes the request anew and parses that.
 // Nearly all texts have been seen before, and the walk has hashed them already, so it skips those that it found clean.
-//
-// At intake it leaves the attributes and names of spans to the encoder, which looks each up anyway. What has a code is clean, so the encoder screens
-// only the others, before it takes any note of them. At the first credential it gives up, and the parser starts again with screenEach.
-
-// errNeedsCare ends a quick walk, or its encoding. The request is then walked with screenEach.
-var errNeedsCare = errors.New("the request may hold a credential, or has a scope in several parts")
-
-// holdsCredential screens an attribute that has been read into a, given the kind of its key.
-func (e *Encoder) holdsCredential(t *text, a *attr, kind redact.Kind) bool {
-	b := e.batch
-	if t.note() >= ofScope { // the walk has screened it
-		return false
-	}
-	if a.usual {
-		if a.typ != span.TypeString {
-			return false
-		}
-		sent := borrow(b.bytes(a.value))
-		return kind.Redact(sent) != sent
-	}
-	w, x := walk{Batch: b}, t.extent()
-	w.screenKeyValue(int(x.from), int(x.to), redact.Ordinary, 0)
-	return len(w.edits) > 0 || b.err != nil
-}
 
 // edit replaces the payload of a string or of bytes.
 type edit struct {
@@ -79,9 +54,6 @@ func (w *walk) screenAttributes(attrs []text) {
 }
 
 func (w *walk) screenNew(t *text) {
-	if t.note() >= ofScope { // it was screened where it was found
-		return
-	}
 	var a attr
 	x, before := t.extent(), len(w.edits)
 	if !usualAttribute(&a, w.buf[:x.to], int(x.from)) {
@@ -100,19 +72,6 @@ func (w *walk) screenAttribute(from, to int) {
 		w.screenKeyValue(from, to, redact.Ordinary, 0)
 	} else if w.clean != nil {
 		w.screenAttributes([]text{w.text(between(from, to), plain)})
-	}
-}
-
-// maxOthers bounds the memory of a batch's others. Past it, its Contents are Partial.
-const maxOthers = 1 << 18
-
-// noteOther notes a KeyValue of a scope, an event or a link. The walk ends by hashing and screening those, which also checks them.
-func (w *walk) noteOther(from, to int) {
-	if len(w.others) < maxOthers && to-from <= maxTextBytes {
-		w.others = w.appendText(w.others, between(from, to), plain, 0)
-	} else {
-		w.screenAttribute(from, to)
-		w.contents.Partial = true
 	}
 }
 
@@ -194,7 +153,6 @@ func (w *walk) screenString(from, to int, kind redact.Kind) {
 // edited returns a copy of the request with its edits made.
 func (w *walk) edited() []byte {
 	slices.SortFunc(w.edits, func(a, b edit) int { return cmp.Compare(a.from, b.from) })
-	w.edits = slices.Compact(w.edits) // a text may have been screened twice
 	size := len(w.buf)
 	for _, e := range w.edits {
 		size += max(len(e.text)-e.len(), 0)

@@ -20,8 +20,6 @@ var errBadRecord = fmt.Errorf("%w: a run is cut short", codec.ErrCorrupt)
 type Decoder struct {
 	// OnDigest, if set, is given the digest of each request that is in the slice's partitions.
 	OnDigest func(Digest)
-	// Omit, if set, says which runs and profiles not to pass on.
-	Omit func(partition int, l Label) bool
 
 	runs  []Run
 	have  Have
@@ -70,7 +68,7 @@ func (d *Decoder) Runs(slice []byte, onRuns RunsFunc, onProfile ProfileFunc) err
 			return err
 		}
 		d.have, d.arrived = d.have.with(b.Frames), b.arrived
-		err := errors.Join(d.eachRun(b.sections[ofSpans], dict, onRuns), d.eachProfile(b.sections[ofProfiles], onProfile), d.eachDigest(b.sections[ofDigests]))
+		err := errors.Join(d.eachRun(b.sections[ofSpans], dict, onRuns), eachProfile(b.sections[ofProfiles], onProfile), d.eachDigest(b.sections[ofDigests]))
 		if err != nil {
 			return err
 		}
@@ -92,10 +90,6 @@ func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error 
 			if len(records) < runPrefix || len(records) < runPrefix+columnBytes*int(records[runPrefix-1]) {
 				return errBadRecord
 			}
-			if d.Omit != nil && d.Omit(partitionOf(data[:keyBytes]), RunLabel(span.TraceID(data), records)) {
-				data = rest
-				continue
-			}
 			if d.runs, data = append(d.runs, Run{span.TraceID(data), int64(load(records)), records}), rest; len(d.runs) == most {
 				onRuns(dict, d.runs)
 				d.runs = d.runs[:0]
@@ -108,13 +102,8 @@ func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error 
 	return nil
 }
 
-func (d *Decoder) eachProfile(sections [][]byte, onProfile ProfileFunc) error {
-	return eachBody(sections, func(key, body []byte) {
-		identity, end := load(key[8:]), int64(load(body))
-		if d.Omit == nil || !d.Omit(partitionOf(key[:8]), ProfileLabel(identity, end)) {
-			onProfile(identity, end, body[8:])
-		}
-	})
+func eachProfile(sections [][]byte, onProfile ProfileFunc) error {
+	return eachBody(sections, func(key, body []byte) { onProfile(load(key[8:]), int64(load(body)), body[8:]) })
 }
 
 // eachBody passes on the key and the body of each item.

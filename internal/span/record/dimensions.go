@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -87,26 +88,25 @@ const choiceRowText = choiceSame
 
 // fixRow reworks a span's words so that each one with a needed use has a text for the row to read.
 func (e *Encoder) fixRow(s *shapedSpan, needed word) {
-	b, first := e.batch, len(e.batch.attrs)
-	add := func(w word) { b.attrs, e.words = append(b.attrs, uint32(len(e.words))), append(e.words, w) }
-	for _, t := range b.attrs[s.attrs.from:s.attrs.to] {
-		w := e.words[t]
+	b, first := e.batch, len(e.words)
+	e.words = slices.Grow(e.words, 2*s.words.len())
+	for _, w := range e.words[s.words.from:s.words.to] {
 		if w&isUncoded == 0 || w&needed == 0 {
-			b.attrs = append(b.attrs, t)
+			e.words = append(e.words, w)
 			continue
 		}
-		a, facts := b.read(&b.texts[t]), w.facts()
-		id, inline := b.texts[t].ident, w|choiceLong<<choiceShift
+		i := e.uncoded[w.code()]
+		a, facts := b.read(&b.attrs[i]), w.facts()
+		id, inline := b.attrs[i].ident, w|choiceLong<<choiceShift
 		switch {
 		case !b.role(a).needsWhole(a):
 			inline = inline&^(3<<choiceShift) | choiceRowText<<choiceShift
-			add(w &^ allUses)
-			e.content = b.appendRowText(e.content[:0], a)
+			e.words, e.content = append(e.words, w&^allUses), b.appendRowText(e.content[:0], a)
 			id = identOf(e.content)
 		case w.choice() == choiceDigest:
 			e.content = b.appendPair(e.content[:0], a, false)
 		default: // the policy keeps it, and will give it a code if it comes again
-			add(w)
+			e.words = append(e.words, w)
 			continue
 		}
 		// What rows need gets codes, but leaves half of a service's quota to other values.
@@ -116,7 +116,7 @@ func (e *Encoder) fixRow(s *shapedSpan, needed word) {
 		if w == 0 {
 			w = inline
 		}
-		add(w)
+		e.words = append(e.words, w)
 	}
-	s.attrs = between(first, len(b.attrs))
+	s.words = between(first, len(e.words))
 }

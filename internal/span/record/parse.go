@@ -3,14 +3,12 @@ package record
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -50,50 +48,12 @@ const keyServiceName = "service.name"
 //
 // The batch has no credentials that package redact knows. It leaves the request as it is: see Batch.Request.
 func (p *Parser) Traces(request []byte) (*Batch, error) {
-	return p.encoded(request, screenDistinct, func(*Batch) error { return nil })
-}
-
-// Encoded is Traces followed by encode, which must be an Encoder's Encode. It is quicker than the two calls,
-// as it need not look for credentials in the attributes and names that the encoder's dictionary has.
-func (p *Parser) Encoded(request []byte, encode func(*Batch) error) (*Batch, error) {
-	return p.encoded(request, screenLater, encode)
-}
-
-// screening is how a walk looks for credentials.
-type screening uint8
-
-const (
-	screenLater    screening = iota // it leaves the attributes and names of spans to the encoder
-	screenDistinct                  // it skips an attribute that it has seen, so it can only tell whether there is any
-	screenEach                      // it finds every one
-	screenNone                      // they have been taken out
-)
-
-// encoded tries a quick screening first, since few requests have a credential.
-func (p *Parser) encoded(request []byte, quick screening, encode func(*Batch) error) (b *Batch, err error) {
-	for _, how := range [...]screening{quick, screenEach} {
-		if b, err = p.traces(request, how); err == nil {
-			if err = encode(b); err == nil && !b.unscreened {
-				return b, nil
-			}
-			b.Release()
-		}
-		if err != nil && !errors.Is(err, errNeedsCare) {
-			break
-		}
-	}
-	return nil, err
-}
-
-func (p *Parser) traces(request []byte, how screening) (*Batch, error) {
-	w := p.walk(request, how)
-	if len(w.edits) > 0 && how != screenEach {
-		w.fail("%w", errNeedsCare)
-	}
-	if w.err == nil && len(w.edits) > 0 {
+	clean := cleanTextsPool.Get()
+	w := p.walk(request, clean)
+	if cleanTextsPool.Put(clean); w.err == nil && len(w.edits) > 0 {
 		request = w.edited()
 		w.Release()
-		w = p.walk(request, screenNone)
+		w = p.walk(request, nil)
 		w.rewritten = true
 	}
 	if err := w.err; err != nil {
@@ -109,17 +69,11 @@ func (p *Parser) traces(request []byte, how screening) (*Batch, error) {
 	return w.Batch, nil
 }
 
-// walk reads a request into a new batch.
-func (p *Parser) walk(request []byte, how screening) walk {
-	w := walk{Batch: batches.Get(), Parser: p, quick: how < screenEach}
-	if how != screenNone {
-		w.clean = cleanTextsPool.Get()
-		defer cleanTextsPool.Put(w.clean)
-	}
-	w.buf, w.Batch.roles, w.Batch.added, w.attrTable, w.unscreened = request, p.roles, p.added, attrTables.Get(), how == screenLater
-	usual := min(len(request), 512<<10) // the pools are emptied often, and to grow in many steps is slow
-	w.spans, w.names = reuse.Reserve(w.spans, usual/640), reuse.Reserve(w.names, usual/640)
-	if w.reset(usual, how == screenEach); len(request) > math.MaxInt32 {
+// walk reads a request into a new batch. It looks for credentials unless clean is nil.
+func (p *Parser) walk(request []byte, clean *cleanTexts) walk {
+	w := walk{Batch: batches.Get(), Parser: p, clean: clean}
+	w.buf, w.Batch.roles, w.Batch.added, w.pooled = request, p.roles, p.added, textLists.Get()
+	if w.attrs = *w.pooled; len(request) > math.MaxInt32 {
 		w.fail("%w: the request is over 2 GiB", ErrLimit)
 	}
 	for pos, end := 0, len(request); pos < end && w.err == nil; {
@@ -128,10 +82,8 @@ func (p *Parser) walk(request []byte, how screening) walk {
 			w.resourceSpans(from, pos)
 		}
 	}
-	hashShort(w.buf, w.others)
-	w.screenAttributes(w.others)
 	if w.lacksIDs { // dropped values are about to be hashed; otherwise nothing reads them
-		for _, x := range w.droppedPairs {
+		for _, x := range w.unscreened {
 			w.screenAttribute(int(x.from), int(x.to))
 		}
 	}
@@ -143,40 +95,32 @@ func (p *Parser) walk(request []byte, how screening) walk {
 type walk struct {
 	*Batch
 	*Parser
-	scoped       []text // the present scope's attributes and name
-	scopeBytes   int    // so far, for MaxScopeBytes
-	madeAttrs    int    // how many of attrs stand for other parts of spans, and so count for no limit
-	quick        bool   // it may give up with errNeedsCare
-	lacksIDs     bool   // some span does
-	clean        *cleanTexts
-	edits        []edit
-	droppedPairs []extent // KeyValues whose keys are dropped
+	scoped     []text // its attributes and its name
+	scopeBytes int    // so far, for MaxScopeBytes
+	madeAttrs  int    // how many of attrs stand for other parts of spans, and so count for no limit
+	lacksIDs   bool   // some span does
+	clean      *cleanTexts
+	edits      []edit
+	unscreened []extent // KeyValues whose keys are dropped
 
 	// Of the present span.
-	owner      uint32 // its number
 	eventNames [MaxEventNames]extent
 	events     int
 	exception  extent
 }
 
-// mark is how much a walk has added to its batch.
-type mark struct{ spans, attrs, texts, made int }
-
-func (w *walk) mark() mark {
-	w.dedupe()
-	return mark{len(w.spans), len(w.attrs), len(w.texts), w.madeAttrs}
-}
-
-// undo removes all that follows a mark.
-func (w *walk) undo(m mark) {
-	w.forget()
-	w.infos = w.infos[:min(len(w.infos), m.texts)]
-	w.spans, w.names, w.attrs, w.texts, w.madeAttrs = w.spans[:m.spans], w.names[:m.spans], w.attrs[:m.attrs], w.texts[:m.texts], m.made
+// undo removes the spans and attributes that follow so many.
+func (w *walk) undo(spans, attrs int) {
+	for _, t := range w.attrs[attrs:] {
+		if t.note() >= ofScope {
+			w.madeAttrs--
+		}
+	}
+	w.spans, w.names, w.attrs = w.spans[:spans], w.names[:spans], w.attrs[:attrs]
 }
 
 func (w *walk) resourceSpans(start, end int) {
-	before := w.mark()
-	w.forget()
+	spans, attrs := len(w.spans), len(w.attrs)
 	scopes := fieldOldScopeSpans
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
@@ -187,34 +131,28 @@ func (w *walk) resourceSpans(start, end int) {
 			scopes = num
 		}
 	}
-	w.screenAttributes(w.waiting)
-	service := w.takeService()
-	g := group{serviceHash: xxh3.Hash(w.bytes(service)), service: service, attrs: w.endAttributes(before.attrs)}
-	texts := w.mark().texts
-	w.forget()
+	w.screenAttributes(w.attrs[attrs:])
+	service := w.takeService(attrs)
+	g := group{serviceHash: xxh3.Hash(w.bytes(service)), service: service, attrs: w.endAttributes(attrs)}
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
-		first := w.mark()
+		first, firstAttr := len(w.spans), len(w.attrs)
 		if num, from, pos = w.next(msgResourceSpans, pos, end); num == scopes {
-			if w.scopeSpans(from, pos); len(w.spans) > first.spans {
-				w.scopes = append(w.scopes, scopeOf{between(start, end), between(from, pos), between(first.spans, len(w.spans))})
+			if w.scopeSpans(from, pos); len(w.spans) > first {
+				w.scopes = append(w.scopes, scopeOf{between(start, end), between(from, pos), between(first, len(w.spans))})
 			}
 		} else if num == fieldOldScopeSpans { // a second copy, for old receivers
-			w.forget() // or texts that stay would name its spans
 			w.scopeSpans(from, pos)
-			for _, t := range w.texts[first.texts:] {
+			for _, t := range w.attrs[firstAttr:] {
 				w.read(&t)
 			}
-			if w.unscreened && len(w.spans) > first.spans { // the encoder will not see them
-				w.fail("%w", errNeedsCare)
-			}
-			w.undo(first)
+			w.undo(first, firstAttr)
 		}
 	}
-	if g.spans, g.texts = between(before.spans, len(w.spans)), between(texts, len(w.texts)); g.spans.len() > 0 {
+	if g.spans = between(spans, len(w.spans)); g.spans.len() > 0 {
 		w.groups = append(w.groups, g)
 	} else {
-		w.undo(before)
+		w.undo(spans, attrs)
 	}
 }
 
@@ -234,40 +172,35 @@ func (w *walk) resource(pos, end int) {
 	}
 }
 
-// takeService removes service.name from the attributes that wait, and returns its value.
-func (w *walk) takeService() (service extent) {
+// takeService removes service.name from the attributes from first on, and returns its value.
+func (w *walk) takeService(first int) (service extent) {
 	if w.err != nil {
 		return service
 	}
-	kept := w.waiting[:0]
-	for _, t := range w.waiting {
+	kept := w.attrs[:first]
+	for _, t := range w.attrs[first:] {
 		if a := w.read(&t); string(w.key(a)) != keyServiceName {
 			kept = append(kept, t)
 		} else if a.typ == span.TypeString && service.len() == 0 {
 			service = a.value
 		}
 	}
-	w.waiting = kept
+	w.attrs = kept
 	return service
 }
 
 func (w *walk) scopeSpans(start, end int) {
 	var name extent
-	before, scopeEnd := w.mark(), end
 	w.scoped = w.scoped[:0]
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 1 {
-			if w.scope(&name, from, pos); w.quick { // to look for a second part would take a pass over all the spans
-				scopeEnd = pos
-				break
-			}
+			w.scope(&name, from, pos)
 		}
 	}
 	if name = w.made(madeScope, name); name.len() > 0 {
-		w.scoped = w.appendText(w.scoped, name, madeScope, 0)
+		w.scoped = append(w.scoped, w.text(name, madeScope))
 	}
-	hashShort(w.buf, w.scoped)
 	size := 0
 	for i := range w.scoped {
 		size += w.scoped[i].extent().len()
@@ -279,15 +212,6 @@ func (w *walk) scopeSpans(start, end int) {
 			if w.scopeBytes += size; w.scopeBytes > MaxScopeBytes {
 				w.fail("%w: the scopes' names and attributes, counted once for each span, are over %d MiB; send smaller batches", ErrLimit, MaxScopeBytes>>20)
 			}
-		} else if num == 1 && pos > scopeEnd {
-			w.fail("%w", errNeedsCare)
-		}
-	}
-	w.dedupe()
-	if hashShort(w.buf, w.names[before.spans:]); !w.unscreened {
-		w.screenAttributes(w.texts[before.texts:])
-		for i := before.spans; i < len(w.names); i++ {
-			w.screenText(w.names[i].extent(), w.names[i].ident)
 		}
 	}
 }
@@ -301,9 +225,9 @@ func (w *walk) scope(name *extent, pos, end int) {
 			*name = between(from, pos)
 			w.screenMessage(*name)
 		case 3:
-			w.noteOther(from, pos)
+			w.screenAttribute(from, pos)
 			if a := new(attr); w.keyValue(a, field, from, pos, 0) && len(w.scoped) < span.MaxScopeAttrs && pos-from <= maxTextBytes {
-				w.scoped = w.appendText(w.scoped, between(from, pos), a.note+ofScope, 0)
+				w.scoped = append(w.scoped, w.text(between(from, pos), a.note+ofScope))
 			}
 		}
 	}
@@ -314,14 +238,12 @@ func (w *walk) span(pos, end int) {
 		w.fail("%w: the request has over %d spans; send smaller batches", ErrLimit, MaxSpans)
 		return
 	}
-	w.spans, w.owner = reuse.Reserve(w.spans, 1)[:len(w.spans)+1], uint32(len(w.spans))
-	s, first := &w.spans[w.owner], w.count()
-	*s = parsedSpan{} // in place, as a copy of a new value would wait for its stores
-	s.raw = between(pos, end)
+	w.spans = append(w.spans, parsedSpan{raw: between(pos, end)})
+	s, first := &w.spans[len(w.spans)-1], len(w.attrs)
 	w.events, w.exception = 0, extent{}
 	var name, message, state extent
 	var hasLinks bool
-	for pos = w.usualStart(s, &name, pos, end); pos < end && w.err == nil; {
+	for pos < end && w.err == nil {
 		if pos = w.usualFields(s, &name, pos, end); pos == end {
 			break
 		}
@@ -360,8 +282,8 @@ func (w *walk) span(pos, end int) {
 	if hasLinks && s.kind == span.KindServer && w.linksInTrace(s) {
 		s.flags |= span.LinksInTrace
 	}
-	w.repeat(w.scoped, w.owner)
-	w.madeAttrs += len(w.scoped)
+	w.screenAttributes(w.attrs[first:])
+	w.attrs, w.madeAttrs = append(w.attrs, w.scoped...), w.madeAttrs+len(w.scoped)
 	if message.len()|w.events|w.exception.len() > 0 {
 		w.addMade(madeStatus, w.made(madeStatus, message))
 		for _, name := range w.eventNames[:w.events] {
@@ -375,10 +297,62 @@ func (w *walk) span(pos, end int) {
 		w.addMade(madeThreshold, w.made(madeThreshold, between(int(state.from)+from, int(state.from)+to)))
 	}
 	w.lacksIDs = w.lacksIDs || s.lacksIDs()
-	if s.attrs, w.names = w.endAttributes(first), w.appendText(w.names, name, plain, 0); len(w.waiting) >= dedupeAtOnce {
-		if w.dedupe(); w.unscreened { // the encoder will need them, and their bytes are now in the nearest cache
-			w.describe()
+	s.attrs, w.names = w.endAttributes(first), append(w.names, w.text(name, plain))
+	w.screenText(name, w.names[len(w.names)-1].ident)
+}
+
+// usualFields reads a span's fields from pos on, for as long as they have the
+// usual sizes, and returns where it stopped.
+func (w *walk) usualFields(s *parsedSpan, name *extent, pos, end int) int {
+	for {
+		if pos+2 > end || pos+18 > len(w.buf) {
+			return pos
 		}
+		f, next := (*[18]byte)(w.buf[pos:]), pos
+		switch size := int(f[1]); f[0] >> 3 {
+		case 1:
+			if f[0] == 1<<3|2 && size == 16 && pos+18 <= end {
+				s.trace, next = span.TraceID(f[2:]), pos+18
+			}
+		case 2:
+			if f[0] == 2<<3|2 && size == 8 && pos+10 <= end {
+				s.id, next = binary.BigEndian.Uint64(f[2:]), pos+10
+			}
+		case 4:
+			if f[0] == 4<<3|2 && size == 8 && pos+10 <= end {
+				s.parent, next = binary.BigEndian.Uint64(f[2:]), pos+10
+			}
+		case 5:
+			if f[0] == 5<<3|2 && size < 0x80 && pos+2+size <= end {
+				*name, next = between(pos+2, pos+2+size), pos+2+size
+			}
+		case 6:
+			if f[0] == 6<<3 && size <= int(span.KindConsumer) {
+				s.kind, next = span.Kind(size), pos+2
+			}
+		case 7:
+			if f[0] == 7<<3|1 && pos+9 <= end {
+				s.start, next = load(f[1:]), pos+9
+			}
+		case 8:
+			if f[0] == 8<<3|1 && pos+9 <= end {
+				s.end, next = load(f[1:]), pos+9
+			}
+		case 9:
+			next = w.attributes(spanAttributeTag, pos, end)
+		case 15:
+			if f[0] == 15<<3|2 && size == 0 { // an empty status
+				next = pos + 2
+			}
+		case 16:
+			if f[0] == 16<<3|5 && size == 1 && pos+6 <= end {
+				s.flags, next = parentFlags(binary.LittleEndian.Uint32(f[2:])), pos+6
+			}
+		}
+		if next == pos {
+			return pos
+		}
+		pos = next
 	}
 }
 
@@ -399,9 +373,9 @@ func (w *walk) status(s *parsedSpan, message *extent, pos, end int) {
 	}
 }
 
-func (w *walk) event(start, end int) {
-	var name extent
-	for pos := start; pos < end && w.err == nil; {
+func (w *walk) event(pos, end int) {
+	var name, exception extent
+	for pos < end && w.err == nil {
 		var num, from int
 		field := pos
 		switch num, from, pos = w.next(msgEvent, pos, end); num {
@@ -409,40 +383,20 @@ func (w *walk) event(start, end int) {
 			name = between(from, pos)
 			w.screenMessage(name)
 		case 3:
-			w.other(field, from, pos)
+			var a attr
+			w.screenAttribute(from, pos)
+			if w.keyValue(&a, field, from, pos, 0) && exception.len() == 0 && a.typ == span.TypeString && string(w.key(&a)) == span.KeyExceptionType {
+				exception = a.value
+			}
 		}
 	}
-	if string(w.bytes(name)) == "exception" {
-		w.findException(start, end)
+	if exception.len() > 0 && string(w.bytes(name)) == "exception" {
+		w.exception = w.made(madeException, exception)
 	}
-	w.contents.Partial = w.contents.Partial || w.events == MaxEventNames
 	same := func(other extent) bool { return bytes.Equal(w.bytes(name), w.bytes(other)) }
 	if name = w.made(madeEvent, name); name.len() > 0 && w.events < MaxEventNames && !slices.ContainsFunc(w.eventNames[:w.events], same) {
 		w.eventNames[w.events] = name
 		w.events++
-	}
-}
-
-// other takes a KeyValue of an event or a link. It reads only one in which Scrub may have to blank something.
-func (w *walk) other(field, from, to int) {
-	if w.noteOther(from, to); w.dropLengths != 0 || to-from >= minTooDeep {
-		w.keyValue(new(attr), field, from, to, 0)
-	}
-}
-
-// findException takes the first type that an event of an exception has.
-func (w *walk) findException(pos, end int) {
-	reader := walk{Batch: w.Batch, Parser: new(Parser)} // which notes no dropped key again
-	for pos < end && w.err == nil && !w.drops(madeKeys[madeException]) {
-		var num, from int
-		var a attr
-		if num, from, pos = w.next(msgEvent, pos, end); num != 3 {
-			continue
-		}
-		if reader.keyValue(&a, from, from, pos, 0); a.typ == span.TypeString && a.value.len() > 0 && string(w.key(&a)) == span.KeyExceptionType {
-			w.exception = a.value
-			return
-		}
 	}
 }
 
@@ -455,7 +409,8 @@ func (w *walk) check(m *message, attrs, pos, end int) {
 		switch num, from, pos = w.next(m, pos, end); {
 		case w.err != nil:
 		case num == attrs:
-			w.other(field, from, pos)
+			w.screenAttribute(from, pos)
+			w.keyValue(new(attr), field, from, pos, 0)
 		case m == msgLink && num == 1:
 			w.traceID(from, pos)
 		case m == msgLink && num == 2:

@@ -28,16 +28,16 @@ func (e *Encoder) findResource() {
 func (e *Encoder) resourceWord() word {
 	b := e.batch
 	id, attrs := ident{hash: uint64(kindResource)}, b.attrs[e.group.attrs.from:e.group.attrs.to]
-	for _, t := range attrs {
-		id = ident{combine(id.hash, b.texts[t].hash), combine(id.check, b.texts[t].check)}
+	for i := range attrs {
+		id = ident{combine(id.hash, attrs[i].hash), combine(id.check, attrs[i].check)}
 	}
 	if w := e.find(id); w != 0 {
 		return w
 	}
 	whole := e.service.resourceQuota > 0
-	e.distinct = b.appendDistinct(e.distinct[:0], attrs)
+	e.distinct = appendDistinct(e.distinct[:0], attrs, b, attrs)
 	for _, t := range e.distinct {
-		e.policy.judge(e.keyState(b.read(&b.texts[t])), b.texts[t].hash, 0, 0)
+		e.policy.judge(e.keyState(b.read(&t)), t.hash, 0, 0)
 	}
 	if e.setResource(whole, MaxResourceBytes); whole {
 		e.service.resourceQuota -= len(e.content) + entryOverhead
@@ -68,7 +68,7 @@ func (e *Encoder) setResource(whole bool, limit int) {
 		return true
 	}
 	for _, t := range e.distinct {
-		a := b.read(&b.texts[t])
+		a := b.read(&t)
 		switch r := b.role(a); {
 		case r.needsWhole(a):
 			unknownRow = !put(func(dst []byte) []byte { return b.appendPair(dst, a, false) }) || unknownRow
@@ -81,7 +81,7 @@ func (e *Encoder) setResource(whole bool, limit int) {
 	}
 	e.resourceRow = xxh3.Hash(e.content) + one(unknownRow)
 	for _, t := range e.distinct {
-		a := b.read(&b.texts[t])
+		a := b.read(&t)
 		if b.role(a).needsWhole(a) {
 			continue
 		}

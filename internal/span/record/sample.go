@@ -22,12 +22,11 @@ type Sample struct {
 // sampled is a span that stands for its batch, and its operation as the dictionary has it.
 type sampled struct {
 	at uint32
-	op extent // in Batch.sampledOps
+	op []byte
 }
 
 // spread returns the places of the samples among n things, from the first to the last.
-func spread(n int) []int {
-	places := make([]int, 0, samples)
+func spread(n int) (places []int) {
 	for i, most := 0, min(n, samples); i < most; i++ {
 		places = append(places, i*(n-1)/max(most-1, 1))
 	}
@@ -41,16 +40,14 @@ func (b *Batch) keepSamples() {
 		for b.groups[g].spans.to <= uint32(at) {
 			g++
 		}
-		start := len(b.sampledOps)
-		b.sampledOps = b.appendOp(b.sampledOps, b.appendService(make([]byte, 0, 64), &b.groups[g]), uint32(at))
-		b.sampled = append(b.sampled, sampled{uint32(at), between(start, len(b.sampledOps))})
+		b.sampled = append(b.sampled, sampled{uint32(at), b.appendOp(nil, b.appendService(nil, &b.groups[g]), uint32(at))})
 	}
 }
 
 // Samples returns a few of the batch's spans, which are the same each time that a request is sent.
 func (b *Batch) Samples() (list []Sample) {
 	for _, k := range b.sampled {
-		p, op := &b.spans[k.at], readOp(b.sampledOps[k.op.from:k.op.to])
+		p, op := &b.spans[k.at], readOp(k.op)
 		s := span.Skeleton{ID: p.id, Start: int64(p.start), End: int64(p.end), Op: op.Hash, Service: op.ServiceHash, Kind: op.Kind, Status: p.status}
 		sample := Sample{partitionOf(p.trace[:]), s.End, []span.Fingerprint{s.Fingerprint(p.trace, p.content)}}
 		if s.LacksIDs(p.trace) {

@@ -22,8 +22,6 @@ func Text(s string) string {
 	f := finder{s: s}
 	if has&hasEquals != 0 {
 		f.parameters()
-	}
-	if has&hasEscapedEquals != 0 {
 		f.escapedParameters()
 	}
 	if has&hasColon != 0 {
@@ -35,10 +33,8 @@ func Text(s string) string {
 	if has&hasSpace != 0 {
 		f.bearerTokens()
 		f.basicLogins()
-		f.sqlPasswords()
-	}
-	if has&hasDashes != 0 {
 		f.flags()
+		f.sqlPasswords()
 		f.privateKeys()
 	}
 	if has&hasJ != 0 {
@@ -50,9 +46,9 @@ func Text(s string) string {
 	return f.result()
 }
 
-// Each kind of credential that Text finds comes with one of the Marks.
+// Each kind of credential comes with one of these marks.
 const (
-	Marks = "=:@ J<"
+	marks = "=:@ J<"
 
 	hasEquals = 1 << (iota - 1)
 	hasColon
@@ -60,44 +56,22 @@ const (
 	hasSpace
 	hasJ
 	hasLess
-
-	// In a short text, these go with hasSpace and hasEquals.
-	hasDashes
-	hasEscapedEquals
 )
 
-const shortText = 64
-
 var markBits = func() (bits [256]uint8) {
-	for i := range len(Marks) {
-		bits[Marks[i]] = 1 << i
+	for i := range len(marks) {
+		bits[marks[i]] = 1 << i
 	}
-	bits[' '] |= hasDashes
-	bits['='] |= hasEscapedEquals
 	return bits
 }()
 
 // marksIn returns a bit for each of the marks that s may have. Most texts are ids, which have none.
 func marksIn(s string) (has uint8) {
-	if len(s) > shortText && canScan {
-		_, _, has = scan(s, markHalves, false)
-		if has&hasCapitals != 0 {
-			has |= hasSpace
-		}
-		return has | hasColon
+	if len(s) > 64 { // the searches themselves are quicker then
+		return 1<<len(marks) - 1
 	}
-	if len(s) > shortText { // the searches themselves are quicker then
-		return ^has
-	}
-	if len(s) < 8 {
-		for i := range len(s) {
-			has |= markBits[s[i]]
-		}
-		return has
-	}
-	for at := 0; at < len(s); at += 8 {
-		b := s[min(at, len(s)-8):][:8]
-		has |= markBits[b[0]] | markBits[b[1]] | markBits[b[2]] | markBits[b[3]] | markBits[b[4]] | markBits[b[5]] | markBits[b[6]] | markBits[b[7]]
+	for i := range len(s) {
+		has |= markBits[s[i]]
 	}
 	return has
 }
@@ -283,21 +257,12 @@ func (f *finder) escapedParameters() {
 
 // afterColons finds the login in a URL, a value in JSON, and a header in text.
 func (f *finder) afterColons() {
-	if len(f.s) > shortText && canScan {
-		f.likelyColons()
-		return
-	}
 	for at := range f.each(":") {
-		f.afterColon(at)
-	}
-}
-
-func (f *finder) afterColon(at int) {
-	if strings.HasPrefix(f.s[at:], "://") {
-		f.login(at)
-	} else if end := f.nameEnd(at); secretEndings.mayMatch(f.s[:end]) && colonGrams.match(f.s[end-3:]) &&
-		(secretEndings.match(f.s[:end]) || endsWith(f.s[:end], "pwd")) {
-		f.header(at)
+		if strings.HasPrefix(f.s[at:], "://") {
+			f.login(at)
+		} else if secretEndings.mayMatch(f.s[:f.nameEnd(at)]) { // a payload in JSON has hundreds of colons
+			f.header(at)
+		}
 	}
 }
 

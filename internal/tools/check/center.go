@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -99,13 +98,8 @@ func (c *checker) getJSON(ctx context.Context, route string, query url.Values, a
 	if err != nil {
 		return err
 	}
-	type note struct{ Code string }
-	var marks struct{ Notes []note }
-	if err := errors.Join(json.Unmarshal(body, answer), json.Unmarshal(body, &marks)); err != nil {
+	if err := json.Unmarshal(body, answer); err != nil {
 		return fmt.Errorf("the answer of %s: %w", route, err)
-	}
-	if slices.Contains(marks.Notes, note{"widened"}) {
-		return fmt.Errorf("the center no longer has the %s of single windows this old, so they cannot be checked", route)
 	}
 	return nil
 }

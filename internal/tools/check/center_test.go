@@ -39,8 +39,7 @@ type naiveCenter struct {
 	versions     [2]string           // of every span, in queries and in exports
 	unknown      bool                // it says that it does not know all dimensions
 	edges        []joinedEdge
-	notes        []map[string]string // of the profiles
-	joiningFor   int                 // answers in which no call is joined yet
+	joiningFor   int // answers in which no call is joined yet
 }
 
 type joinedEdge struct {
@@ -76,7 +75,7 @@ func (c *naiveCenter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 				totals[p.Service] = profileTotal{p.Service, "cpu", t.Samples + p.Samples, t.Nanos + p.Nanos}
 			}
 		}
-		_ = json.NewEncoder(w).Encode(map[string]any{"profiles": slices.Collect(maps.Values(totals)), "notes": c.notes})
+		_ = json.NewEncoder(w).Encode(map[string]any{"profiles": slices.Collect(maps.Values(totals))})
 	case "/tracefold/v1/operations":
 		_ = json.NewEncoder(w).Encode(map[string]any{"operations": c.operations(from, to)})
 	case "/tracefold/v1/profile":

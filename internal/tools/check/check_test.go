@@ -197,10 +197,10 @@ func TestVerdicts(t *testing.T) {
 		{"a bad clock counted in two windows", func(s *scene) { s.sendBadClock(); s.spans = append(s.spans, odd(59), odd(60)) }, []string{Counts}, "bad clock"},
 
 		{"names folded and flagged", func(s *scene) { s.fold(true) }, nil, "coarsened"},
-		{"names folded, and flagged only for shared values", func(s *scene) {
+		{"names folded, and flagged only for traits", func(s *scene) {
 			s.fold(true)
 			for _, w := range s.windows {
-				w.Flagged[0].GaveUp = []string{lostShared}
+				w.Flagged[0].GaveUp = []string{lostTraits}
 			}
 		}, counts, "(other)"},
 		{"names folded without a flag", func(s *scene) { s.fold(false) }, counts, "(other)"},
@@ -233,14 +233,6 @@ func TestVerdicts(t *testing.T) {
 				t.Errorf("want %q to fail and a mention of %q, but got:\n%v", c.fails, c.says, result)
 			}
 		})
-	}
-}
-
-func TestACompactedWindowGivesNoVerdict(t *testing.T) {
-	s := newScene()
-	s.notes = []map[string]string{{"code": "widened"}}
-	if _, err := s.run(t); err == nil || !strings.Contains(err.Error(), "cannot be checked") {
-		t.Errorf("got %v", err)
 	}
 }
 

@@ -45,7 +45,6 @@ func (l Layout) Nodes() []config.Node {
 	}
 	center := common
 	center.Role, center.RetainModels, center.RetainSums = pki.Center, s.RetainModels, s.RetainSums
-	center.Bucket = s.Bucket
 	for _, r := range l.Regions {
 		center.Regions = append(center.Regions, r.Name)
 	}
@@ -92,7 +91,7 @@ func group(template config.Node, prefix string, hosts []Host) (nodes []config.No
 		} else {
 			n.Link = h.Link
 		}
-		if n.TLS.Serve || !config.Loopback(n.HTTP) {
+		if !config.Loopback(n.HTTP) {
 			n.TokenFile, n.MonitorTokenFile = "token", "monitor.token"
 		}
 		nodes = append(nodes, n)

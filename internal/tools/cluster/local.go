@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"tracefold/internal/node/config"
-	"tracefold/internal/node/pki"
 )
 
 // portsFile keeps a local cluster's ports, which its data depends on.
@@ -26,12 +24,6 @@ type Local struct {
 	Regions, Edges, Centers int
 	Delay                   time.Duration // of each link, each way
 	Settings                config.Node
-
-	// UsualPorts puts the first center and the first edge on the ports that they have on real hosts, where those
-	// are free. SDKs send to them by default.
-	UsualPorts bool
-	// CenterDiskBytes, if set, is the centers' disk budget in place of the one in Settings.
-	CenterDiskBytes config.Bytes
 }
 
 // ports is the addresses of a local cluster.
@@ -53,10 +45,7 @@ func (l Local) prepare(ctx context.Context, claims *Claims) ([]Process, error) {
 	l.Settings.DataDir = "data"
 	nodes := Layout{p.Regions, p.Centers, l.Settings}.Nodes()
 	var list []Process
-	for i, n := range nodes {
-		if n.Role == pki.Center {
-			nodes[i].DiskBytes = cmp.Or(l.CenterDiskBytes, n.DiskBytes)
-		}
+	for _, n := range nodes {
 		home := filepath.Join(l.Dir, n.Name)
 		list = append(list, Process{
 			Name: n.Name, Role: n.Role, Region: n.Region, DataDir: filepath.Join(home, n.DataDir),
@@ -123,14 +112,6 @@ func (l Local) choosePorts(claims *Claims) (p ports, err error) {
 			r.Centers = append(r.Centers, free())
 		}
 		p.Regions, p.Controls = append(p.Regions, r), append(p.Controls, free())
-	}
-	if l.UsualPorts {
-		edge := &p.Regions[0].Edges[0]
-		for port, addr := range map[int]*string{7400: &p.Centers[0].HTTP, 4317: &edge.OTLPGRPC, 4318: &edge.HTTP} {
-			if ln, err := listen(port); err == nil && ln.Close() == nil {
-				*addr = ln.Addr().String()
-			}
-		}
 	}
 	return p, err
 }

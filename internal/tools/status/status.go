@@ -91,16 +91,11 @@ func printWindows(w io.Writer, windows []query.Window) {
 			latest = win
 		}
 	}
-	// A new region has no first window yet, so the center calls the whole hour pending.
-	if counts["pending"] == len(windows) {
-		line(w, "windows", "none delivered in the last hour")
-		return
-	}
 	var parts []string
 	for _, state := range slices.Sorted(maps.Keys(counts)) {
 		parts = append(parts, fmt.Sprint(counts[state], " ", state))
 	}
-	line(w, "windows", "%s in the last hour", strings.Join(parts, ", "))
+	line(w, "windows", "%s in the last hour", cmp.Or(strings.Join(parts, ", "), "none"))
 	if latest.AppliedAt != nil {
 		line(w, "latest", "ended %s ago, with %s spans in %s", since(latest.End), humanize.Comma(int64(latest.Spans)), size(latest.ModelBytes))
 	}

@@ -16,15 +16,14 @@ export const ProfilePage = () => (
 
 function Profiles({ c }: { c: Comparison }) {
   const [version, other, type, find] = [param("version"), param("base_version"), param("type"), param("find")];
-  const answer = useApi("profile", { ...compared(c), version, base_version: other, type });
-  const operation = answer.data?.operation ?? "";
-  const download = encode({ ...within(c, c.focus), operation, role: "", where: "", version, type });
-  const select = (name: string, label: string, none: string, values = answer.data?.versions ?? []) => (
+  const answer = useApi("profile", { ...compared(c), operation: "", version, base_version: other, type });
+  const download = encode({ ...within(c, c.focus), operation: "", role: "", where: "", version, type });
+  const versions = (name: string, label: string, none: string) => (
     <label>
       {label}{" "}
       <select name={name} value={param(name)} onChange={(e) => go(here({ [name]: e.currentTarget.value }))}>
         <option value="">{none}</option>
-        {[...new Set([...values, param(name)])].filter(Boolean).map((v) => (
+        {[...new Set([...(answer.data?.versions ?? []), param(name)])].filter(Boolean).map((v) => (
           <option value={v}>{v}</option>
         ))}
       </select>
@@ -37,9 +36,8 @@ function Profiles({ c }: { c: Comparison }) {
           name="type"
           options={{ "": answer.data?.type === "wall" && !type ? "Default" : "CPU", wall: "Wall time" }}
         />
-        {!!answer.data?.operations.length && select("operation", "Operation", "all", answer.data.operations)}
-        {select("version", "Version", "all")}
-        {select("base_version", "against", c.base ? "the same" : "none")}
+        {versions("version", "Version", "all")}
+        {versions("base_version", "against", c.base ? "the same" : "none")}
         <span class="grow" />
         <Filter what="functions" text={find} set={(text) => go(here({ find: text }), true)} />
         <a href={`tracefold/v1/profile${download}`} download="profile.pb.gz">
@@ -49,10 +47,7 @@ function Profiles({ c }: { c: Comparison }) {
       <Await answer={answer}>
         {(p) =>
           p.root.value === 0 ? (
-            <Empty>
-              {p.operation ? "No sample names this operation" : "No such profiles of this service"} in {caption(c)}.{" "}
-              {p.caveats.map((text) => `But ${text}.`)}
-            </Empty>
+            <Empty>No such profiles of this service in {caption(c)}.</Empty>
           ) : (
             <>
               {(c.base ?? other) && !p.root.before && (
@@ -62,7 +57,14 @@ function Profiles({ c }: { c: Comparison }) {
               <Panel
                 id="flame"
                 title="Flame graph"
-                note={[caption(c), lacking(p), usage(p), scope(p), ...p.caveats].filter(Boolean).join(" · ")}
+                note={[
+                  caption(c),
+                  lacking(p),
+                  usage(p),
+                  (param("operation") || param("where")) && "of the whole service",
+                ]
+                  .filter(Boolean)
+                  .join(" · ")}
                 tools={
                   p.root.before > 0 && (
                     <span>
@@ -79,13 +81,6 @@ function Profiles({ c }: { c: Comparison }) {
       </Await>
     </>
   );
-}
-
-/** Says which of the page's filters the profile could not follow. */
-function scope({ operation }: Profile): string {
-  if (operation) return param("where") && "of the whole operation";
-  if (param("operation")) return "of the whole service, as its profiler names no operation (span_name)";
-  return param("where") && "of the whole service";
 }
 
 function usage({ type, root, cores, cores_before }: Profile): string {
@@ -108,11 +103,7 @@ function Functions({ profile, find }: { profile: Profile; find: string }) {
       ),
     };
   return (
-    <Panel
-      id="functions"
-      title="Top functions"
-      note={`Shares of the ${profile.operation ? "operation's" : "whole service's"} time`}
-    >
+    <Panel id="functions" title="Top functions" note="Shares of the whole service's time">
       <Table
         rows={profile.functions.filter((f) => matches(f.name))}
         size={6}

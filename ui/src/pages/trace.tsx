@@ -4,26 +4,14 @@ import type { Detail, Span, Trace } from "../answers";
 import { useApi } from "../api";
 import { clock, dateTime, duration, hue, nanoseconds, percent, plural, seconds, valueText, whole } from "../format";
 import { Fold, toggled, unfolded } from "../parts/fold";
-import { Found } from "../parts/found";
 import { Await, Badge, Name, Notice, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { aboutReal, aboutRegenerated, Origin } from "../parts/tracelist";
 import { about, go, here, link, param, params } from "../url";
 
 export function TracePage() {
-  const answer = useApi("trace", { id: [param("id"), ...params("or")].join() }, true);
-  // An order's id can look like a trace's.
-  const value = { value: param("id") };
-  return (
-    <>
-      {answer.error && param("pasted") && (
-        <Panel id="found" title={`Spans with the value ${param("id")}`} note="No trace was found with this id">
-          <Found search={value} filter={value} opens />
-        </Panel>
-      )}
-      <Await answer={answer}>{(trace) => <Waterfall trace={trace} />}</Await>
-    </>
-  );
+  const answer = useApi("trace", { id: [param("id"), ...params("or")] }, true);
+  return <Await answer={answer}>{(trace) => <Waterfall trace={trace} />}</Await>;
 }
 
 /** All that a span says besides its names. */
@@ -46,8 +34,7 @@ function sought(trace: Trace): (s: Span) => boolean {
     (!operation || s.operation === operation) &&
     (!errors || !!s.failed) &&
     !(s.duration_ns < nanoseconds(least) || s.duration_ns > nanoseconds(most)) &&
-    ((!key && !value) ||
-      detailsOf(s, trace).some(([k, v]) => (!key || k === key) && ((!value && !param("empty")) || v === value)));
+    (!key || detailsOf(s, trace).some(([k, v]) => k === key && ((!value && !param("empty")) || v === value)));
 }
 
 function Waterfall({ trace }: { trace: Trace }) {

@@ -124,9 +124,7 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
   const { timeline, lines, show, scale, ticks, paint } = props;
   const { from, step, steps } = timeline.grid;
   const to = from + step * steps;
-  const days = (to - from) / 86400;
-  const label = (t: number, apart: number) =>
-    dateTime(t).slice(days > 1 ? 5 : 11, days > 20 ? 10 : apart < 60 ? 19 : 16);
+  const label = (t: number, apart: number) => dateTime(t).slice(to - from > 86400 ? 5 : 11, apart < 60 ? 19 : 16);
   const axis = { stroke: ink, grid: gridStroke, ticks: { show: false }, font: "11px system-ui, sans-serif", gap: 4 };
   // A value with a gap on each side has no line, so it needs a dot.
   const alone = (values: Line["values"]) => () =>

@@ -13,8 +13,7 @@ export const marks: Record<Mark, string> = {
   incomplete: "Some spans may be missing.",
   expired: "Older than the center keeps.",
   coarsened: "The model gave up detail to fit its limits.",
-  "sums-only":
-    "Counts and percentiles are kept. Traces are gone, and profiles and attribute values are coarser or gone.",
+  "sums-only": "Counts and percentiles are kept. Traces, attributes and profiles are gone.",
   "bad-clock": "Some spans had impossible times, and count at their arrival.",
   applied: "Delivered and counted.",
 };
@@ -94,22 +93,7 @@ export function Coverage(props: { range: Range; label?: string; quiet?: boolean 
     <>
       {unknown.length > 0 && <Notice level="warn">The center knows no region named {unknown.join(", ")}.</Notice>}
       <Windows {...props} />
-      <Widened {...props} />
     </>
-  );
-}
-
-function Widened({ range, label = "This range" }: Parameters<typeof Coverage>[0]) {
-  const { sums, details } = useWindows(range).data?.widened ?? {};
-  const steps = [
-    sums && `${sums} for counts and percentiles`,
-    details && `${details} for profiles and attribute values`,
-  ];
-  if (!sums && !details) return null;
-  return (
-    <div class="coverage muted">
-      {label} is widened to the steps that are kept at its age: {steps.filter(Boolean).join(", and ")}.
-    </div>
   );
 }
 

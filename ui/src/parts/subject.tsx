@@ -154,8 +154,6 @@ function Baseline({ focus, base, since, change, changes, region }: Comparison) {
       {option("1h", "An hour earlier")}
       {option("1d", "A day earlier")}
       {option("7d", "A week earlier")}
-      {option("28d", "Four weeks earlier")}
-      {option("364d", "A year earlier")}
       {option("none", "Nothing")}
       <RangeForm {...custom} apply={(from, to) => go(here({ vs: `${from}-${to}`, since: "", around: "" }))} />
     </Menu>

@@ -4,7 +4,6 @@ package querytest
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -99,12 +98,12 @@ func (c *Center) deliver(region string, w spool.Window, lost bool) {
 		c.t.Fatal(err)
 	}
 	length := m.Summary().Window
-	if err := c.Ledger.Deliver(context.Background(), region, c.sentWindows(region, w, length, lost)); err != nil {
+	if err := c.Ledger.Deliver(context.Background(), region, c.parcels(region, w, length, lost)); err != nil {
 		c.t.Fatal(err)
 	}
 }
 
-func (c *Center) sentWindows(region string, w spool.Window, length time.Duration, lost bool) (sentWindows []link.SentWindow) {
+func (c *Center) parcels(region string, w spool.Window, length time.Duration, lost bool) (parcels []link.Parcel) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	add := func(w spool.Window) {
@@ -117,7 +116,7 @@ func (c *Center) sentWindows(region string, w spool.Window, length time.Duration
 			c.t.Fatal(err)
 		}
 		c.last[region] = e
-		sentWindows = append(sentWindows, link.SentWindow{Entry: e, Model: w.Model, LinkBytes: e.ModelBytes})
+		parcels = append(parcels, link.Parcel{Entry: e, Model: w.Model, LinkBytes: e.ModelBytes})
 	}
 	if last, ok := c.last[region]; ok {
 		empty := Fit(c.t, length)
@@ -127,9 +126,9 @@ func (c *Center) sentWindows(region string, w spool.Window, length time.Duration
 	}
 	add(w)
 	if lost {
-		sentWindows[len(sentWindows)-1].Model = nil
+		parcels[len(parcels)-1].Model = nil
 	}
-	return sentWindows
+	return parcels
 }
 
 // Trace is a trace for Fit.
@@ -138,19 +137,10 @@ type Trace struct {
 	Spans []span.Span
 }
 
-// looksCut reports whether a trace has a caller's span, or one whose parent it lacks.
-func (t Trace) looksCut() bool {
-	ids := map[uint64]bool{0: true}
-	for _, s := range t.Spans {
-		ids[s.ID] = true
-	}
-	return slices.ContainsFunc(t.Spans, func(s span.Span) bool { return s.Op.Kind.Calls() || !ids[s.Parent] })
-}
-
-// Fit returns the model of some traces. It has no span index, so it holds all their keys itself, if any of them looks cut.
+// Fit returns the model of some traces.
 func Fit(t testing.TB, window time.Duration, traces ...Trace) []byte {
 	t.Helper()
-	cfg := model.Config{Window: window, CrossRegion: slices.ContainsFunc(traces, Trace.looksCut)}
+	cfg := model.Config{Window: window, CrossRegion: true}
 	f := model.NewFitter(cfg)
 	for _, trace := range traces {
 		f.AddTrace(trace.ID, trace.Spans)

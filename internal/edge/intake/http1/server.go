@@ -70,7 +70,7 @@ func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn) {
 	defer end()
 	defer context.AfterFunc(serving, func() {
 		if time.AfterFunc(s.StopWithin, end); c.idle.Load() && c.used.Load() {
-			_ = socket.SetReadDeadline(time.Now().Add(2 * beat.LongestPeriod)) // a request may be waiting for its beat
+			_ = socket.SetReadDeadline(time.Now().Add(2 * beat.Period)) // a request may be waiting for its beat
 		}
 	})()
 	defer func() {
@@ -82,8 +82,6 @@ func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn) {
 	if c.shakeHands() != nil {
 		return
 	}
-	// A client may keep a new connection for later. To close it sooner than any other idle one would lose the request that it sends just then.
-	_ = socket.SetReadDeadline(time.Now().Add(idleFor))
 	c.limit.R, c.in = c.wire, bufio.NewReader(&c.limit)
 	var expiry time.Time
 	if s.MaxAge != nil {

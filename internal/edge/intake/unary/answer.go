@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -23,9 +22,6 @@ type Failure struct {
 	Binary  map[string][]byte // more trailers, whose names end in "-bin"
 	After   time.Duration     // it is held for about so long, which costs only a timer
 	http    int
-
-	once    sync.Once // one Failure may answer many calls
-	encoded []byte
 }
 
 var (
@@ -93,8 +89,7 @@ func (call *Call) finish(failure *Failure) {
 	c.adaptWindow(failure, call.received)
 	last := okTrailers
 	if failure != nil {
-		failure.once.Do(func() { failure.encoded = failure.encode() })
-		last = failure.encoded
+		last = failure.encode()
 	} else {
 		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: call.id, BlockFragment: okHeaders, EndHeaders: true})
 		_ = c.framer.WriteData(call.id, false, emptyMessage)

@@ -21,10 +21,10 @@ import (
 // regionFit plays one region's shards and seals.
 type regionFit struct {
 	*run
-	region             int
-	shards             []*shard
-	files, spanIndexes [][]byte
-	spans, profiles    atomic.Int64
+	region          int
+	shards          []*shard
+	files, reserves [][]byte
+	spans, profiles atomic.Int64
 }
 
 type shard struct {
@@ -98,11 +98,11 @@ func (f *regionFit) fit(ctx context.Context) error {
 			s.fitter = sealed.Next()
 			parts = append(parts, sealed.Seal())
 		}
-		file, spanIndex, err := link.Finish(f.Model, model.LinkBudget(f.LinkRate, f.Model.Window), parts...)
+		file, reserve, err := link.Finish(f.Model, model.LinkBudget(f.LinkRate, f.Model.Window), parts...)
 		if err != nil {
 			return err
 		}
-		f.files, f.spanIndexes = append(f.files, file), append(f.spanIndexes, spanIndex)
+		f.files, f.reserves = append(f.files, file), append(f.reserves, reserve)
 	}
 	f.shards = nil
 	return nil

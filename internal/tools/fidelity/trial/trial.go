@@ -46,11 +46,11 @@ type Model struct {
 	FileBytes int    `json:"file_bytes"`
 	LinkBytes int    `json:"link_bytes"` // given that the center has the model before
 	// The keys that its region keeps, what it asks of each region, and the keys that are asked of it.
-	SpanIndexBytes int            `json:"reserve_bytes,omitempty"`
-	AskBytes       int            `json:"ask_bytes,omitempty"`
-	AnswerBytes    int            `json:"answer_bytes,omitempty"`
-	Sections       map[string]int `json:"sections"`
-	Flagged        int            `json:"flagged_services"`
+	ReserveBytes int            `json:"reserve_bytes,omitempty"`
+	AskBytes     int            `json:"ask_bytes,omitempty"`
+	AnswerBytes  int            `json:"answer_bytes,omitempty"`
+	Sections     map[string]int `json:"sections"`
+	Flagged      int            `json:"flagged_services"`
 }
 
 // describe adds a model to the result and its flags to flagged.
@@ -61,7 +61,7 @@ func (r *Result) describe(region string, m *model.Model, fileBytes, linkBytes in
 		d.Spans += w.Spans
 		for _, c := range w.Coarsened {
 			services[c.Service] = true
-			if !c.OnlyShared() { // which excuses it from no gate
+			if !c.OnlyTraits() { // which excuses it from no gate
 				flagged[c.Service] = max(flagged[c.Service], c.Error)
 			}
 			for _, what := range c.GaveUp {
@@ -237,8 +237,8 @@ func (r *Result) String() string {
 		}
 		fmt.Fprintf(w, "%s: %s spans, %s on the link, %s as a file (%s).\n", strings.TrimSpace("Model "+m.Region),
 			humanize.Comma(int64(m.Spans)), size(m.LinkBytes), size(m.FileBytes), strings.Join(sections, ", "))
-		if m.SpanIndexBytes > 0 {
-			fmt.Fprintf(w, "  Keys: %s kept in the region, %s sent when asked for; its own ask is %s.\n", size(m.SpanIndexBytes), size(m.AnswerBytes), size(m.AskBytes))
+		if m.ReserveBytes > 0 {
+			fmt.Fprintf(w, "  Keys: %s kept in the region, %s sent when asked for; its own ask is %s.\n", size(m.ReserveBytes), size(m.AnswerBytes), size(m.AskBytes))
 		}
 	}
 	for _, what := range slices.Sorted(maps.Keys(r.Flags)) {

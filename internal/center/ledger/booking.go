@@ -1,0 +1,216 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/span"
+)
+
+// maxNotes is the most notes kept in one record. Past it the oldest are joined.
+const maxNotes = 16
+
+// booking turns arrivals into one transaction. It does no I/O.
+type booking struct {
+	change
+	before *Region
+	head   Head
+	notes  map[string]notes // of the arrival being added, by name
+	last   time.Time        // the latest AppliedAt
+}
+
+// add books an arrival with a few operations of bounded size, whatever its entry holds.
+func (b *booking) add(a *arrival) {
+	b.notes = map[string]notes{}
+	b.book(a)
+	for name, ns := range b.notes {
+		b.put(kindNotes, name, ns)
+	}
+}
+
+func (b *booking) book(a *arrival) {
+	rec := a.record
+	b.ops = append(b.ops, a.files...)
+	if a.conflict {
+		b.bookSecond(a)
+		return
+	}
+	if b.head.Epoch > 0 && a.Sealer != b.head.Sealer && a.SealerStarted.After(a.Start) {
+		rec.Resumed = a.SealerStarted
+	}
+	switch {
+	case b.head.Epoch == 0:
+		b.head = Head{First: clock.Earlier(a.First, a.Start).UTC(), Epoch: 1, Writers: writers{}}
+		b.head.Next = b.head.First
+		if a.First.Before(a.Start) {
+			b.head.Epoch++
+			b.breakChain(rec, "the center was rebuilt")
+		}
+	case a.Prev == b.head.Hash && a.Start.After(b.head.Next): // the region left out windows in which no span can count
+		b.loseUntil(rec, "the region was down")
+	case a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next):
+		b.head.Epoch++
+		skipped := a.First.Equal(b.head.Chain) && a.Start.After(b.head.Next) // a restored region alone skips no window
+		if !skipped || !a.Follows(b.head.Sealer, b.head.Next) {              // or the region may have been restored too
+			b.restart(a)
+		}
+		if skipped {
+			b.centerRestored(Period{b.head.Next, rec.Start})
+			b.breakChain(rec, "the center was restored from a backup")
+		} else {
+			b.breakChain(rec, "the region was rebuilt or restored from a backup")
+		}
+	}
+	if !a.Restored.IsZero() && !a.Restored.Equal(b.head.Restored) { // the chain may show nothing
+		b.head.Restored, b.head.Relearning = a.Restored, relearn
+		b.note(rec.Hash, spool.Note{
+			Reason: fmt.Sprintf("the region started from copies of its data at %s, and what it acknowledged after they were made is lost", a.Restored.Format(time.RFC3339)),
+			From:   cmp.Or(a.RestoredFrom, rec.Start).Add(-span.MaxLate), To: a.Restored.Add(span.MaxEarly),
+		})
+	}
+	b.head.Chain, b.head.Sealer = a.First.UTC(), a.Sealer
+	b.head.Next, b.head.Length, b.head.Hash = rec.End, rec.Length, rec.Hash
+	rec.Epoch = b.head.Epoch
+	if rec.AppliedAt = b.now(); rec.Lost != "" {
+		b.noteReach(a, lostModel)
+	}
+	b.noteWriters(a)
+	b.mark(a)
+	b.put(kindWindow, timeName(rec.Start), rec)
+}
+
+// noteWriters records whether an arrival's model replays data, and whose data it has.
+func (b *booking) noteWriters(a *arrival) {
+	rec := a.record
+	if b.head.WritersFrom.IsZero() && a.NamesWriters() {
+		b.head.WritersFrom = rec.Start
+	}
+	if rec.Fresh = !b.head.Writers.replays(&a.Entry); !rec.Oldest.IsZero() {
+		b.head.Writers = b.head.Writers.with(&a.Entry, rec)
+	}
+}
+
+// relearn covers the horizon, and the way from an acknowledgement to its model.
+const relearn = spool.Horizon + 5*time.Minute
+
+// mark books what an arrival's model cannot vouch for.
+func (b *booking) mark(a *arrival) {
+	rec := a.record
+	if forgotten := clock.Later(a.Forgotten, b.head.Forgotten); !rec.Oldest.IsZero() && rec.Oldest.Before(forgotten) {
+		rec.Forgotten = forgotten
+	}
+	// Data with a bad clock counts at its arrival, so no restart keeps a resend from the first copy.
+	if b.head.Relearning > 0 && (a.BadClocks || len(rec.BadClocks) > 0) {
+		b.note(rec.Hash, spool.Note{Reason: spool.Unchecked, From: rec.Start, To: rec.lastUse()})
+	}
+	if len(a.Notes) == 0 { // the region accepted data throughout
+		b.head.Relearning = max(b.head.Relearning-rec.Length, 0)
+	}
+	for _, n := range a.Notes {
+		if n.Reason == unreadReason { // it will be replaced, so no other may be joined to it
+			b.note(rec.Hash+"-unread", n)
+		} else {
+			b.note(rec.Hash, n)
+		}
+	}
+	if b.head.Unread = nil; a.Version > 0 {
+		b.head.Unread = &a.Unread
+	}
+	// The entries that were spooled before a withdrawal do not know of it.
+	recounts := slices.DeleteFunc(append(slices.Clone(b.head.Recounts), a.Recount), func(r spool.Recount) bool { return !a.Start.Before(r.Until) })
+	for _, r := range recounts {
+		if unread := b.head.Unread; unread == nil || unread.IsZero() || r.Since.Before(*unread) {
+			b.head.Unread = &r.Since
+		}
+	}
+	b.head.Recounts = recounts
+}
+
+const lostModel = "the lost model of %s held some of its data"
+
+// loseUntil records any windows between the last one and rec as lost.
+func (b *booking) loseUntil(rec *Record, why string) {
+	if gap := b.head.Next; gap.Before(rec.Start) {
+		b.put(kindWindow, timeName(gap), &Record{Start: gap, End: rec.Start, Length: rec.Length, Epoch: b.head.Epoch, Lost: why, AppliedAt: b.now()})
+	}
+}
+
+// breakChain records that rec does not follow the last window. Nobody knows what
+// was in between, so every window that it could have added to is incomplete.
+func (b *booking) breakChain(rec *Record, why string) {
+	b.loseUntil(rec, why)
+	since := b.head.Next
+	if unread := b.head.Unread; unread != nil && !unread.IsZero() { // that may never be read now
+		since = clock.Earlier(since, *unread)
+	}
+	b.note(rec.Hash, spool.Note{
+		Reason: fmt.Sprintf("%s before %s, and what was lost may have held some of its spans", why, rec.Start.Format(time.RFC3339)),
+		From:   since.Add(-span.MaxLate), To: rec.End.Add(span.MaxEarly),
+	})
+}
+
+// restart records that the region may have lost its fingerprints before an arrival, so a span that
+// is replayed or sent again may be in a model on each side.
+func (b *booking) restart(a *arrival) {
+	b.head.Restarts = append(slices.DeleteFunc(slices.Clone(b.head.Restarts), b.expired), a.record.Start)
+	b.head.Relearning, b.head.Forgotten = relearn, clock.Later(b.head.Forgotten, b.head.Writers.forgottenBy(&a.Entry))
+}
+
+// centerRestored records that the center had confirmed some windows, and no longer has them.
+func (b *booking) centerRestored(lost Period) {
+	expired := func(p Period) bool { return b.expired(p.To) }
+	b.head.CenterRestores = append(slices.DeleteFunc(slices.Clone(b.head.CenterRestores), expired), lost)
+}
+
+// expired reports whether what happened at a time can bear on no window that is kept.
+func (b *booking) expired(t time.Time) bool {
+	return t.Add(2 * span.MaxLate).Before(b.before.Horizon.Sums)
+}
+
+// noteReach marks the windows that an arrival's model has data for.
+func (b *booking) noteReach(a *arrival, reason string) {
+	if !a.Oldest.IsZero() {
+		b.note(a.record.Hash, reachNote(reason, a.record, a.Oldest, a.Newest))
+	}
+}
+
+func reachNote(reason string, rec *Record, oldest, newest time.Time) spool.Note {
+	return spool.Note{Reason: fmt.Sprintf(reason, rec.Start.Format(time.RFC3339)), From: oldest, To: newest.Add(rec.Length)}
+}
+
+func (b *booking) note(name string, n spool.Note) {
+	n.ID, n.Reason = "", fmt.Sprintf("%.500s", n.Reason)
+	ns := b.notes[name]
+	touching := func(old spool.Note) bool {
+		return old.Reason == n.Reason && !old.From.After(n.To) && !n.From.After(old.To)
+	}
+	if i := slices.IndexFunc(ns, touching); i >= 0 {
+		ns[i] = joined(ns[i], n)
+	} else if ns = append(ns, n); len(ns) > maxNotes {
+		ns[1] = joined(ns[0], ns[1])
+		ns = ns[1:]
+	}
+	b.notes[name] = ns
+}
+
+func joined(a, b spool.Note) spool.Note {
+	return spool.Note{Reason: b.Reason, From: clock.Earlier(a.From, b.From), To: clock.Later(a.To, b.To)}
+}
+
+// now is the time of applying. It rises from window to window though the
+// centers' clocks differ, unless one was wrong by over an hour.
+func (b *booking) now() time.Time {
+	if n := len(b.before.Records); b.last.IsZero() && n > 0 {
+		b.last = b.before.Records[n-1].AppliedAt
+	}
+	now := b.before.now()
+	if !now.After(b.last) && b.last.Sub(now) < time.Hour {
+		now = b.last.Add(time.Microsecond)
+	}
+	b.last = now
+	return now
+}

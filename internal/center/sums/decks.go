@@ -1,0 +1,141 @@
+package sums
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/big"
+	"slices"
+	"sort"
+	"time"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
+)
+
+var (
+	decksFormat   = codec.Format{Name: "list of open calls", Magic: "TFCD", Version: 2, Oldest: 1}
+	answersFormat = codec.Format{Name: "list of answered calls", Magic: "TFCA", Version: 1}
+)
+
+// deck is the open calls of one row, status and window, as they were counted. Each that
+// gets a key is dealt one of their durations, which is withdrawn if the call is joined.
+type deck struct {
+	target    node
+	durations hist.Histogram
+	dealt     uint64
+	mixed     bool // its calls may go to several services, or its durations be those of others
+
+	ends []uint64 // the rank at which each bucket ends
+	step uint64
+}
+
+// decks is a model's decks, by deckOf.
+type decks map[uint64]*deck
+
+func deckOf(e model.End) uint64 {
+	return stitch.Mix(stitch.Mix(e.Row.Hash+uint64(e.Status)) + uint64(e.Window.UnixMilli()))
+}
+
+// deal returns the next duration.
+func (d *deck) deal() uint16 {
+	d.dealt++
+	return d.card(d.dealt - 1)
+}
+
+// card returns the nth duration. Steps of about the golden ratio spread any number of them evenly, and come to each once.
+func (d *deck) card(n uint64) uint16 {
+	if d.ends == nil {
+		var count uint64
+		for _, b := range d.durations {
+			count += b.Count
+			d.ends = append(d.ends, count)
+		}
+		d.step = uint64(float64(count) / math.Phi)
+		for new(big.Int).GCD(nil, nil, new(big.Int).SetUint64(d.step), new(big.Int).SetUint64(count)).Uint64() > 1 {
+			d.step++
+		}
+	}
+	count := max(d.ends[len(d.ends)-1], 1)
+	rank := (count/2 + n*d.step) % count
+	return d.durations[sort.Search(len(d.ends)-1, func(i int) bool { return d.ends[i] > rank })].Index
+}
+
+func (ds decks) encode() []byte {
+	if len(ds) == 0 {
+		return nil
+	}
+	var b []byte
+	for id, d := range ds {
+		b = d.durations.Append(d.target.append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, id), d.dealt)))
+		b = append(b, flagsOf(d.mixed))
+	}
+	return decksFormat.Wrap(nil, compressor.EncodeAll(b, nil))
+}
+
+func readDecks(b []byte) (decks, error) {
+	ds := decks{}
+	if len(b) == 0 {
+		return ds, nil
+	}
+	wrapped := b
+	b, err := decksFormat.Unwrap(b)
+	if err == nil {
+		b, err = decompressor.DecodeAll(b, nil)
+	}
+	in := codec.NewReader(b)
+	for in.Len() > 0 && in.Err() == nil {
+		id := in.Uint64()
+		d := &deck{dealt: in.Uvarint(), target: readNode(in), durations: hist.Read(in, nil)}
+		if d.mixed = codec.VersionOf(wrapped) > 1 && in.Byte() != 0; len(d.durations) > 0 {
+			ds[id] = d
+		}
+	}
+	return ds, cmp.Or(err, in.Err())
+}
+
+// EncodeAnswers returns the list of all callers that have come out of a model's reserve, given the model's
+// File.Decks and the number of the answer that brought each key. Those of earlier answers keep their durations.
+func EncodeAnswers(callers []model.Cut, encodedDecks []byte, numbers map[stitch.Key]uint32) ([]byte, error) {
+	ds, err := readDecks(encodedDecks)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(callers, func(a, b model.Cut) int {
+		return cmp.Or(cmp.Compare(numbers[a.Key], numbers[b.Key]), cmp.Compare(a.Key, b.Key))
+	})
+	list := new(graph).encodeEnds(callers, ds)
+	l, err := readEnds(list, false, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	b := binary.AppendUvarint(nil, uint64(l.keyed.len()))
+	for key := range l.Keys() {
+		b = binary.LittleEndian.AppendUint32(b, numbers[key])
+	}
+	return answersFormat.Wrap(nil, append(b, list...)), nil
+}
+
+// ReadAnswers decodes what EncodeAnswers wrote, or nothing.
+func ReadAnswers(b []byte) (*Ends, error) {
+	if len(b) == 0 {
+		return new(Ends), nil
+	}
+	body, err := answersFormat.Unwrap(b)
+	if err != nil {
+		return nil, err
+	}
+	in := codec.NewReader(body)
+	numbers := in.Take(4 * in.Count())
+	l, err := readEnds(in.Take(in.Len()), false, time.Time{})
+	if err == nil && l.keyed.len() != len(numbers)/4 {
+		err = codec.ErrCorrupt
+	}
+	if err != nil {
+		return nil, err
+	}
+	l.numbers = numbers
+	return l, nil
+}

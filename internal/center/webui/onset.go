@@ -1,0 +1,118 @@
+package webui
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+)
+
+// Which windows a history has depends on its range, and on how long ago the trouble began. Dated from
+// those, a change would begin at another time on every page, and slide as it got older. So the history
+// of a range only finds changes. Each is then dated from the windows around its own start, which are the same for every range.
+
+const (
+	// anchorWindows is the grid of the times around which a change is judged again. Guesses that differ a little then read the same windows.
+	anchorWindows = 16
+	// maxSettles is how often it is judged again. Each time cuts the doubt of a rough start to a fifth or less.
+	maxSettles = 6
+)
+
+// settle returns a change as the windows around its start have it. It returns nil if they do not bear out a change that is not clear.
+func (s *server) settle(ctx context.Context, page selection, c *change) (*change, error) {
+	q, dated := page.about(c), c
+	var anchors []time.Time
+	for range maxSettles {
+		anchor := ledger.Floor(dated.Start, anchorWindows*c.window).Add(anchorWindows / 2 * c.window)
+		if slices.ContainsFunc(anchors, anchor.Equal) {
+			break
+		}
+		anchors = append(anchors, anchor)
+		near, err := s.judgeAround(ctx, q, anchor, c.window)
+		if err != nil {
+			return nil, err
+		}
+		same := dated.among(near)
+		if same == nil {
+			break
+		}
+		dated = same
+	}
+	// A few samples of a time that is past can stand out by chance, where all its windows show nothing.
+	if !c.clear && (dated == c || dated.tentative) || dated == c && c.Roughly && c.roughEnd {
+		return nil, nil
+	}
+	settled := *c
+	if c.Cause == (cause{}) && dated.Cause != (cause{}) || c.tentative {
+		settled.Cause, settled.Region, settled.Shifts, settled.Regional = dated.Cause, dated.Region, dated.Shifts, dated.Regional
+	}
+	settled.Start, settled.Roughly, settled.Base = dated.Start, dated.Roughly, dated.Base
+	if len(dated.Regions) > 0 { // it may have spread since
+		settled.Regions = slices.Concat(dated.Regions, c.Regions)
+		slices.SortFunc(settled.Regions, compareRegions)
+		settled.Regions = slices.Compact(settled.Regions)
+	}
+	if c.End.IsZero() || !c.roughEnd {
+		return &settled, nil
+	}
+	return &settled, s.settleEnd(ctx, q, &settled)
+}
+
+// settleEnd dates an end that lies between windows which were not read.
+func (s *server) settleEnd(ctx context.Context, q selection, c *change) error {
+	for i := 0; i < maxSettles && c.roughEnd; i++ {
+		near, err := s.judgeAround(ctx, q, c.End, c.window)
+		same := c.among(near)
+		if same == nil || same.End.IsZero() {
+			return err
+		}
+		c.End, c.seen, c.roughEnd = same.End, same.seen, same.roughEnd
+	}
+	return nil
+}
+
+// judgeAround returns the changes that show in the windows on either side of a time. They are shared, so do not change them.
+func (s *server) judgeAround(ctx context.Context, q selection, at time.Time, window time.Duration) ([]*change, error) {
+	q.Filter = interval{at.Add(-leastDense * window), at}.in(q.Filter)
+	regions, err := s.regions(ctx, q.Filter)
+	if err != nil {
+		return nil, err
+	}
+	// Deliveries well after those windows change nothing of them.
+	key := fmt.Sprintf("%q %q %q %q %q %d", q.Service, q.operation, q.role, q.Kind, q.Dimensions, at.UnixNano())
+	for _, r := range regions {
+		key += fmt.Sprintln(r.Name, r.Epoch, clock.Earlier(r.Next, at.Add(ahead*window+query.LateReach)).UnixNano())
+	}
+	return s.onsets.get(ctx, key, func() ([]*change, error) {
+		all, err := s.reached(ctx, q.Filter)
+		if err != nil {
+			return nil, err
+		}
+		return s.judge(ctx, all, q)
+	})
+}
+
+// among returns this change as other windows gave it, or nil. One of another cause is another change.
+func (c *change) among(others []*change) *change {
+	for _, fits := range []func(*change) bool{
+		func(o *change) bool { return o.Cause == c.Cause && (c.tentative || !o.tentative) },
+		func(o *change) bool { return !o.tentative && (o.Cause == cause{} && c.clear || c.Cause == cause{}) },
+	} {
+		if i := slices.IndexFunc(others, func(o *change) bool { return fits(o) && c.mayBe(o) }); i >= 0 {
+			return others[i]
+		}
+	}
+	return nil
+}
+
+// mayBe reports whether a change that other windows gave may be this one: it is of the same kind, at the same time.
+func (c *change) mayBe(o *change) bool {
+	return o.Start.Before(c.seen) && c.Start.Before(o.seen) && slices.ContainsFunc(o.Shifts, c.Shifts[0].isLike)
+}
+
+// isLike reports whether two shifts are of one measure and go the same way. All percentiles count as one.
+func (s shift) isLike(o shift) bool { return s.isLatency() && o.isLatency() || s.agrees([]shift{o}) }

@@ -1,0 +1,64 @@
+package webui
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"tracefold/internal/center/query"
+	"tracefold/internal/model/hist"
+)
+
+// row is a line of a table.
+type row struct {
+	rowKey
+	stats
+	// With a baseline: its spans there, the figures that changed, and how many more spans failed or were slow than it would give.
+	Before *stats  `json:"before,omitempty"`
+	Shifts []shift `json:"shifts,omitempty"`
+	Harmed float64 `json:"harmed,omitempty"`
+}
+
+type rowKey struct {
+	Name string `json:"name"`
+	Role string `json:"role,omitempty"` // of spans: see roleOf; of calls: the kind of the other end, if it sends no spans
+	// From and To are the regions of a call that crosses a border.
+	From string `json:"from,omitempty"`
+	To   string `json:"to,omitempty"`
+}
+
+// services lists every service's requests over the range, or all its spans if it serves none.
+func (s *server) services(r *http.Request, f query.Filter) (any, error) {
+	all, err := s.deliveries(r.Context(), f)
+	if err != nil {
+		return nil, err
+	}
+	periods, err := inEach(r.Context(), all, func(ctx context.Context, d delivery) (period, error) { return s.period(ctx, d, f) })
+	if err != nil {
+		return nil, err
+	}
+	parts, lacking := map[string][]*packed{}, lacks{[]string{}, []string{}}
+	for region, p := range periods {
+		lacking.add(all[region], rangeOf(f), len(p) > 0)
+		for i := range p {
+			parts[p[i].service] = append(parts[p[i].service], &p[i])
+		}
+	}
+	rows, scratch := []row{}, new(hist.Dense)
+	for _, service := range slices.Sorted(maps.Keys(parts)) {
+		key, sum := rowKey{Name: service, Role: allSpans}, &tally{}
+		if slices.ContainsFunc(parts[service], func(p *packed) bool { return p.served }) {
+			key.Role = servedSpans
+		}
+		for _, p := range parts[service] {
+			if p.served == (key.Role == servedSpans) {
+				sum.add(&p.tally)
+				scratch.AddEncoded(p.durations) // period wrote it
+			}
+		}
+		sum.Durations = scratch.Take(nil)
+		rows = append(rows, row{rowKey: key, stats: sum.stats()})
+	}
+	return map[string]any{"rows": rows, "without": lacking.Without, "short": lacking.Short}, nil
+}

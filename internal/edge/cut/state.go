@@ -1,0 +1,92 @@
+package cut
+
+import (
+	"fmt"
+	"time"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/span/record"
+)
+
+// State is how far a region is committed, and who works on the rest.
+//
+// Everything in the cuts before Replay is in a committed model, Skipped, or set Aside.
+// Later cuts may be partly committed. The fingerprint files say which part, so
+// a shard that replays from Replay counts exactly what is left.
+type State struct {
+	Window time.Duration `json:"window"`
+	Next   int64         `json:"next"`   // the first window that is not committed
+	Replay uint64        `json:"replay"` // the first cut at or after Next; earlier ones are deleted
+	// Sealed is the cut that sealed the last model to which the shards contributed.
+	Sealed uint64 `json:"sealed,omitempty"`
+	// Forgotten is the time before which the fingerprints of some spans are gone.
+	Forgotten int64 `json:"forgotten,omitempty"`
+	// ForgottenFrom is a time before all of those.
+	ForgottenFrom int64 `json:"forgotten_from,omitempty"`
+	// ForgottenClocks is likewise for data with bad clocks.
+	ForgottenClocks []Reading `json:"forgotten_clocks,omitempty"`
+	// Base is how much of each segment lies in the cuts before Replay.
+	Base    map[segment.ID]int64 `json:"base,omitempty"`
+	Skipped map[segment.ID]Skip  `json:"skipped,omitempty"`
+	Held    []Held               `json:"held,omitempty"`
+	Aside   []Aside              `json:"aside,omitempty"`
+	Plain   *Plain               `json:"plain,omitempty"`
+	// Interrupted means that a tenure was lost while Next waited for its commit, so the shards make checkpoints of that window.
+	Interrupted bool `json:"interrupted,omitempty"`
+	// NoRoom means that the disks could not take what Next sets aside, so new tenures leave that in its segments, as Skipped.
+	NoRoom bool `json:"no_room,omitempty"`
+
+	Tenures []Tenure `json:"tenures"` // every partition is in exactly one
+	Issued  uint64   `json:"issued"`  // the highest tenure id so far
+}
+
+// Tenure gives partitions to one session of one node, which starts on them from
+// the State that first shows the tenure. A tenure is replaced, and never changes but to FromCheckpoint.
+type Tenure struct {
+	ID         uint64              `json:"id"`
+	Node       string              `json:"node"` // the member's name
+	Session    string              `json:"session"`
+	Partitions record.PartitionSet `json:"partitions"`
+}
+
+// Share is the part of the region's traces that the tenure has.
+func (t Tenure) Share() float64 { return float64(t.Partitions.Len()) / record.Partitions }
+
+// Skip is where some shard left a segment unread. It is cut again from there.
+type Skip struct {
+	From  int64 `json:"from"`
+	Since int64 `json:"since"` // the earliest that those bytes can have been acknowledged
+}
+
+var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 4, Oldest: 1}
+
+const (
+	prefix            = "region/"
+	stateKey          = prefix + "state"
+	cutPrefix         = prefix + "cut/"
+	fingerprintPrefix = prefix + "fingerprints/"
+	checkpointPrefix  = prefix + "checkpoint/"
+)
+
+func (c *Cut) key() string          { return fmt.Sprintf("%s%020d", cutPrefix, c.Seq) }
+func (f *Fingerprints) key() string { return fmt.Sprintf("%s%020d", fingerprintPrefix, f.Window) }
+
+// Put returns the write of s.
+func (s *State) Put() coord.Op { return coord.Put(stateKey, format.WrapJSON(s)) }
+
+// Put returns the write of c.
+func (c *Cut) Put() coord.Op { return coord.Put(c.key(), format.WrapJSON(c)) }
+
+// Absent holds if no cut has c's number.
+func (c *Cut) Absent() coord.Cond { return coord.Unchanged(c.key(), 0) }
+
+// DeleteEarlier returns the removal of all cuts before c.
+func (c *Cut) DeleteEarlier() coord.Op { return coord.DeleteRange(cutPrefix, c.key()) }
+
+// Put returns the write of f.
+func (f *Fingerprints) Put() coord.Op { return coord.Put(f.key(), format.WrapJSON(f)) }
+
+// Delete returns the removal of f, but not of its files.
+func (f *Fingerprints) Delete() coord.Op { return coord.Delete(f.key()) }

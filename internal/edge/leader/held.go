@@ -1,0 +1,128 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/merge"
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/edge/shard"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// A model's raw data goes only once somebody has decoded all of the model. That is the center, or else
+// the leader, once the center is holdFor windows behind. See journal/commit-check.md.
+const holdFor = 2
+
+// readSpooled is how long a commit waits for an earlier model. If its holders are silent, the next commit tries again.
+const readSpooled = 5 * time.Second
+
+// checkAndHold checks a new model, and returns what its commit must hold: of earlier
+// windows, and whether of this one. It holds nothing that it cannot use.
+func (l *leader) checkAndHold(ctx context.Context, st *cut.State, merges *merge.Merges, w spool.Window, results []shard.Result) (earlier []cut.Held, holds bool, err error) {
+	if earlier, err = l.stillHeld(ctx, st, merges); err != nil {
+		return nil, false, err
+	}
+	resumed := slices.ContainsFunc(results, func(r shard.Result) bool { return len(r.Resumed) > 0 })
+	depth := model.Whole // this check adds to the data's age
+	if holds = w.Taken != (model.Totals{}) && !resumed && (st.Plain == nil || !st.Plain.Whole) && l.leavesToCenter(st.Next); holds {
+		depth = model.Shallow
+	}
+	return earlier, holds, merges.Check(ctx, w.Model, w.Taken, depth)
+}
+
+// leavesToCenter reports whether a window's segments may stay until the center has decoded its model. A disk that is short needs
+// them gone. But once commits are late they fill it faster by waiting for the leader's decoding, which a death would undo too.
+func (l *leader) leavesToCenter(window int64) bool {
+	_, unconfirmed := l.Spool.Usage()
+	late := l.Schedule.Seals(l.View.Current().Last().Time-int64(l.Schedule.Window/3), window)
+	return !l.DiskShort() || late && unconfirmed < holdFor
+}
+
+// held returns the raw data of the commit's model.
+func (c *commit) held() cut.Held {
+	h := cut.Held{Window: c.window, Segments: map[segment.ID]cut.Skip{}}
+	for _, k := range c.snap.Cuts[:c.seal.Seq+1-c.snap.Cuts[0].Seq] {
+		for _, r := range k.Ranges {
+			skipFrom(h.Segments, r.Segment, cut.Skip{From: r.From, Since: cmp.Or(r.Since, k.Since)})
+		}
+	}
+	return h
+}
+
+func (l *leader) stillHeld(ctx context.Context, st *cut.State, merges *merge.Merges) (held []cut.Held, _ error) {
+	silent := false
+	for _, h := range st.Held {
+		it, _, err := l.Spool.Find(ctx, time.Unix(0, h.Window))
+		if err != nil {
+			return nil, err
+		}
+		if it == nil { // confirmed
+			continue
+		}
+		if !h.Doubted && !silent && st.Next-h.Window >= holdFor*int64(l.Schedule.Window) {
+			reading, cancel := context.WithTimeout(ctx, readSpooled)
+			file, err := l.Spool.Model(reading, it)
+			if cancel(); err == nil {
+				err = merges.Check(ctx, file, it.Taken, model.Whole)
+			}
+			if h.Doubted = errors.Is(err, merge.ErrBadWindow); h.Doubted {
+				slog.Error("A spooled model cannot be decoded, so its raw data is kept", "window", it.Start, "error", err)
+			} else if err == nil {
+				continue
+			}
+			silent = !h.Doubted && !errors.Is(err, store.ErrLost)
+		}
+		held = append(held, h)
+	}
+	return held, nil
+}
+
+// Withdraw empties a spooled model that the center cannot decode, and has its raw data cut again as late data.
+// It fails if that is no longer held. Any node may call it, as it writes only over the State that it read.
+func Withdraw(ctx context.Context, r Region, start time.Time) error {
+	snap, err := r.View.Await(ctx, func(s *cut.Snapshot) bool { return s.State != nil })
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(snap.State.Held, func(h cut.Held) bool { return h.Window == start.UnixNano() })
+	it, unchanged, err := r.Spool.Find(ctx, start)
+	if i < 0 || it == nil {
+		return cmp.Or(err, errors.New("its raw data is gone"))
+	}
+	empty, err := model.Finish(model.Config{Window: r.Schedule.Window}, r.Budget())
+	if err != nil {
+		return err
+	}
+	st, h := *snap.State, snap.State.Held[i]
+	st.Held, st.Skipped = slices.Delete(slices.Clone(st.Held), i, i+1), map[segment.ID]cut.Skip{}
+	maps.Copy(st.Skipped, snap.State.Skipped)
+	since := st.Next
+	for id, skip := range h.Segments {
+		skipFrom(st.Skipped, id, skip)
+		since = min(since, skip.Since)
+	}
+	// The data takes a while to be cut again. New tenures forget the fingerprints that they have in memory.
+	st.Plain = &cut.Plain{Window: r.Schedule.End(r.Schedule.Of(snap.Last().Time)), Whole: true}
+	reissue(&st, func(cut.Tenure) bool { return true })
+	ops := append(it.Withdraw(empty, spool.Recount{Since: time.Unix(0, since).UTC(), Until: time.Unix(0, st.Next).UTC()}), st.Put())
+	for _, f := range snap.Fingerprints {
+		if f.Window == h.Window {
+			ops = append(ops, deletion(f)...)
+		}
+	}
+	if ok, err := r.Cluster.Txn(ctx, []coord.Cond{snap.Unchanged(), unchanged}, ops...); !ok {
+		return cmp.Or(err, errOutdated)
+	}
+	slog.Error("A model was withdrawn. Its spans will be counted again, with only counts and percentiles", "window", start)
+	return nil
+}

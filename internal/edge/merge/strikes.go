@@ -1,0 +1,48 @@
+package merge
+
+import (
+	"errors"
+	"time"
+
+	"tracefold/internal/node/peer"
+)
+
+// The model's code bounds a merge by its own estimates. In case those are wrong, a slot that keeps
+// ending its owners, or outlasting them, is merged with ever less memory, and at last plain.
+
+// errNoChunks means that an owner is well, but cannot get a slot's chunks.
+var errNoChunks = peer.Sentinel("merge/no-chunks", "a shard's chunks cannot be fetched")
+
+const (
+	// A call that fails sooner than leastStrike found its owner gone already.
+	leastStrike = time.Second
+	// From plainAt steps on, a slot with over smallSlot bytes of chunks is plain. A smaller one cannot be what ends a node.
+	plainAt, smallSlot = 4, 1 << 20
+)
+
+// isStrike reports whether a slot may be what made a call fail after so long.
+func isStrike(err error, took time.Duration) bool {
+	return took >= leastStrike && !errors.Is(err, errNoChunks)
+}
+
+// coarser returns the model.Config.Coarser for so many strikes. One is an ordinary failure of a node.
+func coarser(strikes int) int { return min(max(strikes-1, 0), plainAt) }
+
+// Inherit says how many earlier leaders ended while they made a window's model. Each is a strike against all its slots.
+func (m *Merges) Inherit(window int64, leaders int) {
+	m.turnTo(window)
+	m.inherited = leaders
+}
+
+// turnTo forgets the failures of any other window.
+func (m *Merges) turnTo(window int64) {
+	if window != m.window || m.patience == 0 {
+		m.window, m.patience, m.strikes, m.inherited = window, firstPatience, map[int]int{}, 0
+	}
+}
+
+func (m *Merges) coarser(slot int) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return coarser(m.inherited + m.strikes[slot])
+}

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"tracefold/internal/edge/cut"
+)
+
+const (
+	// spanBytes is what a window needs for a span, with its values. Its fingerprint, which it can never leave out, is half of that at the seal.
+	spanBytes = 48
+	// A burst may add 1/burstPart to a window.
+	burstPart = 6
+)
+
+// ceiling is the rate at which windows fit a worker's memory, in bytes of whole cuts. A small node reaches it before it runs
+// out of CPU. Without it a window would be full before its end, and the region would take nothing until the commit.
+type ceiling struct {
+	window time.Duration
+
+	room         int64
+	bytes, spans float64 // sums over the cuts that were read, which fade
+	excess       float64 // bytes that came above the rate
+	seen         uint64  // the last cut that excess has
+}
+
+// read notes a cut, the worker's spans in it, and the memory that its windows are sure of.
+func (c *ceiling) read(bytes int64, spans int, room int64) {
+	const fade = 1 - 1.0/20
+	c.bytes, c.spans = c.bytes*fade+float64(bytes), c.spans*fade+float64(spans)
+	c.room = room
+}
+
+// rate returns bytes a second.
+func (c *ceiling) rate() float64 {
+	if c.spans < 1 {
+		return math.MaxInt64
+	}
+	return float64(c.room) / spanBytes * c.bytes / c.spans / c.window.Seconds()
+}
+
+// limit returns the bytes a second that the region may take after the cuts of snap, or 0 if no burst has begun.
+func (c *ceiling) limit(snap *cut.Snapshot) int64 {
+	rate := c.rate()
+	most := rate * c.window.Seconds() / burstPart
+	for ; c.seen < snap.Last().Seq; c.seen++ {
+		if came := snap.Cut(c.seen + 1); came != nil {
+			c.excess = min(max(c.excess+float64(came.Bytes())-rate*time.Duration(came.Time-came.Since).Seconds(), 0), most)
+		}
+	}
+	if c.excess == 0 {
+		return 0
+	}
+	return int64(rate + (most-c.excess)/(2*cut.Every).Seconds())
+}

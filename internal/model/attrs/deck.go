@@ -1,0 +1,74 @@
+package attrs
+
+import "slices"
+
+// rng is a small generator (SplitMix64) that is free to seed.
+type rng uint64
+
+func (r *rng) next() uint64 {
+	*r += 0x9e3779b97f4a7c15
+	return mix(uint64(*r))
+}
+
+func (r *rng) below(n uint32) uint32 { return uint32(r.next() >> 32 * uint64(n) >> 32) }
+
+func (r *rng) float() float32 { return float32(r.next()>>40) / (1 << 24) }
+
+// draw returns a value of p in proportion to the counts, or absent if p is empty.
+func (p pile) draw(r *rng) uint32 {
+	if len(p) == 1 {
+		return p[0].value
+	}
+	at := r.below(p.total())
+	for _, c := range p {
+		if at < c.n {
+			return c.value
+		}
+		at -= c.n
+	}
+	return absent
+}
+
+// deck is the cards that are left of a pile.
+type deck struct {
+	cards pile     // with counts of 0 too
+	sums  []uint32 // of each blockCards cards, if there are more
+	left  uint32
+}
+
+const blockCards = 16
+
+// newDeck takes cards over.
+func newDeck(cards pile) deck {
+	d := deck{cards: cards, left: cards.total()}
+	if len(cards) > blockCards {
+		for block := range slices.Chunk(cards, blockCards) {
+			d.sums = append(d.sums, block.total())
+		}
+	}
+	return d
+}
+
+// peek returns the place of a card drawn at random. The deck must not be empty.
+func (d *deck) peek(r *rng) int {
+	n, at := r.below(d.left), 0
+	for _, sum := range d.sums {
+		if n < sum {
+			break
+		}
+		n -= sum
+		at += blockCards
+	}
+	for ; n >= d.cards[at].n; at++ {
+		n -= d.cards[at].n
+	}
+	return at
+}
+
+func (d *deck) remove(at int) {
+	d.cards[at].n--
+	d.left--
+	if d.sums != nil {
+		d.sums[at/blockCards]--
+	}
+}
