@@ -6,20 +6,42 @@ import (
 	"slices"
 	"strings"
 
-	"tracefold/internal/base/codec"
+	"github.com/VictoriaMetrics/easyproto"
+
 	"tracefold/internal/span"
 )
 
-// dropped returns the place among some keys of one that a pair has, or -1. An array or a map may have it anywhere in its bytes.
+// dropped returns the place among some keys of one that a pair has, or -1. An array or a map may have it at any depth.
 func dropped(p *span.Pair, keys []string) int {
 	return slices.IndexFunc(keys, func(key string) bool {
-		return Tag{Key: key}.names(p.Key) || p.Type == span.TypeOther && nests(p, key)
+		return Tag{Key: key}.names(p.Key) || p.Type == span.TypeOther && strings.Contains(p.Value, key) && nests([]byte(p.Value), key)
 	})
 }
 
-// nests reports whether an encoded AnyValue seems to have a KeyValue with a key.
-func nests(p *span.Pair, key string) bool {
-	return strings.Contains(p.Value, string(codec.AppendBytes([]byte{1<<3 | 2}, key))+"\x12")
+// nests reports whether an encoded AnyValue has a key at any depth. Intake has checked its form and its depth.
+func nests(value []byte, key string) bool {
+	const array, kvlist, items, ofKey, ofValue = 5, 6, 1, 1, 2 // OTLP's field numbers
+	within := func(value []byte) bool { return nests(value, key) }
+	inPair := func(pair []byte) bool {
+		return anyField(pair, ofKey, func(k []byte) bool { return string(k) == key }) || anyField(pair, ofValue, within)
+	}
+	return anyField(value, array, func(list []byte) bool { return anyField(list, items, within) }) ||
+		anyField(value, kvlist, func(list []byte) bool { return anyField(list, items, inPair) })
+}
+
+// anyField reports whether test is true of the bytes of a message's field with some number.
+func anyField(message []byte, number uint32, test func([]byte) bool) bool {
+	var f easyproto.FieldContext
+	for len(message) > 0 {
+		var err error
+		if message, err = f.NextField(message); err != nil {
+			return false
+		}
+		if b, ok := f.Bytes(); ok && f.FieldNum == number && test(b) {
+			return true
+		}
+	}
+	return false
 }
 
 // Has reports whether any word has one of some keys.
