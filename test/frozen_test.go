@@ -29,7 +29,7 @@ const frozen = "testdata/frozen/"
 // eachFrozen runs a test on the data of each release. Every build must read it alike, on any date.
 func eachFrozen(t *testing.T, test func(t *testing.T, dir string)) {
 	t.Parallel()
-	dirs := []string{frozen, "testdata/frozen-2416ff7/", "testdata/frozen-732badbd/"}
+	dirs := []string{frozen, "testdata/frozen-2416ff7/", "testdata/frozen-732badbd/", "testdata/frozen-c298602d/"}
 	if *freeze != "" {
 		dirs = []string{freezeDir()}
 	}

@@ -21,7 +21,7 @@ import (
 )
 
 // releases are the commits that users may be running, the oldest first.
-var releases = []string{"2a0b32d", "2416ff7", "732badbd"}
+var releases = []string{"2a0b32d", "2416ff7", "732badbd", "c298602d"}
 
 // buildReleased builds a released commit from the repository's history.
 func buildReleased(t *testing.T, released string) string {
