@@ -36,7 +36,7 @@ func longStatements(service int) []byte {
 
 func TestASmallEdgeKeepsItsDictionariesWithinItsMemory(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "D19")
+	testenv.KnownRace(t, "D19", `with all counted, the edge holds`)
 	const memory = 256 << 20
 	s := start(t, cluster.Local{Regions: 1, Edges: 1, Centers: 1, Settings: config.Node{MemoryBytes: memory, Window: window, Grace: grace}})
 	edge := s.edges()[0]

@@ -98,7 +98,7 @@ func TestOnlyItsOwnConsumersKeepAReceiveSpanFromCounting(t *testing.T) {
 
 // The consumer span starts its own trace here, as one does that only links to its producer.
 func TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater(t *testing.T) {
-	testenv.KnownBug(t, "F21")
+	testenv.KnownBug(t, "F21", `orders mail 20`)
 	withSite(t, func(s *site) {
 		s.send(10, receive)
 		s.send(10, process+" @late")

@@ -64,6 +64,6 @@ func TestACenterGoesOnWithALargeNodeAndASmallOne(t *testing.T) {
 }
 
 func TestASmallCenterNodeConfirmsThroughoutALargeOnesFirstHourAway(t *testing.T) {
-	testenv.KnownBug(t, "D39")
+	testenv.KnownBug(t, "D39", `window ([5-9]\d|1\d\d) was not applied within a minute`)
 	withUnevenCenter(t, capacity/12, 115, func(*testing.T, *coord.Cluster) {})
 }

@@ -12,9 +12,11 @@ import (
 const root = "../.."
 
 var (
-	bugID = regexp.MustCompile(`\b[A-Z]\d+\b`)
-	// A mark is a call of KnownBug, or a row of the table in test/cases.
-	mark = regexp.MustCompile(`testenv\.KnownBug\w*\(.*|\{bugs: "[^"]*"`)
+	bugID = regexp.MustCompile(`\b[A-Z]\d+\b\+?`)
+	// A call that marks a test, up to the end of its ids.
+	mark = regexp.MustCompile(`testenv\.Known\w+\([^"]*"[^"]*"`)
+	// A row of test/cases/table.txt that is expected to fail, up to its outcome.
+	failingCase = regexp.MustCompile(`(?m)^[A-Z].*? \| (fails|may fail): `)
 	// The first cell of a table's row.
 	firstCell = regexp.MustCompile(`(?m)^\|[^|]*\|`)
 )
@@ -26,6 +28,7 @@ func TestKnownIssuesAgree(t *testing.T) {
 	section, _, _ = strings.Cut(section, "\n## ")
 	listed, marked := map[string]bool{}, map[string]bool{}
 	collect(listed, firstCell, section)
+	collect(marked, failingCase, read(t, filepath.Join(root, "test/cases/table.txt")))
 	err := filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
 		switch {
 		case err != nil:

@@ -10,4 +10,4 @@
 
 **What to try.** Seal the replayed data in a model of its own, and push back until that is committed. That costs up to 80 s of push-back after a restore.
 
-**Tests.** None.
+**Tests.** `restore/late_spans_beside_replayed` in `test/cases`.

@@ -8,4 +8,4 @@
 
 **What to try.** Register the copy again, as A7 does with a longer copy, while the fingerprints of its time are still kept.
 
-**Tests.** None.
+**Tests.** `restore/returned_after_declare_lost` in `test/cases`.

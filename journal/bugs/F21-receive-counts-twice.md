@@ -26,3 +26,4 @@ No plain rule mends it:
 | Withdraw the `receive` spans of earlier windows when the first consumer span comes | This would be right. But a join corrects only the calls that a key leads it to, so it needs a new kind of correction, for whole rows of windows that may be rolled up already |
 
 **Tests.** `TestAServicesFirstMessagesCountOnce` in `internal/center` has the fix, and `TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater` shows what is left.
+So does `remainders/new_version_polls_count` in `test/cases`.

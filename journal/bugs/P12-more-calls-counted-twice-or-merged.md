@@ -14,4 +14,4 @@
 
 Counts of spans are right in each. The [graph's rules](../service-graph.md) were just made fewer, so these should be weighed together, and not each get a rule.
 
-**Tests.** None.
+**Tests.** `remainders/one_call_counts_more` and `remainders/two_peers_merge` in `test/cases`.

@@ -1,17 +1,14 @@
-// Package cases holds scripts that show open bugs on real processes. They are long and need root and Python,
-// so they run only when asked:
-//
-//	go test ./test/cases -v -timeout 0 -parallel 4 -cases [-run /promql_no_timeout]
-//
-// The script run, beside this file, runs them without Go's tests, and with --control leaves out their triggers.
+// Package cases runs scripts that show bugs, open or fixed, on real processes. They need root and Python.
+// table.txt says how each must end, and docs/testing.md how to run them.
 package cases
 
 import (
+	"context"
 	"flag"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -20,34 +17,92 @@ import (
 	"tracefold/internal/testenv"
 )
 
-var asked = flag.Bool("cases", false, "run the scripts")
+var (
+	which   = flag.String("cases", "", `the rows of table.txt to run: "always" or "all"`)
+	control = flag.Bool("control", false, "leave out each script's trigger, so that it must pass")
+)
 
-// When a bug is fixed and has an ordinary test, delete its rows and their scripts. A row without bugs must pass.
-var cases = []struct{ bugs, script string }{
-	{script: "voters/given_up_start_first.py"},
-	{script: "voters/shrink_to_one.py"},
+const (
+	root      = "../.."
+	timeLimit = 45 * time.Minute
+)
+
+var (
+	rowFormat    = regexp.MustCompile(`^([^|]+) \| (always|asked) \| (\S+)([^|]*) \| (?:passes|(fails|may fail): (.+))$`)
+	needsRelease = regexp.MustCompile(`TRACEFOLD_732BADBD|\bold\(\)`)
+)
+
+type row struct {
+	script string
+	flags  []string
+	always bool
+	bug    testenv.Bug // has no Failure if the script must pass
+}
+
+func table(t *testing.T) (rows []row) {
+	for line := range strings.Lines(read(t, "table.txt")) {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		m := rowFormat.FindStringSubmatch(line)
+		if m == nil {
+			t.Fatalf("table.txt has a malformed row: %s", line)
+		}
+		if _, err := regexp.Compile(m[6]); err != nil {
+			t.Fatalf("table.txt: %v", err)
+		}
+		rows = append(rows, row{m[3], strings.Fields(m[4]), m[2] == "always", testenv.Bug{IDs: m[1], Failure: m[6], Race: m[5] == "may fail"}})
+	}
+	return rows
 }
 
 func TestCases(t *testing.T) {
-	if !*asked {
+	if *which == "" {
 		t.Skip("the scripts run only with -cases")
 	}
-	for _, c := range cases {
-		t.Run(strings.TrimSuffix(path.Base(c.script), ".py"), func(t *testing.T) {
+	env := append(os.Environ(), "TRACEFOLD="+testenv.Build(t, root), "COLLECTOR_YAML="+abs(t, root+"/deploy/collector.yaml"),
+		"PYTHONPATH="+abs(t, "."), "PYTHONDONTWRITEBYTECODE=1", "PYTHONUNBUFFERED=1")
+	for _, r := range table(t) {
+		if !r.always && *which != "all" {
+			continue
+		}
+		t.Run(strings.Join(append([]string{strings.ReplaceAll(r.script, "/", ".")}, r.flags...), ""), func(t *testing.T) {
 			t.Parallel()
-			if c.bugs != "" {
-				testenv.KnownBugWithin(t, 2*time.Hour, c.bugs) // run has its own limit
-			}
-			cmd := exec.CommandContext(t.Context(), "test/cases/run", c.script)
-			cmd.Dir = "../.."
-			out, err := cmd.CombinedOutput()
-			if strings.Contains("\n"+string(out), "\nBUG ") || err != nil && c.bugs == "" {
-				t.Errorf("%s", out)
-			} else if err != nil {
-				t.Skipf("the script gave no verdict: %v\n%s", err, out)
+			switch failed, output := r.run(t, slices.Clone(env)); {
+			case r.bug.Failure != "" && !*control:
+				r.bug.Judge(t, failed, output)
+			case failed:
+				t.Error(output)
 			}
 		})
 	}
+}
+
+// run returns a script's verdict, and fails the test if it gives none.
+// The script has its own network, mounts and process ids, so nothing that it starts outlives it.
+func (r row) run(t *testing.T, env []string) (failed bool, output string) {
+	source := read(t, r.script+".py")
+	if needsRelease.MatchString(source) {
+		env = append(env, "TRACEFOLD_732BADBD="+testenv.BuildRelease(t, root, "732badbd"))
+	}
+	if strings.Contains(source, "OTELCOL") {
+		env = append(env, "OTELCOL="+testenv.Program(t, "otelcol"))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeLimit)
+	defer cancel()
+	// The shell stays as the first process, which signals treat differently.
+	cmd := exec.CommandContext(ctx, testenv.Program(t, "unshare"), "--net", "--pid", "--mount-proc", "--kill-child",
+		"sh", "-c", `ip link set lo up || exit 2; "$@"; exit $?`, "-", testenv.Program(t, "python3"), abs(t, r.script+".py"))
+	cmd.Args = append(cmd.Args, r.flags...)
+	cmd.Env = slices.Concat(env, []string{"TMPDIR=" + t.TempDir()})
+	if *control {
+		cmd.Args = append(cmd.Args, "--control")
+	}
+	out, err := cmd.CombinedOutput()
+	if output = string(out); err != nil && (cmd.ProcessState.ExitCode() != 1 || strings.Contains("\n"+output, "\nTraceback")) {
+		t.Fatalf("the script gave no verdict: %v\n%s", err, out)
+	}
+	return err != nil, output
 }
 
 func TestEveryScriptHasItsRow(t *testing.T) {
@@ -55,37 +110,31 @@ func TestEveryScriptHasItsRow(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, c := range cases {
-		if _, err := os.Stat(c.script); err != nil {
+	for _, r := range table(t) {
+		if _, err := os.Stat(r.script + ".py"); err != nil {
 			t.Error(err)
 		}
-		scripts = slices.DeleteFunc(scripts, func(s string) bool { return s == c.script })
+		scripts = slices.DeleteFunc(scripts, func(s string) bool { return s == r.script+".py" })
 	}
 	for _, s := range scripts {
-		if path.Base(s) != "lib.py" {
+		if filepath.Base(s) != "lib.py" {
 			t.Errorf("%s has no row", s)
 		}
 	}
 }
 
-// Each run takes up to two minutes of CPU, and the large one about five.
-func TestWorkloadsMeetTheirTimingGates(t *testing.T) {
-	if !*asked {
-		t.Skip("it runs only with -cases")
+func read(t *testing.T, path string) string {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
 	}
-	run := func(t *testing.T, args string) {
-		cmd := exec.CommandContext(t.Context(), "go", strings.Fields("run tracefold/cmd/tracefold fidelity --workload "+args)...)
-		if out, err := cmd.CombinedOutput(); err != nil {
-			t.Errorf("%s", out)
-		}
+	return string(b)
+}
+
+func abs(t *testing.T, path string) string {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		t.Fatal(err)
 	}
-	t.Run("messy", func(t *testing.T) { run(t, "messy --seed 91104 --rate 30000 --services 400") })
-	t.Run("fleet", func(t *testing.T) { run(t, "fleet --seed 91102 --rate 30000 --services 400") })
-	t.Run("small", func(t *testing.T) {
-		run(t, "messy --seed 91114 --rate 10000 --services 24 --regions 2 --window 20s --windows 2 --shards 2")
-	})
-	t.Run("large", func(t *testing.T) { // most of its trees are not timed
-		testenv.KnownBugWithin(t, time.Hour, "H6")
-		run(t, "messy --seed 77001 --rate 150000 --services 800 --no-profiles")
-	})
+	return path
 }

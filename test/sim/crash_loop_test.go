@@ -74,7 +74,7 @@ func TestEdgesThatAreKilledInTurnStopNoCommit(t *testing.T) {
 // The shards can read 1.2 times what the senders offer, so each replay leaves a backlog that takes minutes to read.
 func TestARegionWithLittleToSpareRecoversFromKillsInTurn(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "D15")
+	testenv.KnownRace(t, "D15", `is not applied after|the region is behind`)
 	offered := offeredBytes(t, 63)
 	simulateNow(t, 63, 6, func(c *config.Node) { minuteWindows(c); c.ShardRate = config.Bytes(1.2 * offered) }, func(w *world) {
 		time.Sleep(4 * time.Minute)

@@ -14,7 +14,7 @@ import (
 // The models are tiny, so only the keys can fill the disks' share.
 // These spans may be Zipkin's, so their keys are in the models. The center then expires history to make room for them.
 func TestKeysThatCannotBeSentPushBack(t *testing.T) {
-	testenv.KnownBug(t, "D45")
+	testenv.KnownRace(t, "D45", `State:expired .* was shown with more before`)
 	pushBackKeys(t, 0, 1<<20)
 }
 

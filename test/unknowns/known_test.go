@@ -13,7 +13,7 @@ func TestACallToAServiceWithTooManyRowsCountsOnce(t *testing.T) {
 	for _, seed := range []uint64{5510008, 5510042} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			testenv.KnownBug(t, "F26")
+			testenv.KnownRace(t, "F26", `\(callee not seen\) .* is 1, not 0`)
 			drawHistory(seed, 4).run(t)
 		})
 	}

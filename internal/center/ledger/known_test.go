@@ -11,7 +11,7 @@ import (
 )
 
 func TestHistoryThatTheRecordsCannotHoldIsRefused(t *testing.T) {
-	testenv.KnownBug(t, "A12")
+	testenv.KnownBug(t, "A12", `is accepted, and the records hold at most`)
 	n := config.Node{
 		Role: pki.Center, Name: "c", DataDir: "data", Peer: "localhost:1", HTTP: "localhost:2", Link: "localhost:3", Window: time.Minute,
 		Voters: []config.Voter{{Name: "c", Peer: "localhost:1", Raft: "localhost:4"}}, TLS: config.TLS{CA: "ca", Cert: "cert", Key: "key"},

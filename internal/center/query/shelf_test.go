@@ -169,7 +169,7 @@ func TestACachedSearchSeesPiecesThatComeFarFromItsRange(t *testing.T) {
 
 // The traces are whole too soon, as a root client that may be Zipkin's has its key in the model.
 func TestACachedSearchSeesKeysThatComeLater(t *testing.T) {
-	testenv.KnownBug(t, "D45")
+	testenv.KnownBug(t, "D45", `: 0 traces are cut before the keys come`)
 	searchAroundACut(t, []step{{"r0", "front", span.KindClient, 0, 0, 0, false}, {"r1", "pay", span.KindServer, 1, 0, 0, false}})
 }
 

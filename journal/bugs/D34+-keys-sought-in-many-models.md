@@ -1,0 +1,11 @@
+# D34+: an export seeks each key in hundreds of models
+
+**Status:** open. It is what the fix of [D34](D34-exports-too-slow-to-check.md) left. It was also reported as F14+.
+
+**Found by** a model's reading of the code and the documents.
+
+**How it shows.** With 12 regions that is about 370. A filtered export went from 0.2 s to 6.
+
+**Likely cause.** The result of a join is not stored for regeneration.
+
+**Tests.** None. It shows only as CPU time, which depends on the machine.

@@ -1,0 +1,11 @@
+# V26: no flag says that regenerated spans may pair values that never met
+
+**Status:** open. It was also reported as S12.
+
+**Found by** a model's reading of the documents.
+
+**How it shows.** 36% of one workload's spans had such a pair. Keeping all pairs would not fit the link, but the flag is missing.
+
+**Likely cause.** Keys are counted apart, and the model does not record that for an answer.
+
+**Tests.** None. There is no such flag yet for a test to ask for.

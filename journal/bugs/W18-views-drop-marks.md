@@ -1,0 +1,11 @@
+# W18: the timeline, the rate chart and call trees are wrong with no mark
+
+**Status:** open.
+
+**Found by** an independent test of queries and exports, run by a model.
+
+**How it shows.** About 500 timelines had 1 to 3 of their 4 spans. A chart added up to 200 requests for 100. A late callee was called gone.
+
+**Likely cause.** Each of these routes works out its own marks, and drops some that `operations` has.
+
+**Tests.** `readers/timeline_of_folded_service`, `readers/ui_rate_counts_nested` and `readers/call_tree_says_gone` in `test/cases`.

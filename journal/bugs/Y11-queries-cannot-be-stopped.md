@@ -1,0 +1,11 @@
+# Y11: queries outlast their time limit and their clients
+
+**Status:** open.
+
+**Found by** an independent test of queries and exports, run by a model.
+
+**How it shows.** Long PromQL expressions, a trace of 10,000 hops between regions, and two of the UI's routes do.
+
+**Likely cause.** Their work grows with the square or the cube of their input, and never looks at the deadline.
+
+**Tests.** `readers/promql_cannot_be_stopped`, `limits/long_chain_across_regions` and `limits/ui_queries_pass_time_limit` in `test/cases`.

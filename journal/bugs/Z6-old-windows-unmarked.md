@@ -1,0 +1,11 @@
+# Z6: earlier releases' windows keep their errors, with no warning
+
+**Status:** open. It was also reported as V14.
+
+**Found by** a model's reading of the code and the documents.
+
+**How it shows.** They can have invented calls (N8), trees that never were (F9), mixed tenants (H2), mixed samples (H20) and missing calls (G27, G37).
+
+**Likely cause.** No answer says which release made a window.
+
+**Tests.** None. It has not been reproduced.
