@@ -22,9 +22,9 @@ type clientFlags struct {
 	Key   string `type:"existingfile" placeholder:"FILE" and:"certificate" help:"Its key."`
 }
 
-// AfterApply drops what a token picks up from its file: a byte order mark or a line's end.
+// AfterApply lets the token be the whole text of a token file.
 func (f *clientFlags) AfterApply() error {
-	f.Token = config.TrimToken(f.Token)
+	f.Token = config.NewestToken(f.Token)
 	return nil
 }
 

@@ -185,7 +185,7 @@ func ReadTokens(path string) (string, error) {
 }
 
 // TokenLines returns the lines of a token file, but for those that are blank or start with #.
-func TokenLines(path string) (lines []string, _ error) {
+func TokenLines(path string) ([]string, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -193,16 +193,25 @@ func TokenLines(path string) (lines []string, _ error) {
 	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for line := range strings.Lines(string(text)) {
-		if line = TrimToken(line); line != "" && line[0] != '#' {
+	return tokenLines(string(text)), nil
+}
+
+func tokenLines(text string) (lines []string) {
+	for line := range strings.Lines(text) {
+		if line = strings.Trim(line, "\ufeff \t\r\n"); line != "" && line[0] != '#' {
 			lines = append(lines, line)
 		}
 	}
-	return lines, nil
+	return lines
 }
 
-// TrimToken removes the white space and byte order mark around a token.
-func TrimToken(text string) string { return strings.Trim(text, "\ufeff \t\r\n") }
+// NewestToken returns the last token in the text of a token file, or "" if it has none.
+func NewestToken(text string) string {
+	if lines := tokenLines(text); len(lines) > 0 {
+		return lines[len(lines)-1]
+	}
+	return ""
+}
 
 // Set gives a key of a configuration file, such as grace or tls.serve, a value. Comments and the other keys stay.
 func Set(path, key string, value any) error {
