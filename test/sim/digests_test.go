@@ -124,6 +124,7 @@ func TestTheSameProfileCountsOnceAfterItsFingerprintHadToGo(t *testing.T) {
 	quietly(t, 80, func(w *world) {
 		end := time.Now()
 		send := func(m *machine, stacks string) {
+			w.t.Helper()
 			answer, url := httptest.NewRecorder(), fmt.Sprintf("/ingest?name=shop&format=folded&until=%d", end.UnixNano())
 			intake.New(intake.Config{}, m.edge.Load()).Handler().ServeHTTP(answer, httptest.NewRequestWithContext(w.t.Context(), http.MethodPost, url, strings.NewReader(stacks)))
 			if answer.Code != http.StatusOK {
@@ -134,6 +135,7 @@ func TestTheSameProfileCountsOnceAfterItsFingerprintHadToGo(t *testing.T) {
 		send(w.edges[0], first)
 		w.forgetFingerprints()
 		send(w.edges[1], first)
+		w.awaitAdmission()
 		send(w.edges[1], "main;work 100\n")
 		time.Sleep(3 * time.Minute)
 		body, err := w.oracle.fetch("profile?" + w.oracle.rangeOf(w.windowAt(end)))

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"tracefold/internal/edge/intake"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
 	"tracefold/internal/testenv"
@@ -19,6 +21,25 @@ func (w *world) crowdDisks(d time.Duration) {
 		defer m.disk.SetCapacity(total)
 	}
 	time.Sleep(d)
+}
+
+// awaitAdmission returns once every edge takes new data. Each looks at its disk once a second.
+func (w *world) awaitAdmission() {
+	deadline := time.Now().Add(time.Second)
+	for _, m := range w.edges {
+		for ; m.refusal() != nil; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				w.t.Fatal("a second after its disk got room, an edge says: ", m.refusal())
+			}
+		}
+	}
+}
+
+// refusal returns why an edge would refuse new data now.
+func (m *machine) refusal() error {
+	var ticket intake.Ticket
+	err := m.edge.Load().Admit(&ticket)
+	return cmp.Or(err, ticket.Refusal)
 }
 
 func TestOldResendsCountOnceInAnyBatchAndWithAnyClock(t *testing.T) {
