@@ -21,8 +21,14 @@ exporters:
       ca_file: ${env:TRACEFOLD_CA:-}
     compression: gzip
     timeout: 10s
+    # An edge that is paused or has lost its power closes no connection. Pings take it out of the rotation.
+    keepalive:
+      time: 10s
+      timeout: 5s
+      permit_without_stream: true
     retry_on_failure:
-      initial_interval: 1s
+      # The next try goes to another edge. If all would refuse, their answer names a longer wait.
+      initial_interval: 20ms
       max_interval: 10s
       max_elapsed_time: 0s # for ever
     # There is no batch processor, which would answer before it has stored.

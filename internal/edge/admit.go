@@ -19,11 +19,11 @@ import (
 )
 
 var (
-	errNoCuts      = errors.New("this node is out of touch with its region")
-	errCannotStore = errors.New("this node cannot store data on two disks")
+	errNoCuts      = intake.NodeOnly("this node is out of touch with its region")
+	errCannotStore = intake.NodeOnly("this node cannot store data on two disks")
 	errBehind      = intake.RegionWide(cut.Behind)
-	errDiskFull    = errors.New("this node's disk is full")
-	errDiskBudget  = errors.New("this node has used up its disk budget")
+	errDiskFull    = intake.NodeOnly("this node's disk is full")
+	errDiskBudget  = intake.NodeOnly("this node has used up its disk budget")
 )
 
 // admission is the state of a node's disk and quota, as intake needs it.
@@ -138,13 +138,14 @@ func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, frame
 	if errors.Is(err, segment.ErrWithdrawn) {
 		return errStale
 	}
-	if err == nil {
-		if e.inTouch() { // or else it refuses all, while slow disks finish what it took before
-			e.witness.Stored()
-		}
-		e.admission.probeFailed.Store(false)
+	if err != nil {
+		return intake.NodeOnly(err.Error())
 	}
-	return err
+	if e.inTouch() { // or else it refuses all, while slow disks finish what it took before
+		e.witness.Stored()
+	}
+	e.admission.probeFailed.Store(false)
+	return nil
 }
 
 // probe appends an empty batch whenever the node is idle, since only a completed append shows that the

@@ -1,11 +1,11 @@
 package edge
 
 import (
-	"errors"
 	"sync"
 	"time"
 
 	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/intake"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 	flushFor = 5 * time.Second
 )
 
-var errStale = errors.New("this node was paused, and the request may be too old")
+var errStale = intake.NodeOnly("this node was paused, and the request may be too old")
 
 // pauses notices when a process has been stopped, or its machine has slept, for longer than staleAfter.
 type pauses struct {

@@ -85,14 +85,14 @@ func (c *call) readMessage(in *unary.Call) error {
 	return c.charge(cap(rest) - in.Holds)
 }
 
-// failure is nil if err is. A refusal that is worth a retry has the trailer that Python's exporter reads its hint from.
+// failure is nil if err is. A hint is also in the trailer that Python's exporter reads it from.
 func failure(err error, from string) *unary.Failure {
 	if err == nil {
 		return nil
 	}
 	r := refuse(err, from)
 	f := &unary.Failure{Code: uint32(r.grpc), Message: r.message, After: r.after}
-	if r.reason == unavailable {
+	if r.hinted() {
 		details, _ := proto.Marshal(r.status().Proto()) // the message is valid UTF-8
 		hint, _ := proto.Marshal(retryInfo)
 		f.Binary = map[string][]byte{"grpc-status-details-bin": details, "google.rpc.retryinfo-bin": hint}

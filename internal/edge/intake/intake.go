@@ -183,7 +183,7 @@ func (s *Server) store(ctx context.Context, c *call, b *record.Batch) error {
 		return nil
 	}
 	if err := s.sink.Append(ctx, &c.ticket, b); err != nil {
-		if c.ticket.Refusal != nil {
+		if _, local := errors.AsType[NodeOnly](err); local || c.ticket.Refusal != nil {
 			return err
 		}
 		return unavailable.errorf("not stored: %v", err)

@@ -63,6 +63,7 @@ type refusal struct {
 	*reason
 	message string
 	after   time.Duration // how long the answer is held
+	local   bool          // another node may take the request
 }
 
 // RegionWide is a Sink's reason to push back, which every node would give. The answer is held for a second. Senders
@@ -70,6 +71,12 @@ type refusal struct {
 type RegionWide string
 
 func (r RegionWide) Error() string { return string(r) }
+
+// NodeOnly is a Sink's reason to refuse, which other nodes may not have. Its status names no time to wait. A gRPC
+// sender's next try goes to its next node, and one that slept after each try here would hardly use the others.
+type NodeOnly string
+
+func (r NodeOnly) Error() string { return string(r) }
 
 func (r *reason) errorf(format string, args ...any) error {
 	return &refusal{reason: r, message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")}
@@ -99,6 +106,9 @@ func refuse(err error, from string) *refusal {
 	if _, ok := errors.AsType[RegionWide](err); ok {
 		r.after = time.Second
 	}
+	if _, ok := errors.AsType[NodeOnly](err); ok {
+		r.local = true
+	}
 	refusedRequests.WithLabelValues(r.name).Inc()
 	r.log.Do(func() { slog.Warn("refused a request", "reason", r.name, "from", from, "message", r.message) })
 	return r
@@ -106,10 +116,13 @@ func refuse(err error, from string) *refusal {
 
 var retryInfo = &errdetails.RetryInfo{RetryDelay: durationpb.New(retryAfter)}
 
+// hinted reports whether the status has retryInfo.
+func (r *refusal) hinted() bool { return r.reason == unavailable && !r.local }
+
 // status is the refusal as a google.rpc.Status.
 func (r *refusal) status() *status.Status {
 	s := status.New(r.grpc, r.message)
-	if r.reason == unavailable {
+	if r.hinted() {
 		s, _ = s.WithDetails(retryInfo) // fails only for code OK
 	}
 	return s
