@@ -48,8 +48,10 @@ func (noRealTraces) Search(context.Context, archive.Query) (*archive.Results, er
 	return new(archive.Results), nil
 }
 
-func newSite(t *testing.T) *site {
-	s := &site{Center: querytest.New(t, ledger.Config{}), t: t, mux: http.NewServeMux(), window: time.Now(), pending: map[string][]querytest.Trace{}}
+func newSite(t *testing.T) *site { return siteOf(t, querytest.New(t, ledger.Config{})) }
+
+func siteOf(t *testing.T, c *querytest.Center) *site {
+	s := &site{Center: c, t: t, mux: http.NewServeMux(), window: time.Now(), pending: map[string][]querytest.Trace{}}
 	metrics := prom.New(s.Engine, prom.Config{Window: time.Minute, Grace: 20 * time.Second})
 	api.Mount(s.mux, s.Engine)
 	metrics.Mount(s.mux)

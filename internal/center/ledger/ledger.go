@@ -89,7 +89,9 @@ func (l *Ledger) Run(ctx context.Context) {
 		if all {
 			base = emptyView(l.cfg)
 		}
-		l.view.Store(base.with(changed, l.cfg))
+		next := base.with(changed, l.cfg)
+		next.noteSightings(old, l.Now())
+		l.view.Store(next)
 		close(old.replaced)
 	})
 }
@@ -131,7 +133,7 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 	if err != nil {
 		return "", err
 	}
-	pulse := Pulse{At: l.Now(), Center: l.cluster.Self().Name, Status: status, Dropped: dropped}
+	pulse := Pulse{At: l.Now(), Center: l.cluster.Self().Name, Status: status, Dropped: dropped, Sightings: l.Cached().sightings[region]}
 	if _, err := l.cluster.Txn(ctx, nil, coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))); err != nil {
 		return "", behind(err)
 	}

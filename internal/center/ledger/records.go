@@ -90,6 +90,8 @@ type Pulse struct {
 	Status link.Status `json:"status"`
 	// Dropped is nil if a release wrote this whose regions did not name the keys that they drop.
 	Dropped span.Dropped `json:"dropped,omitzero"`
+	// Sightings is those that the center node had of the region.
+	Sightings []Sighting `json:"sightings,omitempty"`
 }
 
 // File is a file in the store. The zero File is none.

@@ -141,17 +141,3 @@ func (v *View) Elsewhere(r *Region, from, to time.Time) []Range {
 	}
 	return r.withEnds(causes, from, clock.Earlier(to, v.Joined(r)))
 }
-
-// JoinedSince returns the start of the first of r's records whose Joins have changed after a time, or Next.
-func (r *Region) JoinedSince(t time.Time) time.Time {
-	first := r.Next
-	for _, rec := range slices.Backward(r.Records) {
-		if rec.Joins != nil && rec.Joins.AppliedAt.After(t) {
-			first = rec.Start
-		}
-		if rec.Lost == "" && !rec.AppliedAt.After(t) { // it was the newest then
-			break
-		}
-	}
-	return first
-}

@@ -20,6 +20,8 @@ type View struct {
 	rev      int64 // of tickKey
 	err      error // a record could not be read
 	replaced chan struct{}
+
+	sightings map[string][]Sighting // by region, in order
 }
 
 // Region is one region's part of a View. Its Epoch is 0 until it delivers.

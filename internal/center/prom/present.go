@@ -143,7 +143,7 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (from, to time.Time
 		return from, to, false
 	}
 	lastRun := src.now.Add(-r.Length - slack(r))
-	seen, delivered := r.NextAt(lastRun), src.delivered(s, r)
+	seen, delivered := src.seenBy(lastRun, r).Next, src.delivered(s, r)
 	if r.Epoch == 0 || !src.onTime(r) && seen.Equal(r.Next) { // it is not catching up either
 		return from, to, false
 	}
@@ -183,23 +183,26 @@ func (src *source) joinedBy(r *ledger.Region, end time.Time) time.Time {
 
 func slack(r *ledger.Region) time.Duration { return min(runSlack, r.Length/2) }
 
+// seenBy returns the least that a run had of a region, if it was no earlier than a time.
+func (src *source) seenBy(run time.Time, r *ledger.Region) ledger.Sighting {
+	return src.Seen(r, run, run.Add(2*slack(r)))
+}
+
 // seenCalls returns the end of the region's windows of whose models a run at lastRun saw all the
 // calls. It also reports whether a region that was overdue around then has delivered since.
 func (src *source) seenCalls(r *ledger.Region, lastRun time.Time) (seen time.Time, healed bool) {
-	seen = clock.Earlier(r.NextAt(lastRun), r.JoinedSince(lastRun))
-	asked := lastRun.Add(-max(src.now.Sub(src.instant), 0)) // a ruler with a delay of its own reaches those calls that much later
-	for _, other := range src.Regions {
-		if other.Epoch == 0 {
-			continue
-		}
-		if next := other.NextAt(lastRun); !src.cfg.overdue(lastRun, next, r.Length) {
-			seen = clock.Earlier(seen, ledger.Floor(next, r.Length)) // that run waited for its calls
-		}
-		next := other.NextAt(asked)
-		healed = healed || next.Before(other.Next) && src.cfg.overdue(asked, next, r.Length)
+	then := src.seenBy(lastRun, r)
+	seen = clock.Earlier(then.Next, r.JoinedSince(then))
+	if !src.cfg.overdue(lastRun, then.Joined, r.Length) { // that run waited for the rest
+		seen = clock.Earlier(seen, then.Joined)
 	}
+	asked := lastRun.Add(-max(src.now.Sub(src.instant), 0)) // a ruler with a delay of its own reaches those calls that much later
+	healed = slices.ContainsFunc(src.Regions, func(other *ledger.Region) bool {
+		next := src.seenBy(asked, other).Next
+		return next.Before(other.Next) && src.cfg.overdue(asked, next, r.Length)
+	})
 	if healed {
-		seen = clock.Earlier(seen, r.JoinedSince(asked))
+		seen = clock.Earlier(seen, r.JoinedSince(src.seenBy(asked, r)))
 	}
 	return seen, healed
 }

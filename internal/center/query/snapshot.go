@@ -55,6 +55,11 @@ func (n *Snapshot) Unjoined(r *ledger.Region, from, to time.Time) []ledger.Range
 	return n.s.view.Unjoined(r, from, to)
 }
 
+// Seen is ledger.View.Seen.
+func (n *Snapshot) Seen(r *ledger.Region, from, to time.Time) ledger.Sighting {
+	return n.s.view.Seen(r, from, to)
+}
+
 // Joined is ledger.View.Joined.
 func (n *Snapshot) Joined(r *ledger.Region) time.Time { return n.s.view.Joined(r) }
 

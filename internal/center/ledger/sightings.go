@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+)
+
+// A record's AppliedAt is taken before its write, which can be slow, and a join that finds nothing leaves no time at all.
+// So each node notes when it first saw a change, since from then on every node's answers had it.
+// The notes travel in the region's Pulse, for nodes that were away.
+
+// maxSightings bounds what a Pulse holds.
+const maxSightings = 64
+
+// Sighting is how far a region had come by some time.
+type Sighting struct {
+	At   time.Time `json:"at"`
+	Rev  int64     `json:"rev"` // of the View
+	Next time.Time `json:"next"`
+	// Joined is View.Joined, and Filed is the AppliedAt of the newest Joins.
+	Joined time.Time `json:"joined"`
+	Filed  time.Time `json:"filed,omitzero"`
+}
+
+func (s Sighting) sameState(o Sighting) bool {
+	return s.Next.Equal(o.Next) && s.Joined.Equal(o.Joined) && s.Filed.Equal(o.Filed)
+}
+
+// noteSightings gives a new View those of the one before, those of other nodes, and its own.
+func (v *View) noteSightings(before *View, now time.Time) {
+	v.sightings = map[string][]Sighting{}
+	for _, r := range v.Regions {
+		all := slices.Clone(before.sightings[r.Name])
+		if r.Pulse != nil {
+			all = append(all, r.Pulse.Sightings...)
+		}
+		if v.rev != before.rev && r.Epoch > 0 {
+			all = append(all, Sighting{now, v.rev, r.Next, v.Joined(r), r.lastFiled()})
+		}
+		all = slices.DeleteFunc(all, func(s Sighting) bool { return s.Rev > v.rev }) // of a history that etcd has lost
+		slices.SortFunc(all, func(a, b Sighting) int { return cmp.Compare(a.Rev, b.Rev) })
+		for i := len(all) - 1; i > 0; i-- {
+			all[i-1].At = clock.Earlier(all[i-1].At, all[i].At)
+		}
+		all = slices.CompactFunc(all, Sighting.sameState)
+		for len(all) > maxSightings || len(all) > 1 && now.Sub(all[1].At) > 2*r.Length {
+			all = all[1:]
+		}
+		v.sightings[r.Name] = all
+	}
+}
+
+func (r *Region) lastFiled() (last time.Time) {
+	for _, rec := range slices.Backward(r.Records) {
+		if rec.Joins != nil {
+			last = clock.Later(last, rec.Joins.AppliedAt)
+		}
+		if rec.Lost == "" {
+			break
+		}
+	}
+	return last
+}
+
+// Seen returns the least that an answer had of a region, if it was given between two times.
+// For over two windows ago, the times in the records stand in.
+func (v *View) Seen(r *Region, from, to time.Time) Sighting {
+	next := r.NextAt(from)
+	least := Sighting{Next: next, Joined: next, Filed: from}
+	for _, s := range v.sightings[r.Name] {
+		if !s.At.After(from) {
+			least = s
+		} else if !s.At.After(to) { // it goes back while a new window's parents are taken in
+			least.Joined = clock.Earlier(least.Joined, s.Joined)
+		}
+	}
+	return least
+}
+
+// JoinedSince returns the start of the first of r's records whose Joins have changed after a sighting, or Next.
+func (r *Region) JoinedSince(then Sighting) time.Time {
+	first := r.Next
+	for _, rec := range slices.Backward(r.Records) {
+		if rec.Joins != nil && rec.Joins.AppliedAt.After(then.Filed) {
+			first = rec.Start
+		}
+		if rec.Lost == "" && !rec.End.After(then.Next) { // it was the newest then
+			break
+		}
+	}
+	return first
+}
