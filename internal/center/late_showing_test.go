@@ -15,12 +15,12 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// Window i has i+1 failed calls, and is delivered 25 s after its end. The third is slow to show, in one way or another.
+// Window i has i+1 failed calls, and is delivered 25 s after its end. The third, or the first, is slow to show, in one way or another.
 // Rules run once a minute, at several seconds of it. Each must see every window, and repeat one only if no new one shows.
 func TestARuleSeesEachWindowHoweverLateItShows(t *testing.T) {
-	const slow = 2
 	for name, c := range map[string]struct {
 		commit, joins time.Duration
+		first         bool
 		restart       bool // of the node that answers, soon after
 		want          map[int][]float64
 	}{
@@ -28,6 +28,7 @@ func TestARuleSeesEachWindowHoweverLateItShows(t *testing.T) {
 		"only a restart":             {restart: true, want: map[int][]float64{30: {1, 2, 3, 4, 5}, 50: {1, 2, 3, 4, 5}}},
 		"a slow commit":              {commit: 8 * time.Second},
 		"a slow commit, and restart": {commit: 8 * time.Second, restart: true},
+		"a slow first commit":        {first: true, commit: 8 * time.Second, want: map[int][]float64{30: {0, 1.5, 3, 4, 5}, 50: {1, 2, 3, 4, 5}}},
 		"late joins":                 {joins: 15 * time.Second},
 		"late joins, and a restart":  {joins: 15 * time.Second, restart: true},
 	} {
@@ -35,9 +36,13 @@ func TestARuleSeesEachWindowHoweverLateItShows(t *testing.T) {
 			if c.want == nil { // The run that finds nothing new repeats the last window. The next has the mean of two.
 				c.want = map[int][]float64{30: {1, 2, 2, 3.5, 5}, 50: {1, 2, 3, 4, 5}}
 			}
+			slow := 2
+			if c.first {
+				slow = 0
+			}
 			synctest.Test(t, func(t *testing.T) {
 				disk, etcd := vfs.NewMem(), coord.NewMem(1)
-				s := siteOf(t, querytest.OnEtcd(t, disk, etcd, ledger.Config{}))
+				s := siteOf(t, querytest.OnEtcd(t, disk, etcd, ledger.Config{Regions: []string{"r1"}}))
 				var heldUntil atomic.Pointer[func() time.Time]
 				etcd.SetFault(func(_ string, applied bool) error {
 					if until := heldUntil.Load(); until != nil && !applied {
@@ -71,7 +76,7 @@ func TestARuleSeesEachWindowHoweverLateItShows(t *testing.T) {
 					}
 					if i == slow && c.restart {
 						s.Stop()
-						s = siteOf(t, querytest.OnEtcd(t, disk, etcd, ledger.Config{}))
+						s = siteOf(t, querytest.OnEtcd(t, disk, etcd, ledger.Config{Regions: []string{"r1"}}))
 					}
 					s.window = end
 				}

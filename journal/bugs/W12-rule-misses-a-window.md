@@ -20,8 +20,10 @@ A rule now asks those notes. That replaces the guess about which regions the las
 
 **What is subtle.** The end of the joined windows goes back for a moment at each delivery, so a rule takes the least value around the time of its last run.
 
+**What failed first.** The first version took no notes of a region that had yet to deliver, so a slow commit of its very first window was still missed. The test on real processes showed that.
+
 **Cost.** A heartbeat's record has up to 64 notes more, of about 150 bytes each. The field is optional, so stored records read as before.
 
 **Related.** A rule can still see a window in two runs. That is [V17](V17-rule-sees-burst-twice.md).
 
-**Tests.** `TestARuleSeesEachWindowHoweverLateItShows` in `internal/center`, whose four cases with a delay failed before.
+**Tests.** `TestARuleSeesEachWindowHoweverLateItShows` in `internal/center`, whose cases with a delay failed before.

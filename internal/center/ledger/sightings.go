@@ -37,7 +37,7 @@ func (v *View) noteSightings(before *View, now time.Time) {
 		if r.Pulse != nil {
 			all = append(all, r.Pulse.Sightings...)
 		}
-		if v.rev != before.rev && r.Epoch > 0 {
+		if v.rev != before.rev || len(all) == 0 {
 			all = append(all, Sighting{now, v.rev, r.Next, v.Joined(r), r.lastFiled()})
 		}
 		all = slices.DeleteFunc(all, func(s Sighting) bool { return s.Rev > v.rev }) // of a history that etcd has lost
@@ -77,6 +77,7 @@ func (v *View) Seen(r *Region, from, to time.Time) Sighting {
 			least.Joined = clock.Earlier(least.Joined, s.Joined)
 		}
 	}
+	least.Next, least.Joined = clock.Later(least.Next, r.First), clock.Later(least.Joined, r.First) // it may have been yet to deliver
 	return least
 }
 
