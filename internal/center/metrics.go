@@ -24,7 +24,7 @@ var (
 	appliedThrough = regionGauge("applied_through_seconds", "End of the region's last decided window, in Unix time; 0 if it never delivered.")
 	heard          = regionGauge("heard_seconds", "The region's last heartbeat, in Unix time; 0 if there was none.")
 	epoch          = regionGauge("epoch", "1, and one more for each break in the region's chain of windows.")
-	lostWindows    = regionGauge("lost_windows", "Windows whose own model is lost, and that have not expired.")
+	lostWindows    = regionGauge("lost_windows", "Lost windows that have not expired.")
 	spoolBytes     = regionGauge("spool_bytes", "Size of the region's spool at its last heartbeat.")
 	spoolLimit     = regionGauge("spool_limit_bytes", "Size of the spool at which the region pushes back.")
 	linkUse        = regionGauge("link_bits_per_second", "What the region put on its link in the 10 s before its last heartbeat.")

@@ -56,7 +56,7 @@ func (j *judge) bounds(p Poll, a Answer) (must, may map[string][]*Item) {
 	}
 	exact := p.Final && !j.MayLose
 	for start := a.From; start.Before(a.To); start = start.Add(j.Window) {
-		due, marked, gap := j.dueBy(whole, start), a.marks(start), covers(a.Gaps, start)
+		due, marked, gap := j.dueBy(whole, start), a.marks(start), a.lacks(start)
 		_, flagged := j.declared[a.cell(start)]
 		optional := flagged && a.View == edgesView // joins may be given up, unlike counts
 		for _, item := range j.cells[a.cell(start)] {
@@ -166,7 +166,7 @@ func (j *judge) checkMarks(p, next Poll, a Answer) {
 		if gap && !covers(a.Gaps, start) || amiss && !a.marks(start) {
 			j.fail(GapsShown, "%s: %v does not show what is amiss with %v; gaps %v, marks %v", p.Center, a, before, a.Gaps, a.Incomplete)
 		}
-		allGaps = allGaps && covers(a.Gaps, start)
+		allGaps = allGaps && a.lacks(start)
 	}
 	if allGaps && len(a.Rows) > 0 {
 		j.fail(GapsShown, "%s: %v draws %+v in a gap", p.Center, a, a.Rows)

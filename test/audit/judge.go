@@ -166,6 +166,13 @@ func (a Answer) marks(start time.Time) bool {
 	return covers(a.Gaps, start) || covers(a.Incomplete, start)
 }
 
+// lacks reports whether an answer may have nothing of a window. A lost one has the spans that came late for it, but no point in a graph.
+func (a Answer) lacks(start time.Time) bool {
+	return slices.ContainsFunc(a.Gaps, func(gap Run) bool {
+		return covers([]Run{gap}, start) && (gap.State != "lost" || a.View == promView)
+	})
+}
+
 func (a Answer) row(operation string) Row {
 	if i := slices.IndexFunc(a.Rows, func(r Row) bool { return r.Operation == operation }); i >= 0 {
 		return a.Rows[i]

@@ -133,7 +133,7 @@ func (c center) windows(from, to int) []query.Window {
 }
 
 // expect checks the windows from 0 on. Each is its number of calls if it is
-// applied, with ? if it is incomplete, or else the first letter of its state.
+// applied, with ? if it is incomplete, or else the first letter of its state and any calls that it has.
 // The sums and their gaps must say the same.
 func (c center) expect(want string) {
 	c.t.Helper()
@@ -158,6 +158,8 @@ func (c center) expect(want string) {
 		text := string(w.State[:1])
 		if w.State == ledger.Applied {
 			text = string(rune('0'+w.Spans/2)) + strings.Repeat("?", min(len(w.Incomplete), 1))
+		} else if w.Spans > 0 {
+			text += string(rune('0' + w.Spans/2))
 		}
 		got = append(got, text)
 	}
@@ -209,7 +211,7 @@ func TestALostModelMarksTheWindowsItHeld(t *testing.T) {
 		c.Lose("r1", c.window(2, 1, 2, 3))
 		c.Deliver("r1", c.window(3, 2, 3))
 		c.Deliver("r1", c.window(4, 4))
-		c.expect("1 1? 2? 1? 1")
+		c.expect("1 1? l2 1? 1")
 	})
 }
 
@@ -292,8 +294,8 @@ func TestARestoredOrRebuiltCenterShowsWhatItMissed(t *testing.T) {
 		had   int   // how many models the center still has
 		spans []int // the windows of the last model's spans
 	}{
-		"1? l 1?": {0, []int{0, 2}}, "2? l 1?": {1, []int{0, 2}},
-		"1? 1? 1?": {0, []int{0, 1, 2}}, "2? 1? 1?": {1, []int{0, 1, 2}},
+		"l1 l 1?": {0, []int{0, 2}}, "2? l 1?": {1, []int{0, 2}},
+		"l1 l1 1?": {0, []int{0, 1, 2}}, "2? l1 1?": {1, []int{0, 1, 2}},
 	} {
 		t.Run(want, func(t *testing.T) {
 			run(t, ledger.Config{}, func(_ *testing.T, c center) {

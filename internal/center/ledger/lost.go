@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,34 +10,61 @@ import (
 
 // A window whose own model is lost can still get spans from other models. For example, a Collector queues
 // spans while its region is rebuilt, and sends them afterwards. Those spans were acknowledged, so they must show.
-// Such a window is listed as applied and incomplete. Only a window that has nothing at all is listed as lost.
+// They say nothing of the window's traffic, though, so it stays lost, and rates leave it out.
 
-// withoutModel is the reason for the mark on such a window. It takes the reason for the loss.
-const withoutModel = "its own model is lost (%s), so it has only spans that came late or early"
-
-// splitLost sets r.lost and r.modelless, from the region's records.
-func (r *Region) splitLost() {
-	r.lost, r.modelless = nil, nil
+// findLost sets r.lost and r.empty, from the region's records.
+func (r *Region) findLost() {
 	records := slices.DeleteFunc(slices.Clone(r.Records), func(rec *Record) bool { return rec.Lost == "" })
-	reached := r.sharesIn(records)
-	for _, rec := range records {
-		windows := reached[rec]
-		slices.SortFunc(windows, time.Time.Compare)
-		from := rec.Start
-		for _, window := range slices.CompactFunc(windows, time.Time.Equal) {
-			start, end := rec.windowAt(window)
-			if start.After(from) {
-				r.lost = append(r.lost, &Record{Start: from, End: start, Lost: rec.Lost})
+	found := map[*Record][]time.Time{}
+	for _, second := range r.seconds {
+		rec := recordAt(records, second.Start)
+		found[rec] = append(found[rec], second.Start)
+	}
+	r.lost = withoutWindows(records, found)
+	r.empty = withoutWindows(r.lost, r.sharesIn(r.lost))
+}
+
+// withoutWindows returns what is left of runs of lost windows, without those that hold some times.
+func withoutWindows(runs []*Record, times map[*Record][]time.Time) (left []*Record) {
+	for _, run := range runs {
+		keep := func(from, to time.Time) {
+			if from.Before(to) {
+				left = append(left, &Record{Start: from, End: to, Length: run.Length, Lost: run.Lost})
 			}
-			if end.After(from) {
-				r.modelless = append(r.modelless, &Record{Start: start, End: end, Lost: rec.Lost})
-			}
+		}
+		from := run.Start
+		for _, t := range slices.SortedFunc(slices.Values(times[run]), time.Time.Compare) {
+			start, end := run.windowAt(t)
+			keep(from, start)
 			from = end
 		}
-		if from.Before(rec.End) {
-			r.lost = append(r.lost, &Record{Start: from, End: rec.End, Lost: rec.Lost})
+		keep(from, run.End)
+	}
+	return left
+}
+
+// showsLost reports whether other models add to a lost window of some records, in a range.
+func (r *Region) showsLost(records []*Record, from, to time.Time) bool {
+	for _, rec := range records[firstAfter(records, from):] {
+		if !rec.Start.Before(to) {
+			break
+		}
+		if empty := recordAt(r.empty, clock.Later(rec.Start, from)); rec.Lost != "" && (empty == nil || empty.End.Before(clock.Earlier(rec.End, to))) {
+			return true
 		}
 	}
+	return false
+}
+
+// WithoutLost returns r with nothing in its lost windows.
+func (r *Region) WithoutLost() *Region {
+	if !r.showsLost(r.lost, time.Time{}, r.Next) {
+		return r
+	}
+	rest := *r
+	rest.empty, rest.rollups = r.lost, maps.Clone(r.rollups)
+	maps.DeleteFunc(rest.rollups, func(_ rollupID, u *Rollup) bool { return r.showsLost(r.lost, u.Start, u.end()) })
+	return &rest
 }
 
 // sharesIn returns, for each of some lost records, the windows in it that other models add to.
@@ -68,29 +95,18 @@ func (r *Record) windowAt(t time.Time) (start, end time.Time) {
 // lostWindow fills in the window that starts at w.Start, of which rec says that its model is lost.
 func (r *Region) lostWindow(w *Window, rec *Record) {
 	_, w.End = rec.windowAt(w.Start)
-	if w.Epoch = rec.Epoch; recordAt(r.modelless, w.Start) == nil {
-		w.State, w.Reason = Lost, rec.Lost
-		return
-	}
-	w.State, w.AppliedAt, w.SumsOnly = Applied, &rec.End, w.Start.Before(r.Horizon.Models)
-	// Releases up to 732badbd did not record when they found a window lost, so the next window's time stands in.
-	later := r.Records[firstAfter(r.Records, w.Start):]
-	if i := slices.IndexFunc(later, func(rec *Record) bool { return !rec.AppliedAt.IsZero() }); i >= 0 {
-		w.AppliedAt = &later[i].AppliedAt
-	}
-}
-
-// markModelless calls mark for each window that has spans, but no model of its own.
-func (r *Region) markModelless(mark func(start, end time.Time, reason string)) {
-	for _, w := range r.modelless {
-		mark(w.Start, w.End, fmt.Sprintf(withoutModel, w.Lost))
+	w.State, w.Reason, w.Epoch = Lost, rec.Lost, rec.Epoch
+	for _, second := range r.seconds {
+		if !second.Start.Before(w.Start) && second.Start.Before(w.End) { // it turned up after all
+			w.State, w.Reason, w.AppliedAt, w.SumsOnly = Applied, "", &second.AppliedAt, w.Start.Before(r.Horizon.Models)
+		}
 	}
 }
 
 // LostModels returns how many of the windows that have not expired lack their own model.
 func (r *Region) LostModels() (n int64) {
-	for _, rec := range r.Records {
-		if start := clock.Later(rec.Start, r.Horizon.Sums); rec.Lost != "" && start.Before(rec.End) {
+	for _, rec := range r.lost {
+		if start := clock.Later(rec.Start, r.Horizon.Sums); start.Before(rec.End) {
 			n += int64(Ceil(rec.End, rec.Length).Sub(Floor(start, rec.Length)) / rec.Length)
 		}
 	}

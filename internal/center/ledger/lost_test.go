@@ -33,12 +33,12 @@ func TestSpansThatWereQueuedDuringARebuildShowInTheirWindows(t *testing.T) {
 		c.send(rebuilt[0])
 		c.expect("1? l l l l 1? p")
 		c.send(rebuilt[1])
-		c.expect("1? l 3? l 1? 1? 0?")
+		c.expect("1? l l3 l l1 1? 0?")
 		if got := c.exported(); got != 6 {
 			t.Errorf("the export has %d calls of 6", got)
 		}
 		w := c.windows(2, 3)[0]
-		if !strings.Contains(strings.Join(w.Incomplete, ";"), "own model is lost") || w.AppliedAt.After(*c.windows(5, 6)[0].AppliedAt) {
+		if !strings.Contains(w.Reason, "rebuilt") || w.AppliedAt != nil {
 			t.Errorf("%+v", w)
 		}
 		if n := c.Ledger.Cached().Region("r1").LostModels(); n != 4 {

@@ -78,8 +78,7 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 
 // outdated reports whether a roll-up no longer agrees with the windows that it was made of. Queries then do without it.
 func (r *Region) outdated(u *Rollup) bool {
-	i := firstAfter(r.modelless, u.Start)
-	if !u.WithLost && i < len(r.modelless) && r.modelless[i].Start.Before(u.end()) {
+	if !u.WithLost && r.showsLost(r.Records, u.Start, u.end()) {
 		return true
 	}
 	// A model that replays data takes the place of any early spans from before the restart.

@@ -33,8 +33,8 @@ type Region struct {
 	Records   []*Record // by Start; they cover the windows that have not expired
 	Conflicts []*Record // by Start; models that came for windows already decided
 
-	lost                []*Record // the runs of windows that have no model, and no spans from other models
-	modelless           []*Record // the windows that have no model, but spans from other models
+	lost                []*Record // the runs of windows that have no model
+	empty               []*Record // those that have no spans from other models either
 	seconds             []*Record // the Conflicts that count
 	models              []*Record // Records and seconds
 	replaying           []*Record // the Records that mayReplaceEarlySpans
@@ -208,7 +208,7 @@ func (d *draft) finish() {
 			d.unchecked = append(d.unchecked, rec)
 		}
 	}
-	d.splitLost()
+	d.findLost()
 }
 
 // merged returns records, which are sorted by name, with changes.

@@ -15,7 +15,7 @@ import (
 // State is what became of a window.
 type State string
 
-// The states. Only an applied window shows any data.
+// The states. A lost window shows only what other models add to it, and a pending or expired one nothing.
 const (
 	Applied State = "applied"
 	Pending State = "pending"
@@ -94,9 +94,9 @@ func firstAfter(records []*Record, t time.Time) int {
 }
 
 // Shows reports whether data at time t may be shown. That is so in an applied
-// window, and before the region's first, where late spans can fall.
+// window, in a lost one that other models add to, and before the region's first, where late spans can fall.
 func (r *Region) Shows(t time.Time) bool {
-	return t.Before(r.Next) && !t.Before(r.Horizon.Sums) && recordAt(r.lost, t) == nil
+	return t.Before(r.Next) && !t.Before(r.Horizon.Sums) && recordAt(r.empty, t) == nil
 }
 
 // shares returns what a model adds to the windows shown in [from, to).
@@ -142,7 +142,7 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 	}
 	for _, n := range r.Incomplete(from, to) {
 		for i := at(n.Start); i < len(list) && list[i].Start.Before(n.End); i++ {
-			if w := &list[i]; w.State == Applied && !slices.Contains(w.Incomplete, n.Reason) {
+			if w := &list[i]; (w.State == Applied || w.State == Lost && r.Shows(w.Start)) && !slices.Contains(w.Incomplete, n.Reason) {
 				w.Incomplete = append(w.Incomplete, n.Reason)
 			}
 		}
@@ -228,7 +228,6 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 			}
 		}
 	}
-	r.markModelless(mark)
 	r.markRestored(mark)
 	if r.Unread != nil && !r.Unread.IsZero() { // it may hold late spans
 		mark(r.Unread.Add(-span.MaxLate), r.Next, unreadReason)

@@ -67,10 +67,10 @@ func TestOnlyReplayedDataIsKeptApartAfterARebuild(t *testing.T) {
 		calls     int
 		unchecked bool
 	}{
-		"new writers":                      {"new", false, "1? 2? 2? 1?", 6, true},
-		"a writer that the center counted": {"new old", false, "1? 1? 1? 1?", 4, false},
-		"the same, with its fingerprints":  {"new old", true, "1? 2? 2? 1?", 6, false},
-		"a writer that it never counted":   {"idle new", false, "1? 2? 2? 1?", 6, true},
+		"new writers":                      {"new", false, "1? 2? l2 1?", 6, true},
+		"a writer that the center counted": {"new old", false, "1? 1? l1 1?", 4, false},
+		"the same, with its fingerprints":  {"new old", true, "1? 2? l2 1?", 6, false},
+		"a writer that it never counted":   {"idle new", false, "1? 2? l2 1?", 6, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, ledger.Config{}, func(t *testing.T, c center) {

@@ -166,6 +166,7 @@ func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, g
 		return nil, nil
 	}
 	add := func(t *track, points []query.Point) { t.points = append(t.points, points...) }
+	q.WithoutLost = s.mode == rate && !g.list[0].byDelivery // a rule must see every span
 	if st := g.list[0]; st.byDelivery {
 		q.ModelsFrom, q.ModelsTo = st.from, st.to
 		if err := read(time.Time{}, st.lateBefore, 0, func(t *track, late []query.Point) { late[0].Start = st.from; add(t, late) }); err != nil {

@@ -83,6 +83,15 @@ type Filter struct {
 	Dimensions map[string]string
 	// Kind is one of KindNames, or Served.
 	Kind string
+	// WithoutLost leaves out the spans that came late or early for lost windows, as a rate leaves out those windows' time.
+	WithoutLost bool
+}
+
+func (f Filter) scope(r *ledger.Region, from, to time.Time) scope {
+	if f.WithoutLost {
+		r = r.WithoutLost()
+	}
+	return scope{r, from, to}
 }
 
 // The bounds of an open range.
@@ -90,7 +99,7 @@ var beginning, end = time.Unix(0, 0).UTC(), time.Date(2200, 1, 1, 0, 0, 0, 0, ti
 
 // Coverage says what an answer lacks, or has at the wrong time. Gaps and Incomplete are never nil.
 type Coverage struct {
-	Gaps       []ledger.Range `json:"gaps"`       // pending, lost or expired: no data, which is not zero
+	Gaps       []ledger.Range `json:"gaps"`       // pending, lost or expired: the traffic is not known, which is not zero
 	Incomplete []ledger.Range `json:"incomplete"` // there is data, but maybe not all
 	// BadClocks is the answer's services that have data in it which may be of a quite different time.
 	BadClocks []ledger.BadClock `json:"bad_clocks,omitempty"`
@@ -153,9 +162,8 @@ func (e *Engine) selection(ctx context.Context, f Filter) (*selection, error) {
 	}
 	for _, r := range v.Regions {
 		if len(f.Regions) == 0 || slices.Contains(f.Regions, r.Name) {
-			sc := scope{Region: r}
-			sc.from, sc.to = r.Align(from, to)
-			s.scopes = append(s.scopes, sc)
+			from, to := r.Align(from, to)
+			s.scopes = append(s.scopes, f.scope(r, from, to))
 		}
 	}
 	return s, nil

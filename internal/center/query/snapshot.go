@@ -40,7 +40,7 @@ func (n *Snapshot) BadClocks(ctx context.Context, regions []*ledger.Region, q Su
 func (n *Snapshot) selection(regions []*ledger.Region, f Filter) *selection {
 	s := &selection{Filter: f, view: n.s.view, usage: usage{engine: n.s.engine}}
 	for _, r := range regions {
-		s.scopes = append(s.scopes, scope{Region: r, from: clamp(f.From), to: clamp(f.To)})
+		s.scopes = append(s.scopes, f.scope(r, clamp(f.From), clamp(f.To)))
 	}
 	return s
 }

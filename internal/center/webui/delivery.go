@@ -64,6 +64,8 @@ type delivery struct {
 	whole intervals
 	// short is those that may hold some of their spans: the incomplete ones, and those before the region's first.
 	short intervals
+	// lost is those without a model. Spans that came late for them count, but give no rate.
+	lost intervals
 	// filled is the end of the windows that are not still filling.
 	filled time.Time
 }
@@ -79,7 +81,12 @@ func (s *server) deliveries(ctx context.Context, f query.Filter) ([]delivery, er
 	for i, r := range regions {
 		applied := intervals{}.and(ledger.Floor(f.From, r.Window), clock.Earlier(ledger.Ceil(f.To, r.Window), r.Next))
 		applied = without(applied, r.Name, coverage.Gaps)
-		d := delivery{r, without(applied.within(interval{r.First, r.Next}), r.Name, coverage.Incomplete), applied, r.Next}
+		d := delivery{r, without(applied.within(interval{r.First, r.Next}), r.Name, coverage.Incomplete), applied, nil, r.Next}
+		for _, gap := range coverage.Gaps {
+			if gap.Region == r.Name && gap.State == ledger.Lost {
+				d.lost = d.lost.and(gap.Start, gap.End)
+			}
+		}
 		for _, run := range coverage.Incomplete {
 			if run.Region == r.Name && run.Reason == filling {
 				d.filled = run.Start
@@ -187,8 +194,12 @@ func (d delivery) tallies(ctx context.Context, read source, q query.SumsQuery) (
 		all[p.Labels], rated[p.Labels] = &points[i].tally, p.Count
 	}
 	q.CountsOnly = true
-	for i := 0; i < len(d.short) && err == nil; i++ {
-		q.Filter = d.short[i].in(q.Filter)
+	unrated := d.lost
+	if len(d.whole) > 0 {
+		unrated = slices.Concat(d.lost, d.short)
+	}
+	for i := 0; i < len(unrated) && err == nil; i++ {
+		q.Filter = unrated[i].in(q.Filter)
 		points, err = read(ctx, q)
 		for _, p := range points {
 			rated[p.Labels] -= min(rated[p.Labels], p.Count)
@@ -198,7 +209,7 @@ func (d delivery) tallies(ctx context.Context, read source, q query.SumsQuery) (
 		if seconds := d.whole.seconds(); seconds > 0 {
 			t.rate, t.seconds = float64(rated[labels])/seconds, seconds
 		} else if seconds = d.short.seconds(); seconds > 0 {
-			t.shortRate = float64(t.Count) / seconds
+			t.shortRate = float64(rated[labels]) / seconds
 		}
 	}
 	return all, err

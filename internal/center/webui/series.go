@@ -203,7 +203,7 @@ func (s *server) series(r *http.Request, f query.Filter) (any, error) {
 		return nil, err
 	}
 	q := page.sums()
-	q.By, q.Step = query.ByRegion|byRole, g.length
+	q.By, q.Step, q.WithoutLost = query.ByRegion|byRole, g.length, true
 	points, err := s.points(r.Context(), q)
 	if err != nil {
 		return nil, err

@@ -31,7 +31,9 @@ func hasTimeline(q selection, g grid) bool {
 // timeline refines a chart, whose grid and regions' lines are given.
 func (s *server) timeline(ctx context.Context, q selection, coarse grid, lines []line) (*timeline, error) {
 	whole := interval{coarse.start, coarse.at(coarse.Steps).From}
-	answer, err := s.engine.Timeline(ctx, whole.in(q.sums().Filter))
+	f := whole.in(q.sums().Filter)
+	f.WithoutLost = true
+	answer, err := s.engine.Timeline(ctx, f)
 	if err != nil {
 		return nil, err
 	}

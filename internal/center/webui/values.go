@@ -164,7 +164,7 @@ func (s *server) values(r *http.Request, f query.Filter) (any, error) {
 		return nil, err
 	}
 	shown := first(v.Rows, maxCurves)
-	q.By, q.Step, q.MatchKey = query.ByRegion, v.length, ""
+	q.By, q.Step, q.MatchKey, q.WithoutLost = query.ByRegion, v.length, "", true
 	q.MatchDimensions = map[string]func(string) bool{key: func(value string) bool {
 		return slices.ContainsFunc(shown, func(r row) bool { return r.Name == value })
 	}}
