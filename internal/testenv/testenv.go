@@ -37,7 +37,7 @@ func Program(t testing.TB, name string) string {
 }
 
 // Captures returns the files that match pattern in ../shared/data, beside the
-// repository. They are not ours to ship, so without that folder even CI skips the test, and scripts/test says so.
+// repository. They are not ours to ship, so without them the test is skipped, except in CI.
 func Captures(t testing.TB, pattern string) []string {
 	t.Helper()
 	module, err := exec.CommandContext(t.Context(), "go", "env", "GOMOD").Output()
@@ -45,9 +45,6 @@ func Captures(t testing.TB, pattern string) []string {
 		t.Fatal(err)
 	}
 	dir := filepath.Join(filepath.Dir(string(module)), "../shared/data")
-	if _, err := os.Stat(dir); err != nil {
-		t.Skip(err)
-	}
 	paths, err := filepath.Glob(filepath.Join(dir, pattern))
 	if err != nil {
 		t.Fatal(err)

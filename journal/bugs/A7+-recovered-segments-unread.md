@@ -4,8 +4,8 @@
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** A recovered segment that is older than the fingerprints, or whose first frame is unreadable, goes to `segments.kept`. Its windows are marked.
+**How it shows.** A recovered segment that is older than the fingerprints, or whose first frame is unreadable, goes to `segments.kept`. Its windows are marked. A resend of older spans also counts twice after a loss of etcd's data, which is what the test shows.
 
 **Likely cause.** Recovery takes over only 16 minutes of fingerprints and no digests, though older ones survive. It dates a copy by its first frame alone.
 
-**Tests.** None. It takes several faults together, and has not been reproduced.
+**Tests.** `TestAnOldResendCountsOnceAfterALossOfEtcdsData` in `test/sim`.

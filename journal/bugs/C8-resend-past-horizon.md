@@ -1,5 +1,7 @@
 # C8: a resend past the horizon counted twice
 
+It was also reported as V1, S1 and M7.
+
 **Status:** partly fixed. On disks too small for two days of digests, a resend of the same request still counts twice, and is marked.
 
 **Found by** a model's reading of this journal ([bad-clock-arrival](../bad-clock-arrival.md)).

@@ -1,6 +1,6 @@
 # D14+: an overloaded region falls well below its capacity
 
-**Status:** open. It is what the fix of [D14](D14-behind-stays-behind.md) left. It was also reported as S1+, V21 and M21.
+**Status:** open. It is what the fix of [D14](D14-behind-stays-behind.md) left. It was also reported as S1+, V21, M21 and D105.
 
 **Found by** a model's reading of the code and the documents.
 

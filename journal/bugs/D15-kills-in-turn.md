@@ -1,5 +1,7 @@
 # D15: edges that were killed in turn stopped all commits
 
+It was also reported as V16 and S8.
+
 **Status:** partly fixed: commits go on, but data can still pass three minutes.
 
 **Found by** the project's own tests of [restarts](../chunks-and-owners.md#rolling-restarts) and [faults](../fault-check.md).

@@ -8,4 +8,4 @@
 
 **Likely cause.** The leader does not ask the center before its first cut.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** `TestVotersThatRestartWithClocksAheadAreNotFollowed` in `test/sim`.

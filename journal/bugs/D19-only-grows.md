@@ -1,5 +1,7 @@
 # D19: some things only grow
 
+It was also reported as V29.
+
 **Status:** partly fixed. Some tables are still outside the memory budget.
 
 **Found by** an independent test of disk faults, run by a model; also a model's reading of this journal ([memory-budget](../memory-budget.md)).

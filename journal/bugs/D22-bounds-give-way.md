@@ -1,5 +1,7 @@
 # D22: the spool can pass its bound, and one window can stop a region
 
+It was also reported as V28, S13 and S14.
+
 **Status:** open.
 
 **Found by** a model's reading of this journal ([spool-bound](../spool-bound.md), [commit-check](../commit-check.md)).

@@ -1,5 +1,7 @@
 # D39: a small center node filled up when a large one died
 
+It was also reported as V10 and M9.
+
 **Status:** partly fixed. If new windows fill the small node within the first hour, nothing is confirmed for the rest of that hour.
 
 **Found by** an independent test of the core under faults, run by a model.

@@ -1,5 +1,7 @@
 # D47: segments count twice toward a full disk
 
+It was also reported as V22.
+
 **Status:** open. A fix was tried and undone.
 
 **Found by** the project's own [drills](../drills.md), run by a model.

@@ -8,4 +8,4 @@
 
 **Likely cause.** An export keeps its turn while a write waits.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** `TestClientsThatStopReadingBlockNoOtherExport` in `internal/center`.

@@ -8,4 +8,4 @@
 
 **Likely cause.** A model does not record which attribute fed each dimension.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** `TestAnEdgeThatLacksADroppedKeyCostsNoOtherDetail` in `test/sim`.

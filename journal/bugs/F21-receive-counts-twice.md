@@ -1,5 +1,7 @@
 # F21: a service's first messages count twice across a seal
 
+It was also reported as V4.
+
 **Status:** partly fixed. The regression since 2416ff7 is gone. A first message whose consumer span is not under its `receive` span, and comes in a later model, still counts twice, with no mark.
 
 **Found by** an independent test of the fixes to calls, run by a model.

@@ -8,4 +8,4 @@
 
 **Likely cause.** Lateness is judged by too few models for a quiet service.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** `TestAQuietServicesGraphDoesNotDip` in `internal/center`.

@@ -1,5 +1,7 @@
 # H6: regenerated timing misses its gates
 
+It was also reported as V15, S11, S18, F35 and F37.
+
 **Status:** open for windows of over two million spans, small causes and the false wait. Smaller windows meet their gates.
 
 **Found by** a model's reading of this journal ([after-the-root](../after-the-root.md), [attributes](../attributes.md)).

@@ -1,5 +1,7 @@
 # P12: other calls that count twice, and other peers that merge
 
+It was also reported as S10 and P7+.
+
 **Status:** open.
 
 **Found by** a model's independent test of the fixes to P5, P6 and P7, on real processes.

@@ -8,4 +8,4 @@
 
 **What to try.** Give these routes the check that the public API has. The pages send their whole state to every route, so they must first send each route only what it takes.
 
-**Tests.** None.
+**Tests.** `TestNoRouteOfThePagesIgnoresAParameter` in `internal/center/webui`.

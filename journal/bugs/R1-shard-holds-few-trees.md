@@ -8,4 +8,4 @@
 
 **Likely cause.** The log of trees was sized for 8 bytes a span, and keys for joins have made that 20.
 
-**Tests.** None. It needs a window of 30 million spans.
+**Tests.** `TestOneFitterHoldsTwentyMillionSpansAsTrees` in `internal/model`.

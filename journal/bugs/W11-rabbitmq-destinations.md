@@ -8,4 +8,4 @@
 
 **Likely cause.** A destination's name is taken whole, and only two prefixes are folded.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** `TestRabbitMQsProducersAndConsumersMeetAtOneNode` in `internal/center`.

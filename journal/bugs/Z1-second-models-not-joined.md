@@ -4,8 +4,8 @@
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** Those calls are missing, in marked windows.
+**How it shows.** Those calls are missing, in marked windows. A second model's span whose parent is in another model counts, but is left out of exports altogether.
 
 **Likely cause.** Joins read only each window's first model.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** `TestASecondModelsCallsAreJoined` in `internal/center/ledger`.

@@ -22,10 +22,7 @@ var (
 	control = flag.Bool("control", false, "leave out each script's trigger, so that it must pass")
 )
 
-const (
-	root      = "../.."
-	timeLimit = 45 * time.Minute
-)
+const root = "../.."
 
 var (
 	rowFormat    = regexp.MustCompile(`^([^|]+) \| (always|asked) \| (\S+)([^|]*) \| (?:passes|(fails|may fail): (.+))$`)
@@ -88,7 +85,11 @@ func (r row) run(t *testing.T, env []string) (failed bool, output string) {
 	if strings.Contains(source, "OTELCOL") {
 		env = append(env, "OTELCOL="+testenv.Program(t, "otelcol"))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), timeLimit)
+	limit := 45 * time.Minute
+	if r.always {
+		limit = 10 * time.Minute
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	// The shell stays as the first process, which signals treat differently.
 	cmd := exec.CommandContext(ctx, testenv.Program(t, "unshare"), "--net", "--pid", "--mount-proc", "--kill-child",

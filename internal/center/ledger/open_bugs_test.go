@@ -1,0 +1,64 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/span"
+	"tracefold/internal/testenv"
+)
+
+// halfOfACall returns window i with one span that ends in window 2: a's client span, or b's server span under it.
+func halfOfACall(t *testing.T, i int, kind span.Kind) spool.Window {
+	end := at(2).Add(30 * time.Second).UnixNano()
+	s := span.Span{ID: 1, Start: end - 1e6, End: end, Op: span.NewOp("a", "op", kind), Resource: span.NewResource(nil), Flags: span.RemoteParent}
+	if kind == span.KindServer {
+		s.ID, s.Parent, s.Op = 2, 1, span.NewOp("b", "op", kind)
+	}
+	return spool.Window{Start: at(i), Model: querytest.Fit(t, time.Minute, querytest.Trace{ID: span.TraceID{15: 9}, Spans: []span.Span{s}})}
+}
+
+func (c center) requireOneWholeCall() {
+	if c.calls() != 1 {
+		c.t.Fatal("the two spans do not both count")
+	}
+	var sizes []int
+	err := c.Export(c.t.Context(), query.TraceQuery{}, func(query.Coverage) {}, func(trace *regen.Trace) error {
+		sizes = append(sizes, len(trace.Spans))
+		return nil
+	})
+	if err != nil || !slices.Equal(sizes, []int{2}) {
+		c.t.Errorf("the export has traces of %v spans: %v", sizes, err)
+	}
+}
+
+// The server's span waits at its sender while r1 is rebuilt.
+func TestATraceIsWholeAcrossARebuild(t *testing.T) {
+	testenv.KnownBug(t, "F27", `traces of \[1 1\] spans: <nil>`)
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.Deliver("r2", halfOfACall(t, 2, span.KindClient))
+		c.Deliver("r2", c.window(3))
+		c.send(sealedBy("first", nil, c.chain(2, "a", by("old", c.window(2))))...)
+		c.send(sealedBy("second", nil, c.chain(3, "b", by("new", halfOfACall(t, 3, span.KindServer))))...)
+		c.requireOneWholeCall()
+	})
+}
+
+// Former voters deliver window 2 of r1 before the present one returns with its own model of it.
+func TestASecondModelsCallsAreJoined(t *testing.T) {
+	testenv.KnownBug(t, "Z1", `traces of \[1( 1)?\] spans: <nil>`)
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.Deliver("r2", halfOfACall(t, 2, span.KindClient))
+		shared := sealedBy("present", nil, c.chain(0, "a", c.idle(0, 2)...))
+		c.send(shared...)
+		c.send(sealedBy("former", nil, c.chain(0, "fork", c.idle(2, 4)...))...)
+		c.send(sealedBy("present", nil, c.chain(0, shared[1].Hash(), by("p", halfOfACall(t, 2, span.KindServer))))...)
+		c.requireOneWholeCall()
+	})
+}
