@@ -11,6 +11,15 @@
 
 The first two wait for the redesign of the region. The gate on pairs of values (T1) is still not applied to generated workloads, and is now a limit in `docs/promises.md`.
 
+A later review found these checks too weak, and they still are:
+
+- `requireLoss` in `test` accepts any mark as proof of a loss, and the audit's `MayLose` lets any mark excuse any shortfall.
+- The audit's `Recovers` does nothing without `LastFault`, which only the drills set. Its calls may be 1% short, and absent in a flagged window.
+- The gate on bursts ignores keys with under 50 spans.
+- No test floods real processes past their CPU, and most scripts of `test/cases` are too long, or too sensitive to a busy machine, for CI.
+
+It also found that the test of a known bug could never fail, that CI ran no script of `test/cases`, and that tests on real captures were skipped there without their data. Those three are fixed.
+
 **Found by** a model's reading of the documents and the tests.
 
 **Cause.** Each was changed with the design or after a failure, and nobody else confirmed that it stayed as strict.
