@@ -129,6 +129,21 @@ func (m *Mem) Rot(name string, offset int64) {
 	f.rotten = append(f.rotten, offset)
 }
 
+// RemoveAll deletes a directory that has only files, with those files, for good.
+func (m *Mem) RemoveAll(dir string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	within := func(name string, _ *inode) bool { return path.Dir(name) == dir }
+	for name, f := range m.files {
+		if within(name, f) {
+			m.rename(rename{from: name, file: f})
+		}
+	}
+	m.unsynced = slices.DeleteFunc(m.unsynced, func(r rename) bool { return within(r.from, nil) || within(r.to, nil) })
+	maps.DeleteFunc(m.durable, within)
+	delete(m.dirs, dir)
+}
+
 // Files returns the sorted names of all files.
 func (m *Mem) Files() []string {
 	m.mu.Lock()

@@ -31,8 +31,9 @@ type copies struct {
 }
 
 type held struct {
-	size   int64
-	ticket Ticket
+	size    int64
+	ticket  Ticket
+	failure error // of a read, if the copy is suspect
 }
 
 func newCopies(disk vfs.FS) *copies {
@@ -66,7 +67,7 @@ func (c *copies) setTickets(t Ticket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for id, h := range c.held {
-		c.held[id] = held{h.size, t}
+		c.held[id] = held{size: h.size, ticket: t}
 	}
 }
 
@@ -81,6 +82,32 @@ func (c *copies) has(id uint64) bool {
 	defer c.mu.Unlock()
 	_, ok := c.held[id]
 	return ok
+}
+
+// failure returns why a copy is suspect, or nil.
+func (c *copies) failure(id uint64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.held[id].failure
+}
+
+// setFailure reports whether it has made a copy suspect, or ended that.
+func (c *copies) setFailure(id uint64, err error) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h, ok := c.held[id]
+	if ok {
+		c.held[id] = held{h.size, h.ticket, err}
+	}
+	return ok && (h.failure == nil) != (err == nil)
+}
+
+// stays reports whether there is a copy that is not suspect, and that nobody is changing.
+func (c *copies) stays(id uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h, ok := c.held[id]
+	return ok && h.failure == nil && c.busy[id] == nil
 }
 
 func (c *copies) usage() (bytes int64, files int) {
@@ -120,20 +147,23 @@ func (c *copies) claim(id uint64) (release func()) {
 	}
 }
 
-// write makes a durable copy, unless there is one.
+// write makes a durable copy, unless there is one that is not suspect.
 func (c *copies) write(o Object, t Ticket, content io.Reader) error {
 	if !o.valid() {
 		return fmt.Errorf("%w: no file has that size", codec.ErrCorrupt)
 	}
 	defer c.claim(o.ID)()
-	if c.has(o.ID) {
+	had := c.has(o.ID)
+	if had && c.failure(o.ID) == nil {
 		return nil
 	}
 	if err := checkRoom(c.disk, o.diskSize()); err != nil {
 		return err
 	}
 	if err := writeCopy(c.disk, o, content); err != nil {
-		_ = c.disk.Remove(path(o.ID))       // it exists if only the directory's sync failed
+		if !had {
+			_ = c.disk.Remove(path(o.ID)) // it exists if only the directory's sync failed
+		}
 		if errors.Is(err, fs.ErrNotExist) { // the directory was deleted, with every copy; the next write works
 			c.damaged.Store(true)
 			err = errors.Join(err, c.disk.MkdirAll(dir))
@@ -142,14 +172,18 @@ func (c *copies) write(o Object, t Ticket, content io.Reader) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.held[o.ID] = held{o.diskSize(), t}
-	c.bytes += o.diskSize()
+	c.bytes += o.diskSize() - c.held[o.ID].size
+	c.held[o.ID] = held{size: o.diskSize(), ticket: t}
 	return nil
 }
 
-// remove deletes a copy, and reports whether there was one.
+// remove deletes the copy of a file that has no name and can get none, and reports whether there was one.
 func (c *copies) remove(id uint64) bool {
 	defer c.claim(id)()
+	return c.removeClaimed(id)
+}
+
+func (c *copies) removeClaimed(id uint64) bool {
 	c.mu.Lock()
 	h, ok := c.held[id]
 	delete(c.held, id)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -20,6 +21,8 @@ const (
 
 	// After a start, nodes that the group has forgotten get gatherFor to turn up, and known ones awaitFor.
 	gatherFor, awaitFor = 10 * time.Second, 30 * time.Second
+	// labelTries is how often a label is tried before the orphans are first listed without it.
+	labelTries = 5
 )
 
 // Orphan is a labelled file that had no name when its holders started. Its name may
@@ -30,17 +33,30 @@ type Orphan struct {
 	Label []byte
 }
 
-// findOrphans reads the labels of the copies that had no name at the start. A copy that
+// findOrphans reads the orphans' labels, and goes on trying those whose reads fail.
+func (s *Store) findOrphans(ctx context.Context) {
+	for try := 1; s.readLabels() != nil && try < labelTries; try++ {
+		clock.Sleep(ctx, time.Second/labelTries)
+	}
+	if err := s.readLabels(); err != nil {
+		slog.Warn("stored copies have no name and cannot be read; they are kept", "first_err", err)
+	}
+	close(s.searched)
+	for clock.Sleep(ctx, gatherFor) {
+		_ = s.readLabels() // which has been logged
+	}
+}
+
+// readLabels reads the labels that are not known yet, and returns the first error. A copy that
 // it cannot read stays an orphan, and one without a label is left to its ticket.
-func (s *Store) findOrphans() {
-	defer close(s.searched)
+func (s *Store) readLabels() (failure error) {
 	s.mu.RLock()
-	ids := slices.Collect(maps.Keys(s.orphans))
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s.orphans)), func(id uint64) bool { return s.orphans[id].LabelSize > 0 })
 	s.mu.RUnlock()
 	for _, id := range ids {
 		o, err := s.readLabel(id)
 		if err != nil {
-			slog.Warn("a stored copy has no name and cannot be read; it is kept", "file", path(id), "err", err)
+			failure = cmp.Or(failure, err)
 			continue
 		}
 		s.mu.Lock()
@@ -51,6 +67,7 @@ func (s *Store) findOrphans() {
 		}
 		s.mu.Unlock()
 	}
+	return failure
 }
 
 func (s *Store) readLabel(id uint64) (o Orphan, err error) {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 )
@@ -140,11 +140,31 @@ func (s *Store) askAll(ctx context.Context, req readRequest, holders []string) (
 			others = append(others, m)
 		}
 	}
-	b, err := s.fetch(ctx, req, listed, 1)
-	if errors.Is(err, ErrLost) {
-		return s.fetch(ctx, req, others, len(others))
+	return piecewise(req, func(req readRequest) ([]byte, error) {
+		b, err := s.fetch(ctx, req, listed, 1)
+		if errors.Is(err, ErrLost) {
+			return s.fetch(ctx, req, others, len(others))
+		}
+		return b, err
+	})
+}
+
+// piecewise reads by halves a range that no node has whole, since the copies may be damaged in different blocks.
+func piecewise(req readRequest, read func(readRequest) ([]byte, error)) ([]byte, error) {
+	b, err := read(req)
+	end := req.Offset + req.Length
+	middle := (req.Offset/blockSize + blocks(end)) / 2 * blockSize
+	if !errors.Is(err, ErrLost) || middle <= req.Offset {
+		return b, err
 	}
-	return b, err
+	if b, err = piecewise(newReadRequest(req.Name, req.Object, req.Offset, middle-req.Offset), read); err != nil {
+		return nil, err
+	}
+	rest, err := piecewise(newReadRequest(req.Name, req.Object, middle, end-middle), read)
+	if err != nil {
+		return nil, err
+	}
+	return append(b, rest...), nil
 }
 
 // fetch returns the first answer of nodes. The error is ErrLost only if each of them
@@ -177,8 +197,8 @@ func (s *Store) fetch(ctx context.Context, req readRequest, nodes []coord.Member
 	return nil, fmt.Errorf("%w (%s)", ErrAway, err.Error())
 }
 
-// serveRead reads the local copy. One that proves ruined is deleted, and so repaired.
-// One with a bad sector is denied but kept, and is served again if it ever reads.
+// serveRead reads the local copy. It denies a range that is damaged or has a bad sector,
+// but tries it again whenever it is asked.
 func (s *Store) serveRead(ctx context.Context, req readRequest) ([]byte, error) {
 	if req != newReadRequest(req.Name, req.Object, req.Offset, req.Length) || min(req.Offset, req.Length) < 0 || req.Size > MaxSize {
 		return nil, errors.New("the range lies outside the file")
@@ -189,26 +209,19 @@ func (s *Store) serveRead(ctx context.Context, req readRequest) ([]byte, error) 
 	if !s.copies.has(req.ID) {
 		return nil, errNoCopy
 	}
-	b, err := readCopy(s.copies.disk, req.Object, req.Offset, req.Length)
-	if s.failing.note(req, errors.Is(err, syscall.EIO)) && s.failing.diskWorks(s.copies.disk) {
-		if b, err = readCopy(s.copies.disk, req.Object, req.Offset, req.Length); errors.Is(err, syscall.EIO) {
-			return nil, fmt.Errorf("%w: a bad sector: %w", errNoCopy, err)
-		}
+	read := func() ([]byte, error) { return readCopy(s.copies.disk, req.Object, req.Offset, req.Length) }
+	b, err := read()
+	badSector := s.failing.note(req, errors.Is(err, syscall.EIO)) && s.failing.diskWorks(s.copies.disk)
+	if badSector || ruined(err) { // a denial can make the file count as lost, so one read is too little
+		_ = vfs.Evict(s.copies.disk, path(req.ID))
+		b, err = read()
 	}
-	if !ruined(err) {
-		return b, err
+	unread := errors.Is(err, syscall.EIO)
+	if unread || ruined(err) {
+		s.suspect(req.Name, req.ID, err)
 	}
-	s.condemn(req.Name, req.ID, err)
-	return nil, errNoCopy
-}
-
-func (s *Store) condemn(name string, object uint64, why error) {
-	if s.copies.remove(object) {
-		s.copies.damaged.Store(true)
-		slog.Warn("a stored copy is damaged, and will be replaced", "name", name, "err", why)
-		damagedTotal.Inc()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.dirty[name] = time.Now()
+	if unread && badSector || ruined(err) {
+		return nil, fmt.Errorf("%w: %w", errNoCopy, err)
 	}
+	return b, err
 }

@@ -24,8 +24,9 @@ const (
 	settle       = time.Second      // lets the third copy of a new file arrive
 	turnEvery    = 10 * time.Second // the next candidate steps in after this
 	retryAfter   = 5 * time.Second
-	repairBatch  = 64 // files in one transaction
-	repairWidth  = 4  // files being copied at once
+	mendAtLeast  = 10 * time.Minute // how often a suspect copy is tried in the end
+	repairBatch  = 64               // files in one transaction
+	repairWidth  = 4                // files being copied at once
 	repairBytes  = 32 << 20
 	reviewPeriod = 500 * time.Millisecond
 )
@@ -38,6 +39,7 @@ const (
 	leave           // stop being listed
 	discard         // delete a copy that is not listed, nor needed
 	postpone        // join once there is room
+	mend            // settle a suspect copy
 )
 
 type task struct {
@@ -124,7 +126,11 @@ func (r *repairer) review() (tasks []task) {
 			r.waiting[name] = wait{w.since, due}
 		default:
 			// Success changes the record, which replaces this entry.
-			r.waiting[name] = wait{w.since, now.Add(retryAfter)}
+			pause := retryAfter
+			if t.action == mend { // which may never succeed
+				pause = max(pause, min(now.Sub(w.since), mendAtLeast))
+			}
+			r.waiting[name] = wait{w.since, now.Add(pause)}
 			tasks = append(tasks, t)
 			bytes += t.Size
 		}
@@ -143,6 +149,13 @@ func (r *repairer) plan(name string, batch int64) (t task, delay time.Duration) 
 	t = task{name: name, record: rec}
 	if !ok {
 		return t, 0
+	}
+	if failure := r.copies.failure(rec.ID); failure != nil {
+		// A copy that merely cannot be read stays listed, so that the file does not count as lost while this node is away.
+		if ruined(failure) && r.members.census(rec).mine {
+			return task{name, rec, leave}, 0
+		}
+		return task{name, rec, mend}, reviewPeriod // or a disk that fails every other read would keep repair spinning
 	}
 	have := r.copies.has(rec.ID)
 	if t.action, delay = r.members.decide(rec, have); t.action != join {
@@ -178,8 +191,9 @@ func (r *repairer) perform(ctx context.Context, tasks []task) {
 func (r *repairer) prepare(ctx context.Context, t *task) (err error) {
 	switch t.action {
 	case discard:
-		r.copies.remove(t.ID)
-		t.action = nothing
+		err, t.action = r.release(ctx, *t, syncedCopies), nothing
+	case mend:
+		err, t.action = r.mend(ctx, *t), nothing
 	case join:
 		if err = r.obtain(ctx, *t); err != nil {
 			t.action = nothing
@@ -191,7 +205,8 @@ func (r *repairer) prepare(ctx context.Context, t *task) (err error) {
 // obtain makes sure of a sound local copy.
 func (r *repairer) obtain(ctx context.Context, t task) error {
 	req := newReadRequest(t.name, t.Object, 0, t.Size)
-	if _, err := r.serveRead(ctx, req); !errors.Is(err, errNoCopy) || r.copies.has(t.ID) {
+	if r.copies.has(t.ID) {
+		_, err := r.serveRead(ctx, req)
 		return err
 	}
 	if err := checkRoom(r.copies.disk, t.diskSize()); err != nil {

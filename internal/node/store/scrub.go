@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/base/vfs"
 )
 
 const (
@@ -31,12 +29,11 @@ func (s *Store) scrub(ctx context.Context) {
 			if !hasty && s.copies.damaged.Load() {
 				break
 			}
-			switch err := s.scrubFile(ctx, name, o, hasty); {
-			case ctx.Err() != nil:
+			err := s.verify(ctx, name, o, func(bytes int) time.Duration { return scrubPause(bytes, hasty) })
+			if ctx.Err() != nil {
 				return
-			case errors.Is(err, syscall.EIO) && s.readable(ctx, name):
-				s.condemn(name, o.ID, err)
-			case errors.Is(err, syscall.EIO), err != nil && !errors.Is(err, errNoCopy):
+			}
+			if err != nil && !errors.Is(err, errNoCopy) {
 				slog.Warn("cannot read a stored copy", "name", name, "err", err)
 			}
 		}
@@ -45,18 +42,12 @@ func (s *Store) scrub(ctx context.Context) {
 
 // restScrub waits for d, or until damage is found. It reports false if ctx ends.
 func (s *Store) restScrub(ctx context.Context, d time.Duration) bool {
-	for end := time.Now().Add(d); time.Now().Before(end) && !s.copies.damaged.Load(); {
-		if !clock.Sleep(ctx, time.Second) {
+	for end := time.Now().Add(d); clock.Sleep(ctx, time.Second); {
+		if !time.Now().Before(end) || s.copies.damaged.Load() {
 			break
 		}
 	}
 	return ctx.Err() == nil
-}
-
-// readable reports whether some node can deliver the whole file.
-func (s *Store) readable(ctx context.Context, name string) bool {
-	_, err := s.Get(ctx, name)
-	return err == nil
 }
 
 func (s *Store) localFiles() map[string]Object {
@@ -71,20 +62,9 @@ func (s *Store) localFiles() map[string]Object {
 	return files
 }
 
-func (s *Store) scrubFile(ctx context.Context, name string, o Object, hasty bool) error {
-	_ = vfs.Evict(s.copies.disk, path(o.ID)) // the reads below judge the file
-	for offset := int64(0); offset == 0 || offset < o.Size; offset += scrubChunk {
-		b, err := s.serveRead(ctx, newReadRequest(name, o, offset, scrubChunk))
-		if err != nil {
-			return err
-		}
-		pause := scrubPerRead + time.Duration(len(b))*scrubPerByte
-		if hasty {
-			pause = time.Duration(len(b)) * hastyPerByte
-		}
-		if !clock.Sleep(ctx, pause) {
-			return ctx.Err()
-		}
+func scrubPause(bytes int, hasty bool) time.Duration {
+	if hasty {
+		return time.Duration(bytes) * hastyPerByte
 	}
-	return nil
+	return scrubPerRead + time.Duration(bytes)*scrubPerByte
 }

@@ -23,6 +23,7 @@ type sim struct {
 	network *peer.Mem
 	nodes   []*testNode
 	files   map[string][]byte // what was committed
+	disks   sync.Map          // each node's present one
 }
 
 type testNode struct {
@@ -57,7 +58,9 @@ func (g *sim) start(i int) {
 	n := g.nodes[i]
 	ctx, cancel := context.WithCancel(g.t.Context())
 	node := peer.New(g.network.Host(n.member.Name), nil)
-	s := New(n.disk, g.etcd.Join(ctx, n.member), node)
+	g.disks.Store(i, n.disk)
+	var s *Store
+	s = New(watchedDisk{n.disk, g, func() *Store { return s }}, g.etcd.Join(ctx, n.member), node)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { _ = node.Serve(ctx, n.member.Addr) })
 	tasks.Go(func() { _ = s.Run(ctx) })

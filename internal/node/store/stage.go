@@ -66,7 +66,8 @@ func (s *Store) StageContent(ctx context.Context, name string, data scratch.Cont
 	holders, err := hedge(ctx, targets, wantedCopies, need, 5*patience(ref.Size), func(m coord.Member) (string, error) {
 		id, err := s.put(m, req, data)
 		go func() {
-			if <-ended; err == nil && ref.Holders == nil { // or each retry would leave a copy, until its ticket expires
+			// A copy that is no longer wanted when it arrives would otherwise stay until its ticket expires.
+			if <-ended; err == nil && (ref.Holders == nil || s.discarded.Contains(req.ID)) {
 				s.drop(m, req.ID)
 			}
 		}()
@@ -106,6 +107,7 @@ func (s *Store) put(m coord.Member, req putRequest, content scratch.Content) (st
 
 // Discard deletes the copies of a staged file, which no transaction may have named or ever name.
 func (s *Store) Discard(ref Ref) {
+	s.discarded.Add(ref.ID, struct{}{}) // staging returns with two copies, so the third may still be on its way
 	var drops sync.WaitGroup
 	for _, m := range s.cluster.Live() {
 		drops.Go(func() { s.drop(m, ref.ID) })

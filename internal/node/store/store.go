@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -59,6 +60,8 @@ type Store struct {
 	node    *peer.Node
 	copies  *copies
 	failing failingReads
+	// discarded has the objects that this node has discarded lately.
+	discarded *lru.Cache[uint64, struct{}]
 
 	life     context.Context // ends with Run
 	stop     context.CancelFunc
@@ -85,11 +88,13 @@ func New(disk vfs.FS, cluster *coord.Cluster, node *peer.Node) *Store {
 		searched: make(chan struct{}), started: time.Now(), orphans: map[uint64]Orphan{},
 		records: map[string]record{}, named: map[uint64]bool{}, dirty: map[string]time.Time{}, unreadable: map[string]bool{}}
 	s.fresh = map[uint64]time.Time{}
+	s.discarded, _ = lru.New[uint64, struct{}](4096) // which fails only for a size below 1
 	s.lacking.Store(-1)
 	s.life, s.stop = context.WithCancel(context.Background())
 	peer.HandleUpload(node, putPath, s.servePut)
 	peer.HandleJSON(node, dropPath, s.serveDrop)
 	peer.HandleBytes(node, readPath, s.serveRead)
+	peer.HandleBytes(node, vouchPath, s.serveVouch)
 	peer.HandleJSON(node, orphansPath, func(ctx context.Context, prefixes []string) ([]Orphan, error) { return s.OwnOrphans(ctx, prefixes...) })
 	return s
 }
@@ -110,7 +115,7 @@ func (s *Store) Run(ctx context.Context) error {
 	tasks.Go(func() { s.cluster.Watch(ctx, keyPrefix, s.observe) })
 	if s.wait(ctx) == nil {
 		tasks.Go(func() { s.cluster.Lead(ctx, "store-tickets", s.rotateTickets) })
-		tasks.Go(s.findOrphans)
+		tasks.Go(func() { s.findOrphans(ctx) })
 		tasks.Go(func() { s.watchHealth(ctx) })
 		tasks.Go(func() { s.repair(ctx) })
 		tasks.Go(func() { s.collect(ctx) })

@@ -27,7 +27,7 @@ type failingReads struct {
 
 type failing struct{ first, last time.Time }
 
-// note records whether a read failed, and reports whether it has done nothing else for badAfter.
+// note records whether a read failed, and reports whether it, or one that it is part of, has done nothing else for badAfter.
 func (f *failingReads) note(req readRequest, failed bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -44,7 +44,12 @@ func (f *failingReads) note(req readRequest, failed bool) bool {
 		f.reads = map[readRequest]failing{}
 	}
 	f.reads[req] = r
-	return r.last.Sub(r.first) >= badAfter
+	for whole, r := range f.reads {
+		if whole.ID == req.ID && whole.Offset <= req.Offset && req.Offset+req.Length <= whole.Offset+whole.Length && r.last.Sub(r.first) >= badAfter {
+			return true
+		}
+	}
+	return false
 }
 
 // diskWorks reports whether a new file can be written, and read back from the device.
