@@ -56,7 +56,9 @@ var (
 	errRemoved = errors.New("the copy was deleted")
 )
 
-func (c *localCopy) path() string { return path.Join(directory, string(c.id)+suffix) }
+func pathOf(id ID) string { return path.Join(directory, string(id)+suffix) }
+
+func (c *localCopy) path() string { return pathOf(c.id) }
 
 func (c *localCopy) snapshot() (state copyState, synced int64) {
 	c.mu.Lock()

@@ -52,14 +52,8 @@ func (n *Node) catchUp(ctx context.Context, startedEmpty bool) {
 func (n *Node) survey(ctx context.Context) (records []record, members []coord.Member, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
-	entries, err := n.cluster.List(ctx, keyPrefix)
-	if err != nil {
+	if records, err = listRecords(ctx, n.cluster); err != nil {
 		return nil, nil, err
-	}
-	for _, e := range entries {
-		if r, err := parseRecord(e); err == nil { // the Keeper reports any other
-			records = append(records, r)
-		}
 	}
 	members, err = n.cluster.Members(ctx)
 	return records, members, err

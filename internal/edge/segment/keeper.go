@@ -275,6 +275,9 @@ func (k *Keeper) bounds(t *tracked) (synced, bound int64) {
 			answers[id] = n.Copies[t.id]
 		}
 	}
+	if t.Since != 0 { // its holders may not be all that it had
+		return largest(intact, t.quorum()), unbounded
+	}
 	return largest(intact, t.quorum()), t.ackedAtMost(answers)
 }
 

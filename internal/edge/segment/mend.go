@@ -37,6 +37,9 @@ type mend struct {
 	strays   []coord.Member       // those of the others that have one
 	unheard  bool                 // a stray has not answered
 	least    int                  // copies without which it cannot be closed
+	// witnesses is how many nodes must answer before a segment that has lost its record is closed. Any node may have been
+	// a holder, so the longest copy is sure to have all that was acknowledged only if the others are too few for a quorum.
+	witnesses int
 }
 
 // tend starts to close or repair t, if that is due.
@@ -120,6 +123,9 @@ func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
 			m.gone = append(m.gone, id)
 		}
 	}
+	if t.Since != 0 && k.clock-t.tended < k.opts.Patience/2 { // after that, a longer copy is read when it turns up
+		m.witnesses = k.cluster.Size() - quorum + 1
+	}
 	repair := t.Closed
 	t.busy = true
 	k.spawn(func(ctx context.Context) {
@@ -182,7 +188,7 @@ func (m *mend) hopeless(ctx context.Context, spread error) error {
 // close ends an open segment at its longest copy, which holds all that was
 // acknowledged, or else marks it Lost.
 func (m *mend) close(ctx context.Context) error {
-	if length, ok := m.agreed(); ok {
+	if length, ok := m.agreed(); ok && len(m.present) >= m.witnesses {
 		return m.closeAt(ctx, length)
 	}
 	if err := m.fenceAll(ctx); err != nil {
@@ -193,6 +199,9 @@ func (m *mend) close(ctx context.Context) error {
 		return errAwaited
 	}
 	m.adopt(ctx)
+	if len(m.present)+len(m.others)-len(m.strays) < m.witnesses { // the strays that answered are present by now
+		return errAwaited
+	}
 	length := m.longest()
 	if bound != unbounded {
 		length = max(length, bound)

@@ -72,6 +72,7 @@ func (k *Keeper) recoverable(n *watched, id ID) bool {
 
 // inherit notes that a segment with doubted copies is listed. If its record was lost, so was the list of its holders.
 // It is then closed at the longest copy that is there, and a longer one may turn up later.
+// Only a record that a Poll has listed may be noted, since a later list that lacks the segment then shows it to be dropped.
 func (k *Keeper) inherit(t *tracked) {
 	length := int64(unbounded)
 	if t.Since != 0 {
@@ -89,7 +90,7 @@ func (k *Keeper) hasRead(n *watched, id ID) bool {
 // recover starts to register the segments that have lost their records, and returns their states meanwhile.
 func (k *Keeper) recover() (states []State) {
 	k.heardAll = !slices.ContainsFunc(k.cluster.Live(), func(m coord.Member) bool { return k.node(m.ID).round == 0 })
-	found, longest := map[ID]record{}, map[ID]int64{}
+	found := map[ID]record{}
 	for _, holder := range slices.Sorted(maps.Keys(k.nodes)) {
 		n := k.nodes[holder]
 		for id, since := range n.Doubted {
@@ -102,7 +103,7 @@ func (k *Keeper) recover() (states []State) {
 			}
 			r.Node, r.Fenced, r.Since = holder, true, since
 			r.Holders = slices.Concat(found[id].Holders, []string{holder})
-			found[id], longest[id] = r, max(longest[id], n.Copies[id].Intact)
+			found[id] = r
 		}
 	}
 	for id, r := range found {
@@ -116,9 +117,6 @@ func (k *Keeper) recover() (states []State) {
 		for id, r := range found {
 			attempt, cancel := context.WithTimeout(ctx, replyTimeout)
 			if r.put(attempt, k.cluster, k.fence) == nil { // or a later Poll tries again
-				k.mu.Lock()
-				k.inherited[id] = max(k.inherited[id], longest[id]) // so that a damaged tail is not tried for ever
-				k.mu.Unlock()
 				slog.Warn("reading a segment again, as etcd may have lost its record", "segment", id, "from", time.Unix(0, r.Since).UTC())
 			}
 			cancel()

@@ -18,8 +18,10 @@ var errUnavailable = errors.New("no quorum is reachable")
 // Mem stands in for a group's etcd in tests. It uses no sockets, and starts no
 // goroutine that outlives the members' contexts.
 type Mem struct {
-	Epoch  int64 // see Cluster.Epoch; set it before any Join
-	voters int
+	Epoch int64 // see Cluster.Epoch; set it before any Join
+	// ReadDelay is how long the answer to a read is on its way. Set it before any Join.
+	ReadDelay time.Duration
+	voters    int
 
 	mu       sync.Mutex
 	rev      int64
@@ -62,6 +64,17 @@ func (m *Mem) Join(ctx context.Context, self Member) *Cluster {
 	m.change(func() { m.running[self.Name] = c.life })
 	c.join(true)
 	return c
+}
+
+// Restore writes the entries of another group, but for those under a lease, as a voter's old disk would.
+func (m *Mem) Restore(entries []Entry) {
+	m.change(func() {
+		for _, e := range entries {
+			if !strings.HasPrefix(e.Key, livePrefix) && !strings.HasPrefix(e.Key, rolePrefix) {
+				m.apply([]Op{Put(e.Key, e.Value)})
+			}
+		}
+	})
 }
 
 // Cut separates a node from the group until Heal: its calls fail, its watches
@@ -207,6 +220,7 @@ func (c *memClient) read(ctx context.Context, key string, prefix bool) (entries 
 		entries = c.find(key, prefix)
 		return nil
 	})
+	time.Sleep(c.ReadDelay)
 	return entries, err
 }
 

@@ -252,6 +252,20 @@ func (c *Cluster) Epoch() int64 {
 	return c.node.epoch
 }
 
+// Term names the start of the group that this node's work belongs to. It is peer.NoTerm from when the node
+// hears of a later start, until it has made sure that the start lost nothing which it saw committed.
+func (c *Cluster) Term() int64 {
+	if c.node == nil {
+		return c.Epoch()
+	}
+	c.node.mu.Lock()
+	defer c.node.mu.Unlock()
+	if c.node.testified != c.node.opening {
+		return peer.NoTerm
+	}
+	return c.node.opening
+}
+
 // errFatal marks what patiently must not retry.
 var errFatal = errors.New("cannot start")
 

@@ -195,7 +195,9 @@ func (n *node) testify(ctx context.Context) (lost bool, err error) {
 	if err == nil {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.testified = opening
+		if len(lossy) == 0 || n.testified == 0 { // otherwise this run is about to end
+			n.testified = opening
+		}
 	}
 	return len(lossy) > 0, err
 }

@@ -144,7 +144,7 @@ func (n *Node) callAny(ctx context.Context, addr, path string, req any, data io.
 		return nil, err
 	}
 	var answer []byte
-	if handler, _ := n.handlers(path); handler != nil && addr == n.Addr() {
+	if handler, _ := n.handlers(path); handler != nil && n.isSelf(addr, path) {
 		answer, err = n.callSelf(ctx, handler, request, data, size, admit)
 	} else {
 		answer, err = n.call(ctx, addr, path, request, data, size, admit)
@@ -180,11 +180,14 @@ func (n *Node) callSelf(ctx context.Context, handler callHandler, request []byte
 	}
 }
 
-func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.Request, error) {
+func (n *Node) newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.Request, error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+path, body)
 	if err == nil {
 		r.Header.Set(versionHeader, protocolVersion)
 		r.Header.Set("User-Agent", "")
+		if term := n.termFor(path); term != "" {
+			r.Header.Set(termHeader, term)
+		}
 	}
 	return r, err
 }
@@ -195,7 +198,7 @@ func (n *Node) call(ctx context.Context, addr, path string, request []byte, data
 	if size > 0 {
 		body = io.MultiReader(body, data)
 	}
-	r, err := newRequest(ctx, addr, path, body)
+	r, err := n.newRequest(ctx, addr, path, body)
 	if err != nil {
 		return nil, err
 	}

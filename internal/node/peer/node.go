@@ -38,6 +38,7 @@ type Node struct {
 
 	mu      sync.RWMutex
 	addr    string
+	term    func() int64 // see SetTerm
 	calls   map[string]callHandler
 	streams map[string]func(context.Context, net.Conn)
 }
@@ -142,6 +143,8 @@ func (n *Node) route(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 	case version != protocolVersion:
 		http.Error(w, "this node speaks peer protocol "+protocolVersion+", not "+version, http.StatusBadRequest)
+	case !n.sameTerm(r.URL.Path, r.Header.Get(termHeader)):
+		http.Error(w, errOtherTerm.Error(), http.StatusConflict)
 	case call != nil:
 		n.serveCall(w, r, call)
 	default:

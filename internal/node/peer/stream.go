@@ -23,7 +23,7 @@ func (n *Node) HandleStream(path string, fn func(context.Context, net.Conn)) {
 // DialStream opens a connection of its own to a handler. ctx bounds only the opening.
 // Close never waits for the other node.
 func (n *Node) DialStream(ctx context.Context, addr, path string) (net.Conn, error) {
-	if _, handler := n.handlers(path); handler != nil && addr == n.Addr() {
+	if _, handler := n.handlers(path); handler != nil && n.isSelf(addr, path) {
 		near, far := newPipe(addr, addr)
 		go n.runStream(far, handler)
 		return near, nil
@@ -33,7 +33,7 @@ func (n *Node) DialStream(ctx context.Context, addr, path string) (net.Conn, err
 		return nil, fmt.Errorf("%s%s: %w", addr, path, err)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	stream, err := upgrade(ctx, conn, addr, path)
+	stream, err := n.upgrade(ctx, conn, addr, path)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -44,8 +44,8 @@ func (n *Node) DialStream(ctx context.Context, addr, path string) (net.Conn, err
 	return stream, nil
 }
 
-func upgrade(ctx context.Context, conn net.Conn, addr, path string) (net.Conn, error) {
-	req, err := newRequest(ctx, addr, path, nil)
+func (n *Node) upgrade(ctx context.Context, conn net.Conn, addr, path string) (net.Conn, error) {
+	req, err := n.newRequest(ctx, addr, path, nil)
 	if err != nil {
 		return nil, err
 	}
