@@ -22,5 +22,5 @@ func (c *centerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, cfg, nil, center.Serve)
+	return node.Run(ctx, cfg, nil, nil, center.Serve)
 }

@@ -63,20 +63,37 @@ func (c *drainCmd) Run(ctx context.Context) error {
 	if c.Undo {
 		return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error { return r.Drain(ctx, c.Node, false) })
 	}
-	return c.Remote.remove(ctx, c.Node, func(ctx context.Context, r node.Remote) error { return r.Drain(ctx, c.Node, true) })
+	return c.Remote.remove(ctx, c.Node, func(ctx context.Context, r node.Remote) error {
+		if err := r.Drain(ctx, c.Node, true); err != nil {
+			return err
+		}
+		files, err := r.Left(ctx, c.Node)
+		if files > 0 {
+			fmt.Printf("%s is draining, and %d files still depend on it. Keep it running, and repeat this command to see how many are left.\n", c.Node, files)
+		} else if err == nil {
+			fmt.Printf("%s is draining, and the nodes that stay have all its data, so it may go.\n", c.Node)
+		}
+		return err
+	})
 }
 
 type forgetCmd struct {
-	Remote remoteFlags `embed:""`
-	Node   string      `arg:"" help:"The node's name."`
-	Undo   bool        `help:"Let the node join again with its old directory."`
+	Remote     remoteFlags `embed:""`
+	Node       string      `arg:"" help:"The node's name."`
+	Undo       bool        `xor:"undo" help:"Let the node join again with its old directory."`
+	AcceptLoss bool        `xor:"undo" help:"Forget the node even if it has data that no other node has. That data is lost."`
 }
 
 func (c *forgetCmd) Run(ctx context.Context) error {
 	if c.Undo {
 		return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error { return r.Readmit(ctx, c.Node) })
 	}
-	return c.Remote.remove(ctx, c.Node, func(ctx context.Context, r node.Remote) error { return r.Forget(ctx, c.Node) })
+	return c.Remote.remove(ctx, c.Node, func(ctx context.Context, r node.Remote) error {
+		if c.AcceptLoss {
+			return r.WriteOff(ctx, c.Node)
+		}
+		return r.Forget(ctx, c.Node)
+	})
 }
 
 type stopWaitingCmd struct {

@@ -19,6 +19,7 @@ import (
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/intake/http1"
+	"tracefold/internal/edge/segment"
 	"tracefold/internal/node"
 	"tracefold/internal/node/config"
 )
@@ -49,7 +50,7 @@ func RunNode(stopping context.Context, cfg config.Node) error {
 		}
 	}
 	defer context.AfterFunc(stopping, stopIfClosed)()
-	return node.Run(ctx, cfg, intake.Unavailable, func(ctx context.Context, env node.Env) error {
+	return node.Run(ctx, cfg, intake.Unavailable, segment.Holdings, func(ctx context.Context, env node.Env) error {
 		e := New(env)
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { return e.Run(ctx) })

@@ -14,6 +14,7 @@ import (
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/config"
+	"tracefold/internal/node/coord"
 	"tracefold/internal/node/pki"
 )
 
@@ -31,9 +32,10 @@ const (
 
 // dataFolders is the folders of one node's data directory.
 type dataFolders struct {
-	disk  vfs.FS
-	cfg   config.Node
-	stamp string // the name of the file that each must have
+	disk      vfs.FS
+	cfg       config.Node
+	stamp     string   // the name of the file that each must have
+	unstamped []string // the folders that have files, but do not say whose
 }
 
 // names lists the folders. That of coord is last, so that its stamp shows that all were stamped.
@@ -79,7 +81,6 @@ func checkFolders(disk vfs.FS, cfg config.Node, authority string) (dataFolders, 
 	d.stamp = stampPrefix + cmp.Or(cfg.Installation, remembered, authority) + "@" + strings.TrimSuffix(cfg.Role+"-"+cfg.Region, "-")
 	upgrading := len(stamps) == 0 && (slices.Contains(others, "state") || cfg.Installation == "")
 
-	var unstamped []string
 	for _, folder := range d.names() {
 		stamps, others, err := d.list(folder)
 		if err != nil {
@@ -90,12 +91,7 @@ func checkFolders(disk vfs.FS, cfg config.Node, authority string) (dataFolders, 
 		}
 		// The voters judge a coord folder by its content, also without a stamp.
 		if len(stamps) == 0 && len(others) > 0 && !upgrading && folder != coordFolder {
-			unstamped = append(unstamped, folder)
-		}
-	}
-	for _, folder := range unstamped {
-		if err := d.setAside(folder); err != nil {
-			return d, err
+			d.unstamped = append(d.unstamped, folder)
 		}
 	}
 	return d, nil
@@ -117,8 +113,35 @@ func (d dataFolders) refusal(folder, stamp string) error {
 		"If all its data is meant to be used here, as after a second `tracefold init`, set `installation: %[2]s` in its configuration", at, theirs, ours)
 }
 
-// setAside takes a folder of unknown origin out of use. The other nodes then copy this one's share
-// again, as after the loss of a disk. A group with one voter may have no other copy, so it must ask.
+// adopt stamps the folders. Call it once the group has accepted the directory.
+// Files have random names, so an unstamped folder is the node's own if the group lists any of its files.
+func (d dataFolders) adopt(holdings func() ([]coord.Holding, error)) error {
+	for _, folder := range d.unstamped {
+		listed, err := holdings()
+		_, files, listErr := d.list(folder)
+		if err = cmp.Or(err, listErr); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(listed, func(h coord.Holding) bool {
+			_, found := slices.BinarySearch(files, path.Base(h.File))
+			return found
+		}) {
+			continue
+		}
+		if err := d.setAside(folder); err != nil {
+			return err
+		}
+	}
+	for _, folder := range d.names() {
+		if err := cmp.Or(d.disk.MkdirAll(folder), d.stampFolder(folder)); err != nil {
+			return fmt.Errorf("stamping %s: %w", filepath.Join(d.cfg.DataDir, folder), err)
+		}
+	}
+	return nil
+}
+
+// setAside takes a folder of unknown origin out of use. The group lists none of its files, so it needs
+// them only if etcd has lost data. With one voter that takes just one fault, so such a group must ask.
 func (d dataFolders) setAside(folder string) error {
 	at := filepath.Join(d.cfg.DataDir, folder)
 	if len(d.cfg.Voters) == 1 {
@@ -130,16 +153,31 @@ func (d dataFolders) setAside(folder string) error {
 	return cmp.Or(d.disk.Rename(folder, to), d.disk.SyncDir("."))
 }
 
-// stampAll stamps the folders that have no stamp yet. Call it once the group has accepted the directory.
-func (d dataFolders) stampAll() error {
-	for _, folder := range d.names() {
-		stamps, _, err := d.list(folder)
-		if err == nil && len(stamps) == 0 {
-			err = cmp.Or(d.disk.MkdirAll(folder), vfs.WriteAtomic(d.disk, path.Join(folder, d.stamp), []byte(stampText)))
-		}
-		if err != nil {
-			return fmt.Errorf("stamping %s: %w", filepath.Join(d.cfg.DataDir, folder), err)
+// stampFolder gives a folder its stamp, unless it has it. Calls may overlap, as the content does not count.
+func (d dataFolders) stampFolder(folder string) error {
+	name := path.Join(folder, d.stamp)
+	f, err := d.disk.Open(name)
+	if err == nil {
+		return f.Close()
+	}
+	if f, err = d.disk.Create(name); err != nil {
+		return err
+	}
+	_, _ = f.Write([]byte(stampText)) // a full disk may refuse it
+	return errors.Join(f.Close(), d.disk.SyncDir(folder))
+}
+
+// stampingDisk creates a file in a data folder only beside the stamp, which may have been deleted while the node ran.
+type stampingDisk struct {
+	vfs.FS
+	folders dataFolders
+}
+
+func (d stampingDisk) Create(name string) (vfs.File, error) {
+	if folder := path.Dir(name); slices.Contains(d.folders.names(), folder) {
+		if err := d.folders.stampFolder(folder); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return d.FS.Create(name)
 }

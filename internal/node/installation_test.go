@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/config"
+	"tracefold/internal/node/coord"
 	"tracefold/internal/node/pki"
 )
 
@@ -19,6 +20,7 @@ func TestWhichFoldersANodeUses(t *testing.T) {
 		files         string
 		noID, alone   bool
 		refusal       string
+		listed        string // a file that the group lists
 		stamp         string // that all folders end up with; ours by default
 		losesSegments bool
 	}{
@@ -35,6 +37,8 @@ func TestWhichFoldersANodeUses(t *testing.T) {
 		"an earlier release's segments":    {files: stamped + "segments/a", losesSegments: true},
 		"the same in a new directory":      {files: "segments/a", losesSegments: true},
 		"the same with no other copy":      {files: stamped + "segments/a", alone: true, refusal: "create the file " + ours},
+		"segments that lost their stamp":   {files: stamped + "segments/a", listed: "segments/a"},
+		"the same on a lone node":          {files: stamped + "segments/a", listed: "segments/a", alone: true},
 		"an old configuration":             {files: "coord/state segments/a", noID: true, stamp: "installation-authority@edge-r1"},
 		"which has lost its coord folder":  {files: "segments/a segments/installation-authority@edge-r1", noID: true, stamp: "installation-authority@edge-r1"},
 		"which lost it before the upgrade": {files: "segments/a", noID: true, stamp: "installation-authority@edge-r1"},
@@ -56,13 +60,16 @@ func TestWhichFoldersANodeUses(t *testing.T) {
 				}
 			}
 			folders, err := checkFolders(disk, cfg, "authority")
+			if err == nil {
+				err = folders.adopt(func() ([]coord.Holding, error) { return []coord.Holding{{File: cmp.Or(c.listed, "segments/b")}}, nil })
+			}
 			if c.refusal != "" {
 				if err == nil || !strings.Contains(err.Error(), c.refusal) {
 					t.Fatalf("got %v, want %q", err, c.refusal)
 				}
 				return
 			}
-			if err := cmp.Or(err, folders.stampAll()); err != nil {
+			if err != nil {
 				t.Fatal(err)
 			}
 			for _, folder := range folders.names() {
@@ -76,4 +83,26 @@ func TestWhichFoldersANodeUses(t *testing.T) {
 			}
 		})
 	}
+}
+
+// etcd lists nothing at the second start, so only a stamp can save the folders.
+func TestFoldersThatWereDeletedAndMadeAgainStayInUse(t *testing.T) {
+	cfg := config.Node{Role: pki.Edge, Region: "r1", Installation: "ours", Voters: make([]config.Voter, 1)}
+	disk := vfs.NewMem()
+	start := func() vfs.FS {
+		folders, err := checkFolders(disk, cfg, "authority")
+		if err := cmp.Or(err, folders.adopt(func() ([]coord.Holding, error) { return nil, nil })); err != nil {
+			t.Fatal(err)
+		}
+		return stampingDisk{disk, folders}
+	}
+	running := start()
+	for _, folder := range []string{"store", "segments", "ring"} {
+		disk.RemoveAll(folder)
+		if err := cmp.Or(running.MkdirAll(folder), vfs.WriteAtomic(running, folder+"/a", nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	disk.Crash(0)
+	start()
 }

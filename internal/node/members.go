@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
@@ -11,6 +13,8 @@ import (
 
 const (
 	drainPath       = "/node/drain"
+	writeOffPath    = "/node/write-off"
+	leftPath        = "/node/left"
 	forgetPath      = "/node/forget"
 	readmitPath     = "/node/readmit"
 	holderPath      = "/node/holder"
@@ -29,7 +33,13 @@ func (e Env) serveMembers() {
 		return struct{}{}, e.Cluster.SetDraining(ctx, r.Name, r.Draining)
 	})
 	peer.HandleJSON(e.Peer, forgetPath, func(ctx context.Context, name string) (struct{}, error) {
+		return struct{}{}, e.forget(ctx, name)
+	})
+	peer.HandleJSON(e.Peer, writeOffPath, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, e.Cluster.Forget(ctx, name)
+	})
+	peer.HandleJSON(e.Peer, leftPath, func(ctx context.Context, name string) (int, error) {
+		return e.dependents(ctx, name, func(m coord.Member) bool { return m.Session != "" && !m.Draining })
 	})
 	peer.HandleJSON(e.Peer, readmitPath, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, e.Cluster.Readmit(ctx, name)
@@ -48,6 +58,48 @@ func (e Env) serveMembers() {
 		}
 		return m.Addr, nil
 	})
+}
+
+// forget forgets a member, unless data would go with it.
+func (e Env) forget(ctx context.Context, name string) error {
+	unchanged, err := e.Cluster.SameMembers(ctx) // or two members could each be forgotten for the other's copies
+	if err != nil {
+		return err
+	}
+	files, err := e.dependents(ctx, name, func(coord.Member) bool { return true })
+	if err != nil {
+		return err
+	}
+	if files > 0 {
+		return fmt.Errorf("%s has data that no other node has, in %d files. Start it, and stop it only once `tracefold drain %[1]s` says that it may go. "+
+			"If its disk is gone for good, run `tracefold forget --accept-loss %[1]s`", name, files)
+	}
+	return e.Cluster.Forget(ctx, name, unchanged...)
+}
+
+// dependents counts the files that a member holds, and that have too few holders among the others that stay.
+func (e Env) dependents(ctx context.Context, name string, stays func(coord.Member) bool) (files int, _ error) {
+	members, err := e.Cluster.Members(ctx)
+	if err != nil {
+		return 0, err
+	}
+	holdings, err := e.holdings(ctx)
+	for _, h := range holdings {
+		held, others := false, 0
+		for _, m := range members {
+			switch {
+			case !slices.Contains(h.Holders, m.ID):
+			case m.Name == name:
+				held = true
+			case stays(m):
+				others++
+			}
+		}
+		if held && others < h.Needs {
+			files++
+		}
+	}
+	return files, err
 }
 
 // Remote gives commands to a group through one of its running nodes, with that
@@ -87,7 +139,18 @@ func (r Remote) Drain(ctx context.Context, name string, draining bool) error {
 	return err
 }
 
-// Forget declares a member that is away to be gone with its disk.
+// Left returns how many files could not be read without a member, from the live nodes that are not draining.
+func (r Remote) Left(ctx context.Context, name string) (int, error) {
+	return peer.CallJSON[string, int](ctx, r.Peer, r.addr, leftPath, name)
+}
+
+// WriteOff is Forget, even if data goes with the member.
+func (r Remote) WriteOff(ctx context.Context, name string) error {
+	_, err := peer.CallJSON[string, struct{}](ctx, r.Peer, r.addr, writeOffPath, name)
+	return err
+}
+
+// Forget declares a member that is away to be gone with its disk. It fails if the member has data that no other has.
 func (r Remote) Forget(ctx context.Context, name string) error {
 	_, err := peer.CallJSON[string, struct{}](ctx, r.Peer, r.addr, forgetPath, name)
 	return err

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/memory"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/config"
@@ -43,6 +44,8 @@ type Env struct {
 	Cores   float64          // that the process may use; 0 if that is not known
 	// Asleep returns how long the machine has slept in all. If it is nil, the kernel is asked.
 	Asleep func() time.Duration
+	// Holdings lists the files that the node's role keeps beside the store. It may be nil.
+	Holdings Holdings
 
 	public *connections // nil for no limit
 	refuse Refuser      // nil for plain text
@@ -50,9 +53,22 @@ type Env struct {
 	tokens, monitorTokens func() []string
 }
 
+// Holdings lists some of a group's files from etcd.
+type Holdings func(context.Context, coord.KV) ([]coord.Holding, error)
+
+// holdings lists all the group's files.
+func (e Env) holdings(ctx context.Context) ([]coord.Holding, error) {
+	stored, err := store.Holdings(ctx, e.Cluster)
+	if err != nil || e.Holdings == nil {
+		return stored, err
+	}
+	more, err := e.Holdings(ctx, e.Cluster)
+	return append(stored, more...), err
+}
+
 // Run joins the group of cfg and runs serve until ctx ends or serve fails. If
-// the node has to join again, serve is stopped and run anew. refuse may be nil.
-func Run(ctx context.Context, cfg config.Node, refuse Refuser, serve func(context.Context, Env) error) error {
+// the node has to join again, serve is stopped and run anew. refuse and holdings may be nil.
+func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings, serve func(context.Context, Env) error) error {
 	net.DefaultResolver = peer.NewResolver() // which etcd uses too
 	creds, err := credentials(cfg)
 	if err != nil {
@@ -64,7 +80,7 @@ func Run(ctx context.Context, cfg config.Node, refuse Refuser, serve func(contex
 		func() float64 { return float64(creds.Expiry().Unix()) })
 	prometheus.MustRegister(expiry)
 	defer prometheus.Unregister(expiry)
-	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCPOn(cfg.Listen), Now: time.Now, refuse: refuse}
+	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCPOn(cfg.Listen), Now: time.Now, Holdings: holdings, refuse: refuse}
 	env.tokens, env.monitorTokens = followTokens(ctx, cfg.TokenFile, cfg.Token), followTokens(ctx, cfg.MonitorTokenFile, cfg.MonitorToken)
 	if err := env.size(); err != nil {
 		return err
@@ -163,11 +179,21 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	}
 	slog.Info("Joined the group", "id", e.Cluster.Self().ID)
 	defer restartIfStuck(ctx, e.Cluster.Context())()
-	if err = folders.stampAll(); err == nil {
+	if err = folders.adopt(e.awaitHoldings); err == nil {
+		e.FS = stampingDisk{e.FS, folders}
 		err = e.Serve(serve)
 	}
 	stop()
 	return errors.Join(e.Cluster.Wait(), err)
+}
+
+// awaitHoldings is holdings, tried for as long as the node is a member.
+func (e Env) awaitHoldings() ([]coord.Holding, error) {
+	for ctx := e.Cluster.Context(); ; {
+		if list, err := e.holdings(ctx); err == nil || !clock.Sleep(ctx, time.Second) {
+			return list, err
+		}
+	}
 }
 
 func voters(cfg config.Node) (list []coord.Voter) {
@@ -183,6 +209,7 @@ func (e Env) Voters() int { return cmp.Or(len(e.Cluster.Voters()), len(e.Config.
 // Serve starts the store of an Env that has everything else, and runs serve
 // until it fails or the node leaves its group.
 func (e Env) Serve(serve func(context.Context, Env) error) error {
+	e.Peer.SetTerm(e.Cluster.Term)
 	e.Store = store.New(e.FS, e.Cluster, e.Peer)
 	e.serveMembers()
 	g, ctx := errgroup.WithContext(e.Cluster.Context())
