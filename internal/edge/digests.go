@@ -54,13 +54,15 @@ func (r digests) counted(ctx context.Context, snap *cut.Snapshot, b *record.Batc
 		return r.store.ReadAt(ctx, name, offset, int64(size))
 	}
 	for _, f := range files {
-		found, err := r.finder.Has(read, &f.File, dedup.SpanKey(d.End, d.Fingerprint))
-		if found {
-			return true, nil
-		}
-		lost := errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
-		if err != nil && !lost && f.Window < snap.State.Forgotten { // or else the shards still have the fingerprints
-			away = errDigestsAway
+		for _, d := range b.Digests() {
+			found, err := r.finder.Has(read, &f.File, dedup.SpanKey(d.End, d.Fingerprint))
+			if found {
+				return true, nil
+			}
+			lost := errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
+			if err != nil && !lost && f.Window < snap.State.Forgotten { // or else the shards still have the fingerprints
+				away = errDigestsAway
+			}
 		}
 	}
 	return false, away

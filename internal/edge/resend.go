@@ -60,7 +60,11 @@ func (r resends) known(ctx context.Context, snap *cut.Snapshot, b *record.Batch)
 		vote(s.Partition, keys...)
 	}
 	for _, p := range b.SampleProfiles() {
-		vote(p.Partition(), shard.ProfileKey(p.Identity, p.End, p.Body))
+		var keys []dedup.Key
+		for _, identity := range p.Identities() {
+			keys = append(keys, shard.ProfileKey(identity, p.End, p.Body))
+		}
+		vote(p.Partition(), keys...)
 	}
 	return balance >= 0
 }

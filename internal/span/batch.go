@@ -60,9 +60,10 @@ type Batch struct {
 	Traces    []Trace
 	Spans     []Skeleton
 	Variables []Variable
-	Digests   []uint64 // each at the place of the first variable that had it
-	Contents  []uint64 // see Content
-	Parents   []int32  // by span of a trace that HasParents: a place among the trace's spans, or -1
+	Digests   []uint64              // each at the place of the first variable that had it
+	Contents  []uint64              // see Content
+	Former    map[int][]Fingerprint // by place, like Contents: the other fingerprints that earlier releases gave a span
+	Parents   []int32               // by span of a trace that HasParents: a place among the trace's spans, or -1
 
 	limit int64
 	pairs []*Pair // scratch
@@ -77,7 +78,9 @@ type Trace struct {
 }
 
 // NewBatch returns an empty batch, whose Catalog keeps about so many bytes alive at most.
-func NewBatch(catalogBytes int64) *Batch { return &Batch{Catalog: newCatalog(), limit: catalogBytes} }
+func NewBatch(catalogBytes int64) *Batch {
+	return &Batch{Catalog: newCatalog(), limit: catalogBytes, Former: map[int][]Fingerprint{}}
+}
 
 // Reset empties the batch. Its Catalog stays, unless that is full.
 func (b *Batch) Reset() {
@@ -86,6 +89,7 @@ func (b *Batch) Reset() {
 		b.Spans, b.Variables, b.Digests, b.Contents = nil, nil, nil, nil
 	}
 	b.Contents = b.Contents[:0]
+	clear(b.Former)
 	if b.bytes > b.limit || b.Values() > MaxValues/2 {
 		b.Catalog = newCatalog()
 	}

@@ -37,16 +37,16 @@ func TestNothingThatIntakeHandsOnHasACredential(t *testing.T) {
 	}
 }
 
-func TestAProfilesLabelsLoseTheirCredentialsBeforeTheyAreHashed(t *testing.T) {
+func TestProfilesThatDifferOnlyInACredentialLoseItAndStayApart(t *testing.T) {
 	sink := newMemorySink()
 	e := start(t, Config{}, sink)
 	label := func(name, value string) []byte { return field(1, field(1, []byte(name)), field(2, []byte(value))) }
-	for _, credential := range []string{"one", "two"} {
+	for _, credential := range []string{"one", "two", "one"} {
 		version := "https://ci:" + credential + "@git.test"
 		e.post("/ingest?format=pprof&name="+url.QueryEscape("a{api_key="+credential+",version="+version+"}"), "", cpuProfile(1e9))
 		e.post(pushPath, typeConnect, pushRequest("b", label("api_key", credential), label("version", version), sample("1", cpuProfile(1e9))))
 	}
-	const version = "@https://REDACTED:REDACTED@git.test 1800000010 1s"
+	const version = "@https://REDACTED:REDACTED@git.test 1800000010 2s"
 	if _, profiles := sink.drain(); describe(profiles) != "a"+version+"; b"+version {
 		t.Errorf("stored %q", describe(profiles))
 	}

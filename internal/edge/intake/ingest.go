@@ -90,9 +90,12 @@ func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	} else if units != "" && units != "samples" {
 		u.meta.Type = units
 	}
-	name, app = redact.Text(name), redact.Text(app)
-	labels["service_name"] = cmp.Or(labels["service_name"], labels["service.name"], app)
-	u.meta.Labels = labels
+	withService := func(blank blanker) map[string]string {
+		kept := blanked(labels, blank)
+		kept["service_name"] = cmp.Or(kept["service_name"], kept["service.name"], blank("service_name", app))
+		return kept
+	}
+	u.meta.Labels = withService(redact.Value)
 	if text := query.Get("sampleRate"); text != "" {
 		hertz, err := strconv.ParseFloat(text, 64)
 		switch {
@@ -106,7 +109,9 @@ func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	if u.from, err = parseTime(query, "from"); err == nil {
 		u.until, err = parseTime(query, "until")
 	}
-	u.scope = xxh3.HashStringSeed(fmt.Sprintln(name, u.from, u.until), hashLabels(labels))
+	u.scopes = scopes(func(blank blanker) uint64 {
+		return xxh3.HashStringSeed(fmt.Sprintln(blank("service_name", name), u.from, u.until), hashLabels(withService(blank)))
+	})
 	return u, err
 }
 
@@ -122,7 +127,7 @@ func parseName(name string) (app string, labels map[string]string, err error) {
 		// SDKs do not escape commas, so a piece with no "=" is the rest of a value.
 		if key, value, ok := strings.Cut(label, "="); ok {
 			key = strings.TrimSpace(key)
-			labels[key] = redact.Value(key, strings.Trim(value, ` "`))
+			labels[key] = strings.Trim(value, ` "`)
 		}
 		if len(labels) > MaxLabels {
 			return "", nil, tooLarge.errorf("name has over %d labels", MaxLabels)

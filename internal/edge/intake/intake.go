@@ -215,13 +215,15 @@ func (c *call) decode(decode decoder) (*record.Batch, error) {
 }
 
 func (s *Server) protobufTraces(c *call, body []byte) (*record.Batch, error) {
-	b, err := s.parser.Traces(body)
+	b, err := s.parser.TracesCharged(body, c.charge)
 	if err == nil {
 		if err = s.sink.Encode(b); err != nil {
 			b.Release()
 		}
 	}
 	switch {
+	case errors.Is(err, errBusy):
+		return nil, err
 	case errors.Is(err, record.ErrLimit):
 		return nil, tooLarge.errorf("%v", err)
 	case err != nil:

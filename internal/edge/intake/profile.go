@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"maps"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/base/codec"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
 )
@@ -43,9 +40,9 @@ type upload struct {
 	data    []byte // may be gzipped
 	compact compactor
 	meta    stacks.Meta
-	// scope is a hash of the labels, and of the times that came with the profile.
-	scope uint64
-	id    []byte // the push id, if there is one
+	// scopes has a hash of the labels, and of the times that came with the profile; and then any others that earlier releases made of them.
+	scopes []uint64
+	id     []byte // the push id, if there is one
 	// other is set if the sender says that it is of neither CPU nor wall time.
 	other bool
 	// until and from are the times that came with the profile, or 0.
@@ -97,9 +94,11 @@ func (g *gathered) add(u upload) error {
 	} else if end == 0 {
 		return errNoTime
 	}
-	g.profiles = append(g.profiles, record.Profile{
-		Service: c.Service, Identity: xxh3.HashSeed(data, u.scope), End: end, Body: c.Body,
-	})
+	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body}
+	for _, scope := range u.scopes[1:] {
+		p.Former = append(p.Former, xxh3.HashSeed(data, scope))
+	}
+	g.profiles = append(g.profiles, p)
 	return nil
 }
 
@@ -127,13 +126,4 @@ func (g *gathered) ignore() error {
 	g.ignored++
 	ignoredProfiles.Inc()
 	return nil
-}
-
-// hashLabels does not depend on the order in which they were sent.
-func hashLabels(labels map[string]string) uint64 {
-	var b []byte
-	for _, name := range slices.Sorted(maps.Keys(labels)) {
-		b = codec.AppendBytes(codec.AppendBytes(b, name), labels[name])
-	}
-	return xxh3.Hash(b)
 }

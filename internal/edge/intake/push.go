@@ -127,7 +127,7 @@ func (g *gathered) addSeries(series []byte) error {
 	labels := map[string]string{}
 	err := eachField(series, 1, func(label []byte) error {
 		name, value, err := twoFields(label)
-		labels[string(name)] = redact.Value(string(name), string(value))
+		labels[string(name)] = string(value)
 		if len(labels) > MaxLabels {
 			return tooLarge.errorf("a series has over %d labels", MaxLabels)
 		}
@@ -136,7 +136,9 @@ func (g *gathered) addSeries(series []byte) error {
 	if err != nil {
 		return err
 	}
-	u := upload{compact: stacks.Compact, meta: stacks.Meta{Labels: labels, Type: labels["__name__"]}, scope: hashLabels(labels)}
+	u := upload{compact: stacks.Compact, meta: stacks.Meta{Labels: blanked(labels, redact.Value)}}
+	u.meta.Type = u.meta.Labels["__name__"]
+	u.scopes = scopes(func(blank blanker) uint64 { return hashLabels(blanked(labels, blank)) })
 	u.other = slices.Contains(stacks.OtherTypes, u.meta.Type)
 	return eachField(series, 2, func(sample []byte) (err error) {
 		if u.data, u.id, err = twoFields(sample); err != nil {

@@ -99,7 +99,7 @@ func TestACostlyPushGivesWayAndEndsWithItsSender(t *testing.T) {
 				func(c *call, _ []byte) (*record.Batch, error) {
 					g := gathered{call: c}
 					for i := range profiles {
-						if err := g.add(upload{data: []byte("main;work 1"), scope: uint64(i), until: 1, compact: func(data []byte, meta stacks.Meta) (stacks.Compacted, error) {
+						if err := g.add(upload{data: []byte("main;work 1"), scopes: []uint64{uint64(i)}, until: 1, compact: func(data []byte, meta stacks.Meta) (stacks.Compacted, error) {
 							time.Sleep(each)
 							return stacks.ParseFolded(data, meta)
 						}}); err != nil {

@@ -138,7 +138,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 			case dedup.Unknown:
 				whole := a.batch.Expand(s)
 				whole.Content = a.batch.Content(i)
-				a.setAside(r.source.stretch, first, r.source.arrival()).AddSpan(t.ID, &whole)
+				a.setAside(r.source.stretch, first, r.source.arrival()).AddSpan(t.ID, &whole, a.batch.Former[i]...)
 			}
 		}
 		a.pending.unuse(r.source)

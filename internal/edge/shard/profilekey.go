@@ -10,31 +10,42 @@ func ProfileKey(identity uint64, end int64, body []byte) dedup.Key {
 	return dedup.ProfileKey(end, identity, stacks.Fingerprint(identity, end, body))
 }
 
-// judge says whether a profile was counted before, and records it if not.
+// judge says whether a profile was counted before, and records it if not. A profile that an earlier release took has another key
+// than its resend, which may be read first or last. So each of the two looks for what the other would have left.
 func (a *assembler) judge(p heldProfile) dedup.Verdict {
-	// Releases up to 2416ff7 took the identity alone for the fingerprint. A later profile may have the same.
 	end, arrival := p.sent, a.arrival(p.since)
 	if p.end != p.sent {
 		end = anyTime
 	}
-	if verdict := a.index.FindNarrow(dedup.ProfileKey(p.sent, p.identity, p.identity), end, arrival); verdict != dedup.New {
-		return verdict
+	var own dedup.Key
+	var marks []dedup.Key
+	for i, identity := range append([]uint64{p.identity}, p.former...) {
+		key := func(hash uint64) dedup.Key { return dedup.ProfileKey(p.sent, identity, hash) }
+		// Releases up to 2416ff7 took the identity alone for the fingerprint. A later profile may have the same.
+		if verdict := a.index.FindNarrow(key(identity), end, arrival); verdict != dedup.New {
+			return verdict
+		}
+		hash := stacks.Fingerprint(identity, p.sent, p.body)
+		others := []dedup.Key{key(hash)}
+		if i == 0 {
+			own, others[0] = key(hash), key(^hash)
+		} else {
+			marks = append(marks, key(^hash))
+		}
+		if outline := stacks.Outline(identity, p.sent); outline != hash { // one that 2a0b32d stored has only that for a key
+			if others = append(others, key(outline)); a.index.MayFollowRelease() {
+				marks = append(marks, key(^outline))
+			}
+		}
+		for _, other := range others {
+			if verdict := a.index.Find(other, arrival); verdict != dedup.New {
+				return verdict
+			}
+		}
 	}
-	// One that 2a0b32d stored has only its outline for a key, and its resend may be read first or last.
-	// So each of the two looks for what the other would have left.
-	outline := stacks.Outline(p.identity, p.sent)
-	key := ProfileKey(p.identity, p.sent, p.body)
-	ofOld, ofResend := dedup.ProfileKey(p.sent, p.identity, outline), dedup.ProfileKey(p.sent, p.identity, ^outline)
-	other := ofOld
-	if key == ofOld {
-		other = ofResend
-	}
-	verdict := a.index.Find(other, arrival)
-	if verdict == dedup.New {
-		verdict = a.index.Add(key, arrival)
-	}
-	if verdict == dedup.New && key != ofOld && a.index.MayFollowRelease() {
-		a.index.Add(ofResend, arrival)
+	verdict := a.index.Add(own, arrival)
+	for i := 0; i < len(marks) && verdict == dedup.New; i++ {
+		a.index.Add(marks[i], arrival)
 	}
 	return verdict
 }

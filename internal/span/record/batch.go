@@ -51,6 +51,8 @@ type Batch struct {
 
 	rewritten bool // buf is a copy of the request, without its credentials
 
+	formerDigest Digest // if c298602d gave it another
+	formerPrints
 	encoded
 }
 
@@ -60,7 +62,11 @@ type Profile struct {
 	Identity uint64 // equal for a profile and its duplicates
 	End      int64  // Unix nanoseconds
 	Body     []byte
+	Former   []uint64 // the other identities that earlier releases gave it
 }
+
+// Identities returns the identity, and then the former ones.
+func (p Profile) Identities() []uint64 { return append([]uint64{p.Identity}, p.Former...) }
 
 // extent is a range of a request's bytes, or of a batch's spans or attributes.
 type extent struct{ from, to uint32 }
@@ -163,7 +169,9 @@ var (
 
 // ProfileBatch returns a batch of profiles.
 func ProfileBatch(profiles ...Profile) *Batch {
-	return &Batch{profiles: profiles, digest: digestProfiles(profiles)}
+	b := &Batch{profiles: profiles}
+	b.digest, b.formerDigest = digestProfiles(profiles)
+	return b
 }
 
 // Spans returns the number of spans.
@@ -215,13 +223,10 @@ func (b *Batch) opHash(g *group, i uint32) uint64 {
 // Profiles returns the profiles.
 func (b *Batch) Profiles() []Profile { return b.profiles }
 
-// Size is the memory that the batch holds besides the request.
+// Size is the memory that the batch holds besides the request, or its copy.
 func (b *Batch) Size() int {
 	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.traces) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked) + cap(b.runs) + sizeOf(b.uses[kindPair])
-	n += sizeOf(b.kept)
-	if b.rewritten {
-		n += cap(b.buf)
-	}
+	n += sizeOf(b.kept) + cap(b.formerPrints)
 	for _, p := range b.pieces {
 		n += len(p.request)
 	}

@@ -8,6 +8,28 @@ import (
 	"tracefold/internal/testenv"
 )
 
+func TestBlankingLeavesTheCapturesAlone(t *testing.T) {
+	t.Parallel()
+	for _, path := range testenv.Captures(t, "traces/*.gz") {
+		changed, spans := map[string]bool{}, 0
+		for td, err := range otlpfile.Traces(path) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			w := NewParser(nil).walk(marshal(td), new(cleanTexts), false)
+			for _, e := range w.edits {
+				changed[string(w.buf[max(e.from, 30)-30:e.to])] = true
+			}
+			if spans += td.SpanCount(); spans > 15_000 {
+				break
+			}
+		}
+		for text := range changed {
+			t.Errorf("%s: the end of %q is blanked", filepath.Base(path), text)
+		}
+	}
+}
+
 func TestCapturesMatchPdata(t *testing.T) {
 	t.Parallel()
 	paths := testenv.Captures(t, "traces/*.gz")

@@ -1,12 +1,14 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/span"
+	"tracefold/internal/span/redact"
 )
 
 // A span that lacks its id, or its trace's, is a duplicate only if all else about it matches. A shard cannot
@@ -15,12 +17,22 @@ import (
 
 func (s *parsedSpan) lacksIDs() bool { return s.id == 0 || s.trace == span.TraceID{} }
 
-// hashContents gives each span that lacks ids a hash of itself, its scope and its resource.
-func (b *Batch) hashContents() {
+// identify hashes the request, and its spans that lack ids. With apart, what was sent with Blank in it gets
+// another hash than c298602d gave it, so that it cannot pass for the former self of what has a credential there.
+func (w *walk) identify(apart bool) {
+	if w.digestSpans(); w.lacksIDs && w.hashContents(apart) {
+		w.digest.Hash++
+	}
+}
+
+// hashContents gives each span that lacks ids a hash of itself, its scope and its resource. It reports whether it set any apart.
+func (b *Batch) hashContents(apart bool) (some bool) {
 	w := walk{Batch: &Batch{buf: b.buf}} // the Encoder reports a malformed attribute
 	hash := func(m *message, x extent) uint64 {
-		w.err = nil
-		return w.hashMessage(m, int(x.from), int(x.to), 0)
+		w.err, w.sawBlank = nil, false
+		h := w.hashMessage(m, int(x.from), int(x.to), 0)
+		some = some || apart && w.sawBlank
+		return h + one(apart && w.sawBlank)
 	}
 	var resource extent
 	var ofResource uint64
@@ -35,6 +47,7 @@ func (b *Batch) hashContents() {
 			}
 		}
 	}
+	return some
 }
 
 // hashMessage hashes what a message means, since a resend may have been encoded by another program. The order of
@@ -56,7 +69,7 @@ func (w *walk) hashMessage(m *message, pos, end, depth int) (sum uint64) {
 		case typ == varint:
 			h = w.uvarint(from)
 		case slices.ContainsFunc(payload, func(c byte) bool { return c != 0 }) || m == msgAnyValue: // an id of zeros is no id
-			h = xxh3.Hash(payload)
+			h, w.sawBlank = xxh3.Hash(payload), w.sawBlank || bytes.Contains(payload, []byte(redact.Blank))
 		}
 		if m == msgList {
 			place++

@@ -11,16 +11,17 @@ import (
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 	"tracefold/internal/span/redact"
+	"tracefold/internal/span/redact/former"
 )
 
-// Credentials must reach no dictionary, hash or file. So the walk looks for them in every attribute, name and
+// Credentials must reach no dictionary or file. So the walk looks for them in every attribute, name and
 // message, and notes an edit for each. If there are any, Parser.Traces writes the request anew and parses that.
 // Nearly all texts have been seen before, and the walk has hashed them already, so it skips those that it found clean.
 
-// edit replaces the payload of a string or of bytes.
+// edit is a part of a string, or of bytes, that Blank replaces. By the former rules it is a whole text of some kind, which they blank.
 type edit struct {
 	extent
-	text string
+	kind redact.Kind
 }
 
 // cleanTexts remembers some texts that hold no credential, by their idents. Only one walk uses it at a time.
@@ -59,7 +60,7 @@ func (w *walk) screenNew(t *text) {
 	if !usualAttribute(&a, w.buf[:x.to], int(x.from)) {
 		w.screenKeyValue(int(x.from), int(x.to), redact.Ordinary, 0)
 	} else if a.typ == span.TypeString {
-		w.screenString(int(a.value.from), int(a.value.to), redact.KindOf(w.string(int(a.key), int(a.key)+int(a.keyLen))))
+		w.screenString(int(a.value.from), int(a.value.to), w.under(redact.Ordinary, w.string(int(a.key), int(a.key)+int(a.keyLen))), new(siblings))
 	}
 	if len(w.edits) == before && w.err == nil {
 		*w.clean.slot(t.ident) = t.check
@@ -75,21 +76,35 @@ func (w *walk) screenAttribute(from, to int) {
 	}
 }
 
-// screenText notes the edit for a name or a message.
-func (w *walk) screenText(x extent, id ident) {
-	if w.clean == nil || *w.clean.slot(id) == ^id.check { // the complement tells it from a KeyValue of the same bytes
+// screenText notes the edits for a name or a message.
+func (w *walk) screenText(x extent, id ident, kind redact.Kind) {
+	known := ^id.check + uint64(kind) // which tells it from another kind, or a KeyValue, of the same bytes
+	if w.clean == nil || *w.clean.slot(id) == known {
 		return
 	}
 	before := len(w.edits)
-	if w.screenString(int(x.from), int(x.to), redact.Ordinary); len(w.edits) == before {
-		*w.clean.slot(id) = ^id.check
+	if w.screenString(int(x.from), int(x.to), kind, new(siblings)); len(w.edits) == before && w.err == nil {
+		*w.clean.slot(id) = known
 	}
 }
 
-func (w *walk) screenMessage(x extent) {
+func (w *walk) screenMessage(x extent, kind redact.Kind) {
 	if x.len() > 0 {
-		w.screenText(x, w.text(x, plain).ident)
+		w.screenText(x, w.text(x, plain).ident, kind)
 	}
+}
+
+func (w *walk) under(outer redact.Kind, key string) redact.Kind {
+	if w.byFormer {
+		return max(outer, formerKinds[former.KindOf(key)])
+	}
+	return outer.Under(key)
+}
+
+// siblings is what the earlier texts of an array say about the next, as in process.command_args.
+type siblings struct {
+	redact.List
+	afterFlag bool // by the former rules
 }
 
 // screenKeyValue reads a KeyValue of any form. kind comes from the keys within whose values it lies.
@@ -97,67 +112,76 @@ func (w *walk) screenKeyValue(start, end int, kind redact.Kind, depth int) {
 	for pos := start; pos < end && w.err == nil; { // the key may come last
 		var num, from int
 		if num, from, pos = w.next(msgKeyValue, pos, end); num == 1 {
-			kind = max(kind, redact.KindOf(w.string(from, pos)))
+			kind = w.under(kind, w.string(from, pos))
 		}
 	}
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgKeyValue, pos, end); num == 2 {
-			w.screenValue(from, pos, kind, depth)
+			w.screenValue(from, pos, kind, depth, new(siblings))
 		}
 	}
 }
 
-// screenValue reads an AnyValue, and returns it if it is a string. Numbers and booleans are never credentials.
-func (w *walk) screenValue(pos, end int, kind redact.Kind, depth int) (text string) {
+// screenValue reads an AnyValue. Numbers and booleans are never credentials.
+func (w *walk) screenValue(pos, end int, kind redact.Kind, depth int, list *siblings) {
+	if list.afterFlag {
+		kind, list.afterFlag = redact.Credential, false
+	}
 	for pos < end && w.err == nil {
 		var num, from int
 		switch num, from, pos = w.next(msgAnyValue, pos, end); {
 		case num == 1:
-			text = w.string(from, pos)
-			w.screenString(from, pos, kind)
+			w.screenString(from, pos, kind, list)
+			list.afterFlag = w.byFormer && former.Flag(w.string(from, pos))
 		case num == 7 && kind == redact.Credential:
-			w.screenString(from, pos, kind)
+			w.screenString(from, pos, kind, list)
 		case (num == 5 || num == 6) && depth < MaxNesting: // Scrub empties a deeper one
 			w.screenList(num == 6, from, pos, kind, depth+1)
 		}
 	}
-	return text
 }
 
 func (w *walk) screenList(isMap bool, pos, end int, kind redact.Kind, depth int) {
-	var previous string
+	var list siblings
 	for pos < end && w.err == nil {
 		var num, from int
 		if num, from, pos = w.next(msgList, pos, end); num == 1 && isMap {
 			w.screenKeyValue(from, pos, kind, depth)
-		} else if num == 1 && redact.Flag(previous) { // as in process.command_args
-			previous = w.screenValue(from, pos, redact.Credential, depth)
 		} else if num == 1 {
-			previous = w.screenValue(from, pos, kind, depth)
+			w.screenValue(from, pos, kind, depth, &list)
 		}
 	}
 }
 
-func (w *walk) screenString(from, to int, kind redact.Kind) {
+func (w *walk) screenString(from, to int, kind redact.Kind, list *siblings) {
 	sent := w.string(from, to)
-	text := kind.Redact(sent)
-	if text == sent {
-		return
+	if !w.byFormer {
+		w.places = list.Find(w.places[:0], kind, sent, MaxCredentials+1-len(w.edits))
+		w.edits = slices.Grow(w.edits, len(w.places))
+		for _, p := range w.places {
+			x := between(from+int(p.From), from+int(p.To))
+			w.edits, w.growth = append(w.edits, edit{extent: x}), w.growth+len(redact.Blank)-x.len()
+		}
+	} else if text := formerText(kind, sent); text != sent && len(w.edits) < MaxCredentials {
+		w.edits, w.growth = append(w.edits, edit{between(from, to), kind}), w.growth+len(text)-len(sent)
 	}
-	if w.edits = append(w.edits, edit{between(from, to), text}); len(w.edits) > MaxAttributes {
-		w.tooManyAttributes()
+	if len(w.edits) > MaxCredentials {
+		w.fail("%w: the request has over %d credentials; send smaller batches", ErrLimit, MaxCredentials)
 	}
 }
 
-// edited returns a copy of the request with its edits made.
-func (w *walk) edited() []byte {
-	slices.SortFunc(w.edits, func(a, b edit) int { return cmp.Compare(a.from, b.from) })
-	size := len(w.buf)
-	for _, e := range w.edits {
-		size += max(len(e.text)-e.len(), 0)
+// rewrite walks a copy of the request that has its edits made. The copy's memory is charged first.
+func (w *walk) rewrite(charge func(int) error) walk {
+	size := len(w.buf) + w.growth
+	size += size / 16 // for lengths that take another byte
+	if err := charge(size + sizeOf(w.edits)); err != nil {
+		return walk{Batch: &Batch{err: err}}
 	}
-	return w.appendEdited(make([]byte, 0, size+size/64), msgRequest, 0, len(w.buf))
+	slices.SortFunc(w.edits, func(a, b edit) int { return cmp.Compare(a.from, b.from) })
+	again := w.Parser.walk(w.appendEdited(make([]byte, 0, size), msgRequest, 0, len(w.buf)), nil, false)
+	again.rewritten = true
+	return again
 }
 
 // appendEdited copies a message, and takes the edits within it off the list. It looks only into the fields that hold one.
@@ -168,17 +192,29 @@ func (w *walk) appendEdited(dst []byte, m *message, pos, end int) []byte {
 		if int(w.edits[0].from) < to {
 			_, _, tagBytes := protowire.ConsumeTag(w.buf[pos:end])
 			dst = append(dst, w.buf[copied:pos+tagBytes]...)
+			start := len(dst) + 1
 			if _, inner := m.field(num); inner != nil {
-				start := len(dst) + 1
-				dst = codec.EndSized(w.appendEdited(codec.BeginSized(dst), inner, from, to), start)
+				dst = w.appendEdited(codec.BeginSized(dst), inner, from, to)
 			} else {
-				dst, w.edits = codec.AppendBytes(dst, w.edits[0].text), w.edits[1:]
+				dst = w.appendBlanked(codec.BeginSized(dst), from, to)
 			}
-			copied = to
+			dst, copied = codec.EndSized(dst, start), to
 		}
 		pos = to
 	}
 	return append(dst, w.buf[copied:end]...)
+}
+
+// appendBlanked is appendEdited for a string.
+func (w *walk) appendBlanked(dst []byte, from, to int) []byte {
+	for ; len(w.edits) > 0 && int(w.edits[0].from) < to; w.edits = w.edits[1:] {
+		e, text := w.edits[0], redact.Blank
+		if w.byFormer {
+			text = formerText(e.kind, w.string(from, to))
+		}
+		dst, from = append(append(dst, w.buf[from:e.from]...), text...), int(e.to)
+	}
+	return append(dst, w.buf[from:to]...)
 }
 
 // Request returns the request that the batch points into, until Detach. It is the one that

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -101,6 +102,26 @@ func TestACredentialIsBlankedInTheOldFieldForScopes(t *testing.T) {
 	}
 	if got, _ := must(NewParser(nil).Traces(request("s3cr3t"))).Request(); !bytes.Equal(got, request(redact.Blank)) {
 		t.Errorf("the request is %q", got)
+	}
+}
+
+func TestBlankingIsChargedAndBounded(t *testing.T) {
+	logins := func(n int) []byte {
+		td := everything()
+		lastSpan(td).Attributes().PutStr("body", strings.Repeat("://a:b@", n))
+		return marshal(td)
+	}
+	request, charged := logins(100_000), 0
+	b := must(NewParser(nil).TracesCharged(request, func(n int) error { charged += n; return nil }))
+	if copied, _ := b.Request(); len(copied) < 2*len(request) || charged < cap(copied) {
+		t.Errorf("%d bytes were charged for a copy of %d", charged, cap(copied))
+	}
+	busy := errors.New("busy")
+	if _, err := NewParser(nil).TracesCharged(request, func(int) error { return busy }); !errors.Is(err, busy) {
+		t.Errorf("without memory, the error is %v", err)
+	}
+	if _, err := NewParser(nil).Traces(logins(MaxCredentials/2 + 1)); !errors.Is(err, ErrLimit) {
+		t.Errorf("past the limit, the error is %v", err)
 	}
 }
 

@@ -26,7 +26,8 @@ type Decoder struct {
 	dicts []*Dict // the one used last comes last
 	idle  int     // slices since the one before it was used
 
-	arrived int64 // of the block that is being read
+	arrived int64    // of the block that is being read
+	former  []uint64 // of the profile
 }
 
 // NewDecoder returns a decoder that holds no definitions.
@@ -40,6 +41,9 @@ func (d *Decoder) Have() Have {
 
 // Arrived is, during a call from Runs, the Batch.Arrived of what that call is given.
 func (d *Decoder) Arrived() int64 { return d.arrived }
+
+// Former is, during a call of a ProfileFunc, the Profile.Former of what that call is given.
+func (d *Decoder) Former() []uint64 { return d.former }
 
 // block is one run of frames in a slice.
 type block struct {
@@ -68,7 +72,7 @@ func (d *Decoder) Runs(slice []byte, onRuns RunsFunc, onProfile ProfileFunc) err
 			return err
 		}
 		d.have, d.arrived = d.have.with(b.Frames), b.arrived
-		err := errors.Join(d.eachRun(b.sections[ofSpans], dict, onRuns), eachProfile(b.sections[ofProfiles], onProfile), d.eachDigest(b.sections[ofDigests]))
+		err := errors.Join(d.eachRun(b.sections[ofSpans], dict, onRuns), d.eachProfile(b.sections[ofProfiles], onProfile), d.eachDigest(b.sections[ofDigests]))
 		if err != nil {
 			return err
 		}
@@ -102,8 +106,13 @@ func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error 
 	return nil
 }
 
-func eachProfile(sections [][]byte, onProfile ProfileFunc) error {
-	return eachBody(sections, func(key, body []byte) { onProfile(load(key[8:]), int64(load(body)), body[8:]) })
+func (d *Decoder) eachProfile(sections [][]byte, onProfile ProfileFunc) error {
+	return eachBody(sections, func(key, body []byte) {
+		for d.former = nil; len(body) >= formerIdentityBytes+8 && load(body) == formerIdentityMark; body = body[formerIdentityBytes:] {
+			d.former = append(d.former, load(body[8:]))
+		}
+		onProfile(load(key[8:]), int64(load(body)), body[8:])
+	})
 }
 
 // eachBody passes on the key and the body of each item.

@@ -23,6 +23,14 @@ const digestItemBytes = keyBytes + 1 + 8
 // Digest returns the batch's digest. It reports false for an empty batch.
 func (b *Batch) Digest() (Digest, bool) { return b.digest, len(b.spans)+len(b.profiles) > 0 }
 
+// Digests returns the batch's digest, and any other that an earlier release gave it.
+func (b *Batch) Digests() []Digest {
+	if b.formerDigest == (Digest{}) {
+		return []Digest{b.digest}
+	}
+	return []Digest{b.digest, b.formerDigest}
+}
+
 // add adds the hash of one part of a request. The order of the parts does not matter.
 func (d *Digest) add(h xxh3.Uint128, end int64) {
 	d.Hash, d.Check, d.End = d.Hash+h.Lo, d.Check+uint16(h.Hi), max(d.End, end)
@@ -55,13 +63,20 @@ func (b *Batch) digestSpans() {
 	}
 }
 
-func digestProfiles(profiles []Profile) (d Digest) {
+// digestProfiles also returns the digest that they had in c298602d, if that is another. Its identity is the last of each.
+func digestProfiles(profiles []Profile) (d, former Digest) {
 	for _, p := range profiles {
 		body := xxh3.Hash128(p.Body).Bytes()
-		part := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], p.Identity), uint64(p.End))
-		d.add(xxh3.Hash128(append(part, p.Service...)), p.End)
+		hash := func(identity uint64) xxh3.Uint128 {
+			return xxh3.Hash128(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], identity), uint64(p.End)), p.Service...))
+		}
+		d.add(hash(p.Identity), p.End)
+		former.add(hash(p.Identities()[len(p.Former)]), p.End)
 	}
-	return d
+	if former == d {
+		return d, Digest{}
+	}
+	return d, former
 }
 
 // appendItem writes d like a profile that has no body.

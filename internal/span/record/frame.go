@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -10,7 +11,7 @@ import (
 	"tracefold/internal/base/reuse"
 )
 
-const frameVersion = 4
+const frameVersion = 5
 
 // The low bits of a frame's head say which items come before its runs.
 const (
@@ -136,6 +137,12 @@ func appendFrameTail(dst []byte, start int, definitions []byte) []byte {
 	return append(dst, definitions...)
 }
 
+// Each former identity of a profile comes before its end, after a number that no end has.
+const (
+	formerIdentityMark  = 1 << 63
+	formerIdentityBytes = 8 + 8
+)
+
 // appendProfiles writes items like those of traces, with a key in place of the
 // trace id. A profile is packed already.
 func appendProfiles(dst []byte, profiles []Profile) []byte {
@@ -144,8 +151,11 @@ func appendProfiles(dst []byte, profiles []Profile) []byte {
 	for _, p := range profiles {
 		dst = binary.LittleEndian.AppendUint64(dst, xxh3.HashString(p.Service))
 		dst = binary.LittleEndian.AppendUint64(dst, p.Identity)
-		dst = binary.AppendUvarint(dst, uint64(8+len(p.Body)))
-		dst = append(binary.LittleEndian.AppendUint64(dst, uint64(p.End)), p.Body...)
+		dst = binary.AppendUvarint(dst, uint64(formerIdentityBytes*len(p.Former)+8+len(p.Body)))
+		for _, identity := range p.Former {
+			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, formerIdentityMark), identity)
+		}
+		dst = append(binary.LittleEndian.AppendUint64(dst, uint64(max(p.End, math.MinInt64+1))), p.Body...)
 	}
 	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
 	return dst

@@ -12,6 +12,8 @@ import (
 const (
 	MaxSpans      = 250_000   // in a request
 	MaxAttributes = 2_000_000 // in a request
+	// MaxCredentials in a request bounds the memory for their places, and how much blanking can add.
+	MaxCredentials = 2_000_000
 	// MaxScopeBytes is for the names and attributes of a request's scopes. Each span has its scope's as its own, so they count once for each.
 	MaxScopeBytes = 128 << 20
 )

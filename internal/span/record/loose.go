@@ -26,7 +26,7 @@ func (l *Loose) AddProfile(p Profile) {
 }
 
 // AddSpan adds a span as it was unpacked, before its clock is mended. Its row is kept as it is.
-func (l *Loose) AddSpan(trace span.TraceID, s *span.Span) {
+func (l *Loose) AddSpan(trace span.TraceID, s *span.Span, former ...span.Fingerprint) {
 	shape := []byte{rowSpelled | wideDigests}
 	if s.Row.Unknown {
 		shape[0] = rowUnknown | wideDigests
@@ -52,8 +52,10 @@ func (l *Loose) AddSpan(trace span.TraceID, s *span.Span) {
 	if s.Resource.Short {
 		resource = append(resource, 0)
 	}
-	l.runs = l.run.appendLone(l.runs, &trace, &skeleton{s.ID, s.Parent, uint64(s.Start), uint64(s.End), s.Content, s.Status, s.Flags},
-		binary.AppendUvarint(nil, l.code(kindResource, resource)), shape, digests)
+	lone := skeleton{id: s.ID, parent: s.Parent, start: uint64(s.Start), end: uint64(s.End), content: s.Content, status: s.Status, flags: s.Flags}
+	l.run.former = l.run.former[:0]
+	l.run.former.setFormer(&lone, former)
+	l.runs = l.run.appendLone(l.runs, &trace, &lone, binary.AppendUvarint(nil, l.code(kindResource, resource)), shape, digests)
 }
 
 func (l *Loose) code(kind entryKind, content []byte) uint64 {

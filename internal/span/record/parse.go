@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/span"
+	"tracefold/internal/span/redact"
 )
 
 // Parser validates requests. It is safe for concurrent use.
@@ -48,30 +49,43 @@ const keyServiceName = "service.name"
 //
 // The batch has no credentials that package redact knows. It leaves the request as it is: see Batch.Request.
 func (p *Parser) Traces(request []byte) (*Batch, error) {
+	return p.TracesCharged(request, func(int) error { return nil })
+}
+
+// TracesCharged is Traces that calls charge with the size of each copy of the request before making it, and fails if that does.
+func (p *Parser) TracesCharged(request []byte, charge func(bytes int) error) (*Batch, error) {
 	clean := cleanTextsPool.Get()
-	w := p.walk(request, clean)
-	if cleanTextsPool.Put(clean); w.err == nil && len(w.edits) > 0 {
-		request = w.edited()
-		w.Release()
-		w = p.walk(request, nil)
-		w.rewritten = true
-	}
-	if err := w.err; err != nil {
-		w.Release()
+	sent := p.walk(request, clean, false)
+	cleanTextsPool.Put(clean)
+	if err := sent.err; err != nil {
+		sent.Release()
 		return nil, err
 	}
-	if w.lacksIDs {
-		w.hashContents()
+	sent.identify(true) // as spans may differ only in a credential
+	b, hasFormer := sent.Batch, sent.dependsOnBlanking()
+	if len(sent.edits) > 0 {
+		defer sent.Release()
+		b = sent.rewrite(charge).Batch
+		b.digest = sent.digest
+		for i := range min(len(b.spans), len(sent.spans)) { // they differ only after an error
+			b.spans[i].content = sent.spans[i].content
+		}
 	}
-	w.linkTraces()
-	w.keepSamples()
-	w.digestSpans()
-	return w.Batch, nil
+	if b.err == nil && hasFormer {
+		b.err = p.findFormer(b, sent.Batch, charge)
+	}
+	if err := b.err; err != nil {
+		b.Release()
+		return nil, err
+	}
+	b.linkTraces()
+	b.keepSamples()
+	return b, nil
 }
 
 // walk reads a request into a new batch. It looks for credentials unless clean is nil.
-func (p *Parser) walk(request []byte, clean *cleanTexts) walk {
-	w := walk{Batch: batches.Get(), Parser: p, clean: clean}
+func (p *Parser) walk(request []byte, clean *cleanTexts, byFormer bool) walk {
+	w := walk{Batch: batches.Get(), Parser: p, clean: clean, byFormer: byFormer}
 	w.buf, w.Batch.roles, w.Batch.added, w.pooled = request, p.roles, p.added, textLists.Get()
 	if w.attrs = *w.pooled; len(request) > math.MaxInt32 {
 		w.fail("%w: the request is over 2 GiB", ErrLimit)
@@ -82,7 +96,7 @@ func (p *Parser) walk(request []byte, clean *cleanTexts) walk {
 			w.resourceSpans(from, pos)
 		}
 	}
-	if w.lacksIDs { // dropped values are about to be hashed; otherwise nothing reads them
+	if w.lacksIDs && byFormer { // c298602d blanked dropped values too, before it hashed them
 		for _, x := range w.unscreened {
 			w.screenAttribute(int(x.from), int(x.to))
 		}
@@ -100,8 +114,12 @@ type walk struct {
 	madeAttrs  int    // how many of attrs stand for other parts of spans, and so count for no limit
 	lacksIDs   bool   // some span does
 	clean      *cleanTexts
+	sawBlank   bool // see hashContents
+	byFormer   bool // it blanks as c298602d did
 	edits      []edit
-	unscreened []extent // KeyValues whose keys are dropped
+	places     []redact.Place // in the present text
+	growth     int            // of the request, by its edits
+	unscreened []extent       // KeyValues whose keys are dropped
 
 	// Of the present span.
 	eventNames [MaxEventNames]extent
@@ -223,7 +241,7 @@ func (w *walk) scope(name *extent, pos, end int) {
 		switch num, from, pos = w.next(msgScope, pos, end); num {
 		case 1:
 			*name = between(from, pos)
-			w.screenMessage(*name)
+			w.screenMessage(*name, redact.Name)
 		case 3:
 			w.screenAttribute(from, pos)
 			if a := new(attr); w.keyValue(a, field, from, pos, 0) && len(w.scoped) < span.MaxScopeAttrs && pos-from <= maxTextBytes {
@@ -298,7 +316,7 @@ func (w *walk) span(pos, end int) {
 	}
 	w.lacksIDs = w.lacksIDs || s.lacksIDs()
 	s.attrs, w.names = w.endAttributes(first), append(w.names, w.text(name, plain))
-	w.screenText(name, w.names[len(w.names)-1].ident)
+	w.screenText(name, w.names[len(w.names)-1].ident, redact.Name)
 }
 
 // usualFields reads a span's fields from pos on, for as long as they have the
@@ -366,7 +384,7 @@ func (w *walk) status(s *parsedSpan, message *extent, pos, end int) {
 		switch num, from, pos = w.next(msgStatus, pos, end); num {
 		case 2:
 			*message = between(from, pos)
-			w.screenMessage(*message)
+			w.screenMessage(*message, redact.Ordinary)
 		case 3:
 			s.status = enum(w.uvarint(from), span.StatusError)
 		}
@@ -381,7 +399,7 @@ func (w *walk) event(pos, end int) {
 		switch num, from, pos = w.next(msgEvent, pos, end); num {
 		case 2:
 			name = between(from, pos)
-			w.screenMessage(name)
+			w.screenMessage(name, redact.Name)
 		case 3:
 			var a attr
 			w.screenAttribute(from, pos)

@@ -40,6 +40,8 @@ const (
 	// A byte of flags and the hash of its content, or 0, then follow its times.
 	extended      = 3
 	extendedBytes = 1 + 8
+	// hasFormer, in that byte, says that the span's former fingerprints follow.
+	hasFormer = 0x80
 )
 
 // A parent's id is spelled out, absent, that of the span before, or the id of a span at most parentReach places from here.
@@ -91,6 +93,7 @@ type skeleton struct {
 	id, parent uint64
 	start, end uint64
 	content    uint64 // see hashContents
+	former     uint32 // a place in formerPrints, or 0
 	status     span.Status
 	flags      span.Flags
 }
@@ -101,6 +104,7 @@ type runWriter struct {
 	places   [256]uint8 // by a hash of an id, the span that may have it
 	start    int        // of the run's data
 	earliest uint64
+	former   formerPrints
 }
 
 // begin starts the run of w.spans.
@@ -126,7 +130,7 @@ func (w *runWriter) appendSpan(dst []byte, i int, shape uint32) []byte {
 	where = max(where, parentSame*one(w.spans[max(i-1, 0)].parent == s.parent)*one(i > 0), parentAbsent*one(s.parent == 0))
 	end, duration := s.end-w.earliest, s.end-s.start
 	endWidth, durationWidth := widthOf(end), widthOf(duration)
-	flags := min(s.flags|extended*span.Flags(one(s.content != 0)), extended)
+	flags := min(s.flags|extended*span.Flags(one(s.content|uint64(s.former) != 0)), extended)
 	binary.LittleEndian.PutUint32(dst[w.start+runPrefix+4*i:], shape|uint32(s.status)<<headStatusShift|uint32(flags)<<headFlagShift|
 		endWidth<<headEndShift|durationWidth<<headDurationShift|uint32(where)<<headParentShift)
 
@@ -138,7 +142,8 @@ func (w *runWriter) appendSpan(dst []byte, i int, shape uint32) []byte {
 	binary.LittleEndian.PutUint64(rest[used&31:], duration)
 	dst = dst[:len(dst)+used+widthBytes(durationWidth)]
 	if flags == extended {
-		dst = binary.LittleEndian.AppendUint64(append(dst, byte(s.flags)), s.content)
+		dst = binary.LittleEndian.AppendUint64(append(dst, byte(s.flags)|hasFormer*byte(one(s.former != 0))), s.content)
+		dst = append(dst, w.former.of(s)...)
 	}
 	return dst
 }
@@ -176,6 +181,7 @@ func appendLow(dst []byte, v uint64, bytes int) []byte {
 // appendRuns writes the spans of the present group.
 func (e *Encoder) appendRuns(dst []byte) []byte {
 	spans, first, w := e.batch.spans, e.group.spans.from, &e.run
+	w.former = e.batch.formerPrints
 	uses := slices.Grow(e.batch.uses[kindPair], len(e.variables)+1)
 	start := &uses[:len(uses)+1][len(uses)]
 	e.putter.sizes, e.putter.digests, e.putter.used = choiceSizes, &e.digests[0], start

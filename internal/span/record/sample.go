@@ -40,24 +40,35 @@ func (b *Batch) keepSamples() {
 		for b.groups[g].spans.to <= uint32(at) {
 			g++
 		}
-		b.sampled = append(b.sampled, sampled{uint32(at), b.appendOp(nil, b.appendService(nil, &b.groups[g]), uint32(at))})
+		b.sampled = append(b.sampled, b.sample(g, uint32(at)))
 	}
+}
+
+func (b *Batch) sample(group int, at uint32) sampled {
+	return sampled{at, b.appendOp(nil, b.appendService(nil, &b.groups[group]), at)}
 }
 
 // Samples returns a few of the batch's spans, which are the same each time that a request is sent.
 func (b *Batch) Samples() (list []Sample) {
 	for _, k := range b.sampled {
-		p, op := &b.spans[k.at], readOp(k.op)
-		s := span.Skeleton{ID: p.id, Start: int64(p.start), End: int64(p.end), Op: op.Hash, Service: op.ServiceHash, Kind: op.Kind, Status: p.status}
-		sample := Sample{partitionOf(p.trace[:]), s.End, []span.Fingerprint{s.Fingerprint(p.trace, p.content)}}
-		if s.LacksIDs(p.trace) {
-			sample.Fingerprints = append(sample.Fingerprints, s.FingerprintByOperation(p.trace))
-			if s.Status == span.StatusUnset { // its attributes may have made it a failed one
-				s.Status = span.StatusError
-				sample.Fingerprints = append(sample.Fingerprints, s.FingerprintByOperation(p.trace))
-			}
+		p := &b.spans[k.at]
+		former, _ := readFormer(b.formerPrints.of(&p.skeleton))
+		list = append(list, Sample{partitionOf(p.trace[:]), int64(p.end), append(b.fingerprints(k), former...)})
+	}
+	return list
+}
+
+// fingerprints returns those of a span that a shard can work out from its record. The first is its own.
+func (b *Batch) fingerprints(k sampled) []span.Fingerprint {
+	p, op := &b.spans[k.at], readOp(k.op)
+	s := span.Skeleton{ID: p.id, Start: int64(p.start), End: int64(p.end), Op: op.Hash, Service: op.ServiceHash, Kind: op.Kind, Status: p.status}
+	list := []span.Fingerprint{s.Fingerprint(p.trace, p.content)}
+	if s.LacksIDs(p.trace) {
+		list = append(list, s.FingerprintByOperation(p.trace))
+		if s.Status == span.StatusUnset { // its attributes may have made it a failed one
+			s.Status = span.StatusError
+			list = append(list, s.FingerprintByOperation(p.trace))
 		}
-		list = append(list, sample)
 	}
 	return list
 }

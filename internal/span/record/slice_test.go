@@ -186,7 +186,7 @@ func TestOldDictionariesAreForgotten(t *testing.T) {
 }
 
 func TestAServicesProfilesGoToOnePartition(t *testing.T) {
-	frame := NewEncoder().Append(nil, ProfileBatch(Profile{"a", 1, 10, []byte("one")}, Profile{"a", 1 << 63, 0, nil}, Profile{"b", 3, -1, []byte("three")}), true)
+	frame := NewEncoder().Append(nil, ProfileBatch(Profile{"a", 1, 10, []byte("one"), nil}, Profile{"a", 1 << 63, 0, nil, nil}, Profile{"b", 3, -1, []byte("three"), nil}), true)
 	split := must(Split(framesOf(frame)))
 	got := map[string]bool{}
 	for p := range Partitions {
@@ -257,7 +257,7 @@ func FuzzFrame(f *testing.F) {
 	for _, frame := range [][]byte{
 		w.write(true).frame, w.write(true).frame, oldFrame,
 		w.encoder.Append(nil, must(NewParser(nil).Traces(marshal(everything()))), true),
-		w.encoder.Append(nil, ProfileBatch(Profile{"a", 1, 10, []byte("one")}), true),
+		w.encoder.Append(nil, ProfileBatch(Profile{"a", 1, 10, []byte("one"), nil}), true),
 	} {
 		// Split does not read records, so a damaged frame may fail later. An intact one must not.
 		slice := must(Split(framesOf(frame))).Append(nil, AllPartitions(), nil)

@@ -144,7 +144,10 @@ func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
 		if used += size; flags == extended {
 			b.Contents = reuse.Extend(b.Contents, r.first+i+1)
 			flags, b.Contents[r.first+i] = span.Flags(rest[used]), load(rest[used+1:])
-			used += extendedBytes
+			if used += extendedBytes; flags&hasFormer != 0 {
+				list, size := readFormer(data[min(at+used, r.to):r.to])
+				b.Former[r.first+i], flags, used = list, flags&^hasFormer, used+size
+			}
 		}
 		if at = min(at+used, r.to); start == 0 {
 			in = data[at:r.to]

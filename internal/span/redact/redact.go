@@ -1,130 +1,94 @@
 // Package redact finds well-known credentials in what senders record, so that they are never stored or shown.
 //
 // A credential is known in one of two ways. Key tells by a name, such as http.request.header.authorization,
-// that a whole value is one. Text finds those that have a known place within a longer text, such as the
+// that a whole value is one. A scanner finds those that have a known place within a longer text, such as the
 // password in a URL. Anything else, such as a key in a sentence, cannot be told from other words, and stays.
-//
-// Both are pure functions, so every node treats a span and its resend alike.
 package redact
 
 import (
-	"slices"
 	"strings"
 )
 
 // Blank is what stands in a credential's place. The semantic conventions use the same word in URLs.
 const Blank = "REDACTED"
 
-// Value returns an attribute's or a label's text without credentials.
-func Value(key, text string) string { return KindOf(key).Redact(text) }
+// Text returns s with Blank in place of each credential that it holds.
+func Text(s string) string { return Ordinary.Redact(s) }
 
-// Kind is what a key says about the text under it. A greater one blanks all that a lesser one does.
+// Value returns an attribute's or a label's text without credentials.
+func Value(key, text string) string { return Ordinary.Under(key).Redact(text) }
+
+// Kind is what a key or a place says about a text.
 type Kind uint8
 
 // The kinds of text.
 const (
 	Ordinary   Kind = iota
+	Name            // what spans are counted by, so it loses only what is surely a credential
 	Statement       // a database's, which may be a Redis command
+	Query           // a URL's, without the question mark
+	Argument        // one of a command's
 	Credential      // all of it
 )
 
-// KindOf returns the kind of the text under a key.
-func KindOf(key string) Kind {
-	switch {
-	case Key(key):
+// Under returns the kind of the text under a key, within a value of kind k.
+func (k Kind) Under(key string) Kind {
+	if k == Credential || Key(key) {
 		return Credential
-	case key == "db.statement" || key == "db.query.text":
+	}
+	switch key {
+	case "db.statement", "db.query.text":
 		return Statement
+	case "url.query":
+		return Query
+	case "process.command_args":
+		return Argument
+	case "http.route", "url.template", "rpc.method", "rpc.service", "peer.service", "db.namespace", "code.function", "exception.type",
+		"messaging.destination", "messaging.destination.template", "service_name":
+		return Name
+	}
+	if strings.HasSuffix(key, ".name") {
+		return Name
 	}
 	return Ordinary
 }
 
-// Redact returns a text of this kind without credentials.
+// Redact returns a text of this kind without credentials. If it has none, that is the text itself.
 func (k Kind) Redact(text string) string {
-	if k == Credential {
-		return Secret(text)
+	var out []byte
+	done := 0
+	for _, p := range new(List).Find(nil, k, text, len(text)) {
+		out, done = append(append(out, text[done:p.From]...), Blank...), int(p.To)
 	}
-	if k == Statement {
-		text = redisLogins(text)
-	}
-	return Text(text)
-}
-
-// Secret returns what is kept of the text under a credential's key. Some senders turn booleans into text, and those stay.
-func Secret(text string) string {
-	if text == "" || strings.EqualFold(text, "true") || strings.EqualFold(text, "false") {
+	if out == nil {
 		return text
 	}
-	return Blank
+	return string(out) + text[done:]
 }
 
-// The endings are compared in lower case, and without dots, dashes and underscores. So apikey stands for X-Api-Key too.
-var (
-	secretEndings = newEndings("authorization", "cookie", "cookies", "password", "passwd", "passphrase", "secret", "token", "jwt",
-		"credential", "credentials", "apikey", "privatekey", "secretkey", "accesskey", "accountkey", "subscriptionkey", "authkey", "dbpass", "dbpwd", "mysqlpwd")
-	// These tokens mark a place in a list or a stream, and open nothing.
-	harmlessEndings = newEndings("pagetoken", "nexttoken", "paginationtoken", "continuationtoken", "resumetoken", "cancellationtoken", "firsttoken")
-	// These are credentials as parameters of URLs and connection strings, but have other meanings as attributes.
-	parameterEndings = newEndings("signature", "awsaccesskeyid", "jsessionid", "phpsessid")
-	parameterNames   = []string{"sig", "pwd", "pass", "auth"}
-)
+// Place is where a credential lies in a text.
+type Place struct{ From, To uint32 }
 
-// oneCookie starts the keys of senders that make an attribute of each cookie.
-const oneCookie = "http.request.header.cookie."
-
-// Key reports whether all the text under an attribute's key, or under a header's name, is a credential.
-func Key(key string) bool {
-	key = strings.TrimSuffix(strings.TrimSuffix(key, "]"), "-bin") // a form's user[password], and gRPC's binary headers
-	return secretEndings.match(key) && !harmlessEndings.match(key) || strings.HasPrefix(key, oneCookie)
+// List reads the texts of one array in order, since a command's argument may say that the next one is a password.
+// The zero value also reads a text that stands alone.
+type List struct {
+	program *program
+	next    flag
 }
 
-// endings has some words by a hash of their last three letters, as nearly all names can be turned down by that alone.
-type endings struct {
-	places [1 << 12]uint8 // in words; 0 has none
-	words  [][]string
-}
-
-func newEndings(words ...string) *endings {
-	e := &endings{words: [][]string{nil}}
-	for _, word := range words {
-		place := &e.places[hashOfEnd(word)]
-		if *place == 0 {
-			*place, e.words = uint8(len(e.words)), append(e.words, nil)
+// Find appends the places of a text's credentials, in order, until there are most. It takes time in proportion to the text's length.
+func (l *List) Find(places []Place, k Kind, text string, most int) []Place {
+	s := scanner{text: text, kind: k, places: places, most: most, program: l.program}
+	switch {
+	case k == Credential || l.next == passwordFlag && !strings.HasPrefix(text, "--"):
+		if !strings.EqualFold(text, "true") && !strings.EqualFold(text, "false") { // some senders turn booleans into text
+			s.blank(0, len(text))
 		}
-		e.words[*place] = append(e.words[*place], word)
+	case l.next == loginFlag:
+		s.userAndPassword(0, len(text))
+	default:
+		s.scan()
 	}
-	return e
+	l.program, l.next = s.program, s.program.flag(text)
+	return s.places
 }
-
-// hashOfEnd ignores case. name must have three bytes.
-func hashOfEnd(name string) uint {
-	end := name[len(name)-3:]
-	return (uint(end[0]&31)<<7 ^ uint(end[1]&31)<<4 ^ uint(end[2]&31)) & (1<<12 - 1)
-}
-
-// mayMatch is a quick test that every name passes for which match is true.
-func (e *endings) mayMatch(name string) bool { return len(name) >= 3 && e.places[hashOfEnd(name)] != 0 }
-
-func (e *endings) match(name string) bool {
-	return e.mayMatch(name) && slices.ContainsFunc(e.words[e.places[hashOfEnd(name)]], func(word string) bool { return endsWith(name, word) })
-}
-
-// endsWith compares as the endings are compared.
-func endsWith(name, word string) bool {
-	i, j := len(name)-1, len(word)-1
-	for ; i >= 0 && j >= 0; i-- {
-		if c := name[i]; lower(c) == word[j] {
-			j--
-		} else if c != '_' && c != '-' && c != '.' {
-			return false
-		}
-	}
-	return j < 0
-}
-
-// lower is right only where the result is compared with a letter.
-func lower(c byte) byte { return c | 0x20 }
-
-func isLetter(c byte) bool { return lower(c)-'a' < 26 }
-
-func isDigit(c byte) bool { return c-'0' < 10 }

@@ -57,7 +57,7 @@ var texts = []string{
 	"bad «eyJhbGciOiJub25lIn0.eyJhIjoxfQ.c2ln» given",
 	"app --password «p» --token=«t» --api-key '«a b»' --port 1", "--password «p»",
 	"{authorization=«Basic x», a=b}", "{Authorization=[«Token x»], Accept=[a]}", "{cookie=«a=b; sid=c»}", "Authorization: «token abc»", "Authorization: «9944b09199c6»",
-	`[('Authorization', 'Basic «dXNlcjpwYXNz»')]`, `{"name":"Authorization","value":"Basic «dXNlcjpwdw==»"}`, `{"cookie":["«a=b»", "«sid=c»"],"n":["1"]}`,
+	`[('Authorization', '«Basic dXNlcjpwYXNz»')]`, `{"name":"Authorization","value":"«Basic dXNlcjpwdw==»"}`, "got Basic «dXNlcjpwdw==»", `{"cookie":["«a=b»", "«sid=c»"],"n":["1"]}`,
 	"/login?user[password]=«p»&user%5Bpassword%5D=«p»&a=b", "/r?next=%2F%3Ftoken%3D«t»%26a%3Db&c=d", "/maps?key=«AIzaSyA-made-up»&q=a", "/?access_key=«k»",
 	`{"password"=>"«p»", :token => "«t»"}`, `{"pwd":"«p»"}`, "user: a\npassword: «hunter22»\n", "{User:bob Password:«hunter22»}", "<a><wsse:Password Type=\"t\">«p»</wsse:Password><b>c</b></a>",
 	"Password=«a,b c»;Server=db", "app:«p»@/db", "redis://«p»@cache:6379", "nats://«t»@mq:4222", "DB_PASS=«p» MYSQL_PWD=«q» run",
@@ -136,7 +136,7 @@ func BenchmarkPayload(b *testing.B) {
 // BenchmarkRepeats has a megabyte of each mark that starts a search. None may cost much more than the others.
 func BenchmarkRepeats(b *testing.B) {
 	for _, mark := range []string{"=", ":", "a://", "a://b:c", "token=", "token=$", "token:", "token: ", "cookie:a", ";pwd={", "@tcp(", "jdbc:oracle:", "Bearer ", "eyJ", " --", " --token", `token="`,
-		"token%3D", "</token>", "Basic ", "PRIVATE KEY-----", "PASSWORD ", "@/", "cookie=", `token:["",`, "token=a "} {
+		"token%3D", "</token>", "Basic ", "PRIVATE KEY-----", "PASSWORD ", "@/", "cookie=", `token:["",`, "token=a ", "<token ", "\\", "%25", `("token",`, "services/T"} {
 		text := strings.Repeat(mark, 1<<20/len(mark))
 		b.Run(mark, func(b *testing.B) {
 			b.SetBytes(int64(len(text)))

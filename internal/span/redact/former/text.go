@@ -1,4 +1,4 @@
-package redact
+package former
 
 import (
 	"bytes"
@@ -100,8 +100,11 @@ func (f *finder) each(mark string) iter.Seq[int] {
 	}
 }
 
+// mostFound bounds the memory for one text, which the release did not.
+const mostFound = 1 << 16
+
 func (f *finder) add(from, to int) {
-	if f.next = max(f.next, to); from < to && f.s[from:to] != Blank {
+	if f.next = max(f.next, to); from < to && f.s[from:to] != Blank && len(f.found) < mostFound {
 		f.found = append(f.found, [2]int{from, to})
 	}
 }
@@ -112,6 +115,7 @@ func (f *finder) result() string {
 	}
 	slices.SortFunc(f.found, func(a, b [2]int) int { return cmp.Compare(a[0], b[0]) })
 	var out strings.Builder
+	out.Grow(len(f.s) + len(f.found)*len(Blank))
 	done := 0
 	for i, r := range f.found {
 		if i == 0 || r[0] > done {

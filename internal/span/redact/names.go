@@ -1,0 +1,185 @@
+package redact
+
+import (
+	"slices"
+	"strings"
+)
+
+// The endings are compared in lower case, and without dots, dashes and underscores. So apikey stands for X-Api-Key too.
+var (
+	secretEndings = []string{"authorization", "cookie", "cookies", "password", "passwords", "passwd", "passphrase", "secret", "token", "jwt",
+		"credential", "credentials", "apikey", "apikeys", "privatekey", "secretkey", "accesskey", "accountkey", "subscriptionkey", "authkey",
+		"licensekey", "applicationkey", "functionskey", "masterkey", "signingkey", "encryptionkey", "secretkeybase", "dbpass", "dbpwd", "mysqlpwd",
+		"passwordconfirmation", "passwordconfirm", "clientassertion", "jwtassertion", "samlresponse", "codeverifier",
+		"honeycombteam", "sentryauth", "registryauth", "basicauth", "rediscliauth"}
+	// These tokens mark a place in a list or a stream, and open nothing.
+	harmlessEndings = []string{"pagetoken", "nextpagetoken", "nexttoken", "paginationtoken", "continuationtoken", "resumetoken", "cancellationtoken", "firsttoken"}
+	// These are credentials as parameters of URLs and connection strings, but have other meanings as attributes.
+	parameterEndings = []string{"signature", "awsaccesskeyid", "jsessionid", "phpsessid"}
+	parameterNames   = []string{"sig", "pwd", "pass", "auth"}
+	// These are credentials only with some values.
+	commonNames = []string{"code", "key"}
+)
+
+// Key reports whether all the text under an attribute's key, or under a header's name, is a credential.
+func Key(key string) bool {
+	return isSecretName(strings.TrimSuffix(key, "]")) || isOneCookie(key) // a form has user[password]
+}
+
+// isOneCookie knows the keys of senders that make an attribute of each cookie.
+func isOneCookie(key string) bool {
+	for _, prefix := range [...]string{"http.request.header.cookie.", "http.response.header.set-cookie.", "http.response.header.set_cookie."} {
+		if n := len(prefix); len(key) >= n && key[n-1] == '.' && strings.EqualFold(key[:n], prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+func isSecretName(name string) bool {
+	if !mayMatter(name) {
+		return false
+	}
+	if at := endingAt(name, "bin"); at > 0 { // gRPC's binary headers
+		name = name[:at]
+	}
+	return hasEnding(name, secretEndings) && !slices.ContainsFunc(harmlessEndings, func(ending string) bool {
+		at := endingAt(name, ending) // which must start a word, unlike that of STATUSPAGE_TOKEN
+		return at == 0 || at > 0 && (!isLetter(name[at-1]) || name[at] < 'a' && name[at-1] >= 'a')
+	})
+}
+
+func isSecretParameter(name string) bool {
+	return hasEnding(name, parameterEndings) || isOneOf(name, parameterNames...) || strings.HasSuffix(name, "_PASS") || strings.HasSuffix(name, "_PWD")
+}
+
+// known has the words that the scanner knows, grouped by their last three letters. Nearly all others are turned down by those alone.
+var (
+	known       = [][]string{nil}
+	lastLetters [1 << 15]uint8 // a place in known
+)
+
+func init() {
+	words := slices.Concat(secretEndings, parameterEndings, parameterNames, sqlWords, commonNames, []string{"bin"})
+	for word := range keywords {
+		words = append(words, word)
+	}
+	for word := range programs {
+		words = append(words, word)
+	}
+	for _, start := range formStarts {
+		notable[hashOf(start)] = true
+	}
+	for _, word := range words {
+		notable[hashOf(word[len(word)-3:])] = true
+		place := markOf(word)
+		if *place == 0 {
+			*place, known = uint8(len(known)), append(known, nil)
+		}
+		known[*place] = append(known[*place], strings.ReplaceAll(word, "-", ""))
+	}
+}
+
+func markOf(word string) *uint8 { return &lastLetters[hashOf(word[len(word)-3:])] }
+
+// hashOf ignores the case of three letters.
+func hashOf(three string) uint {
+	return uint(three[0]&31)<<10 | uint(three[1]&31)<<5 | uint(three[2]&31)
+}
+
+func mayMatter(word string) bool {
+	return len(word) >= 3 && *markOf(word) != 0 && hasEnding(word, known[*markOf(word)])
+}
+
+// formStarts start the credentials that need no name.
+var formStarts = append([]string{"eyJ", "bot"}, tokenPrefixes...)
+
+// notable has a mark for the first three letters of each of those, and for the last three of each known word.
+var notable [1 << 15]bool
+
+// mayHaveCredential spares most texts the scanner. It passes those that have a word that may lead to one, the start of a token, or an "@".
+func mayHaveCredential(text string) bool {
+	var last uint // ends with the hashOf the last three bytes
+	for i := range len(text) {
+		if last = last<<5 | uint(text[i]&31); notable[last%uint(len(notable))] && mayLead(text, i+1) {
+			return true
+		}
+	}
+	return strings.Contains(text, "@") || (strings.Contains(text, "%") || strings.Contains(text, `\`)) && strings.Contains(text, "40")
+}
+
+// mayLead looks closer at the three letters before a place.
+func mayLead(text string, end int) bool {
+	before, after := text[:end], text[end:]
+	switch {
+	case end < 3 || *markOf(before) == 0 || after != "" && inWord[after[0]]:
+		return slices.ContainsFunc(formStarts, func(start string) bool { return strings.HasPrefix(text[max(end-3, 0):], start) })
+	case !mayMatter(before) || hasEnding(before, sqlWords):
+		return false
+	}
+	return !hasEnding(before, commonNames) || isSecretName(before) || after != "" && (after[0] == '=' || startsEscape(after[0]))
+}
+
+func hasEnding(name string, endings []string) bool {
+	return slices.ContainsFunc(endings, func(ending string) bool { return endingAt(name, ending) >= 0 })
+}
+
+// endingAt returns where an ending starts in a name, or -1.
+func endingAt(name, ending string) int {
+	for i, j := len(name)-1, len(ending)-1; i >= 0; i-- {
+		switch c := name[i]; {
+		case c == '_' || c == '-' || c == '.':
+		case lower(c) != ending[j]:
+			return -1
+		case j == 0:
+			return i
+		default:
+			j--
+		}
+	}
+	return -1
+}
+
+func isOneOf(word string, words ...string) bool {
+	return slices.ContainsFunc(words, func(w string) bool { return len(w) == len(word) && strings.EqualFold(w, word) })
+}
+
+// flag says what follows a command's flag.
+type flag uint8
+
+const (
+	passwordFlag flag = iota + 1
+	loginFlag         // user:password
+)
+
+// program has the flags that take a credential only in one command.
+type program struct {
+	flags    map[string]flag
+	attached string // the flag that its value may follow without a space
+}
+
+var (
+	mysql = &program{attached: "-p"}
+	dashP = &program{flags: map[string]flag{"-p": passwordFlag}}
+
+	programs = map[string]*program{
+		"mysql": mysql, "mysqldump": mysql, "mysqladmin": mysql, "mariadb": mysql, "mariadb-dump": mysql,
+		"mongo": dashP, "mongosh": dashP, "mongodump": dashP, "mongorestore": dashP, "sshpass": dashP, "login": dashP,
+		"curl":      {flags: map[string]flag{"-u": loginFlag, "--user": loginFlag, "-U": loginFlag, "--proxy-user": loginFlag, "-b": passwordFlag}, attached: "-u"},
+		"redis-cli": {flags: map[string]flag{"-a": passwordFlag}},
+		"sqlcmd":    {flags: map[string]flag{"-P": passwordFlag}},
+	}
+)
+
+// flag says what follows an argument of a program, which is nil if it is not known.
+func (p *program) flag(argument string) flag {
+	switch {
+	case !strings.HasPrefix(argument, "-") || strings.HasPrefix(argument, "--no-") || strings.ContainsAny(argument, "= "):
+		return 0
+	case isSecretName(argument) || argument == "--pass" || argument == "--pwd" || argument == "--requirepass":
+		return passwordFlag
+	case p == nil:
+		return 0
+	}
+	return p.flags[argument]
+}

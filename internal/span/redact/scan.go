@@ -1,0 +1,248 @@
+package redact
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// scanner reads a text once, from left to right. At each word that names a credential it reads a separator and then a value.
+type scanner struct {
+	text   string
+	kind   Kind
+	places []Place
+	most   int
+	ahead  *[reach]byte // see match
+
+	at   int // of the next character
+	done int // the end of the last credential
+
+	// What came before says where a value ends.
+	before  byte   // the last character, where 'a' stands for a word
+	lead    byte   // the last that was no space or tab
+	inTag   bool   // after "<", with no space since
+	open    uint64 // a bit for each kind of quote that is open
+	nesting int    // of brackets
+	colon   int    // the end of the first one since a space or a quote, or 0
+	sql     bool
+	program *program
+	oauth   int8 // 1 or -1, once it is known whether the text is of OAuth
+}
+
+// blank notes a credential, and goes on after it.
+func (s *scanner) blank(from, to int) {
+	if from = max(from, s.done); from < to && s.text[from:to] != Blank && len(s.places) < s.most {
+		s.places = append(s.places, Place{uint32(from), uint32(to)})
+	}
+	s.done, s.at = max(s.done, to), max(s.at, to)
+}
+
+func (s *scanner) scan() {
+	if s.program == nil && !mayHaveCredential(s.text) {
+		return
+	}
+	s.before, s.lead = '\n', '\n'
+	switch s.kind {
+	case Query:
+		s.before, s.lead = '?', '?'
+	case Statement:
+		s.redisLogins()
+	default:
+	}
+	s.scanTo(len(s.text))
+}
+
+func (s *scanner) scanTo(end int) {
+	for s.at < end && len(s.places) < s.most {
+		from := s.at
+		switch b := s.text[from]; {
+		case inWord[b]:
+			s.at = s.wordEnd(from + 1)
+			if word := s.text[from:s.at]; (len(word) < shortestToken || !s.token(word, from)) && (b == '-' || mayMatter(word)) {
+				s.word(word, from)
+			}
+			s.before, s.lead = 'a', 'a'
+		case startsEscape(b):
+			s.mark(s.char(from))
+		default:
+			s.mark(char{from: from, to: from + 1, c: b})
+		}
+	}
+}
+
+// mark takes a character that is no part of a word.
+func (s *scanner) mark(c char) {
+	s.at, s.before = c.to, c.c
+	switch c.c {
+	case '+': // a space in a form
+		return
+	case ' ', '\t':
+		s.colon, s.inTag = 0, false
+		return
+	case '"', '\'', '`':
+		s.open, s.colon = s.open^c.quoteBit(), 0
+	case '\n':
+		s.colon = 0
+	case '<', '>', '/':
+		s.inTag = c.c == '<'
+	case '{', '[', '(':
+		s.nesting++
+	case '}', ']', ')':
+		s.nesting = max(s.nesting-1, 0)
+	case ':':
+		if !s.urlLogin(c) && s.colon == 0 {
+			s.colon = c.to
+		}
+	case '@':
+		s.mysqlLogin(c)
+	}
+	s.lead = c.c
+}
+
+// quoteBit tells the quotes apart, and each from itself in another layer of escapes.
+func (c char) quoteBit() uint64 {
+	which := c.c&1 | c.c>>6<<1 // 0, 1 and 2 for the three quotes
+	return 1 << (which<<4 | c.percent<<2 | c.escaped&3)
+}
+
+// sqlWords show that a text is SQL, where a word without quotes is a column or a parameter.
+var sqlWords = []string{"where", "update", "join", "exec", "insert"}
+
+// word takes a word that may be a credential's name. It ends at s.at.
+func (s *scanner) word(word string, from int) {
+	end := s.at
+	if s.named(word); s.at > end {
+		return
+	}
+	if word[0] == '-' {
+		s.afterFlag(word, from)
+		return
+	}
+	var folded [16]byte
+	if len(word) > len(folded) {
+		return
+	}
+	for i := range len(word) {
+		folded[i] = lower(word[i])
+	}
+	if p := programs[string(folded[:len(word)])]; p != nil && (s.program == nil || s.before != '/') { // and not a URL that curl is given
+		s.program = p
+	}
+	if k, ok := keywords[string(folded[:len(word)])]; ok {
+		s.afterKeyword(k, word)
+	}
+	s.sql = s.sql || s.before != '/' && isOneOf(word, sqlWords...)
+}
+
+var (
+	// nameThenValue matches the middle of {"name":"Authorization","value":"x"}, and of key="password" value="x".
+	nameThenValue = regexp.MustCompile(`^(?i)[,\s+]+["']?value["']?[\s+]*[:=][\s+]*`)
+	// secondOfPair matches what follows the name in ('x-api-key', 'x').
+	secondOfPair = regexp.MustCompile(`^(,[\s+]*)(?:b'|["'][^"']*[A-Z\d][^"']*(?:$|["'][)\]]))`)
+)
+
+// named reads the separator and the value that follow a name.
+func (s *scanner) named(name string) {
+	secret := isSecretName(name)
+	if !secret && !isSecretParameter(name) && !slices.Contains(commonNames, name) {
+		return
+	}
+	next := s.char(s.at)
+	separator, open, nesting := next, s.open, s.nesting
+	for n := 0; n < 2 && separator.in(quotes+"]"); n++ { // as in form['password']
+		if separator.c == ']' {
+			s.nesting = max(s.nesting-1, 0)
+		} else {
+			s.open ^= separator.quoteBit()
+		}
+		separator = s.char(separator.to)
+	}
+	end := s.at
+	switch separator = s.past(separator.from, " \t+"); {
+	case secret && s.inTag && next.in("> +"):
+		s.element(next)
+	case separator.c == '=' && (secret || s.isParameterHere(name, separator)):
+		s.afterEquals(name, separator)
+	case separator.c == ':' && (secret || strings.EqualFold(name, "pwd")):
+		s.afterColon(name, separator)
+	case secret && next.in(quotes) && s.before == next.c && !s.sql:
+		if at := max(s.match(nameThenValue, next.to), s.match(secondOfPair, next.to)); at >= 0 && (separator.c != ',' || s.nesting > 0) {
+			s.quoted(s.char(at))
+		}
+	}
+	if s.at == end {
+		s.open, s.nesting = open, nesting
+	}
+}
+
+// isParameterHere decides on the names that are a credential's only with some values.
+func (s *scanner) isParameterHere(name string, equals char) bool {
+	const shortestCode, longCode = 8, 20
+	switch name {
+	case "key":
+		return strings.HasPrefix(s.text[equals.to:], "AIza") // Google's API keys start so
+	case "code":
+		n := s.until(equals.to, equals.to+longCode, spaces+quotes+"&#", equals.percent).from - equals.to
+		return s.inQuery() && n >= longCode || (s.inQuery() || s.lead == '\n') && n >= shortestCode && s.isOAuth()
+	}
+	return true
+}
+
+func (s *scanner) inQuery() bool { return s.before == '?' || s.before == '&' || s.before == '#' }
+
+func (s *scanner) isOAuth() bool {
+	if s.oauth == 0 {
+		s.oauth = -1
+		for _, sign := range [...]string{"auth", "callback", "oidc", "state=", "state%3", "redirect_uri"} {
+			if strings.Contains(s.text, sign) {
+				s.oauth = 1
+			}
+		}
+	}
+	return s.oauth > 0
+}
+
+// afterFlag reads the value of a command's flag, in a line or in a printed list of arguments.
+func (s *scanner) afterFlag(word string, from int) {
+	if strings.IndexByte(spaces+quotes+"+[", s.before) < 0 {
+		return
+	}
+	takes, next := s.program.flag(word), s.char(s.at)
+	value := s.past(s.at, " \t+,")
+	switch p := s.program; {
+	case takes == 0 && p != nil && p.attached != "" && strings.HasPrefix(word, p.attached):
+		takes, value = max(p.flags[p.attached], passwordFlag), s.char(from+len(p.attached))
+		if s.closes(value) {
+			return
+		}
+	case takes != 0 && s.closes(next) && s.char(next.to).c == ',':
+		if value = s.past(next.to, spaces+"+,"); !value.in(quotes) || strings.HasPrefix(s.text[value.to:], "--") {
+			return
+		}
+		s.open ^= next.quoteBit()
+	case takes == 0 || value.from == s.at || value.c == '-':
+		return
+	}
+	if next.c == '+' { // a space in a form
+		next.percent = max(next.percent, 1)
+	}
+	switch {
+	case takes == loginFlag && value.in(quotes):
+		s.userAndPassword(value.to, s.closingQuote(value).from)
+		s.open ^= value.quoteBit()
+	case takes == loginFlag:
+		s.userAndPassword(value.from, s.valueEnd(value.from, len(s.text), spaces, next.percent))
+	case !s.quoted(value):
+		s.bare(value.from, spaces, next.percent)
+	}
+}
+
+// userAndPassword blanks the password in user:password. A user without a password is a token.
+func (s *scanner) userAndPassword(from, to int) {
+	if colon := s.until(from, to, ":", deepest); colon.to < to {
+		s.blank(colon.to, to)
+	} else if colon.c == ':' {
+		s.blank(from, colon.from)
+	}
+	s.at = max(s.at, to)
+}

@@ -1,0 +1,284 @@
+package redact
+
+import (
+	"regexp"
+	"strings"
+	"unicode"
+)
+
+// closes reports whether a character ends the quoted text that the scanner is in.
+func (s *scanner) closes(c char) bool { return c.in(quotes) && s.open&c.quoteBit() != 0 }
+
+// closingQuote returns the end of a text in quotes. One that was cut short goes to the end.
+func (s *scanner) closingQuote(open char) char {
+	for at := open.to; ; {
+		c := s.until(at, len(s.text), quotes, open.percent)
+		if at = c.to; c.c != 0 && (c.c != open.c || c.escaped > open.escaped) {
+			continue
+		}
+		next := s.char(at)
+		if c.c != '\'' || next.c != c.c || next.escaped != c.escaped { // SQL doubles a quote within a text
+			return c
+		}
+		at = next.to
+	}
+}
+
+// quoted blanks the text in quotes that starts with a character, and reports whether there is one.
+// It may be marked or wrapped, as in b'x', N'x', PASSWORD('x') and Some("x").
+func (s *scanner) quoted(c char) bool {
+	if isLetter(c.c) {
+		end := s.wordEnd(c.from)
+		word, next := s.text[c.from:end], s.char(end)
+		if next.c == '(' && isOneOf(word, "password", "crypt", "md5", "sha1", "sha2", "some", "string", "secret") {
+			c = s.char(next.to)
+		} else if isOneOf(word, "b", "u", "n", "e") {
+			c = next
+		}
+	}
+	if !c.in(`"'`) || c.c == '"' && s.closes(c) && s.char(c.to).in(",}]\x00") {
+		return false
+	}
+	end := s.closingQuote(c)
+	if s.text[c.to:end.from] != "?" { // a database's driver has blanked that already
+		s.blank(c.to, end.from)
+	}
+	s.at = end.to
+	return true
+}
+
+// structured is quoted for a text, or for all the texts in a list or a map but its keys.
+func (s *scanner) structured(c char) bool {
+	if !c.in("[{") {
+		return s.quoted(c)
+	}
+	if first := s.past(c.to, spaces+"+[{b"); !first.in(`"'`) || s.closes(first) {
+		return false
+	}
+	for depth := 0; c.c != 0 && !s.closes(c); c = s.char(s.at) {
+		switch s.at = c.to; {
+		case c.in("[{"):
+			depth++
+		case c.in("]}"):
+			if depth--; depth == 0 {
+				return true
+			}
+		case c.in(`"'`):
+			if s.at = s.closingQuote(c).to; !s.past(s.at, spaces+"+").in(":=") {
+				s.quoted(c)
+			}
+		}
+	}
+	return true
+}
+
+// valueEnd returns the end of a value without quotes. What was escaped more often than its separator is a part of it.
+func (s *scanner) valueEnd(at, limit int, stops string, percent uint8) int {
+	for limit = min(limit, len(s.text)); at < limit; {
+		if inWord[s.text[at]] {
+			at++
+			continue
+		}
+		c := s.char(at)
+		switch {
+		case c.percent > percent:
+		case s.closes(c), c.percent < percent && c.in(spaces+"&#"):
+			return at
+		case !c.in(stops), c.escaped > 0 && s.open == 0 && c.in(spaces): // outside quotes, a backslash escapes nothing
+		case stops != inText || s.endsItem(c):
+			return at
+		}
+		at = c.to
+	}
+	return limit
+}
+
+// What may end a value.
+const (
+	inQuery = spaces + "&#"
+	inText  = spaces + "&;,)]}<"
+)
+
+// endsItem reports whether punctuation is followed by another item or by nothing, and so is no part of a password.
+func (s *scanner) endsItem(c char) bool {
+	end := s.wordEnd(c.to)
+	if end == c.to || c.in(spaces) {
+		return c.in(spaces) || s.char(end).in(inText+quotes+"/:\x00")
+	}
+	return c.in("&;,") && s.char(end).in("=:[") || s.text[c.to:end] == "."
+}
+
+// peek returns the start of a value.
+func (s *scanner) peek(from int, stops string, percent uint8) string {
+	return s.text[from:s.valueEnd(from, from+reach, stops, percent)]
+}
+
+// placeholder matches what stands for a value in a route or in SQL.
+var placeholder = regexp.MustCompile(`^(?:\?|\$\d+|%s|%\(\w+\)s|[$#]?\{\w*\}|<\w+>|\*+|\[?REDACTED\]?|\[FILTERED\]|\[\]|(?i:true|false|null|nil|none))(?:$|[\s"'` + "`" + `&#;,)\]}<])`)
+
+// bare blanks a value without quotes.
+func (s *scanner) bare(from int, stops string, percent uint8) {
+	if (s.kind != Name || stops == inQuery || s.before == ';' || isSurelyKey(s.peek(from, stops, percent))) && s.match(placeholder, from) < 0 {
+		s.blank(from, s.valueEnd(from, len(s.text), stops, percent))
+	}
+}
+
+// afterSeparator returns the first character of a value.
+func (s *scanner) afterSeparator(separator char) char {
+	if separator.percent > 0 {
+		return s.past(separator.to, " \t+")
+	}
+	return s.past(separator.to, " \t")
+}
+
+var (
+	// nextProperty matches a value that is followed by another part of a connection string.
+	nextProperty = regexp.MustCompile(`^[^;=\r\n]+;[ +]?\w[\w +]*=`)
+	// expression matches the start of a call or an index in a line of source code, as stack traces have them.
+	expression = regexp.MustCompile(`^(?:await |new )?[A-Za-z_.]+[(\[]`)
+)
+
+// afterEquals reads the value in a query, a form, a connection string, SQL, a printed map or a command line.
+func (s *scanner) afterEquals(name string, equals char) {
+	if arrow := s.char(equals.to); arrow.c == '>' { // Ruby and PHP
+		equals.to = arrow.to
+	}
+	c, percent := s.afterSeparator(equals), equals.percent
+	word, spaced := s.peek(c.from, inText, percent), c.from > equals.to
+	switch {
+	case s.inQuery():
+		if c = s.char(equals.to); s.closes(c) || !s.quoted(c) && (s.kind != Name || c.c != ':') {
+			s.bare(c.from, inQuery, percent)
+		}
+	case c.c == '=' && s.lead != ';': // a comparison
+		s.quoted(s.past(c.to, "= "))
+	case s.sql && c.c == '"' && s.char(s.char(s.wordEnd(c.to)).to).c == '.': // "table"."column"
+	case s.structured(c), s.headerWords(name, c, "\r\n,]}", percent):
+	case s.kind == Argument && equals.from == len(name):
+		s.bare(equals.to, "", 0)
+	case s.sql && (spaced || c.in(":@")), isSameField(name, word), spaced && s.match(expression, c.from) >= 0:
+	case spaced && equals.from == s.at && s.char(s.wordEnd(c.from)).c == '=': // it is empty, and another name follows
+	case s.lead == ';' && c.c == '{': // as ODBC quotes
+		s.blank(c.to, s.valueEnd(c.to, len(s.text), "}", percent))
+	case s.lead == ';' || s.until(c.from, c.from+reach, ";=", percent).c == ';' && s.match(nextProperty, c.from) >= 0: // a connection string's value may hold nearly anything
+		s.bare(c.from, ";\r\n", percent)
+	case c.c == '[' && s.nesting > 0:
+		s.bare(c.to, "]\r\n", percent)
+	case name[0] == '-':
+		s.bare(c.from, spaces, percent)
+	default:
+		s.bare(c.from, inText, percent)
+	}
+}
+
+// isSameField knows a.token = b.token.
+func isSameField(name, value string) bool {
+	dot := strings.LastIndexByte(value, '.')
+	return dot > 0 && value[dot+1:] == name[strings.LastIndexByte(name, '.')+1:]
+}
+
+// afterColon reads the value in JSON, YAML, a printed map or a header line.
+// Without quotes something must show that it is one, since "invalid token: expired" is a message and token:refresh a job.
+func (s *scanner) afterColon(name string, colon char) {
+	c, percent := s.afterSeparator(colon), colon.percent
+	if colon.from > s.at && s.structured(s.past(c.from, spaces)) || s.structured(c) || s.headerWords(name, c, "\r\n]}", percent) {
+		return
+	}
+	tight := c.from == colon.to
+	if s.before == '/' || s.before == ':' || c.c == ':' || tight && s.kind == Name { // a host, a path, an ARN or a function
+		return
+	}
+	if c.c == '[' {
+		c = s.char(c.to)
+	}
+	word := s.peek(c.from, inText, percent)
+	after := s.past(c.from+len(word), " ")
+	var is bool
+	switch first, _, more := strings.Cut(word, ":"); {
+	case isOneOf(strings.TrimRight(first, "."), states...):
+	case strings.Contains(name, "-") && (name[0] < 'a' || strings.HasPrefix(name, "x-")): // a header
+		is = true
+	case s.nesting > 0 && tight && strings.IndexByte("[{ +,", s.before) >= 0: // as Go prints a map
+		is = true
+	case s.nesting > 0 && strings.IndexByte("[{(,", s.lead) >= 0 && after.in(",)]}"):
+		is = true
+	case !tight && s.lead == '\n' && after.in("\r\n\x00") && !isPair(word): // a line of its own
+		is = true
+	default:
+		is = !more && looksLikeKey(word) && (!tight || !joinedWords.MatchString(word))
+	}
+	if is {
+		s.bare(c.from, inText, percent)
+	}
+}
+
+var (
+	// states are what messages say of a credential.
+	states = []string{"expired", "invalid", "missing", "required", "empty", "denied", "failed", "revoked", "malformed", "unauthorized", "undefined", "string"}
+	// schemes are those first words of an Authorization header that are also written in lower case.
+	schemes = []string{"basic", "bearer", "digest", "negotiate", "ntlm", "oauth", "apikey", "token"}
+
+	joinedWords = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:[_.-][a-z]|[A-Z][a-z])[a-z]*|[_.-]?[vV]\d+|[_.-]\d{1,4})+$`)
+	plainWords  = regexp.MustCompile(`^[a-z]+(?:$|[\r\n"',.:]| [a-z]+(?:$|[\s"',.:]))`)
+)
+
+func isPair(word string) bool { return strings.Contains(strings.TrimRight(word, "="), "=") }
+
+// looksLikeKey tells a key or a password from most words, numbers and pairs such as status=401.
+func looksLikeKey(word string) bool {
+	return !isPair(word) && (len(word) >= 20 || len(word) >= 7 && strings.ContainsAny(word, digits) && strings.ContainsFunc(word, unicode.IsLetter))
+}
+
+// isSurelyKey is looksLikeKey for a part of a name, where a mistake would merge operations.
+func isSurelyKey(word string) bool {
+	return len(word) >= 8 && strings.IndexAny(word, digits) < strings.LastIndexAny(word, digits) && strings.ContainsFunc(word, unicode.IsLetter) &&
+		!strings.Contains(word, "*") && !joinedWords.MatchString(word)
+}
+
+// headerWords blanks the value of a Cookie or an Authorization header, which has several words, and reports whether one starts with c.
+func (s *scanner) headerWords(name string, c char, stops string, percent uint8) bool {
+	if c.c == '[' {
+		c = s.char(c.to)
+	}
+	word := s.text[c.from:s.wordEnd(c.from)]
+	switch next := s.char(c.from + len(word)); {
+	case word == "":
+		return false
+	case endingAt(name, "cookie") >= 0 && next.c == '=':
+	case endingAt(name, "authorization") < 0 || !next.in(" +=") || isOneOf(word, states...):
+		return false
+	case !isOneOf(word, schemes...) && s.match(plainWords, c.from) >= 0:
+		return false
+	}
+	s.bare(c.from, stops, percent)
+	return true
+}
+
+var startOfCDATA = regexp.MustCompile(`^\s*<!\[CDATA\[`)
+
+// element blanks the text of an element in XML, given the character after its name.
+func (s *scanner) element(c char) {
+	const longestTag = 512
+	if c = s.until(c.from, c.from+longestTag, "<>", deepest); c.c != '>' || s.text[c.from-1] == '/' {
+		return
+	}
+	if from := s.match(startOfCDATA, c.to); from >= 0 {
+		end := s.until(from, len(s.text), "]", c.percent)
+		for next := s.char(end.to); end.c != 0 && (next.c != ']' || s.char(next.to).c != '>'); next = s.char(end.to) {
+			end = s.until(end.to, len(s.text), "]", c.percent)
+		}
+		s.blank(from, end.from)
+		return
+	}
+	end := s.until(c.to, len(s.text), "<", c.percent)
+	for end.escaped > c.escaped {
+		end = s.until(end.to, len(s.text), "<", c.percent)
+	}
+	if next := s.char(end.to); next.c == '/' && s.endsSecretElement(next.to) { // and no route such as /reset/<token>
+		s.blank(c.to, end.from)
+	}
+}
+
+func (s *scanner) endsSecretElement(at int) bool {
+	return isSecretName(s.text[at:s.until(at, at+reach, "<>", deepest).from])
+}
