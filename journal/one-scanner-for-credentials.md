@@ -1,0 +1,21 @@
+# One scanner for credentials
+
+Ten searches each had their own idea of a name, a separator and a value's end, and all read undecoded text ([X1](bugs/X1-credentials-in-listed-forms.md), [W1](bugs/W1-blanking-merges-operations.md)).
+One scanner now reads a text from left to right, and keeps track of open quotes, brackets and the command that it is in.
+
+## Decoding
+
+A decoded copy would need memory for each layer, and a map back to the text that was sent. So each character is decoded where it is read, and knows how often it was escaped.
+That number also says where a value ends: `%26` ends one that follows `%3D`, and is a part of one that follows `=`. No encoder escapes letters, so words need no decoding.
+
+## What is kept of the old rules
+
+Release c298602d hashed spans without ids, and profiles' labels, after blanking them. Its rules therefore define fingerprints that it stored, and they stay in `span/redact/former`, only to work those out ([L15](bugs/L15-resend-across-upgrade.md)).
+Blanking by the new rules would give the same hash only where both agree, which leaves out every text of W1.
+
+## Cost
+
+COST
+
+A text that has no known word, no start of a token and no `@` is spared the scanner. Without that test, a payload of ordinary words took 5 ns a byte, against about 1 before.
+The fat workload's payloads do have known words, and are scanned whole. The worst of 32 texts that repeat one mark for a megabyte is read at 4.6 MB/s, and was at 7.6. The first version read one at 0.7 MB/s, as it decoded every byte that it looked ahead at.
