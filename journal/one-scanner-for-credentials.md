@@ -15,7 +15,16 @@ Blanking by the new rules would give the same hash only where both agree, which 
 
 ## Cost
 
-COST
+These are the parser's nanoseconds for a span, in three alternating runs of `BenchmarkPath` (CPU time) and `BenchmarkCredentials` (wall time). The machine had three times as much work as cores.
+
+| Workload | Before | After |
+|---|---|---|
+| Reference | 401; 362; 377 | 573; 623; 518 |
+| The capture of the astronomy shop | 464; 603; 530 | 586; 600; 392 |
+| Fat, with 3 KB of new JSON in each span | 3,904; 3,480; 3,638 | 17,548; 16,289; 16,637 |
+| Reference, wall time | 1,913; 382; 462 | 920; 628; 695 |
+| The same, with a credential in each request | 4,993; 868; 1,011 | 1,406; 1,126; 882 |
+| The same, with one in each span | 2,285; 1,505; 1,448 | 1,854; 1,580; 1,652 |
 
 A text that has no known word, no start of a token and no `@` is spared the scanner. Without that test, a payload of ordinary words took 5 ns a byte, against about 1 before.
 The fat workload's payloads do have known words, and are scanned whole. The worst of 32 texts that repeat one mark for a megabyte is read at 4.6 MB/s, and was at 7.6. The first version read one at 0.7 MB/s, as it decoded every byte that it looked ahead at.

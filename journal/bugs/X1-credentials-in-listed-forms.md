@@ -1,11 +1,13 @@
 # X1: common spellings of listed credentials reach the center
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of senders and the Collector, run by a model.
 
-**How it shows.** 41 spellings in keys, URLs, headers, SQL, maps and flags showed in exports or real traces.
+**How it showed.** 41 spellings in keys, URLs, headers, SQL, maps and flags showed in exports or real traces.
 
-**Likely cause.** Each scanner knows one spelling.
+**Cause.** Ten searches each knew a few spellings, in undecoded text.
 
-**Tests.** `senders/credentials_in_listed_forms` in `test/cases`.
+**Fix.** [One scanner](../one-scanner-for-credentials.md) reads a name, a separator and a value through any escapes. That entry has the cost.
+
+**Tests.** `TestNoCredentialSurvivesInAnyNameSyntaxOrEncoding` in `internal/span/redact` generates 16,484 texts, of which the old rules failed 13,084. Also `TestAKeySaysWhereACredentialEnds`, and `senders/credentials_in_listed_forms` in `test/cases`.

@@ -179,7 +179,7 @@ func (w *walk) rewrite(charge func(int) error) walk {
 		return walk{Batch: &Batch{err: err}}
 	}
 	slices.SortFunc(w.edits, func(a, b edit) int { return cmp.Compare(a.from, b.from) })
-	again := w.Parser.walk(w.appendEdited(make([]byte, 0, size), msgRequest, 0, len(w.buf)), nil, false)
+	again := w.walk(w.appendEdited(make([]byte, 0, size), msgRequest, 0, len(w.buf)), nil, false)
 	again.rewritten = true
 	return again
 }

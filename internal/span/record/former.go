@@ -84,7 +84,7 @@ func (f *formerPrints) setFormer(s *skeleton, list []span.Fingerprint) {
 	}
 }
 
-func (f formerPrints) of(s *skeleton) []byte {
+func (f formerPrints) formerOf(s *skeleton) []byte {
 	if s.former == 0 {
 		return nil
 	}

@@ -143,7 +143,7 @@ func (w *runWriter) appendSpan(dst []byte, i int, shape uint32) []byte {
 	dst = dst[:len(dst)+used+widthBytes(durationWidth)]
 	if flags == extended {
 		dst = binary.LittleEndian.AppendUint64(append(dst, byte(s.flags)|hasFormer*byte(one(s.former != 0))), s.content)
-		dst = append(dst, w.former.of(s)...)
+		dst = append(dst, w.former.formerOf(s)...)
 	}
 	return dst
 }

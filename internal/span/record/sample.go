@@ -52,7 +52,7 @@ func (b *Batch) sample(group int, at uint32) sampled {
 func (b *Batch) Samples() (list []Sample) {
 	for _, k := range b.sampled {
 		p := &b.spans[k.at]
-		former, _ := readFormer(b.formerPrints.of(&p.skeleton))
+		former, _ := readFormer(b.formerOf(&p.skeleton))
 		list = append(list, Sample{partitionOf(p.trace[:]), int64(p.end), append(b.fingerprints(k), former...)})
 	}
 	return list
