@@ -89,3 +89,25 @@ func TestARuleSeesEachWindowHoweverLateItShows(t *testing.T) {
 		})
 	}
 }
+
+func TestARuleSeesCallsThatAreJoinedWhileTheCalleesRegionIsCutOff(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(7, "depot get client 30ms peer.service=auth failed @late", "auth check server 20ms")
+		late := s.pending["late"]
+		var failed []float64
+		for minute := range 10 {
+			if minute == 6 {
+				s.pending["r2"] = late
+			}
+			if minute < 2 || minute > 8 {
+				s.deliver("r1", "r2")
+			} else {
+				s.deliver("r2")
+			}
+			failed = append(failed, s.rule(failedCalls, 0))
+		}
+		if want := []float64{0, 0, 0, 0, 0, 0, 7, 0, 0, 0}; !slices.Equal(failed, want) {
+			t.Errorf("the runs saw %v failed calls, not %v", failed, want)
+		}
+	})
+}

@@ -144,12 +144,12 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (from, to time.Time
 	}
 	lastRun := src.now.Add(-r.Length - slack(r))
 	seen, delivered := src.seenBy(lastRun, r).Next, src.delivered(s, r)
-	if r.Epoch == 0 || !src.onTime(r) && seen.Equal(r.Next) { // it is not catching up either
-		return from, to, false
-	}
 	var healed bool
 	if s.readsEdges() {
 		seen, healed = src.seenCalls(r, lastRun)
+	}
+	if r.Epoch == 0 || !src.onTime(r) && seen.Equal(r.Next) { // it has no new windows or joins either
+		return from, to, false
 	}
 	to = clock.Earlier(ledger.Ceil(src.instant, r.Length), delivered)
 	from = to.Add(-s.windows(r))
