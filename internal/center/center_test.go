@@ -237,6 +237,7 @@ func TestExportToAnEndpoint(t *testing.T) {
 func TestAnExportThatIsCutShortFails(t *testing.T) {
 	for _, end := range []func(http.ResponseWriter){
 		func(w http.ResponseWriter) { w.Header().Set(api.ResultTrailer, "a file expired") },
+		func(w http.ResponseWriter) { _, _ = io.WriteString(w, api.ResultPrefix+"a file expired\n") },
 		func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -20,6 +20,11 @@ const (
 	ResultTrailer = "Tracefold-Result"
 	// ResultOK means that an export is whole.
 	ResultOK = "ok"
+	// ResultLineHeader asks for the result in a last line of the body, after ResultPrefix. Proxies
+	// can drop a trailer, and can make a broken connection look like the end of an answer.
+	ResultLineHeader = "Tracefold-Result-Line"
+	// ResultPrefix begins that line, and no line of spans.
+	ResultPrefix = "# " + ResultTrailer + ": "
 
 	maxWarnings = 40
 	// lineSpans keeps a usual line of an export well under the 4 MiB that gRPC servers take.
@@ -136,13 +141,17 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	if err == nil {
 		err = out.Flush()
 	}
+	result := ResultOK
+	if err != nil {
+		result = Printable(err.Error())
+	}
+	if r.Header.Get(ResultLineHeader) != "" {
+		_, err = writeAll(w, []byte(ResultPrefix+result+"\n"), stallLimit)
+	}
 	if err != nil && r.Header.Get("TE") != "trailers" {
 		panic(http.ErrAbortHandler) // the only way to tell a client that reads no trailers
 	}
-	w.Header().Set(ResultTrailer, ResultOK)
-	if err != nil {
-		w.Header().Set(ResultTrailer, Printable(err.Error()))
-	}
+	w.Header().Set(ResultTrailer, result)
 	return nil
 }
 

@@ -129,6 +129,7 @@ func (a *Archive) serveTrace(w http.ResponseWriter, r *http.Request, _ query.Fil
 	}
 	if err == nil {
 		w.Header().Set("Content-Type", contentType)
+		w.Header().Set("Content-Length", strconv.Itoa(len(body))) // or a proxy could pass on a part of a protobuf as a whole one
 		w.WriteHeader(status)
 		_, _ = w.Write(body) // it fails only if the client has gone
 	}

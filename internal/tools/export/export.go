@@ -3,6 +3,8 @@
 package export
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,34 +21,47 @@ type Stream struct {
 	// Warnings describe the windows of the range that are missing or incomplete.
 	Warnings []string
 
-	resp *http.Response
+	body  io.Closer
+	lines *bufio.Reader
+	rest  []byte // of the line that is being read
+	end   error
 }
 
 // Open starts an export from a center, with the parameters of /tracefold/v1/export.
 func Open(ctx context.Context, center access.Client, params url.Values) (*Stream, error) {
 	//nolint:bodyclose // the Stream does
-	resp, err := center.Get(ctx, "/tracefold/v1/export?"+params.Encode(), http.Header{"Te": {"trailers"}})
+	resp, err := center.Get(ctx, "/tracefold/v1/export?"+params.Encode(), http.Header{api.ResultLineHeader: {"1"}})
 	if err != nil {
 		return nil, err
 	}
-	return &Stream{resp.Header[api.WarningHeader], resp}, nil
+	return &Stream{Warnings: resp.Header[api.WarningHeader], body: resp.Body, lines: bufio.NewReader(resp.Body)}, nil
 }
 
 func (s *Stream) Read(p []byte) (int, error) {
-	n, err := s.resp.Body.Read(p)
-	if err == nil {
-		return n, nil
+	if len(s.rest) == 0 && s.end == nil {
+		s.rest, s.end = s.nextLine()
 	}
-	if !errors.Is(err, io.EOF) {
-		return n, fmt.Errorf("the export was cut short: %v", err) //nolint:errorlint // it must not pass for the end of a file
+	n := copy(p, s.rest)
+	s.rest = s.rest[n:]
+	return n, s.end
+}
+
+// nextLine returns io.EOF only once the center has said that the export is whole.
+func (s *Stream) nextLine() ([]byte, error) {
+	line, err := s.lines.ReadBytes('\n')
+	result, last := bytes.CutPrefix(line, []byte(api.ResultPrefix))
+	switch result = bytes.TrimSpace(result); {
+	case errors.Is(err, io.EOF):
+		return nil, errors.New("the export was cut short, or the center is of an earlier release than this command")
+	case err != nil:
+		return nil, fmt.Errorf("the export was cut short: %v", err) //nolint:errorlint // it must not pass for the end of a file
+	case !last:
+		return line, nil
+	case string(result) != api.ResultOK:
+		return nil, fmt.Errorf("the export was cut short: %s", result)
 	}
-	switch result := s.resp.Trailer.Get(api.ResultTrailer); result {
-	case api.ResultOK, "": // a proxy may drop trailers, and then the center breaks the connection on an error
-		return n, io.EOF
-	default:
-		return n, fmt.Errorf("the export was cut short: %s", result)
-	}
+	return nil, io.EOF
 }
 
 // Close ends the export.
-func (s *Stream) Close() error { return s.resp.Body.Close() }
+func (s *Stream) Close() error { return s.body.Close() }
