@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"strings"
@@ -45,7 +46,8 @@ type usage struct {
 	at    time.Time
 }
 
-// sender is a connection. Its host is one too, which stands for the connections that are not known yet.
+// sender is a connection. Its host is one too, with the bytes of its heaviest connection. A new connection
+// starts from that, so that it neither gains by being new nor waits behind all the others.
 type sender struct {
 	usage
 	service *usage // of its last request, if that had only one
@@ -155,9 +157,10 @@ func (q *quota) settle(t *intake.Ticket, service uint64, size int) {
 		of = entry(b.services, service)
 		of.bytes, of.at = of.bytes+bytes, q.filled
 	}
-	for _, name := range []string{t.From, host(t.From)} {
-		s := entry(b.senders, name)
-		s.bytes, s.at, s.service = s.bytes+bytes, q.filled, of
+	s, heaviest := entry(b.senders, t.From), entry(b.senders, host(t.From))
+	*s = sender{usage{cmp.Or(s.bytes, heaviest.bytes) + bytes, q.filled}, of}
+	if heaviest.at = q.filled; s.bytes > heaviest.bytes {
+		*heaviest = *s
 	}
 }
 

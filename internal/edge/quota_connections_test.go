@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"tracefold/internal/edge/intake"
-	"tracefold/internal/testenv"
 )
 
 func TestANewConnectionGetsAsMuchAsTheOthersOfItsHost(t *testing.T) {
-	testenv.KnownBug(t, "D78", `the requests of each connection were`)
 	synctest.Test(t, func(t *testing.T) {
 		var q quota
 		var got [4]int

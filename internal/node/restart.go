@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"syscall"
 	"time"
@@ -24,6 +25,7 @@ func restart(ctx context.Context, reason error) {
 	logs.Stderr.Flush()
 	self, err := os.Executable()
 	if err == nil && ctx.Err() == nil {
+		runtime.SetCPUProfileRate(0) // a profile's timer would outlast this program, and its signal kill the next
 		err = syscall.Exec(self, os.Args, os.Environ())
 	}
 	slog.Error("The node ends instead", "reason", errors.Join(err, context.Cause(ctx)))

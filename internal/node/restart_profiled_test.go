@@ -10,12 +10,9 @@ import (
 	"runtime/pprof"
 	"strings"
 	"testing"
-
-	"tracefold/internal/testenv"
 )
 
 func TestANodeStartsAgainWhileItIsBeingProfiled(t *testing.T) {
-	testenv.KnownRace(t, "D79", `signal: profiling timer expired`)
 	const stage = "TRACEFOLD_TEST_STAGE"
 	switch os.Getenv(stage) {
 	case "profiled":

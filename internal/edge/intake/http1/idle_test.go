@@ -9,12 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"tracefold/internal/testenv"
 )
 
 func TestAConnectionThatWasNotUsedAtOnceStillTakesARequest(t *testing.T) {
-	testenv.KnownBug(t, "D80", `no answer: unexpected EOF`)
 	synctest.Test(t, func(t *testing.T) {
 		ln := &slowListener{waiting: make(chan net.Conn, 1), closed: make(chan struct{})}
 		near, far := net.Pipe()

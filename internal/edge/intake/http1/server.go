@@ -82,6 +82,8 @@ func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn) {
 	if c.shakeHands() != nil {
 		return
 	}
+	// A client may keep a new connection for later. To close it sooner than any other idle one would lose the request that it sends just then.
+	_ = socket.SetReadDeadline(time.Now().Add(idleFor))
 	c.limit.R, c.in = c.wire, bufio.NewReader(&c.limit)
 	var expiry time.Time
 	if s.MaxAge != nil {
