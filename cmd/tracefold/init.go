@@ -34,11 +34,6 @@ type initCmd struct {
 }
 
 func (c *initCmd) Run(command *kong.Context) error {
-	for _, arg := range c.Shared {
-		if region, name, _ := strings.Cut(arg, "="); region == "" || name == "" {
-			return fmt.Errorf("--shared-name %s: write it as REGION=NAME, or center=NAME", arg)
-		}
-	}
 	var given []string // as opposed to those that have their defaults
 	for _, step := range command.Path {
 		if step.Flag != nil {
@@ -59,10 +54,37 @@ func (c *initCmd) Run(command *kong.Context) error {
 			return fmt.Errorf("--%s does nothing beside --%s: give it in a run of its own, with --center and --region", flag, only)
 		}
 	}
+	if err := c.checkShared(); err != nil {
+		return err
+	}
 	if err := work(); err != nil {
 		return err
 	}
 	return c.share()
+}
+
+// checkShared fails if share would, so that a mistake is found before anything is written.
+func (c *initCmd) checkShared() error {
+	groups, err := cluster.Groups(c.Dir)
+	for _, arg := range c.Region {
+		region, _, _ := strings.Cut(arg, "=")
+		groups = append(groups, region, pki.Center)
+	}
+	for _, arg := range c.Shared {
+		group, name, _ := strings.Cut(arg, "=")
+		switch {
+		case err != nil:
+			return err
+		case group == "" || name == "":
+			return fmt.Errorf("--shared-name %s: write it as REGION=NAME, or center=NAME", arg)
+		case !slices.Contains(groups, group):
+			return fmt.Errorf("--shared-name %s: %s has no region %q", arg, c.Dir, group)
+		}
+		if err := config.CheckSharedName(name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *initCmd) renew() error {

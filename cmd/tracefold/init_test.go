@@ -64,6 +64,8 @@ func TestInitAgainObeysOrRefusesEveryFlag(t *testing.T) {
 		"a flag beside only a shared name": {args: "--shared-name r=edges.invalid --grace 1s", refusal: "--grace"},
 		"a value that is out of range":     {args: firstHosts + "--link 100mbit --grace 1h", refusal: "grace is 1h"},
 		"another window for a new region":  {args: firstHosts + "--region s=127.0.0.4 --window 20s", refusal: "--window"},
+		"a shared name for no region":      {args: firstHosts + "--link 100mbit --shared-name s=edges.invalid", refusal: `no region "s"`},
+		"a shared name that is a URL":      {args: firstHosts + "--link 100mbit --shared-name r=https://edges.invalid", refusal: "no DNS name"},
 		"the same flags":                   {args: firstHosts + "--window 10s --grace 5s --data-dir data/ --disk-bytes 8GiB --drop-keys a --no-serve-tls"},
 		"no flags":                         {args: firstHosts},
 	}

@@ -64,7 +64,8 @@ func (n Node) Check() error {
 		p.address("raft", n.Raft)
 	}
 	for _, name := range n.SharedNames {
-		p.need(dnsPattern.MatchString(name) || net.ParseIP(name) != nil, "the shared name %q is no DNS name: give it without a scheme or port", name)
+		err := CheckSharedName(name)
+		p.need(err == nil, "%v", err)
 	}
 	p.need(n.Window >= time.Second && n.Window <= 10*time.Minute && n.Window%time.Second == 0,
 		"window is %s: use whole seconds from 1s to 10m", n.Window)
@@ -110,3 +111,11 @@ func Loopback(addr string) bool {
 // MinLinkRate is the slowest link that works: it must have room for TLS
 // handshakes and heartbeats. A lower rate is raised to it.
 const MinLinkRate = 64_000
+
+// CheckSharedName fails unless a certificate can hold name.
+func CheckSharedName(name string) error {
+	if dnsPattern.MatchString(name) || net.ParseIP(name) != nil {
+		return nil
+	}
+	return fmt.Errorf("the shared name %q is no DNS name: give it without a scheme or port", name)
+}

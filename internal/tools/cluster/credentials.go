@@ -101,6 +101,15 @@ func Renew(dir string) (int, error) {
 	return len(nodes), s.certifyClients()
 }
 
+// Groups returns the group of each node under dir: its region, or pki.Center.
+func Groups(dir string) (groups []string, _ error) {
+	nodes, err := existing(dir)
+	for _, n := range nodes {
+		groups = append(groups, cmp.Or(n.Region, pki.Center))
+	}
+	return groups, err
+}
+
 // Share adds a DNS name to the certificates of a region, or of the center if region
 // is "". It returns the nodes that lacked it.
 func Share(dir, region, name string) (changed []string, err error) {
