@@ -78,7 +78,7 @@ func (p pool) capacityOf(nodes int, usual int64, part func(offer) int64) int64 {
 }
 
 // agreed returns the pool of the members, and the one that the nodes which were forgotten lately are still part of. The larger limit counts.
-// Expiry cannot be undone, so no node that the others can do without causes any, and no short absence.
+// Expiry cannot be undone, so no node that the others can do without causes any, and none that is only away.
 func (c *center) agreed(ctx context.Context) (all, before pool, err error) {
 	select {
 	case <-c.offered:

@@ -49,7 +49,7 @@ func TestACenterAtItsLimitGoesOnWithoutOneNode(t *testing.T) {
 	})
 }
 
-func TestHistoryExpiresOnlyForSeveralNodesThatStayAway(t *testing.T) {
+func TestHistoryExpiresOnlyForNodesThatWereGivenUp(t *testing.T) {
 	testenv.Long(t)
 	for dead, expires := range map[int]bool{1: false, 3: true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -60,6 +60,14 @@ func TestHistoryExpiresOnlyForSeveralNodesThatStayAway(t *testing.T) {
 			for _, stop := range stops[6-dead:] {
 				stop()
 				time.Sleep(3 * time.Minute)
+			}
+			if time.Sleep(70 * time.Minute); windowsWithModels(t, kv) != before {
+				t.Errorf("%d dead: history expired for nodes that may return", dead)
+			}
+			for i := 6 - dead; i < 6; i++ {
+				if err := kv.(*coord.Cluster).SetDraining(t.Context(), fmt.Sprint("center", i), true); err != nil {
+					t.Fatal(err)
+				}
 			}
 			if time.Sleep(45 * time.Minute); windowsWithModels(t, kv) != before {
 				t.Errorf("%d dead: history expired before the hour was up", dead)

@@ -18,7 +18,7 @@ import (
 
 const (
 	roomInterval = 10 * time.Second
-	// roomMemory is how long other files must have taken space, or nodes been away, before history expires for them. Until then the regions spool.
+	// roomMemory is how long other files must have taken space, or nodes been drained or forgotten, before history expires for them. Until then the regions spool.
 	roomMemory = time.Hour
 	longLooks  = int(roomMemory / roomInterval)
 )
@@ -90,8 +90,8 @@ func (c *center) roomBefore(ctx context.Context) (int64, error) {
 	return max(before.Room, before.Space), err
 }
 
-// absences counts for how many of this run's looks in a row each member was away or draining. A clock would also count
-// the time in which this node was the one away.
+// absences counts for how many of this run's looks in a row each node was draining or forgotten. A clock would also count
+// the time in which this node was away. A node that is merely away may return with its copies, so no history expires for it.
 type absences struct {
 	mu    sync.Mutex
 	looks map[string]int
@@ -113,7 +113,7 @@ func (a *absences) note(members []coord.Member, forgotten []coord.Entry, size in
 		}
 	}
 	for _, m := range members {
-		if m.Session == "" || m.Draining {
+		if m.Draining {
 			looks[m.Name] = a.looks[m.Name] + 1
 		}
 		delete(a.looks, m.Name)

@@ -39,9 +39,9 @@ func TestACenterGoesOnWithALargeNodeAndASmallOne(t *testing.T) {
 		smallDisk       int64
 		forget, expires bool
 	}{
-		"the other is away":      {capacity / 12, false, true},
+		"the other is away":      {capacity / 12, false, false},
 		"the other is forgotten": {capacity / 12, true, true},
-		"only a small setting":   {capacity, false, false},
+		"only a small setting":   {capacity, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,7 +52,7 @@ func TestACenterGoesOnWithALargeNodeAndASmallOne(t *testing.T) {
 						t.Fatal(err)
 					}
 				}
-				if time.Sleep(54 * time.Minute); windowsWithModels(t, cluster) != before {
+				if time.Sleep(58 * time.Minute); windowsWithModels(t, cluster) != before {
 					t.Error("history expired before the hour was up")
 				}
 				if time.Sleep(4 * time.Minute); windowsWithModels(t, cluster) < before != c.expires {

@@ -32,7 +32,7 @@ func (r *repairer) leavesRoom(more int64) bool {
 		return true
 	}
 	r.complain.Do(func() {
-		slog.Warn("Some stored files stay short of a second copy, as this node keeps its remaining room for new ones. It awaits another node, or more disk", "free_bytes", free)
+		slog.Warn("Some stored files stay short of a second copy, as this node keeps its remaining room for new ones. It awaits another node or more disk, or `tracefold forget` for a node that is gone, after which history expires to fit", "free_bytes", free)
 	})
 	return false
 }
