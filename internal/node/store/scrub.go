@@ -15,6 +15,8 @@ const (
 	scrubChunk   = 1 << 20
 	scrubPerByte = 500 * time.Nanosecond // 2 MB/s
 	scrubPerRead = 20 * time.Millisecond
+	// scrubWithin bounds the pauses of one pass, so that a large store is read faster.
+	scrubWithin = 12 * time.Hour
 	// hastyPerByte is 50 MB/s, with no pause between files.
 	hastyPerByte = 20 * time.Nanosecond
 )
@@ -29,7 +31,7 @@ func (s *Store) scrub(ctx context.Context) {
 			if !hasty && s.copies.damaged.Load() {
 				break
 			}
-			err := s.verify(ctx, name, o, func(bytes int) time.Duration { return scrubPause(bytes, hasty) })
+			err := s.verify(ctx, name, o, func(bytes int) time.Duration { return s.scrubPause(bytes, hasty) })
 			if ctx.Err() != nil {
 				return
 			}
@@ -62,9 +64,12 @@ func (s *Store) localFiles() map[string]Object {
 	return files
 }
 
-func scrubPause(bytes int, hasty bool) time.Duration {
+func (s *Store) scrubPause(bytes int, hasty bool) time.Duration {
+	least := time.Duration(bytes) * hastyPerByte
 	if hasty {
-		return time.Duration(bytes) * hastyPerByte
+		return least
 	}
-	return scrubPerRead + time.Duration(bytes)*scrubPerByte
+	stored, files := s.copies.usage()
+	pass := time.Duration(int64(files)+stored/scrubChunk)*scrubPerRead + time.Duration(stored)*scrubPerByte
+	return max(least, (scrubPerRead+time.Duration(bytes)*scrubPerByte)/(1+pass/scrubWithin))
 }

@@ -66,3 +66,11 @@ func TestOneDamagedCopyHasTheWholeDiskCheckedAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestATerabyteIsScrubbedWithinHalfADay(t *testing.T) {
+	s := &Store{copies: newCopies(vfs.NewMem())}
+	s.copies.bytes = 1 << 40
+	if pass := s.scrubPause(scrubChunk, false) * (1 << 40 / scrubChunk); pass > 12*time.Hour {
+		t.Errorf("a pass rests for %v", pass)
+	}
+}
