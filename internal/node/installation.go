@@ -36,6 +36,8 @@ type dataFolders struct {
 	cfg       config.Node
 	stamp     string   // the name of the file that each must have
 	unstamped []string // the folders that have files, but do not say whose
+	upgrading bool     // the directory is of a release without stamps
+	authority string   // the key id of this node's
 }
 
 // names lists the folders. That of coord is last, so that its stamp shows that all were stamped.
@@ -69,7 +71,7 @@ func (d dataFolders) list(folder string) (stamps, others []string, _ error) {
 // A configuration from an earlier release names no installation. The node then keeps the
 // id in its coord folder, which starts as the key id of its authority.
 func checkFolders(disk vfs.FS, cfg config.Node, authority string) (dataFolders, error) {
-	d := dataFolders{disk: disk, cfg: cfg}
+	d := dataFolders{disk: disk, cfg: cfg, authority: authority}
 	stamps, others, err := d.list(coordFolder)
 	if err != nil {
 		return d, err
@@ -79,7 +81,7 @@ func checkFolders(disk vfs.FS, cfg config.Node, authority string) (dataFolders, 
 		remembered, _ = parseStamp(stamps[0])
 	}
 	d.stamp = stampPrefix + cmp.Or(cfg.Installation, remembered, authority) + "@" + strings.TrimSuffix(cfg.Role+"-"+cfg.Region, "-")
-	upgrading := len(stamps) == 0 && (slices.Contains(others, "state") || cfg.Installation == "")
+	d.upgrading = len(stamps) == 0 && (slices.Contains(others, "state") || cfg.Installation == "")
 
 	for _, folder := range d.names() {
 		stamps, others, err := d.list(folder)
@@ -90,7 +92,7 @@ func checkFolders(disk vfs.FS, cfg config.Node, authority string) (dataFolders, 
 			return d, d.refusal(folder, stamps[i])
 		}
 		// The voters judge a coord folder by its content, also without a stamp.
-		if len(stamps) == 0 && len(others) > 0 && !upgrading && folder != coordFolder {
+		if len(stamps) == 0 && len(others) > 0 && folder != coordFolder {
 			d.unstamped = append(d.unstamped, folder)
 		}
 	}
@@ -114,21 +116,9 @@ func (d dataFolders) refusal(folder, stamp string) error {
 }
 
 // adopt stamps the folders. Call it once the group has accepted the directory.
-// Files have random names, so an unstamped folder is the node's own if the group lists any of its files.
 func (d dataFolders) adopt(holdings func() ([]coord.Holding, error)) error {
 	for _, folder := range d.unstamped {
-		listed, err := holdings()
-		_, files, listErr := d.list(folder)
-		if err = cmp.Or(err, listErr); err != nil {
-			return err
-		}
-		if slices.ContainsFunc(listed, func(h coord.Holding) bool {
-			_, found := slices.BinarySearch(files, path.Base(h.File))
-			return found
-		}) {
-			continue
-		}
-		if err := d.setAside(folder); err != nil {
+		if err := d.vet(folder, holdings); err != nil {
 			return err
 		}
 	}
@@ -138,6 +128,29 @@ func (d dataFolders) adopt(holdings func() ([]coord.Holding, error)) error {
 		}
 	}
 	return nil
+}
+
+// vet leaves only the node's own files in an unstamped folder.
+// Files have random names, so the folder is the node's own if the group lists any of them.
+func (d dataFolders) vet(folder string, holdings func() ([]coord.Holding, error)) error {
+	all, err := holdings()
+	_, files, listErr := d.list(folder)
+	listed := map[string]bool{}
+	for _, h := range all {
+		listed[h.File] = true
+	}
+	for i, name := range files {
+		files[i] = path.Join(folder, name)
+	}
+	switch {
+	case err != nil || listErr != nil:
+		return cmp.Or(err, listErr)
+	case d.upgrading:
+		return d.moveForeign(folder, files, listed)
+	case slices.ContainsFunc(files, func(file string) bool { return listed[file] }):
+		return nil
+	}
+	return d.setAside(folder)
 }
 
 // setAside takes a folder of unknown origin out of use. The group lists none of its files, so it needs

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/config"
@@ -105,4 +109,24 @@ func TestFoldersThatWereDeletedAndMadeAgainStayInUse(t *testing.T) {
 	}
 	disk.Crash(0)
 	start()
+}
+
+func TestAnUpgradeAdoptsNoSegmentOfAnotherAuthority(t *testing.T) {
+	own := "segments/1_" + strconv.FormatUint(xxh3.HashString("authority/r1")>>32, 36) + "_a-1.seg"
+	const listed, older, foreign = "segments/1_former_a-1.seg", "segments/1_a-1.seg", "segments/1_other_a-1.seg"
+	disk := vfs.NewMem()
+	for _, file := range []string{"coord/state", own, listed, older, foreign} {
+		if err := cmp.Or(disk.MkdirAll(filepath.Dir(file)), vfs.WriteAtomic(disk, file, nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	folders, err := checkFolders(disk, config.Node{Role: pki.Edge, Region: "r1"}, "authority")
+	if err := cmp.Or(err, folders.adopt(func() ([]coord.Holding, error) { return []coord.Holding{{File: listed}}, nil })); err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range []string{own, listed, older, "segments.foreign/" + filepath.Base(foreign)} {
+		if !slices.Contains(disk.Files(), file) {
+			t.Errorf("%s is not among %v", file, disk.Files())
+		}
+	}
 }

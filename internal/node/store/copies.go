@@ -34,6 +34,7 @@ type held struct {
 	size    int64
 	ticket  Ticket
 	failure error // of a read, if the copy is suspect
+	denied  bool  // a reader was once told that this node has no copy
 }
 
 func newCopies(disk vfs.FS) *copies {
@@ -97,9 +98,16 @@ func (c *copies) setFailure(id uint64, err error) bool {
 	defer c.mu.Unlock()
 	h, ok := c.held[id]
 	if ok {
-		c.held[id] = held{h.size, h.ticket, err}
+		c.held[id] = held{h.size, h.ticket, err, h.denied || errors.Is(err, errNoCopy)}
 	}
 	return ok && (h.failure == nil) != (err == nil)
+}
+
+// denied reports whether a copy that is on the disk may have passed for lost.
+func (c *copies) denied(id uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.held[id].denied && !errors.Is(c.held[id].failure, fs.ErrNotExist)
 }
 
 // stays reports whether there is a copy that is not suspect, and that nobody is changing.

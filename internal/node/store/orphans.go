@@ -6,12 +6,14 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 )
@@ -25,7 +27,7 @@ const (
 	labelTries = 5
 )
 
-// Orphan is a labelled file that had no name when its holders started. Its name may
+// Orphan is a labelled file that had no name when its holders started, or that lost it after it could not be read. Its name may
 // have been deleted, or never given, or lost with etcd's data. Only the file's owner can
 // tell which, so the store keeps it until it is named again or abandoned.
 type Orphan struct {
@@ -54,7 +56,7 @@ func (s *Store) readLabels() (failure error) {
 	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s.orphans)), func(id uint64) bool { return s.orphans[id].LabelSize > 0 })
 	s.mu.RUnlock()
 	for _, id := range ids {
-		o, err := s.readLabel(id)
+		o, err := s.findOrphan(id)
 		if err != nil {
 			failure = cmp.Or(failure, err)
 			continue
@@ -70,17 +72,35 @@ func (s *Store) readLabels() (failure error) {
 	return failure
 }
 
-func (s *Store) readLabel(id uint64) (o Orphan, err error) {
-	if o.Object, err = readHeader(s.copies.disk, id); err != nil || o.LabelSize == 0 {
-		return o, err
+func (s *Store) findOrphan(id uint64) (Orphan, error) {
+	o, _, err := readLabel(s.copies.disk, id)
+	if err == nil && s.copies.failure(id) != nil { // or its owner would give it up again
+		err = s.verify(s.life, o.Name, o.Object, nil)
 	}
-	b, err := readCopy(s.copies.disk, o.Object, o.DataSize(), o.LabelSize)
+	return o, err
+}
+
+// readLabel also returns the authority that release 732badbd put after each label.
+func readLabel(disk vfs.FS, id uint64) (o Orphan, authority string, err error) {
+	if o.Object, err = readHeader(disk, id); err != nil || o.LabelSize == 0 {
+		return o, "", err
+	}
+	b, err := readCopy(disk, o.Object, o.DataSize(), o.LabelSize)
 	if err != nil {
-		return o, err
+		return o, "", err
 	}
 	r := codec.NewReader(b)
-	o.Name, o.Label = r.Text(), []byte(r.Text())
-	return o, r.Err()
+	if o.Name, o.Label = r.Text(), []byte(r.Text()); r.Len() > 0 {
+		authority = r.Text()
+	}
+	return o, authority, r.Err()
+}
+
+// AuthorityOf returns the authority that a copy's label names, or "".
+func AuthorityOf(disk vfs.FS, file string) string {
+	id, _ := strconv.ParseUint(strings.TrimPrefix(file, dir+"/"), 16, 64) // what is no copy then cannot be read
+	_, authority, _ := readLabel(disk, id)
+	return authority
 }
 
 // OwnOrphans returns the orphans on this node whose names start with one of prefixes.

@@ -217,11 +217,11 @@ func (s *Store) serveRead(ctx context.Context, req readRequest) ([]byte, error) 
 		b, err = read()
 	}
 	unread := errors.Is(err, syscall.EIO)
+	if unread && badSector || ruined(err) {
+		err = fmt.Errorf("%w: %w", errNoCopy, err)
+	}
 	if unread || ruined(err) {
 		s.suspect(req.Name, req.ID, err)
-	}
-	if unread && badSector || ruined(err) {
-		return nil, fmt.Errorf("%w: %w", errNoCopy, err)
 	}
 	return b, err
 }

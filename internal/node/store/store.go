@@ -245,7 +245,9 @@ func (s *Store) observeName(name string, e coord.Entry) {
 		delete(s.orphans, r.ID)
 	}
 	if existed && !s.named[old.ID] {
-		s.deleted = append(s.deleted, old.ID)
+		if s.deleted = append(s.deleted, old.ID); old.LabelSize > 0 && s.copies.denied(old.ID) {
+			s.orphans[old.ID] = Orphan{} // its owner may have given it up only for that
+		}
 	}
 }
 

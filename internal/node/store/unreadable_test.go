@@ -60,3 +60,28 @@ func TestADeletedDirectoryIsFilledAgain(t *testing.T) {
 		g.verify(3)
 	})
 }
+
+func TestAFileThatWasGivenUpIsOfferedAgainOnceItReads(t *testing.T) {
+	simulate(t, "a", func(g *sim) {
+		n, ctx := g.nodes[0], g.t.Context()
+		ref := must(n.StageLabelled(ctx, "f", content(100), []byte("label")))
+		g.commit(0, ref.Op())
+		n.disk.SetFault(func(op vfs.Op, name string) error {
+			if op == vfs.OpRead && name == path(ref.ID) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for _, err := n.Get(ctx, "f"); errors.Is(err, ErrAway); _, err = n.Get(ctx, "f") {
+			time.Sleep(5 * time.Second)
+		}
+		g.commit(0, DeleteOp("f"))
+		time.Sleep(time.Hour)
+		n.disk.SetFault(nil)
+		time.Sleep(2 * gatherFor)
+		found := must(n.OwnOrphans(ctx, "f"))
+		if len(found) != 1 || len(must(n.ReadOrphan(ctx, found[0]))) != 100 {
+			g.t.Errorf("the orphans are %v", found)
+		}
+	})
+}
