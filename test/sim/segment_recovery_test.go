@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 )
@@ -93,6 +94,15 @@ func TestEdgesThatReturnInTurnWithoutEtcdDelayNoSpan(t *testing.T) {
 
 // The other edge still runs in the group's former epoch when the voter begins to lead by its old records.
 func TestAVoterWithAnOldDiskHasNoOtherEdgeDeleteItsSegments(t *testing.T) {
+	returnWithOldDisk(t, 43*time.Second, (*machine).replaceDisk)
+}
+
+// The old records list segments as spares that were filled since, and nobody has noticed that the disk is old.
+func TestSegmentsThatAnOldVoterKnowsAsEmptyAreCounted(t *testing.T) {
+	returnWithOldDisk(t, 23*time.Second, func(m *machine, disk *vfs.Mem) { m.disk = disk })
+}
+
+func returnWithOldDisk(t *testing.T, age time.Duration, swap func(*machine, *vfs.Mem)) {
 	simulate(t, 86, 2, nil, func(w *world) {
 		w.oracle.lossy = true
 		time.Sleep(25 * time.Second)
@@ -101,14 +111,14 @@ func TestAVoterWithAnOldDiskHasNoOtherEdgeDeleteItsSegments(t *testing.T) {
 		records, err := voter.member.Load().List(w.t.Context(), "")
 		w.must(err)
 		backup := voter.disk.Clone()
-		time.Sleep(43 * time.Second)
+		time.Sleep(age)
 		voter.crash()
 
 		old := coord.NewMem(len(w.edges))
 		old.Epoch = time.Now().Unix()
 		old.Restore(records)
 		voter.etcd = old
-		voter.replaceDisk(backup)
+		swap(voter, backup)
 		voter.start()
 		time.Sleep(8 * time.Second)
 		other.crash()

@@ -42,7 +42,8 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 	again := unreadAgain(snap, obs.lag)
 	var dropped [][]string
 	for _, s := range obs.segments {
-		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: offsets[s.ID], To: max(s.Length, offsets[s.ID])}
+		from := max(offsets[s.ID], s.Counted)
+		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: from, To: max(s.Length, from)}
 		delete(offsets, s.ID)
 		before, wasUnsure := unsure(last, s.ID)
 		before.Since = cmp.Or(s.Since, before.Since)
@@ -142,6 +143,15 @@ func unsure(c *cut.Cut, id segment.ID) (cut.Unsure, bool) {
 	return c.Unsure[i], true
 }
 
+// unreadOf returns where the uncommitted part of a segment begins, and the earliest that it can have arrived.
+func unreadOf(snap *cut.Snapshot, id segment.ID) (from, since int64) {
+	u, _ := unsure(snap.Last(), id)
+	if skip, ok := snap.State.Skipped[id]; ok {
+		return min(skip.From, snap.State.Base[id]), min(skip.Since, cmp.Or(u.Since, skip.Since))
+	}
+	return snap.State.Base[id], u.Since
+}
+
 // spent returns the segments that nothing can need any more, given the last window that the center has confirmed.
 func spent(snap *cut.Snapshot, segments []segment.State, confirmed time.Time) (ids []segment.ID) {
 	if snap.State == nil {
@@ -161,7 +171,7 @@ func spent(snap *cut.Snapshot, segments []segment.State, confirmed time.Time) (i
 			_, has := h.Segments[s.ID]
 			return has && time.Unix(0, h.Window).After(confirmed)
 		})
-		committed := s.Closed && snap.State.Base[s.ID] >= s.Length && !replayed[s.ID] && !skipped && !held
+		committed := s.Closed && max(snap.State.Base[s.ID], s.Counted) >= s.Length && !replayed[s.ID] && !skipped && !held
 		if u, _ := unsure(sealed, s.ID); committed && !s.Lost || u.Lost && (committed || s.Away) { // a loss is marked first
 			ids = append(ids, s.ID)
 		}

@@ -150,7 +150,9 @@ func (l *leader) observe(ctx context.Context) observation {
 		obs.sinceCut, obs.ownTime, obs.slept = obs.at.Sub(obs.snap.Heard), obs.snap.Now(), l.View.Slept(obs.snap)
 	}
 	if st := obs.snap.State; st != nil {
+		snap := obs.snap
 		l.keeper.SetHorizon(st.Forgotten)
+		l.keeper.SetUnread(func(id segment.ID) (from, since int64) { return unreadOf(snap, id) })
 	}
 	var wg sync.WaitGroup
 	wg.Go(func() { obs.segments, obs.err = l.keeper.Poll(ctx) })

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -199,8 +200,8 @@ func atLeast(size, want int64) error {
 	return nil
 }
 
-// rebuild indexes the records up to the first that is damaged, and cuts off the rest.
-func (f *file) rebuild(ctx context.Context, disk vfs.FS, p *record.Parser) (err error) {
+// rebuild indexes the records up to the first that is damaged, and cuts off the rest. An I/O error counts as damage only at the last try.
+func (f *file) rebuild(ctx context.Context, disk vfs.FS, p *record.Parser, lastTry bool) (err error) {
 	*f = file{number: f.number, buckets: new([buckets][]byte)}
 	data, err := disk.Append(f.name(dataSuffix))
 	if err != nil {
@@ -222,7 +223,7 @@ func (f *file) rebuild(ctx context.Context, disk vfs.FS, p *record.Parser) (err 
 			f.size = next
 		}
 	}
-	if f.size == 0 || ctx.Err() != nil {
+	if f.size == 0 || ctx.Err() != nil || errors.Is(err, syscall.EIO) && !lastTry {
 		return errors.Join(err, ctx.Err(), io.ErrUnexpectedEOF)
 	}
 	return data.Truncate(f.size)

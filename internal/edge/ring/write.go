@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"syscall"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -156,11 +157,7 @@ func (r *Ring) load(ctx context.Context) {
 	for _, number := range listFiles(r.fs) {
 		f := &file{number: number}
 		r.next = number + 2
-		err := f.readIndex(r.fs)
-		sealed := err == nil
-		if !sealed && !errors.Is(err, codec.ErrVersion) {
-			err = f.rebuild(ctx, r.fs, r.parser)
-		}
+		sealed, err := r.reopen(ctx, f)
 		switch {
 		case ctx.Err() != nil:
 			r.cfg.Bytes = -1
@@ -192,5 +189,18 @@ func (r *Ring) load(ctx context.Context) {
 	}
 	for _, l := range lapses {
 		r.note(l.From, l.To, "restarted, and may have lost some requests")
+	}
+}
+
+// reopen reads or rebuilds the index of a file from an earlier run. A file that fails is dropped, so an I/O error must last.
+func (r *Ring) reopen(ctx context.Context, f *file) (sealed bool, err error) {
+	for tries := 5; ; tries-- {
+		*f = file{number: f.number}
+		if err = f.readIndex(r.fs); err == nil || errors.Is(err, codec.ErrVersion) {
+			return err == nil, err
+		}
+		if err = f.rebuild(ctx, r.fs, r.parser, tries == 1); tries == 1 || !errors.Is(err, syscall.EIO) {
+			return false, err
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/vfs"
@@ -34,7 +35,8 @@ type localCopy struct {
 	h  *holder
 	id ID
 	// doubted is set, before the holder is ready, if the segment's record may have been lost. See status.Doubted.
-	doubted *int64
+	doubted bool
+	began   atomic.Int64
 
 	turn      chan struct{} // held while the file changes; unlike mu, across I/O
 	size      int64         // of the file

@@ -28,7 +28,7 @@ const (
 var (
 	fileFormat   = codec.Format{Name: "segment file", Magic: "TFSG", Version: 1}
 	streamFormat = codec.Format{Name: "segment stream", Magic: "TFSS", Version: 1}
-	recordFormat = codec.Format{Name: "segment record", Magic: "TFSE", Version: 2, Oldest: 1}
+	recordFormat = codec.Format{Name: "segment record", Magic: "TFSE", Version: 3, Oldest: 1}
 )
 
 // appendMark appends an offset: a file's header, or a message on a stream.

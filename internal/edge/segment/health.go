@@ -77,7 +77,7 @@ func (r record) canGainCopy(members []coord.Member) bool {
 		return false
 	}
 	if r.Closed {
-		return r.Length > 0 && !r.Ruined
+		return r.Length > 0 && !r.Ruined && !r.Spent
 	}
 	return away == 0 || live >= r.quorum()
 }

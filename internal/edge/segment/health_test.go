@@ -32,3 +32,22 @@ func TestARestartedNodeIsFilledAtOnce(t *testing.T) {
 		r.await(200*time.Millisecond, "it is filled", func() bool { return m.running().Filled() == nil })
 	})
 }
+
+// Such a segment's record stays, and still names its holders, though their files are deleted.
+func TestNoNodeWaitsForALostSegmentThatIsDropped(t *testing.T) {
+	simulate(t, 5, Options{}, func(r *region) {
+		id, holders := stuck(r)
+		r.oracle.allowLoss()
+		for _, m := range holders[:2] {
+			m.destroy()
+			m.start()
+		}
+		r.awaitState(25*time.Second, id, "closed", closed)
+		r.drain()
+		holders[2].destroy()
+		holders[2].start()
+		for _, m := range r.machines {
+			r.await(time.Minute, m.name+" is filled", func() bool { return m.running().Filled() == nil })
+		}
+	})
+}

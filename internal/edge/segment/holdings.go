@@ -11,7 +11,7 @@ func Holdings(ctx context.Context, kv coord.KV) (list []coord.Holding, _ error) 
 	records, err := listRecords(ctx, kv)
 	for _, r := range records {
 		h := coord.Holding{File: pathOf(r.id()), Holders: r.Holders, Needs: 1}
-		if r.Ruined {
+		if r.Ruined || r.Spent {
 			h.Needs = 0
 		} else if !r.Closed { // any quorum may have acknowledged a frame
 			h.Holders, h.Needs = r.Started, len(r.Started)-r.quorum()+1

@@ -41,6 +41,8 @@ type Keeper struct {
 	repairs  int // under way
 	// inherited has the segments with doubted copies that this Keeper has seen listed, each with the length up to which a copy has nothing new.
 	inherited   map[ID]int64
+	spent       map[ID]record // see givenup.go
+	unread      func(ID) (from, since int64)
 	horizon     int64
 	heardAll    bool
 	registering bool
@@ -76,7 +78,8 @@ type tracked struct {
 // Keeper returns a Keeper whose writes to etcd are conditioned on fence. It
 // works only while it is polled and n runs, so it needs no stopping.
 func (n *Node) Keeper(fence coord.Cond) *Keeper {
-	return &Keeper{env: n.env, fence: fence, nodes: map[string]*watched{}, segments: map[ID]*tracked{}, inherited: map[ID]int64{}}
+	return &Keeper{env: n.env, fence: fence, nodes: map[string]*watched{}, segments: map[ID]*tracked{}, inherited: map[ID]int64{},
+		unread: func(ID) (_, _ int64) { return 0, 0 }}
 }
 
 // Poll returns every registered segment that may hold data, by writer and then
@@ -121,9 +124,13 @@ func (k *Keeper) Poll(ctx context.Context) ([]State, error) {
 func (k *Keeper) track(began time.Time, entries []coord.Entry) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	segments := make(map[ID]*tracked, len(entries))
+	segments, spent := make(map[ID]*tracked, len(entries)), map[ID]record{}
 	for _, e := range entries {
 		id := ID(strings.TrimPrefix(e.Key, keyPrefix))
+		if r, ok := k.spent[id]; ok && r.rev == e.Rev {
+			spent[id] = r
+			continue
+		}
 		t := k.segments[id]
 		if t == nil {
 			// It was not registered, so held nothing, when the last Poll began.
@@ -136,14 +143,16 @@ func (k *Keeper) track(began time.Time, entries []coord.Entry) error {
 			}
 			t.record = r
 		}
-		if segments[id] = t; !k.ofThisEpoch(id) {
+		if t.Spent {
+			spent[id], k.inherited[id] = t.record, t.Length
+		} else if segments[id] = t; !k.ofThisEpoch(id) {
 			k.inherit(t)
 		}
 	}
 	if !k.polled.IsZero() {
 		k.clock += min(began.Sub(k.polled), maxPollGap)
 	}
-	k.segments, k.polled = segments, began
+	k.segments, k.spent, k.polled = segments, spent, began
 	return nil
 }
 
@@ -207,7 +216,7 @@ func (k *Keeper) question(n *watched) statusRequest {
 	req := statusRequest{Holder: n.ID}
 	for id := range n.Copies {
 		switch _, doubted := n.Doubted[id]; {
-		case n.arrived >= k.round || k.segments[id] != nil || k.recoverable(n, id):
+		case n.arrived >= k.round || k.segments[id] != nil || k.recoverable(n, id) || k.unjudged(n, id):
 		case !doubted || k.hasRead(n, id):
 			req.Dropped = append(req.Dropped, id)
 		default: // etcd may have lost its record, so its spans may be in no model
@@ -247,7 +256,7 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 	}
 	s := State{
 		ID: t.id, Writer: t.Writer, Seq: t.Seq, Length: t.length, Closed: t.Closed,
-		Current: t.covers.Equal(began), Covers: t.covers, Lost: t.Lost, Since: t.Since, Dropped: t.Dropped,
+		Current: t.covers.Equal(began), Covers: t.covers, Lost: t.Lost, Since: t.Since, Counted: t.Counted, Dropped: t.Dropped,
 	}
 	s.Holders, s.Readable = k.rank(t)
 	if writing && !t.Fenced && !t.Closed {
@@ -308,7 +317,7 @@ func (k *Keeper) Drop(ctx context.Context, ids ...ID) error {
 			return fmt.Errorf("drop segment %s: it is not closed", id)
 		}
 		if t != nil {
-			pieces = append(pieces, []coord.Op{coord.Delete(recordKey(id))})
+			pieces = append(pieces, k.dropping(t))
 		}
 	}
 	k.mu.Unlock()

@@ -123,7 +123,7 @@ func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
 			m.gone = append(m.gone, id)
 		}
 	}
-	if t.Since != 0 && k.clock-t.tended < k.opts.Patience/2 { // after that, a longer copy is read when it turns up
+	if t.Since != 0 && !t.GivenUp && k.clock-t.tended < k.opts.Patience/2 { // after that, a longer copy is read when it turns up
 		m.witnesses = k.cluster.Size() - quorum + 1
 	}
 	repair := t.Closed

@@ -38,9 +38,11 @@ type sent struct {
 type consumed struct {
 	length   int64    // the most that any Keeper reported
 	read     int64    // of that
+	counted  int64    // of that, before it last returned
 	frames   []uint64 // in what was read
 	closedAt time.Time
 	dropped  bool
+	givenUp  bool // it was once dropped as Lost
 }
 
 func newOracle(r *region) *oracle {
@@ -101,6 +103,7 @@ func (o *oracle) sendIn(ctx context.Context, p *process, padding int) error {
 
 func (o *oracle) lead(ctx context.Context, k *Keeper) {
 	reported := map[ID]int64{}
+	k.SetUnread(func(id ID) (from, since int64) { return locked(o, func() int64 { return o.segments[id].read }), 0 })
 	for ok := true; ok; ok = clock.Sleep(ctx, time.Second) {
 		began := time.Now()
 		states, err := k.Poll(ctx)
@@ -108,13 +111,26 @@ func (o *oracle) lead(ctx context.Context, k *Keeper) {
 			continue
 		}
 		for _, s := range states {
-			if s.Length < reported[s.ID] && !s.Lost { // observe judges a loss
+			if !o.returns(s) && s.Length < reported[s.ID] && !s.Lost { // observe judges a loss
 				o.r.Errorf("one Keeper's length shrank from %d: %+v", reported[s.ID], s)
 			}
 			reported[s.ID] = s.Length
 		}
 		_ = k.Drop(ctx, o.observe(k, began, states)...) // tried again after the next Poll
 	}
+}
+
+// returns reports whether a segment that was dropped as Lost is open again, as it is once a longer copy has turned up.
+// Only then may a segment be measured anew. The frames that were read must stay the same.
+func (o *oracle) returns(s State) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	c := o.segments[s.ID]
+	if c == nil || !c.givenUp || !c.dropped || s.Closed {
+		return false
+	}
+	c.dropped, c.closedAt, c.length, c.counted = false, time.Time{}, c.read, c.read
+	return true
 }
 
 // observe checks one Poll, and returns the segments that may be dropped.
@@ -144,7 +160,7 @@ func (o *oracle) observe(k *Keeper, began time.Time, states []State) (done []ID)
 			covers[s.Writer] = s.Covers
 		}
 		if s.Closed && time.Since(c.closedAt) >= o.keep && (s.Lost && s.Away || o.replay(s, c)) {
-			c.dropped, done = true, append(done, s.ID)
+			c.dropped, c.givenUp, done = true, c.givenUp || s.Lost, append(done, s.ID)
 		}
 	}
 	for number, f := range o.pending {
@@ -173,6 +189,8 @@ func (o *oracle) check(s State, c *consumed) {
 		o.r.Errorf("contradictory: %+v", s)
 	case s.Closed && !s.Lost && s.Length < c.length:
 		o.r.Errorf("closed below the length %d that was reported: %+v", c.length, s)
+	case s.Length > 0 && s.Counted != c.counted:
+		o.r.Errorf("%d bytes were read before it returned: %+v", c.counted, s)
 	case !c.closedAt.IsZero() && s.Length > c.length:
 		o.r.Errorf("grew after it was closed at %d: %+v", c.length, s)
 	}

@@ -34,6 +34,10 @@ type record struct {
 	Lost      bool  `json:"lost,omitempty"`      // data past Length may have been acknowledged
 	Ruined    bool  `json:"ruined,omitempty"`    // no holder has all of Length any more
 
+	GivenUp bool  `json:"given_up,omitempty"` // it was once dropped as Lost; see givenup.go
+	Spent   bool  `json:"spent,omitempty"`    // it is dropped, and the record stays only to say that Length was read
+	Counted int64 `json:"counted,omitempty"`  // see State.Counted
+
 	Since   int64    `json:"since,omitempty"`   // see State.Since
 	Dropped []string `json:"dropped,omitempty"` // see Options.Dropped
 

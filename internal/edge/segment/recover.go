@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 )
 
@@ -31,7 +33,8 @@ func (n *Node) findDoubted() error {
 	}
 	for id, c := range h.all() {
 		if !n.ofThisEpoch(id) || passedOver[string(id)+suffix] {
-			c.doubted = new(n.began(c))
+			c.doubted = true
+			n.date(c)
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -40,11 +43,28 @@ func (n *Node) findDoubted() error {
 	return err
 }
 
-// began returns when a copy's first frame arrived, or 0 if it cannot tell.
-func (n *Node) began(c *localCopy) int64 {
-	for run, err := range c.read(0, c.size-markSize) {
+// undated stands for the arrival of a copy's first frame, while an I/O error hides that.
+const undated = -1
+
+// date sets c.began, and goes on trying if it cannot.
+func (n *Node) date(c *localCopy) {
+	size := c.size
+	if c.began.Store(n.began(c, size)); c.began.Load() == undated {
+		n.spawn(func(ctx context.Context) {
+			for c.began.Load() == undated && clock.Sleep(ctx, time.Second) {
+				c.began.Store(n.began(c, size))
+			}
+		})
+	}
+}
+
+// began returns when the first frame arrived in a file of that size, or 0 if that frame is damaged, or undated.
+func (n *Node) began(c *localCopy, size int64) int64 {
+	for run, err := range c.read(0, size-markSize) {
 		if err == nil {
 			return n.opts.Arrived(run[frameHeader:frameSize(run)])
+		} else if !isDamage(err) {
+			return undated
 		}
 	}
 	return 0
@@ -67,19 +87,20 @@ func (k *Keeper) HeardAll() bool {
 
 // recoverable reports whether n has a copy of id that must be registered again.
 func (k *Keeper) recoverable(n *watched, id ID) bool {
-	return n.Doubted[id] > k.horizon && k.segments[id] == nil && !k.hasRead(n, id)
+	return (n.Doubted[id] > k.horizon || k.spent[id].Spent) && k.segments[id] == nil && !k.hasRead(n, id)
 }
 
-// inherit notes that a segment with doubted copies is listed. If its record was lost, so was the list of its holders.
+// unjudged reports whether n's copy may have what was never counted, and an I/O error leaves that open.
+func (k *Keeper) unjudged(n *watched, id ID) bool {
+	since, doubted := n.Doubted[id]
+	c := n.Copies[id]
+	return (doubted || k.spent[id].Spent) && (c.Unread || since == undated) && c.Claim > k.inherited[id]
+}
+
+// inherit notes that a segment with doubted copies is listed. Its record may be lost or old, and so may the other holders' disks.
 // It is then closed at the longest copy that is there, and a longer one may turn up later.
 // Only a record that a Poll has listed may be noted, since a later list that lacks the segment then shows it to be dropped.
-func (k *Keeper) inherit(t *tracked) {
-	length := int64(unbounded)
-	if t.Since != 0 {
-		length = t.Length
-	}
-	k.inherited[t.id] = max(k.inherited[t.id], length)
-}
+func (k *Keeper) inherit(t *tracked) { k.inherited[t.id] = max(k.inherited[t.id], t.Length) }
 
 // hasRead reports whether a segment has been listed with all that n's doubted copy holds.
 func (k *Keeper) hasRead(n *watched, id ID) bool {
@@ -93,15 +114,21 @@ func (k *Keeper) recover() (states []State) {
 	found := map[ID]record{}
 	for _, holder := range slices.Sorted(maps.Keys(k.nodes)) {
 		n := k.nodes[holder]
-		for id, since := range n.Doubted {
-			if t := k.segments[id]; t != nil {
+		for id := range n.Copies {
+			since, doubted := n.Doubted[id]
+			if t := k.segments[id]; t != nil && doubted {
 				k.inherit(t)
 			}
-			r, named := recordOf(id)
-			if !named || !k.recoverable(n, id) || k.silent(n) {
+			if !k.recoverable(n, id) || k.silent(n) {
 				continue
 			}
-			r.Node, r.Fenced, r.Since = holder, true, since
+			r, named := recordOf(id)
+			if !named {
+				continue
+			}
+			spent := k.spent[id]
+			r.Node, r.Fenced, r.Since = holder, true, cmp.Or(spent.Since, since)
+			r.GivenUp, r.Counted, r.Dropped, r.rev = spent.GivenUp, spent.Counted, spent.Dropped, spent.rev
 			r.Holders = slices.Concat(found[id].Holders, []string{holder})
 			found[id] = r
 		}

@@ -30,7 +30,7 @@ type statusRequest struct {
 type status struct {
 	Writing map[ID]int64     `json:"writing,omitempty"` // acknowledged length of each segment it may still append to
 	Copies  map[ID]copyState `json:"copies,omitempty"`
-	// Doubted has the copies whose records may have been lost, with the arrival of their first frames, or 0.
+	// Doubted has the copies whose records may have been lost, with the arrival of their first frames, or 0, or undated.
 	Doubted map[ID]int64 `json:"doubted,omitempty"`
 }
 
@@ -90,8 +90,8 @@ func (n *Node) serveStatus(ctx context.Context, req statusRequest) (status, erro
 	}
 	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}, Doubted: map[ID]int64{}}
 	for id, c := range n.holder.all() {
-		if s.Copies[id], _ = c.snapshot(); c.doubted != nil {
-			s.Doubted[id] = *c.doubted
+		if s.Copies[id], _ = c.snapshot(); c.doubted {
+			s.Doubted[id] = c.began.Load()
 		}
 	}
 	return s, nil

@@ -32,10 +32,14 @@ func (c *localCopy) takeOver(size int64) error {
 	c.mu.Lock()
 	c.state, c.verified = copyState{Claim: max(size-markSize, 0), Final: true}, time.Time{}
 	c.mu.Unlock()
-	if err := c.load(); errors.Is(err, codec.ErrVersion) {
+	err := c.load()
+	if errors.Is(err, codec.ErrVersion) {
 		return err
 	}
-	return nil // verify tries again
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.state.Unread = err != nil // verify tries again
+	return nil
 }
 
 // load reads the header and the trailer of a recovered file, unless it has done so.
