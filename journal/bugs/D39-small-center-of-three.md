@@ -2,7 +2,7 @@
 
 It was also reported as V10 and M9.
 
-**Status:** partly fixed. If new windows fill the small node within the first hour, nothing is confirmed for the rest of that hour.
+**Status:** partly fixed. Once new windows fill the small node, nothing is confirmed until the large one returns, is replaced or is given up.
 
 **Found by** an independent test of the core under faults, run by a model.
 
@@ -15,10 +15,12 @@ Since [A22](A22-small-node-added-expires-history.md), a center of two large node
 **Fix.** Past its share, a node gives repair only half of its room, and logs that copies wait (`leavesRoom` in `store/share.go`). After the hour, history expires to what the remaining disks hold twice.
 That goes by their real space, which each node's offer now tells, so a small `disk_bytes` on a large disk expires nothing. A node that is forgotten and not yet replaced counts as away.
 
-**What is left, and why.** Two copies of all history do not fit on the two disks. To confirm more, the center must delete history, or one of a file's two live copies, and its only evidence is that a node is absent.
-A restart would then cost history, and with a tiny third disk nearly all of it. So it pushes back until the hour is up. Dropping copies that the absent node also had would last longer, but trusts a disk that may be gone, and still ends when the small disk is full of new windows.
+**A second fix.** A review of the documents found that this deleted confirmed history for a node that was merely away, and might return with all of it. Now the hour begins only when an operator drains or forgets the node.
 
-**Cost.** More old files have one live copy during that hour. After it, history shrinks to the small disk, however small that is.
+**What is left, and why.** Two copies of all history do not fit on the two disks. To confirm more, the center must delete history, or one of a file's two live copies, and its only evidence is that a node is absent.
+A restart would then cost history, and with a tiny third disk nearly all of it. So it pushes back until the operator decides. Keeping only what fits twice without the largest node would avoid that, but adding a small node would then expire history. Dropping copies that the absent node also had would last longer, but trusts a disk that may be gone, and still ends when the small disk is full of new windows.
+
+**Cost.** More old files have one live copy meanwhile, and the wait no longer ends by itself. An hour after `forget`, history shrinks to the small disk, however small that is.
 
 **What went wrong first.** The first version went by each node's room, so one wrong `disk_bytes` and an hour's absence would have expired nearly everything.
 

@@ -1,11 +1,13 @@
 # Y13: `init` fails after it has written files
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the operator's procedures, run by a model.
 
-**How it shows.** The corrected command then does not name the files that must be copied to the hosts.
+**How it showed.** The corrected command then does not name the files that must be copied to the hosts.
 
-**Likely cause.** `--shared-name` is checked after the writes.
+**Cause.** `--shared-name` was checked only when its turn came, after the nodes had been written or renewed.
 
-**Tests.** `procedures/init_fails_after_writing` in `test/cases`.
+**Fix.** `init` checks each shared name and its region before it does anything else.
+
+**Tests.** `TestInitAgainObeysOrRefusesEveryFlag` in `cmd/tracefold`, and `procedures/init_fails_after_writing` in `test/cases`.
