@@ -30,6 +30,7 @@ type digests struct {
 type digestSearch struct {
 	tick   dedup.Tick
 	newest int64
+	files  int // a region may take over older ones
 }
 
 func newDigests(s *store.Store) digests {
@@ -73,7 +74,7 @@ func (r digests) mayHold(old []*cut.Digests, end int64) []*cut.Digests {
 	if len(old) == 0 {
 		return nil
 	}
-	search := digestSearch{dedup.TickOf(end), old[len(old)-1].Window}
+	search := digestSearch{dedup.TickOf(end), old[len(old)-1].Window, len(old)}
 	files, ok := r.holders.Get(search)
 	if !ok {
 		for _, f := range old {

@@ -1,11 +1,15 @@
 # L8: a region that is rebuilt with a longer window loses its first one
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the center, run by a model.
 
-**How it shows.** The center stores that model, and does not count it.
+**How it showed.** The center stores that model, and does not count it.
 
-**Likely cause.** The window starts before the last short one ends, and a second model of another length is refused.
+**Cause.** The first long window starts before the last short one ends, so its model is a second one. The center counted no second model whose length differed from the first's, or whose window had no record.
 
-**Tests.** `ledger/rebuilt_with_longer_window` and `procedures/rebuilt_with_longer_window` in `test/cases`.
+**Fix.** A second model counts whenever it replays nothing, whatever its length.
+
+**Cost.** The sums of a long window cannot be divided, so its spans count in the short window at its start. The windows that it covers say so.
+
+**Tests.** `TestARegionThatIsRebuiltWithLongerWindowsKeepsItsFirst` in `center/ledger`, and `rebuilt_with_longer_window` in `test/cases`.

@@ -35,7 +35,6 @@ func TestVotersThatRestartWithClocksAheadAreNotFollowed(t *testing.T) {
 func TestAnOldResendCountsOnceAfterALossOfEtcdsData(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	testenv.KnownRace(t, "A7+", `one span was acknowledged, and its window is .*Spans:2 `)
 	quietly(t, 84, func(w *world) {
 		w.oracle.lossy = true
 		s := spanAt(1, time.Now())
@@ -76,5 +75,27 @@ func TestAnEdgeThatLacksADroppedKeyCostsNoOtherDetail(t *testing.T) {
 		if w.must(err); len(found.Sample) == 0 {
 			w.t.Errorf("a profile that got %d is not under its version", answer.Code)
 		}
+	})
+}
+
+// The span is in no model. Its holders return after the region has lost the fingerprints of that time.
+func TestASegmentThatIsOlderThanTheFingerprintsCounts(t *testing.T) {
+	testenv.KnownBug(t, "A7+", "spans were acknowledged and")
+	exactly(t, 6, nil, func(w *world) {
+		stay, gone := w.edges[:3], w.edges[3:]
+		refuseWrites("segments/", stay...)
+		time.Sleep(40 * time.Second)
+		w.oracle.add(spanAt(1, time.Now()))
+		crashAll(gone...)
+		mendDisks(stay...)
+		w.everyFewSeconds(time.Minute)
+		time.Sleep(30 * time.Second)
+		w.deleteStoredFiles(stay...)
+		w.everyFewSeconds(time.Minute)
+		crashAll(stay...)
+		emptyEtcd(w.edges...)
+		w.startAllBut(gone...)
+		time.Sleep(time.Minute)
+		w.startAllBut()
 	})
 }

@@ -54,8 +54,8 @@ func (b *booking) book(a *arrival) {
 		b.loseUntil(rec, "the region was down")
 	case a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next):
 		b.head.Epoch++
-		skipped := a.First.Equal(b.head.Chain) && a.Start.After(b.head.Next) // a restored region alone skips no window
-		if !skipped || !a.Follows(b.head.Sealer, b.head.Next) {              // or the region may have been restored too
+		skipped := a.First.Equal(b.head.Chain) && a.Length == b.head.Length && a.Start.After(b.head.Next) // a restored region alone skips no window
+		if !skipped || !a.Follows(b.head.Sealer, b.head.Next) {                                           // or the region may have been restored too
 			b.restart(a)
 		}
 		if skipped {
@@ -81,17 +81,6 @@ func (b *booking) book(a *arrival) {
 	b.noteWriters(a)
 	b.mark(a)
 	b.put(kindWindow, timeName(rec.Start), rec)
-}
-
-// noteWriters records whether an arrival's model replays data, and whose data it has.
-func (b *booking) noteWriters(a *arrival) {
-	rec := a.record
-	if b.head.WritersFrom.IsZero() && a.NamesWriters() {
-		b.head.WritersFrom = rec.Start
-	}
-	if rec.Fresh = !b.head.Writers.replays(&a.Entry); !rec.Oldest.IsZero() {
-		b.head.Writers = b.head.Writers.with(&a.Entry, rec)
-	}
 }
 
 // relearn covers the horizon, and the way from an acknowledgement to its model.
@@ -143,6 +132,7 @@ func (b *booking) loseUntil(rec *Record, why string) {
 // was in between, so every window that it could have added to is incomplete.
 func (b *booking) breakChain(rec *Record, why string) {
 	b.loseUntil(rec, why)
+	b.head.Broke = clock.Later(b.before.now(), rec.End)
 	since := b.head.Next
 	if unread := b.head.Unread; unread != nil && !unread.IsZero() { // that may never be read now
 		since = clock.Earlier(since, *unread)

@@ -45,20 +45,21 @@ var (
 // is ignored. A nil error means that the outcome is durable.
 func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
-	for searched, most := len(parcels) == 0, len(parcels); ; {
+	for searched, most := "", len(parcels); ; {
 		r, err := l.region(ctx, region)
 		if err != nil {
 			return err
 		}
-		if !searched && parcels[0].Start.After(r.Next) { // a gap, or the region's first
-			if err := l.salvage(ctx, region, parcels[0].Start); err != nil {
+		arrivals := r.arrivals(parcels)
+		unbroken := r.unbroken(arrivals, searched)
+		if unbroken == 0 && len(arrivals) > 0 {
+			if err := l.salvage(ctx, region, &arrivals[0].Entry); err != nil {
 				return err
 			}
-			searched = true
+			searched = arrivals[0].Hash()
 			continue
 		}
-		arrivals := r.arrivals(parcels)
-		n, err := l.apply(ctx, r, arrivals[:min(len(arrivals), most)])
+		n, err := l.apply(ctx, r, arrivals[:min(unbroken, most)])
 		if errors.Is(err, syscall.ENOSPC) && most > 1 { // a backlog may not fit at once, and only what is applied makes older windows expire
 			most = 1
 			continue
@@ -98,6 +99,22 @@ func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
 		}
 	}
 	return arrivals
+}
+
+// unbroken returns how many arrivals come before the first that stored models may precede, other than the one with some hash.
+// That is one after a gap, a break in the chain or a restore, or the region's first.
+func (r *Region) unbroken(arrivals []*arrival, searched string) int {
+	hash, next, restored := r.Hash, r.Next, r.Restored
+	for i, a := range arrivals {
+		if a.conflict {
+			continue
+		}
+		if (a.Prev != hash || a.Start.After(next) || a.Restored.After(restored)) && a.Hash() != searched {
+			return i
+		}
+		hash, next, restored = a.Hash(), a.End(), cmp.Or(a.Restored, restored)
+	}
+	return len(arrivals)
 }
 
 // apply commits as many arrivals as fit one transaction on top of r, and returns

@@ -27,6 +27,7 @@ const (
 func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Time) (*Record, error) {
 	var staged []coord.Op // c gets none if it fails
 	kept := Record{name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Fresh: rec.Fresh, With: rec.With, Trimmed: true}
+	kept.Sealer, kept.Stamps, kept.ReplaysFrom = rec.Sealer, rec.Stamps, rec.ReplaysFrom
 	var later []model.WindowSummary
 	for share := range rec.Shares(first, rec.lastUse()) {
 		w := model.WindowSummary{Start: share.Window, Spans: share.Spans}

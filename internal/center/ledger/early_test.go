@@ -82,6 +82,16 @@ func TestEarlySpansThatFindNoRoomAreMarked(t *testing.T) {
 	})
 }
 
+func TestTheNewestWindowStaysBeforeAnyHeartbeat(t *testing.T) {
+	run(t, querytest.Within(ledger.Limits{Bytes: 1}), func(t *testing.T, c center) {
+		c.Deliver("r1", c.busy(0, 0))
+		time.Sleep(time.Minute)
+		if w := c.windows(0, 1)[0]; w.State != ledger.Applied {
+			t.Fatalf("%+v", w)
+		}
+	})
+}
+
 // The next model comes as a difference from the newest, however far behind the region is.
 func TestABacklogKeepsItsNewestModel(t *testing.T) {
 	run(t, querytest.Within(ledger.Limits{RetainModels: 2 * time.Minute, RetainSums: 4 * time.Minute}), func(t *testing.T, c center) {

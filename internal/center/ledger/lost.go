@@ -72,12 +72,13 @@ func (r *Region) sharesIn(lost []*Record) map[*Record][]time.Time {
 	reached := map[*Record][]time.Time{}
 	for _, rec := range r.models {
 		for _, gap := range lost[firstAfter(lost, rec.Oldest):] {
-			if gap.Start.After(rec.Newest) {
+			first := Floor(gap.Start, rec.Length) // a longer window may begin before the gap
+			if first.After(rec.Newest) {
 				break
 			}
-			for share := range rec.Shares(gap.Start, gap.End) {
+			for share := range rec.Shares(first, gap.End) {
 				if r.Adds(rec, share.Window) {
-					reached[gap] = append(reached[gap], share.Window)
+					reached[gap] = append(reached[gap], clock.Later(share.Window, gap.Start))
 				}
 			}
 		}

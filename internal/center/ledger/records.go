@@ -19,7 +19,7 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 4, Oldest: 1}
+var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 5, Oldest: 1}
 
 // A key is ledger/region/<region>/<kind>/<name>.
 const (
@@ -58,6 +58,8 @@ type Head struct {
 	Sealer string    // of the last entry
 	// Restarts is the first window after each restore or rebuild of the region, in order. See restart.go.
 	Restarts []time.Time `json:",omitempty"`
+	// Broke is when the center found the last break of any kind in the chain.
+	Broke time.Time `json:",omitzero"`
 	// Writers tells which models replay data. WritersFrom is the first window whose entry named its writers.
 	Writers     writers   `json:",omitzero"`
 	WritersFrom time.Time `json:",omitzero"`
@@ -133,6 +135,11 @@ type Record struct {
 
 	// Fresh means that the model is known to replay no data.
 	Fresh bool `json:",omitempty"`
+	// Sealer is the entry's, and Stamps spans those of all its writers. Releases up to c298602d kept neither.
+	Sealer string       `json:",omitempty"`
+	Stamps spool.Stamps `json:",omitzero"`
+	// ReplaysFrom is the first window whose model may have the same data, if this one is not Fresh and that is known.
+	ReplaysFrom time.Time `json:",omitzero"`
 	// With is set for a second model that counts. It is the window that was next when the model came.
 	With time.Time `json:",omitzero"`
 	// Resumed is when the run that sealed the window started, if that run's first window had begun by then.

@@ -10,7 +10,7 @@ import (
 // When a region is restored or rebuilt, the ledger records a restart. A model from after it may replay
 // data that one from before it has (see writers.go). A model has no ids, so the center cannot take the
 // duplicates out. Instead, only one side adds to each window: the earlier one if the window lies
-// before the restart, and the later one otherwise. Models that replay nothing always add to all their windows.
+// before the restart, and the later one otherwise. That holds only between models that may have the same data.
 
 // Restarted reports whether the region restarted between two windows.
 func (r *Region) Restarted(a, b time.Time) bool {
@@ -31,11 +31,21 @@ func (r *Region) Apart(sealed, window time.Time) bool {
 	case !restarted && len(r.seconds) == 0:
 		return false
 	}
-	if rec := r.Record(sealed); rec != nil && rec.Fresh {
+	rec := r.Record(sealed)
+	if rec != nil && rec.Fresh {
 		return false
 	}
-	return restarted && r.Restarted(sealed, r.firstFor(window)) ||
+	return restarted && r.Restarted(sealed, r.firstFor(window)) && r.mayRepeat(rec, window) ||
 		slices.ContainsFunc(r.seconds, func(rec *Record) bool { return !rec.With.After(sealed) && rec.has(window) })
+}
+
+// mayRepeat reports whether any of the models whose data rec may replay has some for a window.
+func (r *Region) mayRepeat(rec *Record, window time.Time) bool {
+	if rec == nil || rec.ReplaysFrom.IsZero() {
+		return true
+	}
+	replayed := r.Records[firstAfter(r.Records, rec.ReplaysFrom):firstAfter(r.Records, rec.Start)]
+	return slices.ContainsFunc(replayed, func(old *Record) bool { return old.has(window) })
 }
 
 // restartedBlindly reports whether a restart in (from, to] was one of a release that did not name its writers.
@@ -46,8 +56,9 @@ func (r *Region) restartedBlindly(from, to time.Time) bool {
 }
 
 // mayReplaceEarlySpans reports whether a model may replay data for a window that one from before a restart can have early spans for.
+// It holds for all that have ReplaysFrom, since Alike needs those too.
 func (r *Region) mayReplaceEarlySpans(rec *Record) bool {
-	return !rec.Fresh && !r.WritersFrom.IsZero() && slices.ContainsFunc(r.Restarts, func(t time.Time) bool {
+	return !rec.ReplaysFrom.IsZero() || !rec.Fresh && !r.WritersFrom.IsZero() && slices.ContainsFunc(r.Restarts, func(t time.Time) bool {
 		for range rec.Shares(t, t.Add(span.MaxEarly+2*rec.Length)) {
 			return !t.Before(r.WritersFrom) && !t.After(rec.Start)
 		}
@@ -58,14 +69,16 @@ func (r *Region) mayReplaceEarlySpans(rec *Record) bool {
 // replayedInto reports whether a model that may replay data adds to a window, from across a restart that followed sealed.
 func (r *Region) replayedInto(window, sealed time.Time) bool {
 	return slices.ContainsFunc(r.replaying, func(rec *Record) bool {
-		return rec.Start.After(sealed) && r.Restarted(sealed, rec.Start) && rec.has(window) && !r.Apart(rec.Start, window)
+		return rec.Start.After(sealed) && !sealed.Before(rec.ReplaysFrom) &&
+			r.Restarted(sealed, rec.Start) && rec.has(window) && !r.Apart(rec.Start, window)
 	})
 }
 
 // Alike reports whether the same models are Apart from two windows.
 func (r *Region) Alike(a, b time.Time) bool {
 	inOnlyOne := func(rec *Record) bool { return rec.has(a) != rec.has(b) }
-	if slices.ContainsFunc(r.replaying, inOnlyOne) || slices.ContainsFunc(r.seconds, inOnlyOne) {
+	differs := func(rec *Record) bool { return inOnlyOne(rec) || rec.has(a) && r.Adds(rec, a) != r.Adds(rec, b) }
+	if slices.ContainsFunc(r.replaying, differs) || slices.ContainsFunc(r.seconds, inOnlyOne) {
 		return false
 	}
 	if !slices.ContainsFunc(r.Restarts, func(t time.Time) bool { return t.After(a) || t.After(b) }) {

@@ -2,9 +2,13 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model/regen"
 )
 
@@ -44,6 +48,28 @@ func TestLateSpansShowAfterARebuildWhereNoneCanBeAResend(t *testing.T) {
 		})
 		if spans != 10 || err != nil {
 			t.Errorf("the export has %d spans: %v", spans, err)
+		}
+	})
+}
+
+func TestARegionThatIsRebuiltWithLongerWindowsKeepsItsFirst(t *testing.T) {
+	const length = 5 * time.Minute
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.send(sealedBy("first", nil, c.chain(0, "a", by("old", c.window(0, 0)), by("old", c.window(1, 1))))...)
+		prev := "b"
+		for i, start := range []time.Time{at(0), at(5)} {
+			call := querytest.Call(uint64(7+i), "op", start.Add(3*time.Minute), time.Millisecond, 0)
+			w := by("new", spool.Window{Start: start, Model: querytest.Fit(t, length, call)})
+			e, err := spool.Describe(w, length, at(0), prev)
+			must(t, err)
+			c.send(sealedBy("second", nil, []link.Parcel{{Entry: e, Model: w.Model}})...)
+			prev = e.Hash()
+		}
+		for range 2 { // the second time, from a roll-up
+			if calls, exported := c.calls(), c.exported(); calls != 4 || exported != 4 || !c.says(0, "longer windows") {
+				t.Errorf("%d calls, and %d in the export, of 4: %+v", calls, exported, c.windows(0, 10))
+			}
+			time.Sleep(time.Hour)
 		}
 	})
 }

@@ -19,7 +19,7 @@ const (
 	ledgerBytes = 256 << 20
 	// recordBytes is what a record counts for, besides its lists.
 	recordBytes = 1024
-	// silence is how long after its last heartbeat a region may lose its newest window.
+	// silence is how long after its last heartbeat or delivery a region may lose its newest window.
 	silence = time.Hour
 )
 
@@ -149,7 +149,8 @@ func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, fa
 // keptFrom returns the time that the region's horizon never passes. No window expires before it is applied.
 // The newest stays while the region is heard, as the next model comes as a difference from it.
 func (r *Region) keptFrom() time.Time {
-	if r.Pulse != nil && r.now().Sub(r.Pulse.At) < silence {
+	delivered := len(r.Records) > 0 && r.now().Sub(r.Records[len(r.Records)-1].AppliedAt) < silence
+	if delivered || r.Pulse != nil && r.now().Sub(r.Pulse.At) < silence {
 		return r.Next.Add(-r.Length)
 	}
 	return r.Next

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,10 +77,12 @@ func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
 }
 
 // remainsOf returns the remains of the windows past a region's last, in order. Any unconfirmed delivery may
-// have left some, so it returns only those before a time that is known to be confirmed.
+// have left some, so it returns only those that are known to be confirmed, or never to come again
+// since the region goes on with an entry of another history. That entry is next, which may be nil.
 // Labels tell that only to a ledger that has nothing of the region, or whose last window one of
 // them follows. Otherwise they may be another installation's, and only the region's word counts.
-func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remains {
+func remainsOf(r *Region, orphans []store.Orphan, next *spool.Entry) []*remains {
+	confirmed := cmp.Or(next, new(spool.Entry)).Start
 	all := slices.DeleteFunc(groupRemains(r.Name, orphans), func(w *remains) bool { return w.Conflict })
 	claimed, behind := confirmed, r.Epoch == 0
 	for _, w := range all {
@@ -89,12 +92,15 @@ func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remain
 		confirmed = claimed
 	}
 	all = spool.Lineage(all, func(w *remains) *spool.Entry { return &w.Entry })
-	return slices.DeleteFunc(all, func(w *remains) bool { return w.Entry.Start.Before(r.Next) || !w.Entry.Start.Before(confirmed) })
+	return slices.DeleteFunc(all, func(w *remains) bool {
+		forgotten := behind && next != nil && !w.Entry.Follows(next.Sealer, next.End())
+		return w.Entry.Start.Before(r.Next) || !w.Entry.Start.Before(confirmed) && !forgotten
+	})
 }
 
 // salvage applies the windows past a region's last whose files have outlived their
-// records. The region has been told that all windows before confirmed are safe.
-func (l *Ledger) salvage(ctx context.Context, region string, confirmed time.Time) error {
+// records. The region has been told that all windows before next are safe, unless that is nil.
+func (l *Ledger) salvage(ctx context.Context, region string, next *spool.Entry) error {
 	orphans, err := l.files.Orphans(ctx, labelledPrefixes("/"+region+"-")...)
 	if err != nil || len(orphans) == 0 {
 		return err
@@ -103,7 +109,7 @@ func (l *Ledger) salvage(ctx context.Context, region string, confirmed time.Time
 	if err != nil {
 		return err
 	}
-	windows := remainsOf(r, orphans, confirmed)
+	windows := remainsOf(r, orphans, next)
 	if len(windows) > 0 {
 		slog.Warn("applying windows again from stored files that had lost their records", "region", region, "windows", len(windows))
 		if err := l.resumeAsking(ctx, region, windows); err != nil {
@@ -209,7 +215,7 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 			}
 		}
 		for region := range undecided { // it may never deliver again
-			if err := l.salvage(ctx, region, time.Time{}); err != nil && ctx.Err() == nil {
+			if err := l.salvage(ctx, region, nil); err != nil && ctx.Err() == nil {
 				slog.Warn("cannot apply stored windows again yet", "region", region, "err", err)
 			}
 		}

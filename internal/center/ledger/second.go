@@ -19,6 +19,7 @@ import (
 // The reasons for the marks on the windows that a second model has data for. Each takes the model's window.
 const (
 	secondCounted = "a second model of %s was added, so resends may be counted twice, and calls to other models are missing"
+	secondLonger  = "the model of %s has longer windows, and the spans of each count at its start"
 	secondKept    = "the region sealed the window of %s a second time, and that model was not applied"
 	madeAgain     = "the model of %s was applied and also made again, so some spans may be counted twice"
 )
@@ -38,10 +39,7 @@ func (r *Region) countsAsSecond(p link.Parcel) bool {
 		return false
 	}
 	first := r.Record(p.Start)
-	if first == nil || first.Length != p.Length { // its spans would fit none of the windows
-		return false
-	}
-	return first.Lost != "" && first.Hash == p.Hash() || !r.writers().replays(&p.Entry)
+	return first != nil && first.Lost != "" && first.Hash == p.Hash() || !r.writers().replays(&p.Entry)
 }
 
 // bookSecond books a model for a decided window.
@@ -50,8 +48,10 @@ func (b *booking) bookSecond(a *arrival) {
 	switch {
 	case !rec.Oldest.IsZero():
 		rec.With, rec.AppliedAt, reason = b.head.Next, b.now(), secondCounted
-		rec.Fresh, rec.Withheld = true, false // nothing asks for its keys
-		b.head.Writers = b.head.Writers.with(&a.Entry, rec)
+		rec.Withheld = false // nothing asks for its keys
+		if b.noteWriters(a); rec.Length > b.before.lengthAt(rec.Start) {
+			b.noteReach(a, secondLonger)
+		}
 		for _, n := range a.Notes {
 			b.note(rec.Hash, n)
 		}
@@ -65,15 +65,30 @@ func (b *booking) bookSecond(a *arrival) {
 // lacks reports whether a nameless file of a decided window has data that the region lacks. That is so if the
 // nodes that held it were away while the ledger was recovered, or if it is of a second model that had counted.
 func (r *Region) lacks(lab label) bool {
-	rec := r.Record(lab.Entry.Start)
-	if rec == nil || lab.Kind != modelKind && lab.Kind != sumsKind || r.outlives(lab) || rec.Length != lab.Entry.Length {
+	rec := cmp.Or(r.Record(lab.Entry.Start), new(Record)) // a second model may be of a window before the first
+	if !lab.Entry.Start.Before(r.Next) || lab.Kind != modelKind && lab.Kind != sumsKind || r.outlives(lab) {
 		return false
 	}
 	if rec.Hash == lab.Record.Hash && rec.Lost == "" {
 		return rec.ModelLost && lab.Kind == modelKind
 	}
-	known := slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.Hash == lab.Record.Hash })
-	return !known && !lab.Entry.Oldest.IsZero() && (lab.Counts || !lab.Conflict && rec.Lost != "" && !r.hasSecond(lab.Entry.Start))
+	if slices.ContainsFunc(r.Conflicts, withHash(lab.Record.Hash)) || lab.Entry.Oldest.IsZero() {
+		return false
+	}
+	lost := rec.Lost != "" && !r.hasSecond(lab.Entry.Start)
+	if lab.Conflict || lost && (rec.Hash == lab.Record.Hash || len(lab.Entry.Stamps) == 0) {
+		return lab.Counts || !lab.Conflict
+	}
+	return (lost || r.hasEntry(lab.Entry.Prev)) && !r.writers().replays(&lab.Entry)
+}
+
+// hasEntry reports whether the region has delivered the entry with some hash.
+func (r *Region) hasEntry(hash string) bool {
+	return slices.ContainsFunc(r.Records, withHash(hash)) || slices.ContainsFunc(r.Conflicts, withHash(hash))
+}
+
+func withHash(hash string) func(*Record) bool {
+	return func(rec *Record) bool { return rec.Hash == hash }
 }
 
 // hasSecond reports whether a second model counts for the window that starts at a time.

@@ -2,6 +2,9 @@ package cut
 
 import "tracefold/internal/span/record"
 
+// AsideDir begins the names of Aside files.
+const AsideDir = "aside/"
+
 // Aside is a stored file of records that no model has yet, since they could not be
 // checked for duplicates. The shards read it once they can.
 type Aside struct {
@@ -11,6 +14,7 @@ type Aside struct {
 	Awaits     []string            `json:"awaits"`     // the fingerprint files that were away
 	// Dropped is the keys that intake dropped from all of the records.
 	Dropped []string `json:"dropped,omitempty"`
+	Writers Writers  `json:"writers,omitzero"` // releases up to c298602d named none
 }
 
 // Plain names the services that keep only counts and percentiles, as the model's code

@@ -27,6 +27,8 @@ type Cut struct {
 	Seq   uint64 `json:"seq"`
 	Since int64  `json:"since"` // the time of the cut before
 	Time  int64  `json:"time"`  // above Since; the time of arrival of all that the cut holds
+	// Term is the time of the first cut that its leader made in this term of office. Releases up to c298602d have none.
+	Term int64 `json:"term,omitempty"`
 	// Accepting is for how long since its first cut the region would have taken a resend.
 	// The duplicate horizon runs on this clock.
 	Accepting time.Duration `json:"accepting"`

@@ -9,19 +9,26 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-const digestPrefix = prefix + "digests/"
+// DigestsDir begins the names of stored files of digests.
+const DigestsDir = "digests/"
+
+const digestPrefix = prefix + DigestsDir
 
 // Digests names the file with a digest of each request that the shards read for one committed window.
 // It is some hundreds of times smaller than the window's Fingerprints, and stays when those have had to go.
 type Digests struct {
-	Window    int64         `json:"window"`
-	Accepting time.Duration `json:"accepting"` // at the seal
-	File      dedup.File    `json:"file"`
+	Window     int64         `json:"window"`
+	Accepting  time.Duration `json:"accepting"` // at the seal
+	File       dedup.File    `json:"file"`
+	LabelBytes int64         `json:"label_bytes,omitempty"`
 }
 
 func (d *Digests) key() string { return fmt.Sprintf("%s%020d", digestPrefix, d.Window) }
 
 func (d *Digests) decode(value []byte) error { return format.UnwrapJSON(value, d) }
+
+// Bytes is the size of one copy of the file.
+func (d *Digests) Bytes() int64 { return d.File.Size + d.LabelBytes }
 
 // Put returns the write of d.
 func (d *Digests) Put() coord.Op { return coord.Put(d.key(), format.WrapJSON(d)) }
@@ -39,7 +46,7 @@ func (s *Snapshot) OldDigests() []*Digests {
 // DigestBytes is the size of all files of digests, each counted once.
 func (s *Snapshot) DigestBytes() (n int64) {
 	for _, d := range s.Digests {
-		n += d.File.Size
+		n += d.Bytes()
 	}
 	return n
 }

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -28,6 +29,10 @@ type Fingerprints struct {
 	// Receipt names the stored file from which this record can be made again, if etcd loses it.
 	Receipt      string `json:"receipt,omitempty"`
 	ReceiptBytes int64  `json:"receipt_bytes,omitempty"`
+	// Seal is the cut that sealed the window.
+	Seal Point `json:"seal,omitzero"`
+	// Original is the window, if the record was taken over from another history. Window is then only its place.
+	Original int64 `json:"original,omitempty"`
 
 	undated bool // the record is of version 1, which had neither Newest nor BadClocks
 }
@@ -38,6 +43,9 @@ type FingerprintFile struct {
 	Partitions record.PartitionSet `json:"partitions"`
 }
 
+// Of returns the window whose model has the data.
+func (f *Fingerprints) Of() int64 { return cmp.Or(f.Original, f.Window) }
+
 // Until is the last Accepting at which f is young.
 func (f *Fingerprints) Until() time.Duration { return f.Accepting + KeepFingerprints }
 
@@ -46,7 +54,7 @@ func (f *Fingerprints) Old(c *Cut) bool { return c.Accepting > f.Until() }
 
 // Narrow reports whether an earlier release wrote the files. Those answer only while they are young.
 func (f *Fingerprints) Narrow() bool {
-	return !slices.ContainsFunc(f.Files, func(file FingerprintFile) bool { return !file.Narrow() })
+	return len(f.Files) > 0 && !slices.ContainsFunc(f.Files, func(file FingerprintFile) bool { return !file.Narrow() })
 }
 
 // Bytes is the size of the files, each counted once.

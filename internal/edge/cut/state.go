@@ -33,6 +33,10 @@ type State struct {
 	Held    []Held               `json:"held,omitempty"`
 	Aside   []Aside              `json:"aside,omitempty"`
 	Plain   *Plain               `json:"plain,omitempty"`
+	// Terms has the last cut of each of the latest terms of office, among the cuts before Replay.
+	Terms     []Point   `json:"terms,omitempty"`
+	Replayed  Replayed  `json:"replayed,omitzero"`
+	Inherited Inherited `json:"inherited,omitzero"`
 	// Interrupted means that a tenure was lost while Next waited for its commit, so the shards make checkpoints of that window.
 	Interrupted bool `json:"interrupted,omitempty"`
 	// NoRoom means that the disks could not take what Next sets aside, so new tenures leave that in its segments, as Skipped.
@@ -60,7 +64,7 @@ type Skip struct {
 	Since int64 `json:"since"` // the earliest that those bytes can have been acknowledged
 }
 
-var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 4, Oldest: 1}
+var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 5, Oldest: 1}
 
 const (
 	prefix            = "region/"

@@ -45,8 +45,11 @@ func newCommit(schedule cut.Schedule, snap *cut.Snapshot, results []shard.Result
 	c.replay = snap.Cuts[done:]
 	c.state.Next, c.state.Replay, c.state.Sealed, c.state.Base = end, c.replay[0].Seq, c.seal.Seq, snap.Offsets(done)
 	c.state.Interrupted, c.state.NoRoom = false, false
+	if c.state.Terms = cut.TermsAfter(c.state.Terms, snap.Cuts[:done]); c.state.Replayed.Before <= end {
+		c.state.Replayed = cut.Replayed{}
+	}
 
-	c.added = cut.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Newest: c.window}
+	c.added = cut.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Newest: c.window, Seal: c.seal.Point()}
 	if len(held) > 0 {
 		c.added.Newest = held[len(held)-1].Start.UnixNano()
 	}
@@ -214,6 +217,11 @@ func (c *commit) markLosses(aside []int64) {
 	}
 }
 
+// hasFiles reports whether the shards have staged any, so that the window needs a record and a receipt.
+func (c *commit) hasFiles() bool {
+	return slices.ContainsFunc(c.results, func(r shard.Result) bool { return r.Fingerprints != nil || r.Aside != nil })
+}
+
 // fingerprints returns the window's record, with the files that its shards have staged.
 func (c *commit) fingerprints() cut.Fingerprints {
 	added := c.added
@@ -234,7 +242,7 @@ func (c *commit) ops() []coord.Op {
 			ops = append(ops, r.Stored.Op())
 		}
 	}
-	if added := c.fingerprints(); len(added.Files) > 0 {
+	if added := c.fingerprints(); c.hasFiles() {
 		ops = append(ops, added.Put())
 	}
 	for _, s := range c.unproven {

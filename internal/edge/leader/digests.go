@@ -23,16 +23,27 @@ func (l *leader) stageDigests(ctx context.Context, c *commit) ([]coord.Op, error
 	if lists == nil {
 		return nil, nil
 	}
-	d, name := &cut.Digests{Window: c.window, Accepting: c.seal.Accepting}, fmt.Sprintf("digests/%d-%s", c.window/1e9, rand.Text()[:8])
+	d, name := &cut.Digests{Window: c.window, Accepting: c.seal.Accepting}, fmt.Sprintf("%s%d-%s", cut.DigestsDir, c.window/1e9, rand.Text()[:8])
 	var data []byte
 	if err := background.With(ctx, background.Due, func() { data, d.File = dedup.EncodeDigests(name, lists...) }); err != nil {
 		return nil, err
 	}
-	ref, err := l.Store.Stage(ctx, name, data)
+	ref, err := l.Store.StageLabelled(ctx, name, data, d.File.Label())
 	if err != nil {
 		return nil, fmt.Errorf("store the digests of a window's requests: %w", err)
 	}
+	d.LabelBytes = ref.LabelSize
 	return []coord.Op{ref.Op(), d.Put()}, nil
+}
+
+// digestsOf returns the record of a nameless file of digests, without its Accepting, or nil for any other file.
+func digestsOf(o store.Orphan) *cut.Digests {
+	var seconds int64
+	file, err := dedup.FileOf(o.Name, o.DataSize(), o.Label)
+	if n, _ := fmt.Sscanf(o.Name, cut.DigestsDir+"%d-", &seconds); n == 0 || err != nil {
+		return nil
+	}
+	return &cut.Digests{Window: seconds * 1e9, File: file, LabelBytes: o.LabelSize}
 }
 
 // forgetDigests returns the removal of the digests that go with this commit. They stay for two days, however full the disks are,
@@ -46,7 +57,7 @@ func (c *commit) forgetDigests(room int64) (ops []coord.Op) {
 	all, bytes := c.snap.Digests, min(crowded, c.snap.DigestBytes()-room)
 	for i, d := range all[:min(len(all), mostAtOnce)] {
 		if bytes > 0 || len(all)-i > mostFiles || c.replay[0].Accepting-d.Accepting > cut.LongestMemory {
-			ops, bytes = append(ops, d.Delete(), store.DeleteOp(d.File.Name)), bytes-d.File.Size
+			ops, bytes = append(ops, d.Delete(), store.DeleteOp(d.File.Name)), bytes-d.Bytes()
 		}
 	}
 	return ops

@@ -6,6 +6,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -63,6 +64,8 @@ type leader struct {
 	cutting, committing chore
 	first               firstMerge
 	tookOver            uint64      // the last cut for which takeOver is done
+	found               atomic.Bool // takeOver has work to do
+	term                int64       // see cut.Cut
 	apart               atomic.Bool // see roster.setApart
 	finishing           atomic.Bool // see observation
 }
@@ -102,6 +105,7 @@ func (l *leader) run(ctx context.Context, tasks *sync.WaitGroup) {
 	defer stop()
 	l.roster.refresh()
 	tasks.Go(func() { l.commitWindows(ctx) })
+	tasks.Go(func() { l.searchRemains(ctx) })
 	tasks.Go(func() {
 		defer stop()
 		l.makeCuts(ctx)
@@ -177,6 +181,8 @@ func (l *leader) act(ctx context.Context, snap *cut.Snapshot, act action) error 
 		ops = append(ops, act.owners.Put())
 	}
 	if act.cut != nil {
+		l.term = cmp.Or(l.term, act.cut.Time)
+		act.cut.Term = l.term
 		conds, ops = append(conds, act.cut.Absent()), append(ops, act.cut.Put())
 	}
 	if len(ops) == 0 {

@@ -53,12 +53,12 @@ func (l *leader) commitIdle(ctx context.Context, snap *cut.Snapshot, windows []i
 	}
 	st := *snap.State
 	st.Next, st.Plain, st.Interrupted, st.NoRoom = l.Schedule.End(windows[len(windows)-1]), nil, false, false
-	if first := snap.Cuts[0]; first.Seq == 1 {
-		spooled, err := l.Spool.Salvage(ctx, time.Unix(0, l.Schedule.Of(first.Time-int64(l.Schedule.Grace))))
+	if snap.Cuts[0].Seq == 1 {
+		chain, err := l.Spool.Chain(ctx)
 		if err != nil {
 			return err
 		}
-		if spooled.After(time.Unix(0, windows[0])) { // those have their models
+		if spooled := chain.End(); !chain.Begun() && spooled.After(time.Unix(0, windows[0])) { // those have their models
 			st.Next, windows = l.Schedule.End(l.Schedule.Of(spooled.UnixNano()-1)), nil
 		}
 	}

@@ -109,22 +109,18 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	l.finishing.Store(true)
 	defer l.finishing.Store(false)
 
-	// The commit waits for the checks. Staging does not.
 	w := spool.Window{Model: file, Reserve: reserve.Head, MoreReserve: reserve.Rest, Origin: origin(results)}
 	for _, r := range results {
 		w.Taken.Add(r.Taken)
 	}
-	var checking errgroup.Group
-	var held []cut.Held
-	var holds bool
-	checking.Go(func() (err error) {
-		if held, holds, err = l.checkAndHold(attempt, snap.State, merges, w, results); err == nil {
-			l.endMerge(attempt)
-		}
-		return err
-	})
+	// The check comes first, since a stored model counts even without its transaction if etcd then loses its data.
+	held, holds, err := l.checkAndHold(attempt, snap.State, merges, w, results)
+	if err != nil {
+		return errors.Join(context.Cause(attempt), err)
+	}
+	l.endMerge(attempt)
 	c, ops, err := l.stageWindow(attempt, snap, w, results)
-	if err = cmp.Or(checking.Wait(), err); err != nil {
+	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
 	}
 	if c.state.Held = held; holds {
@@ -141,7 +137,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 
 // origin returns whose raw data the shards' results hold.
 func origin(results []shard.Result) spool.Origin {
-	var all shard.Writers
+	var all cut.Writers
 	for _, r := range results {
 		if all.Add(r.Writers); r.Fingerprints != nil && len(r.Writers.Names) == 0 { // a checkpoint of 732badbd or earlier
 			return spool.Origin{}
@@ -150,7 +146,7 @@ func origin(results []shard.Result) spool.Origin {
 	if len(all.Names) == 0 {
 		return spool.Origin{}
 	}
-	return spool.Origin{Writers: all.Names, Arrived: time.Unix(0, all.Arrived)}
+	return spool.Origin{Writers: all.Names, Stamps: all.Stamps, Arrived: time.Unix(0, all.Arrived)}
 }
 
 // stageWindow stages a model in the spool and its requests' digests in the store, and returns its commit with the operations that name them.
@@ -171,12 +167,22 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 	var staging errgroup.Group
 	var digests []coord.Op
 	staging.Go(func() (err error) { digests, err = l.stageDigests(ctx, c); return err })
-	ops, err := l.Spool.Stage(ctx, w)
-	if err == nil { // a receipt vouches that the model is safe, so it comes second
-		ops, err = l.stageReceipt(ctx, c, ops)
-	}
+	ops, err := l.stageModel(ctx, c, w)
 	err = cmp.Or(err, staging.Wait())
 	return c, slices.Concat(ops, digests, c.forgetDigests(l.DigestRoom())), shard.BlameAside(err, results...)
+}
+
+// stageModel stages a commit's model and then its receipt, and returns the operations that name them.
+func (l *leader) stageModel(ctx context.Context, c *commit, w spool.Window) (ops []coord.Op, err error) {
+	if w.Receipt, err = l.makeReceipt(ctx, c); err != nil {
+		return nil, err
+	}
+	if ops, err = l.Spool.Stage(ctx, w); err != nil || w.Receipt == nil {
+		return ops, err
+	}
+	ref, err := l.stageReceipt(ctx, c.added.Receipt, w.Receipt)
+	c.added.ReceiptBytes = ref.Size
+	return append(ops, ref.Op()), err
 }
 
 // awaitChange returns once the region's State is no longer that of snap, or ctx ends.

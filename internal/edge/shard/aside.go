@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/span/record"
@@ -34,8 +35,9 @@ const asideFrameBytes = 1 << 20
 // aside holds the open window's records that could not be checked for duplicates.
 type aside struct {
 	byWindow  map[int64]*asideGroup // of their arrival
-	bytes     int                   // of frames
-	stretches map[segment.ID]Skip   // that have them all, unless a file was resumed
+	writers   cut.Writers
+	bytes     int                 // of frames
+	stretches map[segment.ID]Skip // that have them all, unless a file was resumed
 }
 
 type asideGroup struct {

@@ -63,9 +63,11 @@ type assembler struct {
 	profiles     []heldProfile
 	profileBytes int
 
-	aside   aside    // what the index could not judge
-	writers Writers  // of the open window
-	noted   []origin // by source: the last one that writers has
+	aside    aside       // what the index could not judge
+	writers  cut.Writers // of the open window
+	resuming cut.Writers // of the file of records set aside that is being read
+	replayed cut.Replayed
+	noted    []origin // by source: the last one that writers has
 
 	remembrance
 	passing
@@ -104,6 +106,7 @@ type heldProfile struct {
 	end, sent int64 // as it counts, and as it came
 	since     int64 // the earliest that it can have been acknowledged
 	arrived   int64
+	stamp     int64 // see origin
 	stretch   *Skip
 	body      []byte
 }
@@ -132,9 +135,9 @@ func (a *assembler) read(d *record.Decoder, slice []byte) error {
 // decode adds a slice's spans, and gives its profiles to onProfile.
 func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldProfile)) error {
 	return d.Runs(slice, func(dict *record.Dict, runs []record.Run) {
-		a.addRuns(origin{dict, a.around(d.Arrived()), a.stretch}, runs)
+		a.addRuns(origin{dict, a.around(d.Arrived()), a.stretch, d.Arrived()}, runs)
 	}, func(identity uint64, end int64, body []byte) {
-		p, came := heldProfile{identity: identity, former: d.Former(), end: end, sent: end, since: a.since, stretch: a.stretch, body: body}, a.around(d.Arrived())
+		p, came := heldProfile{identity: identity, former: d.Former(), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, body: body}, a.around(d.Arrived())
 		if p.arrived = came.arrival(); came.badClock(end) { // or no time at all
 			p.end = came.now
 		}
@@ -178,9 +181,13 @@ func (a *assembler) addProfile(p heldProfile) {
 }
 
 func (a *assembler) passProfile(p heldProfile) {
-	switch a.judge(p) {
+	verdict := dedup.Unknown
+	if !a.postpones(p.stretch, p.end) {
+		verdict = a.judge(p)
+	}
+	switch verdict {
 	case dedup.New:
-		a.writers.note(p.stretch, p.since)
+		a.writers.Add(a.writersOf(p.stretch, p.since, p.stamp))
 		if bad := p.end != p.sent; bad || a.forgotten.WasEarly(p.sent) {
 			service, _ := stacks.ServiceOf(p.body) // the sink reports a failure
 			a.noteClock(xxh3.HashString(service), p.sent, p.end, bad)
@@ -195,12 +202,13 @@ func (a *assembler) passProfile(p heldProfile) {
 			a.out.profile(p.body, p.end)
 			return
 		}
-		a.setAside(p.stretch, p.since, p.arrived).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, End: p.sent, Body: slices.Clone(p.body)})
+		a.setAside(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
 	}
 }
 
-func (a *assembler) setAside(from *Skip, since, arrived int64) *record.Loose {
+func (a *assembler) setAside(from *Skip, since, arrived, stamp int64) *record.Loose {
+	a.aside.writers.Add(a.writersOf(from, since, stamp))
 	a.aside.cameFrom(from)
 	return a.aside.into(a.schedule.Of(arrived), since, arrived)
 }

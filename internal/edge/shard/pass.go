@@ -56,7 +56,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 				}
 			} else {
 				first := a.pending.traces[l.slot].first
-				fresh += a.index.AddTrace(a.hashes[k], a.keys[t.From:t.To], distinct, a.arrival(first), a.verdicts[t.From:t.To])
+				fresh += a.judgeTrace(t, a.hashes[k], runs[:n], a.arrival(first))
 				fresh -= a.countedAcrossUpgrade(t, a.hashes[k], a.arrival(first))
 				a.settle(t, first, runs[:n])
 				a.pending.remove(l)
@@ -138,7 +138,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 			case dedup.Unknown:
 				whole := a.batch.Expand(s)
 				whole.Content = a.batch.Content(i)
-				a.setAside(r.source.stretch, first, r.source.arrival()).AddSpan(t.ID, &whole, a.batch.Former[i]...)
+				a.setAside(r.source.stretch, first, r.source.arrival(), r.source.stamp).AddSpan(t.ID, &whole, a.batch.Former[i]...)
 			}
 		}
 		a.pending.unuse(r.source)

@@ -61,6 +61,7 @@ type origin struct {
 	dict *record.Dict
 	interval
 	stretch *Skip // where they can be read again
+	stamp   int64 // of their frame; see spool.Stamps
 }
 
 // loadedTrace is a pending trace, copied to one place.

@@ -89,8 +89,8 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	if r.Aside != nil {
 		staging.begin()
 		r.Aside = new(*r.Aside)
-		r.Aside.Name = "aside/" + name
-		if r.StoredAside, err = n.store.Stage(ctx, r.Aside.Name, o.aside); err != nil {
+		r.Aside.Name = cut.AsideDir + name
+		if r.StoredAside, err = n.store.StageLabelled(ctx, r.Aside.Name, o.aside, []byte{}); err != nil {
 			return Result{}, BlameAside(err, r)
 		}
 	}

@@ -105,7 +105,7 @@ type Result struct {
 	BadClocks    []cut.Reading `json:"bad_clocks"`
 	Digests      dedup.Digests `json:"digests,omitempty"`  // of the requests that it read
 	Repeated     *cut.Period   `json:"repeated,omitempty"` // when data counts that a bad clock may hide as a resend; it includes its end
-	Writers      Writers       `json:"writers"`
+	Writers      cut.Writers   `json:"writers"`
 	Skipped      []Skip        `json:"skipped"`
 	Unreadable   int           `json:"unreadable"` // acknowledged profiles that are in no model
 

@@ -97,7 +97,7 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *
 	w.fit = newFit(cfg, snap.State, n.cluster.Size(), func() { w.breathe(ctx) }) // a slot for every node
 	w.puller = &puller{worker: w, writers: map[string]*writer{}, silences: silences{}}
 	w.assembler = assembler{
-		schedule: n.cfg.Schedule, window: snap.State.Next,
+		schedule: n.cfg.Schedule, window: snap.State.Next, replayed: snap.State.Replayed,
 		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
 	if slices.ContainsFunc(snap.Fingerprints, func(f *cut.Fingerprints) bool { return len(f.Files) > 0 }) {
@@ -165,7 +165,7 @@ func (w *worker) observe() observation {
 	w.full.Store(full)
 	var passOver []string
 	for _, f := range snap.State.Aside {
-		if w.noRoom || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
+		if w.noRoom || w.assembler.replaying() || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
 			passOver = append(passOver, f.Name)
 		}
 	}
@@ -285,6 +285,7 @@ func (w *worker) resume(ctx context.Context, file *cut.Aside) {
 		w.unheard = err != nil && time.Since(began) > firstTimeout
 	})
 	if err == nil {
+		w.assembler.resuming = file.Writers
 		// Those of other partitions are counted already, and their fingerprints may be gone.
 		err = w.assembler.resume(data, file.Partitions.Without(file.Partitions.Without(w.tenure.Partitions)))
 	}
@@ -311,10 +312,10 @@ func (w *worker) seal() {
 	s.result.Blind, s.result.Unchecked = s.fingerprints.Failure != nil, s.fingerprints.Unchecked
 	s.result.Writers = a.takeWriters()
 	a.moveTo(&s.result, w.tenure.Share())
-	if w.noRoom {
+	if writers := a.aside.writers; w.noRoom {
 		s.result.Skipped, w.noRoom = append(s.result.Skipped, a.aside.leave()...), false
 	} else if file, arrivals := a.aside.take(); file != nil {
-		s.aside, s.result.Aside = file, &cut.Aside{Partitions: w.tenure.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits}
+		s.aside, s.result.Aside = file, &cut.Aside{Partitions: w.tenure.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits, Writers: writers}
 	}
 	s.bytes, s.scratch = w.fit.fitter.Bytes(), w.fit.scratch
 	w.fit.seal(func(chunks [][]*chunk, load []int) {

@@ -39,10 +39,37 @@ type Marks struct {
 // AnyWriter stands for writers that are not known.
 const AnyWriter = "*"
 
+// Stamps is the first and the last time that a writer put on some of its frames, in Unix milliseconds. A frame has the
+// same time whenever it is read, so two models whose Stamps do not overlap share none. The zero value stands for any time.
+type Stamps [2]int64
+
+// StampsAt returns the Stamps of the ith writer.
+func StampsAt(all []Stamps, i int) Stamps {
+	if i >= len(all) {
+		return Stamps{}
+	}
+	return all[i]
+}
+
+// Join returns the Stamps of the frames of both.
+func (s Stamps) Join(t Stamps) Stamps {
+	if s == (Stamps{}) || t == (Stamps{}) {
+		return Stamps{}
+	}
+	return Stamps{min(s[0], t[0]), max(s[1], t[1])}
+}
+
+// Overlaps reports whether a frame can be in both.
+func (s Stamps) Overlaps(t Stamps) bool {
+	return s == (Stamps{}) || t == (Stamps{}) || s[0] <= t[1] && t[0] <= s[1]
+}
+
 // Origin says whose raw data a model holds, so that the center can tell whether two models may hold the same.
 type Origin struct {
 	// Writers is the runs of edge processes that acknowledged it, in order.
 	Writers []string `json:",omitempty"`
+	// Stamps has those of each writer's data. Entries up to version 3 have none.
+	Stamps []Stamps `json:",omitempty"`
 	// Arrived is the earliest that any of it can have arrived.
 	Arrived time.Time `json:",omitzero"`
 }
@@ -56,6 +83,7 @@ type Window struct {
 	MoreReserve scratch.Content
 	Taken       model.Totals // by the shards
 	Dropped     []string     // see Item
+	Receipt     []byte       // see Orphan
 	Marks
 	Origin
 	// MaySkip allows a gap before the window. The center takes it for an outage, since the chain is whole.
@@ -110,7 +138,7 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 		Start: w.Start.UTC(), Length: length, First: first.UTC(), Prev: prev,
 		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.Reserve != nil, Taken: w.Taken,
 		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks}, Version: format.Version,
-		Origin: Origin{Writers: w.Writers, Arrived: w.Arrived.UTC()},
+		Origin: Origin{Writers: w.Writers, Stamps: w.Stamps, Arrived: w.Arrived.UTC()},
 	}
 	if held := m.Summary().Windows; len(held) > 0 {
 		e.Oldest, e.Newest = held[0].Start.UTC(), held[len(held)-1].Start.UTC()

@@ -33,7 +33,6 @@ func (s *Spool) Run(ctx context.Context) (failure error) {
 	defer tasks.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	tasks.Go(func() { s.tendOrphans(ctx) })
 	tasks.Go(func() { s.followReserves(ctx) })
 	s.kv.Watch(ctx, entryPrefix, func(all bool, changed []coord.Entry) {
 		s.mu.Lock()

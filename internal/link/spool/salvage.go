@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -9,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -31,16 +29,19 @@ func Lineage[T any](list []T, entry func(T) *Entry) []T {
 	return slices.CompactFunc(list, func(v, w T) bool { return entry(v).Start.Equal(entry(w).Start) })
 }
 
-// orphan is a model that has outlived its entry.
-type orphan struct {
+// Orphan is a model that has outlived its entry, as its file's label describes it.
+type Orphan struct {
 	Item
+	// Receipt is the leader's record of what was committed with the model.
+	Receipt []byte `json:",omitempty"`
+
 	file store.Orphan
 }
 
-// readOrphans leaves out the models of other regions, which so stay on their disks.
-func (s *Spool) readOrphans(files []store.Orphan) (list []*orphan) {
+// ReadOrphans returns the models among some files. It leaves out those of other regions, which so stay on their disks.
+func (s *Spool) ReadOrphans(files []store.Orphan) (list []*Orphan) {
 	for _, f := range files {
-		if o := (&orphan{Item{File: f.Name}, f}); format.UnwrapJSON(f.Label, &o.Entry) == nil && regionOf(f.Name) == s.region {
+		if o := (&Orphan{Item: Item{File: f.Name}, file: f}); format.UnwrapJSON(f.Label, o) == nil && regionOf(f.Name) == s.region {
 			list = append(list, o)
 		}
 	}
@@ -49,76 +50,26 @@ func (s *Spool) readOrphans(files []store.Orphan) (list []*orphan) {
 
 // regionOf returns the region in the name of a model's file, before its window and a random part.
 func regionOf(file string) string {
-	parts := strings.Split(strings.TrimPrefix(file, filePrefix), "-")
+	parts := strings.Split(strings.TrimPrefix(file, FilePrefix), "-")
 	return strings.Join(parts[:max(len(parts)-2, 0)], "-")
 }
 
-// Salvage takes over the models of windows before t, unless a chain has begun. It returns the end of the last, from which one can begin.
-func (s *Spool) Salvage(ctx context.Context, t time.Time) (end time.Time, err error) {
+// TakeOver spools models that the region has forgotten. Before a chain has begun, they are shipped first. Later they go behind
+// those that it has sealed, and the center counts them unless it has their data. It must not overlap Stage, or the commit of what that returned.
+func (s *Spool) TakeOver(ctx context.Context, list []*Orphan, conds []coord.Cond) error {
 	h, err := s.head(ctx)
-	if err != nil || h.Hash != "" {
-		return end, err
-	}
-	if err := s.salvage(ctx, h, t); err != nil {
-		return end, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.salvaged, nil
-}
-
-// salvage spools again the models from before the region lost its etcd data. It must
-// run before a new chain begins at start, so that they are shipped first.
-func (s *Spool) salvage(ctx context.Context, h head, start time.Time) error {
-	files, err := s.files.Orphans(ctx, filePrefix)
-	if err != nil {
+	if list = Lineage(list, func(o *Orphan) *Entry { return &o.Entry }); err != nil || len(list) == 0 {
 		return err
 	}
-	list := Lineage(s.readOrphans(files), func(o *orphan) *Entry { return &o.Entry })
 	var pieces [][]coord.Op
 	for _, o := range list {
-		if o.Start.Before(start) {
-			pieces = append(pieces, []coord.Op{o.file.Op(), coord.Put(o.key(), format.WrapJSON(o.Item))})
+		if h.Hash != "" || o.Start.Before(h.Next) {
+			h.Queued++
+			o.Queued = h.Next.Add(time.Duration(h.Queued) - time.Second)
+		} else {
+			h.Next = o.End()
 		}
-	}
-	if ok, err := coord.Split(ctx, s.kv, []coord.Cond{h.unchanged()}, pieces); !ok {
-		return errors.Join(errors.New("the models of an earlier spool were not taken over"), err)
-	}
-	if len(pieces) > 0 {
-		s.mu.Lock()
-		s.salvaged = list[len(pieces)-1].End()
-		s.mu.Unlock()
-		slog.Warn("spooled models again that had lost their entries", "from", list[0].Start, "windows", len(pieces))
-	}
-	return nil
-}
-
-// TakeOverTime is how long after its start a node keeps files that the leader may yet take over.
-const TakeOverTime = 10 * time.Minute
-
-// TakeOver spools the nameless models of windows before t that the region does not remember, behind those that it has sealed.
-// The center counts them unless it has their data. It does nothing before a chain has begun: that is for Salvage.
-// It must not overlap Stage, or the commit of what that returned.
-func (s *Spool) TakeOver(ctx context.Context, t time.Time, conds []coord.Cond) error {
-	h, err := s.head(ctx)
-	if err != nil || h.Hash == "" {
-		return err
-	}
-	files, err := s.files.Orphans(ctx, filePrefix)
-	if err != nil {
-		return err
-	}
-	list := slices.DeleteFunc(s.readOrphans(files), func(o *orphan) bool {
-		return !o.Start.Before(t) || o.First.Equal(h.First) && h.remembers(o.Sealer, o.End())
-	})
-	if list = Lineage(list, func(o *orphan) *Entry { return &o.Entry }); len(list) == 0 {
-		return nil
-	}
-	var pieces [][]coord.Op
-	for _, o := range list {
-		h.Queued++
-		o.Queued = h.Next.Add(time.Duration(h.Queued) - s.window)
-		pieces = append(pieces, []coord.Op{o.file.Op(), coord.Put(o.key(), format.WrapJSON(o.Item))})
+		pieces = append(pieces, []coord.Op{o.file.Op(), coord.Put(o.key(), format.WrapJSON(o.Item)), coord.Delete(lostPrefix + o.File)})
 	}
 	if ok, err := coord.Split(ctx, s.kv, conds, append([][]coord.Op{{h.put()}}, pieces...)); !ok {
 		return errors.Join(errors.New("the models of another history were not taken over"), err)
@@ -134,45 +85,53 @@ func (s *Spool) Sealers(ctx context.Context, end time.Time) (own string, all map
 	return s.sealer, h.Sealers, err
 }
 
-// Remembers returns a test of whether the region has the fingerprints of the window that a run sealed, and that ends at a time.
-func (s *Spool) Remembers(ctx context.Context) (func(sealer string, end time.Time) bool, error) {
+// Inherit returns the write which says that the region has taken over the fingerprints of what some runs sealed. It is committed as those of Stage are.
+func (s *Spool) Inherit(ctx context.Context, sealers map[string]int64) (coord.Op, error) {
 	h, err := s.head(ctx)
-	return h.remembers, err
-}
-
-// Inherit records that the region has taken over the fingerprints of what some runs sealed. It must not overlap Stage either.
-func (s *Spool) Inherit(ctx context.Context, fence coord.Cond, sealers map[string]int64) error {
-	h, err := s.head(ctx)
-	if err != nil {
-		return err
-	}
 	for run, end := range sealers {
 		h.noteSealer(run, time.Unix(end, 0))
 	}
-	if ok, err := s.kv.Txn(ctx, []coord.Cond{fence, h.unchanged()}, h.put()); !ok {
-		return cmp.Or(err, ErrChanged)
-	}
-	return nil
+	return h.put(), err
 }
 
-// tendOrphans deletes this node's copies of models that the present chain has gone past:
-// those were confirmed, or never committed. It keeps those of any other chain, and those from
-// before a restore, which the region may have forgotten. Those that the region does not remember first get TakeOverTime.
-func (s *Spool) tendOrphans(ctx context.Context) {
-	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = time.Minute {
-		files, _ := s.files.OwnOrphans(ctx, filePrefix)
-		if len(files) == 0 {
-			return
-		}
-		h, headErr := s.head(ctx)
-		restored, err := s.kv.Get(ctx, coord.RestoredKey)
-		var since time.Time
-		_ = since.UnmarshalText(restored.Value) // it is mostly absent
-		for _, o := range s.readOrphans(files) {
-			settled := h.remembers(o.Sealer, o.End()) || time.Since(s.started) > TakeOverTime
-			if err == nil && headErr == nil && settled && o.First.Equal(h.First) && o.Start.After(since) && o.Start.Before(h.Next) {
-				s.files.Abandon(o.file)
-			}
-		}
-	}
+// Chain is what the region knows of the windows that it has sealed.
+type Chain struct {
+	head     head
+	restored time.Time
+	lost     []coord.Entry
 }
+
+// Chain reads the present one.
+func (s *Spool) Chain(ctx context.Context) (c Chain, err error) {
+	if c.head, err = s.head(ctx); err != nil {
+		return c, err
+	}
+	if c.lost, err = s.kv.List(ctx, lostPrefix); err != nil {
+		return c, err
+	}
+	restored, err := s.kv.Get(ctx, coord.RestoredKey)
+	_ = c.restored.UnmarshalText(restored.Value) // it is mostly absent
+	return c, err
+}
+
+// Begun reports whether the region has sealed a window.
+func (c *Chain) Begun() bool { return c.head.Hash != "" }
+
+// End returns the end of the last window that has been spooled.
+func (c *Chain) End() time.Time { return c.head.Next }
+
+// Has reports whether an entry's chain began where this one did.
+func (c *Chain) Has(e *Entry) bool { return c.Begun() && e.First.Equal(c.head.First) }
+
+// Remembers reports whether the region has the fingerprints of the window that a run sealed, and that ends at a time.
+func (c *Chain) Remembers(sealer string, end time.Time) bool {
+	return c.head.Sealers[sealer] >= end.Unix()
+}
+
+// Lost reports whether the region had found no copy of a model.
+func (c *Chain) Lost(o *Orphan) bool {
+	return slices.ContainsFunc(c.lost, func(e coord.Entry) bool { return e.Key == lostPrefix+o.File })
+}
+
+// RestoredSince reports whether the region has started from a backup since a time.
+func (c *Chain) RestoredSince(t time.Time) bool { return !c.restored.Before(t) }

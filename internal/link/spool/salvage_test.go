@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"testing"
@@ -33,10 +34,16 @@ func TestOnlyTheRegionsOwnModelsAreSalvaged(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				disk := vfs.NewMem()
 				it := &Item{Entry: Entry{Start: time.Now().UTC(), Length: time.Minute}, Inline: make([]byte, 2*inlineBytes)}
-				if _, err := onEmptyEtcd(t, disk, owner).stage(t.Context(), nil, it); err != nil {
+				if _, err := onEmptyEtcd(t, disk, owner).stage(t.Context(), nil, it, nil); err != nil {
 					t.Fatal(err)
 				}
-				end, err := onEmptyEtcd(t, disk.Clone(), "eu").Salvage(t.Context(), it.End())
+				s := onEmptyEtcd(t, disk.Clone(), "eu")
+				files, err := s.files.Orphans(t.Context(), FilePrefix)
+				if err = cmp.Or(err, s.TakeOver(t.Context(), s.ReadOrphans(files), nil)); err != nil {
+					t.Fatal(err)
+				}
+				chain, err := s.Chain(t.Context())
+				end := chain.End()
 				if err != nil || end.Equal(it.End()) != (owner == "eu") {
 					t.Errorf("eu took over models up to %v: %v", end, err)
 				}

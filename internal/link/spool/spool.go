@@ -25,7 +25,9 @@ import (
 const (
 	headKey     = "spool/head"
 	entryPrefix = "spool/entry/"
-	filePrefix  = "spool/" // in the store
+	lostPrefix  = "spool/lost/"
+	// FilePrefix begins the names of models in the store.
+	FilePrefix = "spool/"
 
 	// An empty model of up to inlineBytes is kept in its entry. Any other is a file, which outlives a loss of etcd's data.
 	inlineBytes = 512
@@ -34,7 +36,7 @@ const (
 	EntryCost = 512
 )
 
-var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 3, Oldest: 1}
+var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 4, Oldest: 1}
 
 // Item is a spooled window.
 type Item struct {
@@ -64,7 +66,7 @@ func (it *Item) Bytes() int64 {
 
 func (it *Item) key() string { return fmt.Sprintf("%s%020d", entryPrefix, it.Place().UnixNano()) }
 
-// head is the end of the chain. It outlives the entries.
+// head is the end of the chain. It outlives the entries. Until a chain begins, Next is the end of the models that were taken over.
 type head struct {
 	First, Next time.Time
 	Hash        string
@@ -80,9 +82,6 @@ type head struct {
 func (h *head) unchanged() coord.Cond { return coord.Unchanged(headKey, h.rev) }
 
 func (h *head) put() coord.Op { return coord.Put(headKey, format.WrapJSON(h)) }
-
-// remembers reports whether the region has the fingerprints of the window that a run sealed, and that ends at a time.
-func (h *head) remembers(sealer string, end time.Time) bool { return h.Sealers[sealer] >= end.Unix() }
 
 // mostSealers is how many runs an entry names.
 const mostSealers = 16
@@ -114,7 +113,6 @@ type Spool struct {
 	bytes     int64
 	keyBytes  int64
 	confirmed time.Time
-	salvaged  time.Time     // see Salvage
 	recent    []int64       // the Bytes of the latest windows with data, spooled or not
 	changed   chan struct{} // closed when items changes
 }
@@ -138,7 +136,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 	}
 	h, err := s.head(ctx)
 	if start := windows[0].Start.UTC(); err == nil && h.Hash == "" {
-		h.First, h.Next, h.Hash, err = start, start, rand.Text(), s.salvage(ctx, h, start)
+		h.First, h.Next, h.Hash = start, start, rand.Text()
 	}
 	if err != nil {
 		return nil, err
@@ -174,7 +172,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.Withheld {
 			reserving.Go(func() (err error) { reserveOps, err = s.stageReserve(ctx, it.Entry, w); return err })
 		}
-		ops, err = s.stage(ctx, ops, it)
+		ops, err = s.stage(ctx, ops, it, w.Receipt)
 		if err = cmp.Or(err, reserving.Wait()); err != nil {
 			return nil, err
 		}
@@ -184,10 +182,11 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 }
 
 // stage appends the operations that spool an item, and moves its model to the store unless that is empty.
-func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item) ([]coord.Op, error) {
+func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item, receipt []byte) ([]coord.Op, error) {
 	if len(it.Inline) > inlineBytes || !it.Oldest.IsZero() {
-		it.File = fmt.Sprintf("%s%s-%d-%s", filePrefix, s.region, it.Start.Unix(), rand.Text())
-		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(it.Entry))
+		it.File = fmt.Sprintf("%s%s-%d-%s", FilePrefix, s.region, it.Start.Unix(), rand.Text())
+		label := Orphan{Item: Item{Entry: it.Entry, KeyBytes: it.KeyBytes}, Receipt: receipt}
+		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(label))
 		if err != nil {
 			return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
 		}
@@ -211,7 +210,13 @@ func (s *Spool) Model(ctx context.Context, it *Item) ([]byte, error) {
 	if it.File == "" {
 		return it.Inline, nil
 	}
-	return s.files.Get(ctx, it.File)
+	data, err := s.files.Get(ctx, it.File)
+	if errors.Is(err, store.ErrLost) { // so that a copy which turns up does not pass for that of a confirmed model
+		if _, err := s.kv.Txn(ctx, nil, coord.Put(lostPrefix+it.File, format.WrapJSON(it.Start))); err != nil {
+			return nil, err
+		}
+	}
+	return data, err
 }
 
 // ErrChanged says that items are out of date. If a model was withdrawn, the center has yet to learn of that.

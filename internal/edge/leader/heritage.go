@@ -1,0 +1,146 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/span"
+)
+
+// heritage is what a region takes over of the commits that it has forgotten, besides their models. Working it out takes no I/O.
+type heritage struct {
+	*remains
+	records [][]coord.Op // each names a window's files
+	whole   []*receipt   // those whose fingerprints are all there
+	state   cut.State
+	aside   []coord.Op // go with state
+}
+
+// inherit works out the heritage of some receipts, which are in order.
+func (m *remains) inherit(receipts []*receipt) *heritage {
+	h := &heritage{remains: m, state: *m.snap.State}
+	named := map[string]bool{}
+	for _, f := range m.snap.Fingerprints {
+		named[f.Receipt] = true
+	}
+	absent := func(f cut.FingerprintFile) bool { return m.files[f.Name].Name == "" }
+	var other unlisted
+	var records []cut.Fingerprints
+	sealers := map[string]int64{}
+	for _, r := range receipts {
+		other.join(r.Other)
+		joinSealers(sealers, r.Sealers)
+		if slices.ContainsFunc(r.Previous, func(name string) bool { return m.receipts[name] == nil && !named[name] }) {
+			other.join(r.Earlier)
+		}
+		switch {
+		case named[r.Record.Receipt]:
+			h.whole = append(h.whole, r)
+		case slices.ContainsFunc(r.Record.Files, absent):
+			other.join(unlistedOf(m.schedule, &r.Record))
+		default:
+			h.whole, records = append(h.whole, r), append(records, r.Record)
+		}
+	}
+	if len(h.whole) == 0 {
+		return h
+	}
+	st, latest := &h.state, receipts[len(receipts)-1]
+	if other.Reach > st.Forgotten {
+		st.ForgottenFrom = cmp.Or(st.ForgottenGood().From, other.Reach-int64(cut.LongestMemory+span.MaxLate))
+		st.Forgotten = other.Reach
+	}
+	joinSealers(sealers, st.Inherited.Sealers)
+	st.Inherited = cut.Inherited{Since: max(st.Inherited.Since, other.Sealed), Sealers: sealers}
+	h.file(records, latest.Record.Window)
+	h.fileDigests(latest.Record.Window)
+	for _, f := range latest.Aside {
+		if o, there := m.files[f.Name]; there {
+			st.Aside, h.aside = append(slices.Clip(st.Aside), f), append(h.aside, o.Op())
+		}
+	}
+	return h
+}
+
+func joinSealers(all, more map[string]int64) {
+	for run, end := range more {
+		all[run] = max(all[run], end)
+	}
+}
+
+// file gives records of fingerprints places where no other can be. Those within the duplicate horizon of the latest window
+// go just before the next window's, and begin their horizon anew. The others go before all of the region's own, and stay old.
+func (h *heritage) file(records []cut.Fingerprints, latest int64) {
+	put := func(f cut.Fingerprints, window int64, accepting time.Duration) {
+		f.Original, f.ReceiptBytes = f.Window, h.files[f.Receipt].Size
+		f.Window, f.Accepting, f.Reach = window, accepting, f.Reach+time.Duration(max(window-f.Window, 0))
+		ops := []coord.Op{f.Put()}
+		for _, file := range f.Files {
+			ops = append(ops, h.files[file.Name].Op())
+		}
+		h.records = append(h.records, ops)
+	}
+	last := place{h.state.Next - int64(h.schedule.Window), h.snap.Cuts[0].Accepting}
+	first := h.pastHorizon()
+	if own := h.snap.Fingerprints; len(own) > 0 {
+		last = place{max(last.window, own[len(own)-1].Window), max(last.accepting, own[len(own)-1].Accepting)}
+		first = h.before(first, place{own[0].Window, own[0].Accepting})
+	}
+	age := func(f cut.Fingerprints) time.Duration { return time.Duration(latest - f.Window) }
+	for _, f := range records {
+		if age(f) <= cut.KeepFingerprints {
+			last.window++
+			put(f, last.window, last.accepting)
+		}
+	}
+	for _, f := range slices.Backward(records) {
+		if age(f) > cut.KeepFingerprints {
+			first = h.before(first, place{f.Window, h.snap.Cuts[0].Accepting - age(f)})
+			put(f, first.window, first.accepting)
+		}
+	}
+}
+
+// fileDigests puts them before all of the region's own, where intake looks in them. It leaves out those of the
+// latest window, which has read some requests that only the next would have counted.
+func (h *heritage) fileDigests(latest int64) {
+	var records []*cut.Digests
+	for _, o := range h.files {
+		if d := digestsOf(o); d != nil && d.Window < latest {
+			records = append(records, d)
+		}
+	}
+	slices.SortFunc(records, func(a, b *cut.Digests) int { return cmp.Compare(b.Window, a.Window) })
+	first := h.pastHorizon()
+	if own := h.snap.Digests; len(own) > 0 {
+		first = h.before(first, place{own[0].Window, own[0].Accepting})
+	}
+	for _, d := range records {
+		first = h.before(first, place{d.Window, h.snap.Cuts[0].Accepting - time.Duration(latest-d.Window)})
+		d.Window, d.Accepting = first.window, first.accepting
+		h.records = append(h.records, []coord.Op{d.Put(), h.files[d.File.Name].Op()})
+	}
+}
+
+// place is where a record is filed. Records are in order by both.
+type place struct {
+	window    int64
+	accepting time.Duration
+}
+
+// pastHorizon returns the last place for an old record in a region that has none.
+func (h *heritage) pastHorizon() place {
+	return place{h.state.Next - int64(h.schedule.Window), h.snap.Cuts[0].Accepting - cut.KeepFingerprints}
+}
+
+// before returns a place just before two others. It is never a window's start, since those are for the region's own records.
+func (h *heritage) before(a, b place) place {
+	p := place{min(a.window, b.window) - 1, min(a.accepting, b.accepting) - 1}
+	if h.schedule.Of(p.window) == p.window {
+		p.window--
+	}
+	return p
+}
