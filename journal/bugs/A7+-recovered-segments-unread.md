@@ -1,11 +1,11 @@
 # A7+: some recovered segments are never read
 
-**Status:** open. It is what the fix of [A7](A7-intact-segments-unread.md) left. It was also reported as M6.
+**Status:** open. It is what the fix of [A7](A7-intact-segments-unread.md) left. [M6](M6-old-fingerprints-after-lost-etcd.md), which was part of it, is fixed.
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** A recovered segment that is older than the fingerprints, or whose first frame is unreadable, goes to `segments.kept`. Its windows are marked. A resend of older spans also counts twice after a loss of etcd's data, which is what the test shows.
+**How it shows.** A recovered segment that is older than the fingerprints, or whose first frame is unreadable, goes to `segments.kept`. Its windows are marked.
 
-**Likely cause.** Recovery takes over only 16 minutes of fingerprints and no digests, though older ones survive. It dates a copy by its first frame alone.
+**Likely cause.** The region may have told the center that it remembers all earlier models, so the center would not notice a replay. Recovery dates a copy by its first frame alone.
 
-**Tests.** `TestAnOldResendCountsOnceAfterALossOfEtcdsData` in `test/sim`.
+**Tests.** `TestASegmentThatIsOlderThanTheFingerprintsCounts` in `test/sim`.

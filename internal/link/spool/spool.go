@@ -47,7 +47,7 @@ type Item struct {
 	KeyBytes int64 `json:",omitempty"`
 	// Dropped is the keys that intake is known to have dropped from everything in the model.
 	Dropped []string `json:",omitempty"`
-	// Queued is set for a model that was taken over from another history. It is a moment just after the last window that was sealed then.
+	// Queued is set for a model that was taken over from another history. It is a moment in the last window that was sealed then.
 	Queued time.Time `json:",omitzero"`
 	rev    int64     // of its entry, as Run saw it
 }
