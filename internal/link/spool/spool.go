@@ -75,11 +75,7 @@ type head struct {
 	RestoredAt, RestoredFrom time.Time        `json:",omitzero"`
 	Sealers                  map[string]int64 `json:",omitempty"` // see Entry.Earlier
 	Queued                   int64            `json:",omitempty"` // how many items have had that field
-
-	rev int64
 }
-
-func (h *head) unchanged() coord.Cond { return coord.Unchanged(headKey, h.rev) }
 
 func (h *head) put() coord.Op { return coord.Put(headKey, format.WrapJSON(h)) }
 
@@ -198,7 +194,7 @@ func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item, receipt []b
 // head reads the end of the chain. Its Hash is empty if there is none.
 func (s *Spool) head(ctx context.Context) (h head, err error) {
 	e, err := s.kv.Get(ctx, headKey)
-	if h.rev = e.Rev; err != nil || e.Rev == 0 {
+	if err != nil || e.Rev == 0 {
 		return h, err
 	}
 	err = format.UnwrapJSON(e.Value, &h)

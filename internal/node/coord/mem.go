@@ -88,10 +88,10 @@ func (m *Mem) Heal(name string) { m.change(func() { delete(m.cut, name) }) }
 // Otherwise every call fails, Join waits, and no lease runs out.
 func (m *Mem) NeedQuorum(voters ...string) { m.change(func() { m.quorum = voters }) }
 
-// change runs fn under the lock, and wakes the calls that wait for a connection.
 // Preload writes records with no member, as a restore from a backup does.
 func (m *Mem) Preload(ops ...Op) { m.change(func() { m.apply(ops) }) }
 
+// change runs fn under the lock, and wakes the calls that wait for a connection.
 func (m *Mem) change(fn func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
