@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tracefold/internal/link"
 )
@@ -75,6 +76,93 @@ func TestKeysThatARegionAlwaysDroppedCostItsHistoryNothing(t *testing.T) {
 		s.send(7, "shop GET server 9ms http.route=/u/{name}")
 		s.deliver("r1")
 		s.drop("r1", "url.path") // the first heartbeat that names any, as after an upgrade
+		time.Sleep(time.Minute)  // the keeper looks into the model
 		s.rows("operations?by=http.route", "GET /u/{name}: 0/7 9-9ms")
+	})
+}
+
+func TestAKeyThatIsFirstDroppedAtAnUpgradeIsHidden(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(7, "shop GET server 9ms url.path=/u/secret")
+		s.deliver("r1")
+		s.send(3, "shop GET server 9ms http.route=/u/{name}")
+		s.deliver("r1")
+		s.drop("r1", "url.path")
+		s.rows("operations?by=http.route", "GET unknown: 0/10 9-9ms")
+		time.Sleep(time.Minute) // the keeper looks into the models
+		s.rows("operations?by=http.route", "GET /u/{name}: 0/3 9-9ms", "GET unknown: 0/7 9-9ms")
+	})
+}
+
+func TestADroppedKeyOfEarlySpansStaysHiddenInARollUp(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.drop("r1")
+		second := s.window.Add(10 * time.Minute)
+		s.window = second
+		s.send(7, "shop GET server 9ms url.path=/u/secret")
+		s.window = second.Add(-5 * time.Minute)
+		s.deliver("r1")
+		s.drop("r1", "url.path")
+		for range 18 {
+			s.send(1, "other GET server 9ms")
+			s.deliver("r1")
+		}
+		time.Sleep(30 * time.Minute)
+		s.rows(fmt.Sprintf("operations?service=shop&by=http.route&from=%d&to=%d", second.Unix(), second.Unix()+600), "GET unknown: 0/7 9-9ms")
+	})
+}
+
+func TestADroppedKeyLeavesBothEndsOfCallsBetweenRegions(t *testing.T) {
+	withSite(t, func(s *site) {
+		const hidden, kept = " service.namespace=secret-1 deployment.environment=secret-2", " @r2 service.namespace=kept"
+		deliver := func() {
+			s.deliver("r1", "r2")
+			time.Sleep(time.Minute)
+		}
+		edges := func() string {
+			return s.get("/tracefold/v1/edges?by=client.service.namespace,client.deployment.environment.name,server.service.namespace,server.deployment.environment.name", http.StatusOK, nil)
+		}
+		s.drop("r1")
+		s.send(5, "front call client 9ms"+hidden, "back serve server 5ms"+kept)
+		s.send(3, "back call client 9ms peer.service=front"+kept, "front serve server 5ms"+hidden)
+		deliver()
+		deliver()
+		if !strings.Contains(edges(), "secret-") {
+			t.Fatal("the values do not show before the drop")
+		}
+		s.drop("r1", "service.namespace", "deployment.environment")
+		deliver()
+		s.send(2, "back call client 9ms failed peer.service=front"+kept) // the center remembers where front ran
+		s.send(1, "local call client 9ms failed peer.service=front")
+		deliver()
+		deliver()
+		if body := edges(); strings.Contains(body, "secret-") || !strings.Contains(body, "kept") {
+			t.Errorf("the graph is %s", body)
+		}
+		var answer struct{ Edges []struct{ Calls int } }
+		s.get("/tracefold/v1/edges", http.StatusOK, &answer)
+		calls := 0
+		for _, e := range answer.Edges {
+			calls += e.Calls
+		}
+		if calls != 11 {
+			t.Errorf("%d of 11 calls count", calls)
+		}
+	})
+}
+
+func TestCredentialsThatAnEarlierReleaseStoredAreNotRegenerated(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(20, "shop /a?token=secret-5 server 9ms password=secret-1 dsn=pg://a:secret-2@db/x order=kept")
+		s.send(10, "shop /a?token=secret-6 server 9ms tenant.id=/b?sig=secret-7 password=secret-3 dsn=pg://a:secret-4@db/x order=kept")
+		s.deliver("r1")
+		export := s.get("/tracefold/v1/export", http.StatusOK, nil)
+		if strings.Contains(export, "secret-") || strings.Count(export, "pg://REDACTED:REDACTED@db/x") != 30 || strings.Count(export, `"kept"`) != 30 {
+			t.Errorf("the export is %.900s", export)
+		}
+		s.rows("operations", "/a?token=REDACTED: 0/30 9-9ms")
+		if found := s.get("/api/traces?service=shop&operation=/a?token%3DREDACTED&limit=100&tag=password:REDACTED", http.StatusOK, nil); strings.Count(found, `"kept"`) != 30 {
+			t.Errorf("a search finds %d of 30 spans", strings.Count(found, `"kept"`))
+		}
 	})
 }

@@ -166,8 +166,8 @@ func (s *session) packAll(out chan<- *batch) {
 
 // withoutDroppedKeys is model.Without, for the keys that intake may have let in.
 // A model that cannot be decoded goes as it is, so that the center refuses it and it is made again.
-func (s *session) withoutDroppedKeys(it *spool.Item, file []byte) (without []byte) {
-	keys := slices.DeleteFunc(slices.Clone(s.cfg.DropKeys), func(key string) bool { return slices.Contains(it.Dropped, key) })
+func withoutDroppedKeys(it *spool.Item, file []byte, dropped []string) (without []byte) {
+	keys := slices.DeleteFunc(slices.Clone(dropped), func(key string) bool { return slices.Contains(it.Dropped, key) })
 	if len(keys) > 0 {
 		background.Do(func() {
 			if err := model.Guard(func() (err error) { without, err = model.Without(file, keys); return err }); err != nil {
@@ -211,7 +211,8 @@ func (s *session) pack() (*batch, error) {
 			break
 		}
 		h := heading{Entry: it.Entry}
-		if without := s.withoutDroppedKeys(it, file); without != nil {
+		h.Lacks = RegionDrops(s.cluster, slices.Concat(s.cfg.DropKeys, it.Dropped))
+		if without := withoutDroppedKeys(it, file, h.Lacks); without != nil {
 			file, h.Sent, h.ModelBytes = without, spool.Hash(without), int64(len(without))
 		}
 		if room < 0 && !q.whole {

@@ -103,7 +103,7 @@ func (s *Shipper) status() Status {
 		Shipper: s.cluster.Self().Name, Size: s.cluster.Size(),
 		BitsPerSecond: s.cfg.BitsPerSecond, UsedBitsPerSecond: s.pacer.bitsPerSecond(), Nodes: Nodes(s.cluster),
 	}
-	st.DropKeys = append([]string{}, s.cfg.DropKeys...)
+	st.DropKeys = RegionDrops(s.cluster, s.cfg.DropKeys)
 	st.Size = max(st.Size, len(st.Nodes))
 	st.SpoolBytes, st.SpoolWindows = s.spool.Usage()
 	if s.cfg.SpoolLimit != nil {

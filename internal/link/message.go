@@ -23,7 +23,7 @@ type Status struct {
 	BitsPerSecond     int64 `json:"link_bits_per_second"`
 	UsedBitsPerSecond int64 `json:"link_used_bits_per_second"`
 
-	// DropKeys is Config.DropKeys. It is nil only from a release that did not send it.
+	// DropKeys is RegionDrops. It is nil only from a release that did not send it.
 	DropKeys []string `json:"drop_keys,omitzero"`
 
 	Size   int             `json:"size"` // how many nodes the region is meant to have

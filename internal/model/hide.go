@@ -8,6 +8,7 @@ import (
 	"tracefold/internal/model/text"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/redact"
 )
 
 // hidden is what a Model leaves out as it decodes its parts.
@@ -15,12 +16,14 @@ type hidden struct {
 	dropped span.Dropped
 	keys    []string
 	start   time.Time
+	asked   bool // Hide was called
 }
 
-// Hide makes a model that was sealed for the window at start read as if it lacked some keys. Call it before any other method.
+// Hide makes a model that was sealed for the window at start read as if it lacked some keys, and any credentials that an earlier release let in.
+// Call it before any other method.
 // Without does that to a whole file. This works on each service as it is read, so a query pays only for what it asks about.
 func (m *Model) Hide(dropped span.Dropped, start time.Time) {
-	m.hidden = hidden{dropped, dropped.Keys(), start}
+	m.hidden = hidden{dropped, dropped.Keys(), start, true}
 }
 
 // hideRows takes the dimensions that may come from a dropped key out of the service's rows.
@@ -46,17 +49,37 @@ func (s *Service) hideRows(rows []*span.Row) error {
 	return err
 }
 
+// blankRows takes out of a service's rows the credentials that an earlier release let in. Rows and operations keep their hashes.
+func blankRows(rows []*span.Row) {
+	var stored, shown *span.Op
+	for _, row := range rows {
+		if row.Op != stored {
+			stored, shown = row.Op, row.Op
+			if name := redact.Name.Redact(stored.Name); name != stored.Name {
+				shown = stored.Renamed(name)
+			}
+		}
+		row.Op = shown
+		for i, p := range row.Dimensions {
+			if value := redact.Stored(p.Key, p.Value); value != p.Value {
+				row.Dimensions[i] = span.NewPair(p.Key, p.Type, value)
+				row.Dimensions[i].Added = p.Added
+			}
+		}
+	}
+}
+
 // hideWords is hideValues for a model of version 2, whose blocks only number their words.
 func (m *Model) hideWords(words *values.Words) *values.Words {
-	if !m.old || len(m.hidden.keys) == 0 {
+	if !m.old || !m.hidden.asked {
 		return words
 	}
 	return values.NewWords(words.Without(m.hidden.keys))
 }
 
-// hideValues uses up a table, and returns it with placeholders for the dropped keys. words are those of its shelf.
-func (m *Model) hideValues(t *values.Table, words *values.Words) (*values.Table, error) {
-	if len(m.hidden.keys) == 0 || !words.Has(m.hidden.keys) {
+// hideValues uses up a table, and returns it with placeholders for the dropped keys.
+func (m *Model) hideValues(t *values.Table) (*values.Table, error) {
+	if !m.hidden.asked || !t.MustHide(m.hidden.keys) {
 		return t, nil
 	}
 	again := values.Encode([]*values.Counted{t.Without(m.hidden.keys, nil)})
@@ -65,6 +88,31 @@ func (m *Model) hideValues(t *values.Table, words *values.Words) (*values.Table,
 		return nil, err
 	}
 	return values.Decode(again.Blocks[0], m.HasTimelines(), values.NewWords(list), nil)
+}
+
+// SharesADimension reports whether a key may give a value to a dimension, or to a profile's version, that other keys give values too.
+func SharesADimension(key string) bool { return span.IsSource(key) || stacks.GivesVersion(key) }
+
+// MayHave reports whether any of the model's dimensions or versions may come from a key.
+func (m *Model) MayHave(key string) (has bool, err error) {
+	if stacks.GivesVersion(key) {
+		if err = m.ProfileTotals("", func(_ string, _ time.Time, s *stacks.Series) { has = has || s.Version != "" }); has || err != nil {
+			return true, err
+		}
+	}
+	var shelf *openShelf
+	for service, err := range m.services("") {
+		if err != nil || service.gaveUp(values.GaveUpAll, values.GaveUpCounts) {
+			return true, err
+		}
+		if service.shelf != shelf {
+			if words, err := service.words(); err != nil || words.Has([]string{key}) {
+				return true, err
+			}
+			shelf = service.shelf
+		}
+	}
+	return false, nil
 }
 
 // SeriesWithout returns a profile's series without its version, if that may come from a dropped label. at is when it was stored.

@@ -143,6 +143,7 @@ func (s *Service) Rows() ([]*span.Row, error) {
 		s.model.held.Add(128*int64(s.stored.Ops) + 96*int64(len(rows)))
 		if err == nil {
 			err = s.hideRows(rows)
+			blankRows(rows)
 		}
 		return rows, err
 	})

@@ -112,7 +112,7 @@ func (s *Service) decodeValues() (values.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.hideValues(table, words)
+	return m.hideValues(table)
 }
 
 // Values returns a service's attributes and its rows. Both are nil if the model has nothing of the service.

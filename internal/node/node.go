@@ -171,6 +171,7 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 		Seed: voters(cfg), RaftAddr: cfg.RaftAddr(), Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
 	if cfg.Role == pki.Edge { // the center keeps its nameless files by itself, and takes each region's window from its models
 		group.Keep = []string{"segments", "store"}
+		group.DropKeys = cfg.DropKeys
 		group.Settings = fmt.Sprintf("window %s and grace %s", cfg.Window, cfg.Grace)
 	}
 	e.Cluster, err = coord.Start(member, group)

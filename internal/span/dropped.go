@@ -6,9 +6,8 @@ import (
 	"time"
 )
 
-// Dropped is the keys that a region drops, each with the start of the first window that the center got without it.
-// That is the zero time for a key that the region has dropped for as long as the center has known its keys.
-// Data that the center stored earlier may have such a key, and every answer must leave it out.
+// Dropped is the keys that a region drops, each with the first window from which on no stored model has it.
+// That is the zero time if none ever had it. Earlier windows may have the key, and every answer must leave it out.
 type Dropped map[string]time.Time
 
 // Keys returns the keys in order.

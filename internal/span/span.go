@@ -6,6 +6,7 @@
 package span
 
 import (
+	"cmp"
 	"encoding/hex"
 	"iter"
 	"time"
@@ -88,6 +89,8 @@ type Op struct {
 	Service     string
 	Name        string
 	Kind        Kind
+
+	storedName string // see Renamed
 }
 
 // NewOp returns the operation with its hashes set.
@@ -104,7 +107,16 @@ func NewOp(service, name string, kind Kind) *Op {
 }
 
 // OldHash is the Hash by which the claims in a model of version 2 know the operation.
-func (op *Op) OldHash() uint64 { return xxh3.HashStringSeed(op.Name, op.ServiceHash+uint64(op.Kind)) }
+func (op *Op) OldHash() uint64 {
+	return xxh3.HashStringSeed(cmp.Or(op.storedName, op.Name), op.ServiceHash+uint64(op.Kind))
+}
+
+// Renamed returns a stored operation under the name that it is shown with. It keeps its hashes, by which its model knows it.
+func (op *Op) Renamed(name string) *Op {
+	shown := *op
+	shown.Name, shown.storedName = name, op.Name
+	return &shown
+}
 
 // Calls reports whether spans of this kind call something outside their process.
 func (k Kind) Calls() bool { return k == KindClient || k == KindProducer }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -178,7 +179,7 @@ func (m *machine) start() {
 	m.w.must(err)
 	env.Peer = peer.New(env.Network, creds)
 	m.w.must(env.Peer.Start(ctx, m.cfg.Peer))
-	self := coord.Member{Name: m.cfg.Name, ID: fmt.Sprint(m.cfg.Name, "#", m.disks), Addr: m.cfg.Peer}
+	self := coord.Member{Name: m.cfg.Name, ID: fmt.Sprint(m.cfg.Name, "#", m.disks), Addr: m.cfg.Peer, DropKeys: strings.Join(m.cfg.DropKeys, "\n")}
 	for _, v := range m.cfg.Voters {
 		self.Voter = self.Voter || v.Name == self.Name
 	}

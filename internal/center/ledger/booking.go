@@ -27,6 +27,7 @@ type booking struct {
 func (b *booking) add(a *arrival) {
 	b.notes = map[string]notes{}
 	b.book(a)
+	b.noteLacks(a)
 	for name, ns := range b.notes {
 		b.put(kindNotes, name, ns)
 	}

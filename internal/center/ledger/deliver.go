@@ -87,6 +87,9 @@ type arrival struct {
 func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
 	next := r.Next
 	for _, p := range parcels {
+		if p.Lacks == nil { // c298602d ships no key that its heartbeat names
+			p.Lacks = r.heardKeys()
+		}
 		a := &arrival{Parcel: p, conflict: p.Start.Before(next), confirmed: parcels[0].Start}
 		if a.conflict && r.settled(p) {
 			deliveries.WithLabelValues(r.Name, "repeat").Inc()

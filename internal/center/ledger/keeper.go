@@ -24,7 +24,7 @@ func (l *Ledger) keep(ctx context.Context, fence coord.Cond) {
 	defer jobs.Wait()
 	// A step reports whether there may be more to do at once.
 	steps := map[string]func(context.Context, coord.Cond) (more bool, err error){
-		"roll up sums": l.rollUp(false), "roll up profiles": l.rollUp(true),
+		"roll up sums": l.rollUp(false), "roll up profiles": l.rollUp(true), "look for dropped keys": l.searchUnlisted,
 		"expire windows": l.expire, "deal with lost files": l.findLosses, "join cut calls": l.join,
 	}
 	for name, step := range steps {

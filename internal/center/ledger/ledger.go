@@ -129,7 +129,7 @@ func (l *Ledger) Cached() *View { return l.view.Load() }
 
 // Heard records a heartbeat, and returns the hash of the region's last entry.
 func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (string, error) {
-	dropped, err := l.nowDropped(ctx, region, status.DropKeys)
+	dropped, err := l.formerDropped(ctx, region)
 	if err != nil {
 		return "", err
 	}

@@ -38,6 +38,7 @@ const (
 	kindJoined   = "joined"
 	kindAsked    = "asked"
 	kindTaken    = "taken"
+	kindHiding   = "hiding"
 	kindNotes    = "notes"
 )
 
@@ -71,6 +72,8 @@ type Head struct {
 	Restored time.Time `json:",omitzero"`
 	// Relearning is how much longer the region must accept data, before no resend can be of a time before the last of those.
 	Relearning time.Duration `json:",omitempty"`
+	// Lacking says which windows may show dropped keys. It is nil before version 5.
+	Lacking *lacking `json:",omitempty"`
 
 	// Unread is that of the last entry. It is nil if that was of version 1.
 	Unread   *time.Time      `json:",omitempty"`
@@ -90,7 +93,7 @@ type Pulse struct {
 	At     time.Time   `json:"at"`
 	Center string      `json:"center"`
 	Status link.Status `json:"status"`
-	// Dropped is nil if a release wrote this whose regions did not name the keys that they drop.
+	// Dropped is Region.Dropped in an answer. As it is stored, see formerDropped.
 	Dropped span.Dropped `json:"dropped,omitzero"`
 	// Sightings is those that the center node had of the region.
 	Sightings []Sighting `json:"sightings,omitempty"`

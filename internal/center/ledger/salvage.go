@@ -112,7 +112,7 @@ func (l *Ledger) salvage(ctx context.Context, region string, next *spool.Entry) 
 	windows := remainsOf(r, orphans, next)
 	if len(windows) > 0 {
 		slog.Warn("applying windows again from stored files that had lost their records", "region", region, "windows", len(windows))
-		if err := l.resumeAsking(ctx, region, windows); err != nil {
+		if err := errors.Join(l.resumeAsking(ctx, region, windows), l.resumeHiding(ctx, r, windows[len(windows)-1].Entry.Lacks)); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tracefold/internal/node/coord"
+	"tracefold/internal/span"
 )
 
 // View is the whole ledger at one moment. Nothing in it ever changes.
@@ -47,6 +48,8 @@ type Region struct {
 	asked               asked
 	taken               map[string]uint32 // by region: the last answer whose anchors have been joined
 	notes               map[string]notes
+	hiding              hiding
+	dropped             span.Dropped
 	headRev, horizonRev int64
 	now                 func() time.Time
 }
@@ -102,6 +105,7 @@ func (v *View) with(changes []coord.Entry, cfg Config) *View {
 	}
 	for _, d := range drafts {
 		d.finish()
+		d.dropped = d.findDropped()
 	}
 	next.shareRestores()
 	return next
@@ -133,6 +137,9 @@ func (d *draft) update(kind, name string, e coord.Entry) error {
 	case kindTaken:
 		d.taken = nil
 		return format.UnwrapJSON(e.Value, &d.taken)
+	case kindHiding:
+		d.hiding = hiding{}
+		return format.UnwrapJSON(e.Value, &d.hiding)
 	case kindPulse:
 		d.Pulse = new(Pulse)
 		return format.UnwrapJSON(e.Value, d.Pulse)

@@ -41,7 +41,7 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 	if err != nil {
 		return err
 	}
-	chosen, dropped := s.choose(x), s.dropped(s.region)
+	chosen, dropped := s.choose(x), s.drops(s.region)
 	mayShowDropped, rowsOf := x.MayShow(s.table, dropped), s.oneByOne
 	if len(chosen) > fewServices {
 		if rowsOf, err = s.together(ctx, p.Sums, x); err != nil {
@@ -49,7 +49,7 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 		}
 	}
 	for _, i := range chosen {
-		rows, err := rowsOf(ctx, p.Sums, x.Offset(s.table, i), x.Offset(s.table, i+1))
+		rows, err := rowsOf(ctx, p.Sums, x, x.Offset(s.table, i), x.Offset(s.table, i+1))
 		shown := []sums.Block{{Service: x.Service(i), Rows: rows}}
 		if err == nil && mayShowDropped {
 			shown, err = x.Without(s.table, shown[0], dropped)
@@ -102,15 +102,15 @@ func (s *scanner) takes(service string) bool {
 }
 
 // rowsFunc returns the rows of the block at [from, to) of a file.
-type rowsFunc = func(ctx context.Context, f ledger.File, from, to int64) ([]byte, error)
+type rowsFunc = func(ctx context.Context, f ledger.File, x *sums.Index, from, to int64) ([]byte, error)
 
-func (s *scanner) oneByOne(ctx context.Context, f ledger.File, from, to int64) ([]byte, error) {
+func (s *scanner) oneByOne(ctx context.Context, f ledger.File, x *sums.Index, from, to int64) ([]byte, error) {
 	return cached(ctx, s.sums, part{f.Name, from, to - from}, func() ([]byte, int64, error) {
 		block, err := s.read(ctx, s.region, f, from, to-from)
 		if err != nil {
 			return nil, 0, err
 		}
-		rows, err := sums.Unpack(slices.Clone(block)) // the store's buffer may be far larger
+		rows, err := x.Unpack(s.table, slices.Clone(block)) // the store's buffer may be far larger
 		return rows, int64(cap(rows)), err
 	})
 }
@@ -120,7 +120,7 @@ func (s *scanner) oneByOne(ctx context.Context, f ledger.File, from, to int64) (
 func (s *scanner) together(ctx context.Context, f ledger.File, x *sums.Index) (rowsFunc, error) {
 	start := x.Offset(s.table, 0)
 	table, err := s.read(ctx, s.region, f, start, x.Offset(s.table, x.Len())-start)
-	return func(_ context.Context, _ ledger.File, from, to int64) ([]byte, error) {
-		return sums.Unpack(table[from-start : to-start])
+	return func(_ context.Context, _ ledger.File, _ *sums.Index, from, to int64) ([]byte, error) {
+		return x.Unpack(s.table, table[from-start:to-start])
 	}, err
 }

@@ -49,7 +49,7 @@ func (e *Engine) Regions(ctx context.Context) ([]Region, error) {
 		regions := make([]Region, len(s.scopes))
 		for i, r := range s.scopes {
 			regions[i] = Region{
-				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: r.Pulse, Lengths: r.Lengths,
+				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: heartbeatOf(r.Region), Lengths: r.Lengths,
 				SumsFrom: r.Horizon.Sums, ModelsFrom: clock.Later(r.Horizon.Models, r.Horizon.Sums),
 			}
 			for _, c := range r.Conflicts {

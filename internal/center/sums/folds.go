@@ -66,7 +66,7 @@ func (s Source) rows(x *Index, t Table, service string) ([]byte, error) {
 	if !ok {
 		return nil, nil
 	}
-	return Unpack(s.Data[x.Offset(t, i):x.Offset(t, i+1)])
+	return x.Unpack(t, s.Data[x.Offset(t, i):x.Offset(t, i+1)])
 }
 
 // shortfall is what the sources of a roll-up may have folded away of one service. A roll-up cannot

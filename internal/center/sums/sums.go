@@ -17,7 +17,7 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 6, Oldest: 3}
+var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 7, Oldest: 3}
 
 // Table is one kind of row. Every table is indexed by service.
 type Table int
@@ -263,13 +263,14 @@ type Index struct {
 	// Dimensions is the keys in the table Rows that are not DefaultDimensions.
 	Dimensions []string
 
-	old      bool      // of version 3, which has no dimensions
-	earlier  bool      // of version 3 or 4
-	stored   Table     // the first table that its version lacks
-	base     time.Time // rows' windows are relative to it
-	names    string    // the services, sorted and joined
-	nameEnds []uint32
-	offsets  []uint32 // of the blocks, by table and then service, and of the file's end
+	old       bool      // of version 3, which has no dimensions
+	earlier   bool      // of version 3 or 4
+	unblanked bool      // of a version before 7
+	stored    Table     // the first table that its version lacks
+	base      time.Time // rows' windows are relative to it
+	names     string    // the services, sorted and joined
+	nameEnds  []uint32
+	offsets   []uint32 // of the blocks, by table and then service, and of the file's end
 }
 
 // ReadIndex decodes the index that a file starts with.
@@ -280,7 +281,8 @@ func ReadIndex(b []byte) (*Index, error) {
 	}
 	in := codec.NewReader(body)
 	x := &Index{base: time.UnixMilli(in.Varint()).UTC(), old: codec.VersionOf(b) == 3, earlier: codec.VersionOf(b) < 5}
-	x.stored = [...]Table{3: Rows, 4: Deployments, 5: Timeline, 6: tables}[codec.VersionOf(b)]
+	x.stored = [...]Table{3: Rows, 4: Deployments, 5: Timeline, 6: tables, 7: tables}[codec.VersionOf(b)]
+	x.unblanked = codec.VersionOf(b) < 7
 	if !x.old {
 		for range in.Count() {
 			x.Dimensions = append(x.Dimensions, string(in.Bytes()))

@@ -205,12 +205,13 @@ func (c *courier) collect(ctx context.Context) collected {
 	return got
 }
 
-// withoutDropped removes the dropped keys from pieces that may have waited, on a neighbour, since before a key was added.
-func (c *courier) withoutDropped(pieces []exact.Piece) []exact.Piece {
-	if len(c.cfg.Ring.DropKeys) == 0 {
+// withoutDropped removes the region's dropped keys from pieces that are older than a key, or are from an edge that keeps it.
+func (n *Node) withoutDropped(pieces []exact.Piece) []exact.Piece {
+	keys := link.RegionDrops(n.cluster, n.cfg.Ring.DropKeys)
+	if len(keys) == 0 {
 		return pieces
 	}
-	parser := record.NewParser(c.cfg.Ring.DropKeys)
+	parser := record.NewParser(keys)
 	pieces = slices.Clone(pieces)
 	for i := range pieces {
 		pieces[i] = pieces[i].Cleaned(parser)

@@ -143,7 +143,7 @@ func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul
 			l.Why = fmt.Sprintf("node %s %s (until %s)", r.member.Name, l.Why, exact.Clock(l.To))
 			h.lapses = append(h.lapses, l)
 		}
-		for _, p := range r.pieces {
+		for _, p := range n.withoutDropped(r.pieces) {
 			if taken[p.Trace] += len(p.OTLP); taken[p.Trace] > s.TraceBytes {
 				p.OTLP, p.Marks = nil, exact.Cut
 			}

@@ -116,6 +116,8 @@ type Entry struct {
 	Newest time.Time `json:",omitzero"`
 	// Taken is what the model must hold, if it is not zero.
 	Taken model.Totals `json:",omitzero"`
+	// Lacks is the keys that the model is without as it is shipped. It is nil in the spool, and from releases up to c298602d.
+	Lacks []string `json:",omitzero"`
 	// Replaces is the Hash that the entry had before its model was withdrawn, if it was.
 	Replaces string  `json:",omitempty"`
 	Recount  Recount `json:",omitzero"`

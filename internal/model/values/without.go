@@ -9,23 +9,28 @@ import (
 	"github.com/VictoriaMetrics/easyproto"
 
 	"tracefold/internal/span"
+	"tracefold/internal/span/redact"
 )
 
 // dropped returns the place among some keys of one that a pair has, or -1. An array or a map may have it at any depth.
 func dropped(p *span.Pair, keys []string) int {
 	return slices.IndexFunc(keys, func(key string) bool {
-		return Tag{Key: key}.names(p.Key) || p.Type == span.TypeOther && strings.Contains(p.Value, key) && nests([]byte(p.Value), key)
+		return Tag{Key: key}.names(p.Key) || p.Type == span.TypeOther && strings.Contains(p.Value, key) && nests([]byte(p.Value), "", func(inner, _ string) bool { return inner == key })
 	})
 }
 
-// nests reports whether an encoded AnyValue has a key at any depth. Intake has checked its form and its depth.
-func nests(value []byte, key string) bool {
-	const array, kvlist, items, ofKey, ofValue = 5, 6, 1, 1, 2 // OTLP's field numbers
-	within := func(value []byte) bool { return nests(value, key) }
+// nests reports whether test is true of any key, or of any text and the key that it is under, at any depth of an encoded AnyValue.
+// Intake has checked its form and its depth.
+func nests(value []byte, key string, test func(key, text string) bool) bool {
+	const text, array, kvlist, items, ofKey, ofValue = 1, 5, 6, 1, 1, 2 // OTLP's field numbers
+	inArray := func(value []byte) bool { return nests(value, key, test) }
 	inPair := func(pair []byte) bool {
-		return anyField(pair, ofKey, func(k []byte) bool { return string(k) == key }) || anyField(pair, ofValue, within)
+		var inner string
+		return anyField(pair, ofKey, func(key []byte) bool { inner = string(key); return test(inner, "") }) ||
+			anyField(pair, ofValue, func(value []byte) bool { return nests(value, inner, test) })
 	}
-	return anyField(value, array, func(list []byte) bool { return anyField(list, items, within) }) ||
+	return anyField(value, text, func(text []byte) bool { return test(key, string(text)) }) ||
+		anyField(value, array, func(list []byte) bool { return anyField(list, items, inArray) }) ||
 		anyField(value, kvlist, func(list []byte) bool { return anyField(list, items, inPair) })
 }
 
@@ -52,11 +57,30 @@ func (w *Words) Has(keys []string) bool {
 	})
 }
 
-// placeholder returns the remainder that stands for a pair with one of some keys, or nil if it has none.
+// MustHide reports whether the table has one of some keys, or a credential.
+func (t *Table) MustHide(keys []string) bool {
+	return slices.ContainsFunc(t.pairs, func(p *span.Pair) bool { return placeholder(p, keys) != nil })
+}
+
+// withoutCredentials returns a pair as intake would blank it today, or nil if that changes nothing. A list or a map loses its whole value.
+func withoutCredentials(p *span.Pair) *span.Pair {
+	kind := redact.Ordinary.Under(p.Key)
+	var list redact.List
+	switch {
+	case p.Opaque:
+	case p.Type == span.TypeString && kind.Redact(p.Value) != p.Value:
+		return span.NewPair(p.Key, p.Type, kind.Redact(p.Value))
+	case p.Type == span.TypeOther && nests([]byte(p.Value), p.Key, func(key, text string) bool { return list.Find(nil, kind.Under(key), text, 1) != nil }):
+		return span.NewOpaquePair(p.Key, p.Type)
+	}
+	return nil
+}
+
+// placeholder returns what stands for a pair with one of some keys or with a credential, or nil if it has neither.
 func placeholder(p *span.Pair, keys []string) *span.Pair {
 	switch at := dropped(p, keys); {
 	case at < 0:
-		return nil
+		return withoutCredentials(p)
 	case Tag{Key: keys[at]}.names(p.Key):
 		return span.NewOpaquePair(fmt.Sprint("tracefold.dropped.", at+1), span.TypeString)
 	}
@@ -73,7 +97,7 @@ func (w *Words) Without(keys []string) []string {
 			continue
 		}
 		if blank := placeholder(p, keys); blank != nil {
-			if !p.Opaque {
+			if blank.Opaque && !p.Opaque {
 				blank = span.NewPair(blank.Key, span.TypeString, fmt.Sprintf("[tracefold: dropped %07d]", i))
 			}
 			words[i] = string(appendWord(nil, blank))

@@ -35,6 +35,7 @@ type Member struct {
 	Zone     string
 	Voter    bool
 	Settings string `json:",omitempty"` // see Config
+	DropKeys string `json:",omitempty"` // those of its Config, a line each
 	Draining bool   // it should be given no new work or copies
 }
 

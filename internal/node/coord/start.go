@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -36,6 +37,8 @@ type Config struct {
 	RaftAddr string
 	// Settings describes, for people, whatever else must be the same on every member.
 	Settings string
+	// DropKeys is the attributes that this edge drops, for the others to see.
+	DropKeys []string
 	// Peer must be serving already. A voter's credentials must come from pki.Load.
 	Peer *peer.Node
 	// Restart starts the process anew, and does not return. Without it, a failure
@@ -110,7 +113,7 @@ func start(ctx context.Context, cfg Config) (*Cluster, error) {
 	}
 	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat, Settings: cfg.Settings, Seen: map[string]int64{}}
 	maps.Copy(n.self.Seen, d.get().Seen)
-	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Settings: cfg.Settings}, 0)
+	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, DropKeys: strings.Join(cfg.DropKeys, "\n"), Settings: cfg.Settings}, 0)
 	n.cluster, c.node = c, n
 
 	err = n.join(c.life)

@@ -18,6 +18,14 @@ func Text(s string) string { return Ordinary.Redact(s) }
 // Value returns an attribute's or a label's text without credentials.
 func Value(key, text string) string { return Ordinary.Under(key).Redact(text) }
 
+// Stored is Value for a text that was stored without its type, so that digits may have been a number.
+func Stored(key, text string) string {
+	if strings.Trim(text, digits+"-.") == "" {
+		return text
+	}
+	return Value(key, text)
+}
+
 // Kind is what a key or a place says about a text.
 type Kind uint8
 
