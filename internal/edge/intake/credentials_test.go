@@ -8,6 +8,8 @@ import (
 
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
+	"tracefold/internal/span/redact/former"
+	"tracefold/internal/testenv"
 )
 
 // OnStored feeds the recall ring with the request, and the sample with what the batch extracts.
@@ -49,5 +51,16 @@ func TestProfilesThatDifferOnlyInACredentialLoseItAndStayApart(t *testing.T) {
 	const version = "@https://REDACTED:REDACTED@git.test 1800000010 2s"
 	if _, profiles := sink.drain(); describe(profiles) != "a"+version+"; b"+version {
 		t.Errorf("stored %q", describe(profiles))
+	}
+}
+
+func TestAResentProfileGoesToTheShardThatHasItsFormerFingerprint(t *testing.T) {
+	testenv.KnownBug(t, "X10", `the resend goes to partition`)
+	const service = "token:refresh_v2"
+	sink := newMemorySink()
+	start(t, Config{}, sink).post(pushPath, typeConnect, pushRequest(service, sample("1", cpuProfile(1e9))))
+	_, profiles := sink.drain()
+	if got, want := profiles[0].Partition(), (record.Profile{Service: former.Text(service)}).Partition(); got != want {
+		t.Errorf("the resend goes to partition %d, and c298602d counted it in %d", got, want)
 	}
 }

@@ -94,7 +94,7 @@ func (s *scanner) afterBackslashes(first char) char {
 			first.to = first.from + (n-own)*(first.to-first.from)
 			return first
 		}
-	case letter >= 0:
+	case letter >= 0 && s.open != 0: // outside quotes it is a part of a path or a password
 		c.c, c.escaped, c.percent = "\n\r\t"[letter], 1, first.percent
 	case c.c == 'u' && strings.HasPrefix(s.text[c.to:], "00") && s.punctuation(c.to+2) != 0:
 		c.c, c.to, c.escaped, c.percent = s.punctuation(c.to+2), c.to+4, uint8(bits.Len(uint(n))), first.percent
@@ -114,6 +114,10 @@ func (s *scanner) entity(c char) char {
 		c.c, c.to, c.escaped = entities[s.text[c.to:end]], semicolon.to, c.escaped+1
 	}
 	return c
+}
+
+func (s *scanner) startsWord(at int) bool {
+	return at < len(s.text) && inWord[s.text[at]] && s.text[at] != '.'
 }
 
 func (s *scanner) wordEnd(at int) int {

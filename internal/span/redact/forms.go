@@ -43,7 +43,7 @@ var (
 		"masterauth":      {" +", gap, anyWord},
 		"setuser":         {" +", regexp.MustCompile(`^[^>\r\n]*[ +]>`), anyWord},
 		"migrate":         {" ", regexp.MustCompile(`^(?i) \S+ \d+ .* (?:AUTH|AUTH2 \S+) `), anyWord},
-		"oracle":          {":", regexp.MustCompile(`^(:\w+:[\w$#]+/)[^\s@]+@`), oracleLogin},
+		"oracle":          {":", regexp.MustCompile(`^(:\w+:[\w$#]+/)[^\n@]+@`), oracleLogin},
 		"services":        {"/", regexp.MustCompile(`^/T[A-Z\d]{2,}/B[A-Z\d]{2,}/`), pathSegment}, // Slack
 		"webhooks":        {"/", regexp.MustCompile(`^(/\d{17,20}/)[\w-]{30}`), pathSegment},      // Discord
 		"incomingwebhook": {"/", regexp.MustCompile(`^(/)[\da-f]{32}`), pathSegment},              // Teams
@@ -72,7 +72,7 @@ func (s *scanner) afterKeyword(k keyword, word string) {
 		const shortest = 6
 		token := strings.TrimRight(s.peek(from, afterToken, next.percent), ".:")
 		if len(token) >= shortest && !isPair(token) && hasMoreThanSmallLetters(token[1:]) &&
-			(s.kind != Name || isSurelyKey(token)) && s.match(placeholder, from) < 0 {
+			(s.kind != Name && len(word) == len("Bearer") || isSurelyKey(token)) && s.match(placeholder, from) < 0 {
 			s.blank(from, len(strings.TrimRight(s.text[:s.valueEnd(from, len(s.text), afterToken, next.percent)], ".:")))
 		}
 	case basicLogin:
@@ -176,16 +176,16 @@ func (s *scanner) urlLogin(colon char) bool {
 	case hasEnding(s.text[:colon.from], tokenSchemes):
 		s.blank(from, at.from)
 	}
-	s.colon = 0
+	s.colon = char{}
 	return true
 }
 
 // mysqlLogin blanks the password in user:password@tcp(host), as Go's driver has it.
 func (s *scanner) mysqlLogin(at char) {
 	end := s.wordEnd(at.to)
-	if network, next := s.text[at.to:end], s.char(end).c; s.colon > 0 && (network == "" && next == '/' || next == '(' && isOneOf(network, "tcp", "unix", "cloudsql")) {
-		s.blank(s.colon, at.from)
-		s.colon = 0
+	if network, next := s.text[at.to:end], s.char(end).c; s.colon.c != 0 && (network == "" && next == '/' || next == '(' && isOneOf(network, "tcp", "unix", "cloudsql")) {
+		s.blank(s.colon.to, at.from)
+		s.colon = char{}
 	}
 }
 

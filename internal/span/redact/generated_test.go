@@ -150,3 +150,14 @@ func TestHarmlessTextsStay(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrayQuoteOrWordHidesNoCredential(t *testing.T) {
+	for _, text := range []string{
+		`it's {'password': ['Zq']}`, `cut short","cookie":["Zq"]`, `got "{"cookie":["a=b", "c=Zq"]}"`, "can't get /a?token='Zq'", "can't open Server=db;Password=a'Zq",
+		"update failed: Server=db;Pwd=@Zq", `C:\token=Zq`, `postgres://app:a\nZq@db`, "app:a%20Zq@tcp(db)/shop", "/a?password=null,Zq", `a\nBearer Zq9Secret77`, "<password\n a='b'>Zq</password>",
+	} {
+		if got := Text(text); strings.Contains(got, "Zq") {
+			t.Errorf("%q became %q", text, got)
+		}
+	}
+}

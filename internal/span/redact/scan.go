@@ -23,7 +23,7 @@ type scanner struct {
 	inTag   bool   // after "<", with no space since
 	open    uint64 // a bit for each kind of quote that is open
 	nesting int    // of brackets
-	colon   int    // the end of the first one since a space or a quote, or 0
+	colon   char   // the first since a space or a quote, if any
 	sql     bool
 	program *program
 	oauth   int8 // 1 or -1, once it is known whether the text is of OAuth
@@ -72,17 +72,21 @@ func (s *scanner) scanTo(end int) {
 
 // mark takes a character that is no part of a word.
 func (s *scanner) mark(c char) {
+	afterWord := s.before == 'a'
 	s.at, s.before = c.to, c.c
 	switch c.c {
 	case '+': // a space in a form
 		return
 	case ' ', '\t':
-		s.colon, s.inTag = 0, false
+		if s.inTag = false; c.percent <= s.colon.percent {
+			s.colon = char{}
+		}
 		return
 	case '"', '\'', '`':
-		s.open, s.colon = s.open^c.quoteBit(), 0
+		s.quote(c, afterWord)
+		s.colon = char{}
 	case '\n':
-		s.colon = 0
+		s.colon = char{}
 	case '<', '>', '/':
 		s.inTag = c.c == '<'
 	case '{', '[', '(':
@@ -90,13 +94,26 @@ func (s *scanner) mark(c char) {
 	case '}', ']', ')':
 		s.nesting = max(s.nesting-1, 0)
 	case ':':
-		if !s.urlLogin(c) && s.colon == 0 {
-			s.colon = c.to
+		if !s.urlLogin(c) && s.colon.c == 0 {
+			s.colon = c
 		}
 	case '@':
 		s.mysqlLogin(c)
 	}
 	s.lead = c.c
+}
+
+// quote opens or closes a quote. Its neighbours say which where they can, since a text may have an apostrophe, or lack its start.
+func (s *scanner) quote(c char, afterWord bool) {
+	switch beforeWord := s.startsWord(c.to); {
+	case beforeWord && (!afterWord || s.text[c.from-1] == 'b'): // as Python prints bytes
+		s.open |= c.quoteBit()
+	case beforeWord:
+	case afterWord:
+		s.open &^= c.quoteBit()
+	default:
+		s.open ^= c.quoteBit()
+	}
 }
 
 // quoteBit tells the quotes apart, and each from itself in another layer of escapes.
@@ -118,6 +135,10 @@ func (s *scanner) word(word string, from int) {
 		s.afterFlag(word, from)
 		return
 	}
+	if strings.HasSuffix(word, "Bearer") {
+		s.afterKeyword(keywords["bearer"], word)
+		return
+	}
 	var folded [16]byte
 	if len(word) > len(folded) {
 		return
@@ -131,7 +152,7 @@ func (s *scanner) word(word string, from int) {
 	if k, ok := keywords[string(folded[:len(word)])]; ok {
 		s.afterKeyword(k, word)
 	}
-	s.sql = s.sql || s.before != '/' && isOneOf(word, sqlWords...)
+	s.sql = s.sql || isOneOf(word, sqlWords...) && (s.kind == Statement || word[1] < 'a' || word == "where")
 }
 
 var (
@@ -153,13 +174,13 @@ func (s *scanner) named(name string) {
 		if separator.c == ']' {
 			s.nesting = max(s.nesting-1, 0)
 		} else {
-			s.open ^= separator.quoteBit()
+			s.open &^= separator.quoteBit()
 		}
 		separator = s.char(separator.to)
 	}
 	end := s.at
 	switch separator = s.past(separator.from, " \t+"); {
-	case secret && s.inTag && next.in("> +"):
+	case secret && s.inTag && next.in(spaces+">+"):
 		s.element(next)
 	case separator.c == '=' && (secret || s.isParameterHere(name, separator)):
 		s.afterEquals(name, separator)
@@ -219,7 +240,7 @@ func (s *scanner) afterFlag(word string, from int) {
 		if value = s.past(next.to, spaces+"+,"); !value.in(quotes) || strings.HasPrefix(s.text[value.to:], "--") {
 			return
 		}
-		s.open ^= next.quoteBit()
+		s.open &^= next.quoteBit()
 	case takes == 0 || value.from == s.at || value.c == '-':
 		return
 	}
@@ -229,7 +250,7 @@ func (s *scanner) afterFlag(word string, from int) {
 	switch {
 	case takes == loginFlag && value.in(quotes):
 		s.userAndPassword(value.to, s.closingQuote(value).from)
-		s.open ^= value.quoteBit()
+		s.open |= value.quoteBit()
 	case takes == loginFlag:
 		s.userAndPassword(value.from, s.valueEnd(value.from, len(s.text), spaces, next.percent))
 	case !s.quoted(value):

@@ -7,7 +7,9 @@ import (
 )
 
 // closes reports whether a character ends the quoted text that the scanner is in.
-func (s *scanner) closes(c char) bool { return c.in(quotes) && s.open&c.quoteBit() != 0 }
+func (s *scanner) closes(c char) bool {
+	return c.in(quotes) && s.open&c.quoteBit() != 0 && !s.startsWord(c.to)
+}
 
 // closingQuote returns the end of a text in quotes. One that was cut short goes to the end.
 func (s *scanner) closingQuote(open char) char {
@@ -84,7 +86,7 @@ func (s *scanner) valueEnd(at, limit int, stops string, percent uint8) int {
 		case c.percent > percent:
 		case s.closes(c), c.percent < percent && c.in(spaces+"&#"):
 			return at
-		case !c.in(stops), c.escaped > 0 && s.open == 0 && c.in(spaces): // outside quotes, a backslash escapes nothing
+		case !c.in(stops):
 		case stops != inText || s.endsItem(c):
 			return at
 		}
@@ -102,6 +104,9 @@ const (
 // endsItem reports whether punctuation is followed by another item or by nothing, and so is no part of a password.
 func (s *scanner) endsItem(c char) bool {
 	end := s.wordEnd(c.to)
+	if c.in(")]}") && s.nesting == 0 {
+		return false
+	}
 	if end == c.to || c.in(spaces) {
 		return c.in(spaces) || s.char(end).in(inText+quotes+"/:\x00")
 	}
@@ -114,7 +119,7 @@ func (s *scanner) peek(from int, stops string, percent uint8) string {
 }
 
 // placeholder matches what stands for a value in a route or in SQL.
-var placeholder = regexp.MustCompile(`^(?:\?|\$\d+|%s|%\(\w+\)s|[$#]?\{\w*\}|<\w+>|\*+|\[?REDACTED\]?|\[FILTERED\]|\[\]|(?i:true|false|null|nil|none))(?:$|[\s"'` + "`" + `&#;,)\]}<])`)
+var placeholder = regexp.MustCompile(`^(?:\?|\$\d+|%s|%\(\w+\)s|[$#]?\{\w*\}|<\w+>|\*+|\[?REDACTED\]?|\[FILTERED\]|\[\]|(?i:true|false|null|nil|none))(?:$|[\s"'` + "`" + `&#;)\]}<]|,(?:$|\W|[\w.]+ ?=))`)
 
 // bare blanks a value without quotes.
 func (s *scanner) bare(from int, stops string, percent uint8) {
@@ -188,10 +193,11 @@ func (s *scanner) afterColon(name string, colon char) {
 	if s.before == '/' || s.before == ':' || c.c == ':' || tight && s.kind == Name { // a host, a path, an ARN or a function
 		return
 	}
+	stops := inText
 	if c.c == '[' {
-		c = s.char(c.to)
+		c, stops = s.char(c.to), "]\r\n"
 	}
-	word := s.peek(c.from, inText, percent)
+	word := s.peek(c.from, stops, percent)
 	after := s.past(c.from+len(word), " ")
 	var is bool
 	switch first, _, more := strings.Cut(word, ":"); {
@@ -208,7 +214,7 @@ func (s *scanner) afterColon(name string, colon char) {
 		is = !more && looksLikeKey(word) && (!tight || !joinedWords.MatchString(word))
 	}
 	if is {
-		s.bare(c.from, inText, percent)
+		s.bare(c.from, stops, percent)
 	}
 }
 
