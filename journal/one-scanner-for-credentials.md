@@ -8,6 +8,9 @@ One scanner now reads a text from left to right, and keeps track of open quotes,
 A decoded copy would need memory for each layer, and a map back to the text that was sent. So each character is decoded where it is read, and knows how often it was escaped.
 That number also says where a value ends: `%26` ends one that follows `%3D`, and is a part of one that follows `=`. No encoder escapes letters, so words need no decoding.
 
+**A wrong guess.** The first version took every quote to open or close one. A comparison with the old rules on altered texts showed that an apostrophe in a message then hid a credential after it.
+A quote's neighbours now say which it does (`TestAStrayQuoteOrWordHidesNoCredential`). Within quotes `\n` is still read as a line's end, even if it was a part of a password.
+
 ## What is kept of the old rules
 
 Release c298602d hashed spans without ids, and profiles' labels, after blanking them. Its rules therefore define fingerprints that it stored, and they stay in `span/redact/former`, only to work those out ([L15](bugs/L15-resend-across-upgrade.md)).

@@ -165,7 +165,7 @@ func (j *Joins) Finish(start time.Time, earlier File) (File, []time.Time, error)
 	}
 	for _, r := range slices.SortedFunc(maps.Keys(j.spans), func(a, b spanRow) int { return cmp.Or(cmp.Compare(a.window, b.window), compareKeys(a.Key, b.Key)) }) {
 		note(time.UnixMilli(r.window))
-		w.add(r.table, r.service, time.UnixMilli(r.window), r.Key.blanked(), j.spans[r].sum(scratch))
+		w.add(r.table, r.service, time.UnixMilli(r.window), r.blanked(), j.spans[r].sum(scratch))
 	}
 	if earlier.Data != nil {
 		x, err := earlier.index()
