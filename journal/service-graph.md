@@ -1,5 +1,7 @@
 # Three rules for the service graph
 
+Since this was written, a failed call can again count for the service at its address ([V2](bugs/V2-dead-callee-by-address.md)), and a call is joined past a silent proxy ([V3](bugs/V3-silent-proxy-doubles-calls.md)). See also [testing against what happened](true-calls.md).
+
 ## The problem
 
 The graph had two kinds of wrong answer that no mark could cover.

@@ -24,7 +24,8 @@ var addUpSeeds = flag.Uint64("addup.seeds", 6, "how many drawings TestCallsAddUp
 
 // drawChain returns a trace in which "web" calls some services in a row, by requests and by messages.
 // Each span is sent to r1 or r2 in one of three models, as in "@r2/1", or is never sent.
-func drawChain(r *rand.Rand) (chain []string) {
+// Each trace has its own port, or a call that failed unanswered would count for its service, which had no such request.
+func drawChain(r *rand.Rand, port int) (chain []string) {
 	region := 1 + r.IntN(2)
 	add := func(service, rest string) {
 		where := fmt.Sprint(" @r", region, "/", max(r.IntN(6)-3, 0))
@@ -42,7 +43,7 @@ func drawChain(r *rand.Rand) (chain []string) {
 		}
 		if r.IntN(5) > 0 { // or the caller sends no span for the call
 			add(caller, kinds[0])
-			name("server.address=10.0.0.7 " + topic)
+			name(fmt.Sprint("server.address=10.0.0.7 server.port=", port, " ", topic))
 		}
 		region, caller = 1+r.IntN(2), callee
 		add(callee, kinds[1])
@@ -149,8 +150,8 @@ func TestCallsAddUpToRequests(t *testing.T) {
 			withSite(t, func(s *site) {
 				webui.Mount(s.mux, s.Engine, nil)
 				r, window := rand.New(rand.NewPCG(seed, 0)), s.window
-				for range 150 {
-					s.send(1, drawChain(r)...)
+				for port := range 150 {
+					s.send(1, drawChain(r, 8000+port)...)
 				}
 				cfg, unseen := model.Config{CrossRegion: true}, []uint64(nil)
 				fitters := map[string]*model.Fitter{"r1": model.NewFitter(cfg), "r2": model.NewFitter(cfg)}
@@ -173,12 +174,12 @@ func TestCallsAddUpToRequests(t *testing.T) {
 	}
 }
 
-// A proxy that sends no spans lies between the two. Nothing ties the client to the server, so the call counts at each end.
-func TestACallWhoseMiddleIsMissingIsOpenAndHasNoCaller(t *testing.T) {
+// A proxy that sends no spans lies between the two.
+func TestACallWhoseMiddleIsMissingCountsOnce(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.send(10, "shop GET client 40ms peer.service=bank", "proxy GET server 35ms @nowhere", "bank GET server 30ms")
 		s.deliver("r1")
-		s.promQL(allCalls, "(caller not seen) bank 10", "shop bank 10")
+		s.promQL(allCalls, "shop bank 10")
 		s.promQL(`sum(increase(traces_service_graph_request_server_seconds_count{server="bank"}[1m]))`, "10")
 	})
 }

@@ -46,7 +46,7 @@ func TestAPeerIsItsHostAndPort(t *testing.T) {
 }
 
 func TestTheCallsToACalleeThatIsDownCountForIt(t *testing.T) {
-	for _, peer := range []string{"peer.service=bank", "server.address=bank.prod.svc.cluster.local", "server.address=bank:8080"} {
+	for _, peer := range []string{"peer.service=bank", "server.address=bank.prod.svc.cluster.local", "server.address=bank:8080", "server.address=10.0.0.7"} {
 		for _, region := range []string{"r1", "r2"} {
 			t.Run(peer+" in "+region, func(t *testing.T) {
 				withSite(t, func(s *site) {

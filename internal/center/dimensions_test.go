@@ -278,7 +278,7 @@ func TestCallsServedAndCallsMadeCanBeReadApart(t *testing.T) {
 }
 
 func TestFieldCase29FailuresThatOnlyTheCallerSees(t *testing.T) {
-	for _, peer := range []string{"peer.service=bank", "server.address=bank.prod.svc"} {
+	for _, peer := range []string{"peer.service=bank", "server.address=bank.prod.svc", "server.address=lb.internal"} {
 		withSite(t, func(s *site) {
 			s.send(20, "shop pay client 30ms "+peer, "bank charge server 20ms")
 			s.send(20, "shop pay client 200ms failed "+peer, "bank charge server 300ms")
@@ -293,9 +293,9 @@ func TestFieldCase29FailuresThatOnlyTheCallerSees(t *testing.T) {
 	}
 }
 
-// Where the client does not name the service, the calls that never arrived are on an edge of their own.
+// Where the client names no peer, the calls that never arrived are on an edge of their own.
 func TestFieldCase29WhenTheCallerNamesNoService(t *testing.T) {
-	for peer, callee := range map[string]string{"": "(callee not seen)", "server.address=lb.internal": "lb.internal"} {
+	for peer, callee := range map[string]string{"": "(callee not seen)"} {
 		withSite(t, func(s *site) {
 			s.send(20, "shop pay client 30ms "+peer, "bank charge server 20ms")
 			s.send(20, "shop pay client 200ms failed "+peer, "bank charge server 300ms")

@@ -45,7 +45,6 @@ func TestEachQueryUnderAMapperIsACall(t *testing.T) {
 }
 
 func TestRabbitMQsProducersAndConsumersMeetAtOneNode(t *testing.T) {
-	testenv.KnownBug(t, "W11", `consumers read from "orders:created:billing"`)
 	withSite(t, func(s *site) {
 		const to = " messaging.system=rabbitmq messaging.rabbitmq.destination.routing_key=created messaging.destination.name=orders:created"
 		s.send(10, "shop publish producer 1ms messaging.operation.type=send"+to)

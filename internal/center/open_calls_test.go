@@ -8,7 +8,7 @@ import (
 	"tracefold/internal/model"
 )
 
-// "post" is down, and "bank" answers at the same address, in the same window or only before.
+// "post" is down, and "bank" answers at the same address, in the same window, or both did before.
 func TestAnUnansweredCallCountsForWhatItsSpanNames(t *testing.T) {
 	for names, want := range map[string]string{
 		"server.address=10.0.0.7":                  "10.0.0.7",
@@ -24,6 +24,8 @@ func TestAnUnansweredCallCountsForWhatItsSpanNames(t *testing.T) {
 				everyCut(t, []string{"shop POST client 30ms " + names, "shop attempt internal 25ms", "bank charge server 20ms"}, func(s *site, chain []string) {
 					if s.send(20, chain...); sameWindow {
 						s.send(10, "shop POST client 30ms failed "+names)
+					} else {
+						s.send(1, "shop POST client 30ms "+names, "post send server 20ms")
 					}
 					s.deliverApart(model.Config{CrossRegion: true})
 					if clear(s.pending); !sameWindow {
@@ -141,4 +143,50 @@ func TestTheTransportOfADatabaseOrTopicIsPartOfItsCall(t *testing.T) {
 			s.promQL(allCalls, want)
 		})
 	}
+}
+
+func TestACalleeIsKnownAtItsAddressThroughAnAttempt(t *testing.T) {
+	chain := []string{"shop GET client 30ms server.address=10.0.0.7", "shop attempt internal 25ms", "bank charge server 20ms"}
+	everyCut(t, chain, func(s *site, cut []string) {
+		s.send(10, cut...)
+		s.deliverApart(model.Config{CrossRegion: true})
+		s.send(10, chain[0]+" failed", chain[1])
+		s.deliver("r1")
+		s.promQL(callsFailed+" > 0", "shop bank 10")
+	})
+}
+
+func TestTwoServicesAtOneAddressKeepTheirOwnFailures(t *testing.T) {
+	const gateway = " client 30ms server.address=10.0.0.7"
+	withSite(t, func(s *site) {
+		s.send(100, "shop pay"+gateway, "bank charge server 20ms")
+		s.send(1, "shop ship"+gateway, "post send server 20ms")
+		s.send(10, "shop ship"+gateway+" failed")
+		s.deliver("r1")
+		s.promQL(callsFailed+" > 0", "shop post 10")
+	})
+}
+
+func TestAMethodsFailedCallsCountForTheServiceThatHasAnsweredIt(t *testing.T) {
+	for _, region := range []string{"r1", "r2"} {
+		withSite(t, func(s *site) {
+			s.send(10, "shop Bank/Charge client 30ms rpc.grpc.status_code=0", "bank Bank/Charge server 20ms @"+region)
+			s.send(10, "shop GET client 30ms", "bank GET server 20ms @"+region)
+			s.deliver("r1", "r2")
+			s.send(10, "shop Bank/Charge client 30ms failed rpc.grpc.status_code=14")
+			s.send(5, "shop GET client 30ms failed") // which may go anywhere
+			s.deliver("r1", "r2")
+			s.promQL(callsFailed, "shop (callee not seen) 5", "shop bank 10")
+		})
+	}
+}
+
+func TestANewVersionsEmptyPollsAreNoMessages(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(1, receive+" service.version=1", process+" service.version=1")
+		s.deliver("r1")
+		s.send(10, receive+" service.version=2")
+		s.deliver("r1")
+		s.promQL(allCalls, "orders mail 1")
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
@@ -30,7 +31,7 @@ func doubted(trace uint64) stitch.Key { return stitch.Key(^trace) }
 // anchor finds the spans of a piece whose children may be in another: those that a fragment
 // waits for, and those that keyed finds. A reserve takes the rest too, as any span may pass on its
 // context and send none for the call. wanted is whether any waited for the trace.
-// A span without an id gets no anchor, as nothing can name it.
+// A span without both ids gets no anchor, as nothing can name it.
 func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece []int32) {
 	f.anchors = f.anchors[:0]
 	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
@@ -41,8 +42,8 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 		f.lineages[i] = f.lineage(spans, i)
 		exposed := f.cfg.CrossRegion && f.lineages[i] != shielded
 		f.keys[i] = exposed || f.keyed(spans, i)
-		spare, seeks := f.cfg.Withhold && !s.Database, at == 0 && f.seeksTwin(spans, i)
-		if s.ID != 0 && (f.keys[i] || wanted || perhaps || spare || seeks) && (!f.linker.Shadowed[i] || f.keys[i] && f.hasTwin(spans, i)) {
+		spare, seeks := f.cfg.Withhold, at == 0 && f.seeksTwin(spans, i)
+		if s.ID != 0 && !f.nameless && (f.keys[i] || wanted || perhaps || spare || seeks) && (!f.linker.Shadowed[i] || f.keys[i] && caller(s)) {
 			key := stitch.KeyOf(trace, s.ID)
 			waited := wanted && (all || f.memory.Wanted(uint64(key)))
 			kept := f.keys[i] || waited || seeks || perhaps && (perhapsAll || f.memory.MayBeWanted(uint64(key)))
@@ -70,13 +71,16 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 func (f *Fitter) keyed(spans []span.Skeleton, i int32) bool {
 	s, p := &spans[i], f.linker.Parent[i]
 	switch {
-	case !f.cfg.CrossRegion || called(s) || s.Database:
+	case !f.cfg.CrossRegion || called(s) || f.queries(s):
 		return false
 	case caller(s):
 		return true
 	}
 	return p >= 0 && f.keys[p] && spans[p].Service == s.Service
 }
+
+// queries reports whether a span calls a database. Few of those send spans, so its key is only a spare one.
+func (f *Fitter) queries(s *span.Skeleton) bool { return f.layers.span(s).Target == call.Database }
 
 // lineage is what a span and those above it in its piece do.
 type lineage uint8
@@ -125,7 +129,7 @@ type recalled struct {
 // recall returns the claims of the trace's fragments on earlier pieces, by the parent's stitch.Word.
 // A parent that needs no claim is there too, under the Word that says so.
 func (f *Fitter) recall(trace uint64, spans []span.Skeleton) map[uint64]*recalled {
-	if !slices.ContainsFunc(f.linker.Children(-1), func(top int32) bool { return spans[top].Parent != 0 }) {
+	if f.nameless || !slices.ContainsFunc(f.linker.Children(-1), func(top int32) bool { return spans[top].Parent != 0 }) {
 		return nil
 	}
 	var claims map[uint64]*recalled
@@ -143,22 +147,30 @@ func (f *Fitter) recall(trace uint64, spans []span.Skeleton) map[uint64]*recalle
 	return claims
 }
 
-// fosters returns the top span of the trace's main piece, and the anchors that it gets for the other
-// fragments. If their parents never come, they then still regenerate in one trace with it.
-func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]*recalled) (host int32, anchors []stitch.End) {
+// fosters returns, by span, the anchors that take the trace's fragments if their parents never come. They then still regenerate in one trace.
+// That span is the client that called the fragment through a proxy, or else the top of the trace's main piece.
+func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]*recalled) map[int32][]stitch.End {
 	tops := f.linker.Children(-1)
-	if len(tops) < 2 {
-		return -1, nil
+	if len(tops) < 2 || f.nameless {
+		return nil
 	}
-	host = tops[max(slices.IndexFunc(tops, func(top int32) bool { return spans[top].Parent == 0 }), 0)]
-	stamp := stitch.AnchorStamp(spans[host].Kind, spans[host].End)
+	host := tops[max(slices.IndexFunc(tops, func(top int32) bool { return spans[top].Parent == 0 }), 0)]
+	anchors, taken, open := map[int32][]stitch.End{}, map[uint64]bool{}, f.openClients(spans)
 	for _, top := range tops {
-		if parent := spans[top].Parent; top != host && parent != 0 && claims[stitch.Word(parent, false)] == nil {
-			anchors = append(anchors, stitch.End{Key: stitch.KeyOf(trace, parent).Foster(), Check: f.trace.Check(parent) | stitch.Fosters, Stamp: stamp})
+		parent := spans[top].Parent
+		if top == host || parent == 0 || taken[parent] || claims[stitch.Word(parent, false)] != nil {
+			continue
 		}
+		by, own := host, f.layers.span(&spans[top])
+		if client, ok := callerAmong(open[own.Service], spans, top); ok {
+			by = client
+		} else if own.Kind == span.KindServer && f.layers.span(&spans[host]).Names(own) {
+			continue // or the center would take the host for that client
+		}
+		taken[parent], anchors[by] = true, append(anchors[by], stitch.End{
+			Key: stitch.KeyOf(trace, parent).Foster(), Check: f.trace.Check(parent) | stitch.Fosters, Stamp: stitch.AnchorStamp(spans[by].Kind, spans[by].End)})
 	}
-	stitch.SortByKey(anchors)
-	return host, slices.Compact(anchors)
+	return anchors
 }
 
 func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64]*recalled) tree.Head {
@@ -168,13 +180,13 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64
 		return h
 	}
 	h.Stamp, h.Local = stitch.FragmentStamp(s.Kind, s.Start, s.End), s.Flags&span.LocalParent != 0
-	if h.Twinned = f.cfg.CrossRegion && s.Kind == span.KindServer && s.ID != 0; h.Twinned {
+	if h.Twinned = f.cfg.CrossRegion && s.Kind == span.KindServer && s.ID != 0 && !f.nameless; h.Twinned {
 		h.Twin, h.TwinCheck = stitch.KeyOf(trace, s.ID), f.trace.Check(s.ID)
 	}
 	if parent := cmp.Or(claims[stitch.Word(s.Parent, false)], claims[stitch.Word(s.Parent, true)]); parent != nil && s.End > parent.end {
 		h.Fraction |= group.AfterTop
 	}
-	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil {
+	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil && !f.needsKey(s, claim) {
 		h.Claimed, h.Claim = true, claim.Claim
 		if h.Claim.Foreign = claim.service != s.Service&stitch.ServiceBits; called(s) {
 			f.mark(i, markKeyless)
@@ -192,6 +204,11 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64
 		f.mark(i, markUnjoined)
 	}
 	return h
+}
+
+// needsKey reports whether a fragment may be a request that only follows its parent. Only the stamp of the parent's anchor tells, and a reserve has one for each span.
+func (f *Fitter) needsKey(s *span.Skeleton, parent *recalled) bool {
+	return f.cfg.Withhold && called(s) && s.Start >= parent.end && parent.service == s.Service&stitch.ServiceBits
 }
 
 // remember keeps a piece's span ids, for children that come late.

@@ -91,7 +91,7 @@ func (g graph) coarsened(k flat.Key) bool { return k != noRow && g.facts[k.Row].
 
 func (g graph) span(row uint32) *call.Span { return &g.facts[row].Span }
 
-func namesPeer(row *span.Row) bool { return call.Of(row).Target != call.None }
+func namesPeer(row *span.Row) bool { return !new(call.Of(row)).NamesNothing() }
 
 // Verdicts is what package call says of a group's spans.
 type Verdicts struct {
@@ -120,7 +120,7 @@ func Judge(trees *group.Group, spanOf func(path int32) *call.Span) Verdicts {
 		if p.Parent >= 0 {
 			parent := spanOf(p.Parent)
 			is = v.paths[p.Parent]
-			is.entered, is.loose = is.entered.With(parent.Kind).Enter(parent, own), is.loose && !call.Crosses(parent, own)
+			is.entered, is.loose = is.entered.With(parent).Enter(parent, own), is.loose && !call.Crosses(parent, own)
 		} else if trees.Fragment {
 			is.entered = call.Exposed
 		}
@@ -132,7 +132,7 @@ func Judge(trees *group.Group, spanOf func(path int32) *call.Span) Verdicts {
 		for j := 0; m.Span != nil && j < len(s.Children) && !answered[i]; j++ {
 			shape := s.Children[j].Shape
 			child := spanOf(trees.Shapes[shape].Path)
-			answered[i] = m.AnsweredBy(child) || m.Has(child) && answered[shape]
+			answered[i] = m.AnsweredBy(child, trees.Paths[trees.Shapes[shape].Path].Status == span.StatusError) || m.Has(child) && answered[shape]
 		}
 		v.open[i] = v.leads(s.Path) && !answered[i]
 	}
@@ -158,7 +158,7 @@ func (v Verdicts) Anchor(root, node uint32, cut func(path int32) Cut) Cut {
 		}
 	}
 	is, anchor := &v.paths[path], cut(path)
-	anchor.Failed, anchor.Serving = is.making.Failed, is.entered.With(v.spanOf(path).Kind)
+	anchor.Failed, anchor.Serving = is.making.Failed, is.entered.With(v.spanOf(path))
 	switch anchor.Loose = is.loose; {
 	case is.loose:
 		anchor.Under = under

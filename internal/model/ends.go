@@ -6,6 +6,7 @@ import (
 
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -17,6 +18,7 @@ type Ends struct{ Callers, Callees []Cut }
 type Cut struct {
 	Key   stitch.Key
 	Check stitch.Check
+	Stamp stitch.Stamp // plus one, of an Anchor or of a Top with a key; or else 0
 	Claim *stitch.Claim
 	End
 	Facts
@@ -34,7 +36,7 @@ type Cut struct {
 // Role is what a Cut's span is to its join. It is stored.
 type Role uint8
 
-// The roles. The first two are callers. The last four are for servers that share their clients' ids.
+// The roles. The first two are callers. The next four after Below are for servers that share their clients' ids.
 const (
 	Anchor Role = iota // the parent
 	Lead               // of the call that the anchor is part of; see call.Making
@@ -46,6 +48,7 @@ const (
 	Placed             // a server under a span of its piece, likewise
 	Seeker             // a client at the top of its piece, whose key is to be asked for
 	Stray              // a client's child that may be its server's and ends in another window, under the client's key
+	Foster             // a client that is the parent while no Anchor is; see proxies.go
 )
 
 // Facts is what a piece says of a Cut's span, beyond its row.
@@ -61,6 +64,7 @@ type Facts struct {
 	Place      uint32       // from its Group's, of an open call and of a Below that may be part of a call
 	// Under is one more than the Place of the nearest such Below, or 0. That is above a Below, and at or above a Loose anchor.
 	Under uint32
+	Ticks uint32 // of a Top with a key: the most that it can have taken, as its Bucket is dealt
 }
 
 // Callers returns the cuts that some anchors of the model's Reserve stand for. Those that name no span are left out.
@@ -116,7 +120,7 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 				continue
 			}
 			for _, end := range own.Fragments {
-				c := Cut{Key: end.Key, Check: end.Check, Facts: Facts{Role: Top}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
+				c := Cut{Key: end.Key, Check: end.Check, Stamp: end.Stamp + 1, Facts: Facts{Role: Top, Ticks: f.longestTop()}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
 				if end.Node == stitch.Twin {
 					c.Role = Twin
 				}
@@ -151,6 +155,12 @@ func (f *endFinder) topBucket(piece uint32) uint16 {
 	return f.tops[piece-f.base]
 }
 
+// longestTop returns how many ticks the slowest top span of the block at hand took.
+func (f *endFinder) longestTop() uint32 {
+	bins := f.block.Cells[0].Bins
+	return uint32(min(hist.Value(f.unpacked.Grid(0).Index(bins[len(bins)-1].Bucket))/stitch.Tick+1, 1<<stitch.DialBits))
+}
+
 func (f *endFinder) path(shape uint32) int32 { return f.unpacked.Shapes[shape].Path }
 
 // at returns c for the spans of a path.
@@ -165,7 +175,14 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	if a.Node >= f.unpacked.Shapes[root].Size {
 		return
 	}
-	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(Cut{Key: a.Key, Check: a.Check}, Anchor, path) })
+	c, role := Cut{Key: a.Key, Check: a.Check, Stamp: a.Stamp + 1}, Anchor
+	if a.Check&stitch.Fosters != 0 {
+		c.Key, role = a.Key.Foster(), Foster
+	}
+	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(c, role, path) })
+	if role == Foster && anchor.Row.Op.Kind != span.KindClient {
+		return
+	}
 	anchor.Group |= uint64(a.Piece) << 32
 	f.addTwins(a, root, &anchor)
 	if f.Callers = append(f.Callers, anchor); anchor.Led {

@@ -69,6 +69,7 @@ type Fitter struct {
 	stretches stretches
 	timelines *timelines
 	timer     timer
+	layers    layers
 
 	treeRoom  room  // in the logs
 	traitRoom room  // there too, for traits and exact times
@@ -82,7 +83,8 @@ type Fitter struct {
 	all    []values.Node // for each of its spans
 	atHand uint64        // the service whose row or profile is being added, or that is being sealed
 
-	trace stitch.Trace // at hand
+	trace    stitch.Trace // at hand
+	nameless bool         // it has no id
 
 	// Of the trace at hand, by span.
 	skeletons []span.Skeleton
@@ -190,7 +192,7 @@ func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (notable Notable) 
 // corrected. More spans of a trace may come in a later call. onNotable, if set, must not keep the spans.
 func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton, Notable)) {
 	f.batch = b
-	f.markLayers()
+	f.layers.mark(b)
 	f.number()
 	f.noteEnds()
 	f.values.Begin(b, f.all)
@@ -289,6 +291,9 @@ func (f *Fitter) markLargest() {
 func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	f.trace = stitch.TraceOf(id)
 	trace := f.trace.Hash
+	if f.nameless = id == (span.TraceID{}); f.nameless && f.linker.Shadowed != nil { // its spans are of several traces
+		f.linker.Detach(spans, slices.Clone(f.linker.Order))
+	}
 	f.detachStrays(trace, spans)
 	if f.describe(spans); f.addPlain(spans) {
 		return 0
@@ -298,15 +303,18 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	f.values.Add(f.batch, trace, spans, f.nodes)
 	f.traits.Learn(f.batch, spans, f.linker.Order)
 	wanted, claims := f.memory.Wanted(trace), f.recall(trace, spans)
-	host, fosters := f.fosters(trace, spans, claims)
+	fosters := f.fosters(trace, spans, claims)
 	for rest := f.linker.Order; len(rest) > 0; {
 		top := rest[0]
 		piece := rest[:f.records[top].Size]
 		rest = rest[len(piece):]
 		head := f.head(trace, &spans[top], top, claims)
 		f.anchor(trace, wanted, spans, piece)
-		if top == host {
-			f.anchors = append(f.anchors, fosters...)
+		for at := 0; at < len(piece) && len(fosters) > 0; at++ {
+			for _, a := range fosters[piece[at]] {
+				a.Node = uint32(at)
+				f.anchors = append(f.anchors, a)
+			}
 		}
 		head.Anchors = f.anchors
 		entry := f.entry(top)

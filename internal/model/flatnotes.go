@@ -41,7 +41,7 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 		if crosses {
 			add(note{own: child.Key, caller: cells.Cells[m.Caller(pair.Parent)].Key, failed: m.Failed, count: n, inEdge: true}, child, undealt[pair.Child])
 		}
-		if m.AnsweredBy(own) {
+		if m.AnsweredBy(own, child.Status == span.StatusError) {
 			settled[m.Lead] += n
 		}
 		if m.Has(own) || own.Kind.Serves() && crosses {
@@ -148,7 +148,7 @@ func (g graph) nestFlat(cells *flat.Table, pairs []flat.Call) (nested []uint64, 
 	nested, unsure = make([]uint64, len(cells.Cells)), make([]bool, len(cells.Cells))
 	spanOf := func(cell uint32) *call.Span { return g.span(cells.Cells[cell].Row) }
 	enter := func(s call.Serving, pair flat.Call) call.Serving {
-		return s.With(spanOf(pair.Parent).Kind).Enter(spanOf(pair.Parent), spanOf(pair.Child))
+		return s.With(spanOf(pair.Parent)).Enter(spanOf(pair.Parent), spanOf(pair.Child))
 	}
 	// Every Serving that each cell's spans may have entered.
 	type entry struct {
@@ -164,7 +164,7 @@ func (g graph) nestFlat(cells *flat.Table, pairs []flat.Call) (nested []uint64, 
 	for i, c := range cells.Cells {
 		if c.Roots+c.Fragments > 0 {
 			reach(entry{cell: uint32(i)})
-			nested[i] = (c.Roots + c.Fragments) * uint64(bit(spanOf(uint32(i)).Target == call.Repeats))
+			nested[i] = (c.Roots + c.Fragments) * uint64(bit(call.Serving(0).Nests(spanOf(uint32(i)))))
 		}
 	}
 	for ; len(todo) > 0; todo = todo[1:] {

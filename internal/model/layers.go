@@ -3,78 +3,292 @@ package model
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
 
-// Two layers of instrumentation can each make a server span for one request. Usually the inner span is a child of the
-// outer one, and the center sees that it is nested. But if the inner layer takes its parent from the request too, as MCP's
-// servers do, the two are in different branches. Only a shard has their times, so it gives the inner one the dimension span.DimNested.
+// Several layers of instrumentation can each make a span for one call or request, and a context that leaks puts one request under another.
+// The center tells these apart by rows and parents. Only a shard has the spans' times and attributes, so it puts what those show into span.DimNested.
 
-// markLayers does that for the batch at hand. It leaves each trace's parents in the batch.
-func (f *Fitter) markLayers() {
-	b := f.batch
+// layers does that for a batch. It is not safe for concurrent use.
+type layers struct {
+	batch *span.Batch
+	epoch uint64       // of its catalog
+	rows  []*call.Span // by their numbers there
+
+	// Of the trace at hand.
+	spans    []span.Skeleton
+	parents  []int32 // the place of each one's, or -1
+	findings []finding
+	linker   tree.Linker
+	linked   bool
+	counts   []int32 // of the servers under each span, after that of those at the top
+}
+
+type finding struct {
+	place int32
+	value string
+}
+
+// Nested returns call.Nested for each span of a trace, as a shard that gets them together has it.
+func Nested(spans []span.Span) []bool {
+	b, l, nested := span.NewBatch(0), new(layers), make([]bool, len(spans))
+	b.AddTrace(span.TraceID{1}, spans)
+	l.mark(b)
+	l.linker.Link(b.Spans, nil)
+	for i := range int32(len(spans)) {
+		nested[i] = call.Nested(l.at(i), func(yield func(*call.Span) bool) {
+			for p := l.linker.Parent[i]; p >= 0 && yield(l.at(p)); {
+				p = l.linker.Parent[p]
+			}
+		})
+	}
+	return nested
+}
+
+// mark also leaves each trace's parents in the batch.
+func (l *layers) mark(b *span.Batch) {
+	if l.batch = b; l.epoch != b.Epoch {
+		l.epoch, l.rows = b.Epoch, nil
+	}
 	b.Parents = reuse.Extend(b.Parents, len(b.Spans))
 	for i := range b.Traces {
 		t := &b.Traces[i]
-		spans, parents := b.Spans[t.From:t.To], b.Parents[t.From:t.To]
-		if !t.HasParents && len(spans) <= maxTrace {
-			_, t.HasParents = f.linker.FindParents(spans, parents)
+		l.spans, l.parents, l.findings, l.linked = b.Spans[t.From:t.To], b.Parents[t.From:t.To], l.findings[:0], false
+		if len(l.spans) > maxTrace || t.ID == (span.TraceID{}) {
+			continue
 		}
-		if t.HasParents && f.mayHaveLayers(spans, parents) {
-			process := func(i int32) uint64 { return uint64(b.Variables[spans[i].First].Value()) }
-			for _, inner := range (layers{spans, parents, process}).inner() {
-				spans[inner].Flags |= span.SecondLayer
-				b.AddDimension(&spans[inner], span.NestedPair)
-			}
+		if !t.HasParents {
+			_, t.HasParents = l.linker.FindParents(l.spans, l.parents)
+		}
+		if !t.HasParents { // some share an id
+			l.linker.Link(l.spans, nil)
+			l.parents, l.linked = l.linker.Parent, true
+		}
+		l.judge()
+		for _, f := range l.findings {
+			b.AddDimension(&l.spans[f.place], span.NewPair(span.DimNested, span.TypeString, f.value))
 		}
 	}
 }
 
-// SecondLayers returns the ids of the spans that a shard marks when it gets these spans of one trace together.
-// processes has a number for each span, which is equal for those of one resource.
-func SecondLayers(spans []span.Skeleton, processes []uint64) (ids []uint64) {
-	if len(spans) > maxTrace {
-		return nil
+func (l *layers) span(s *span.Skeleton) *call.Span {
+	if int(s.Row) >= len(l.rows) {
+		l.rows = reuse.Extend(l.rows, l.batch.Rows())
 	}
-	parents := make([]int32, len(spans))
-	if _, distinct := new(tree.Linker).FindParents(spans, parents); !distinct {
-		return nil
+	if l.rows[s.Row] == nil {
+		l.rows[s.Row] = new(call.Of(l.batch.Row(s.Row)))
 	}
-	for _, inner := range (layers{spans, parents, func(i int32) uint64 { return processes[i] }}).inner() {
-		ids = append(ids, spans[inner].ID)
-	}
-	return ids
+	return l.rows[s.Row]
 }
 
-// mayHaveLayers is a quick test: a span links into its trace, or a client has several children.
-func (f *Fitter) mayHaveLayers(spans []span.Skeleton, parents []int32) bool {
-	f.places = reuse.Zeroed(f.places, len(spans)+1)
-	for _, p := range parents {
-		f.places[p+1]++
-	}
-	for i, children := range f.places[1:] {
-		if s := &spans[i]; s.Flags&span.LinksInTrace != 0 || children*int32(bit(s.Kind == span.KindClient)) > 1 {
-			return true
+func (l *layers) at(i int32) *call.Span { return l.span(&l.spans[i]) }
+
+// find notes a finding. A span keeps its first.
+func (l *layers) find(i int32, value string) { l.findings = append(l.findings, finding{i, value}) }
+
+func (l *layers) judge() {
+	l.counts = reuse.Zeroed(l.counts, len(l.spans)+1)
+	var siblings, nameless, named bool
+	for i := range int32(len(l.spans)) {
+		switch s, own := &l.spans[i], l.at(i); {
+		case s.Kind == span.KindServer:
+			l.counts[l.parents[i]+1]++
+			siblings = siblings || s.Flags&span.LinksInTrace != 0 || l.counts[l.parents[i]+1] > 1
+			l.judgeRequest(i)
+			siblings = l.judgeWrapper(i) || siblings
+		case own.Target == call.Receives:
+		case s.Kind == span.KindConsumer:
+			l.judgeRequest(i)
+		case s.Kind != span.KindClient:
+		case own.Target == call.Database:
+			l.judgeQuery(i)
+		case own.Target == call.Host && l.attr(i, "rpc.method") != nil:
+			l.find(i, call.Apart)
+		case own.Target == call.Request:
+			named = true
+			l.judgeTransport(i)
+		default:
+			nameless = nameless || own.Target == call.None
 		}
 	}
-	return false
+	for i := range int32(len(l.spans)) {
+		if own := l.at(i); own.Target == call.Receives {
+			l.judgeReceive(i)
+		} else if nameless && named && own.Kind == span.KindClient && own.Target == call.None {
+			l.judgeBeside(i)
+		}
+	}
+	if siblings {
+		l.judgeSiblings()
+	}
 }
 
-// layers is one trace's spans, and the place of each one's parent or -1.
-type layers struct {
-	spans   []span.Skeleton
-	parents []int32
-	process func(place int32) uint64
+// above returns the nearest ancestor of a span that calls or serves, if it is in the same service, or else -1.
+func (l *layers) above(i int32) int32 {
+	const reach = 64 // as parents may form a cycle
+	for n, p := 0, l.parents[i]; n < reach && p >= 0 && l.spans[p].Service == l.spans[i].Service && !call.Crosses(l.at(p), l.at(i)); n, p = n+1, l.parents[p] {
+		if caller(&l.spans[p]) || called(&l.spans[p]) {
+			return p
+		}
+	}
+	return -1
+}
+
+// children returns a span's, in order of start.
+func (l *layers) children(i int32) []int32 {
+	if !l.linked {
+		l.linker.Link(l.spans, l.parents)
+		l.linked = true
+	}
+	return l.linker.Children(i)
+}
+
+// hasNext reports whether one of the next few children of a span's parent, in the same process, passes a test.
+func (l *layers) hasNext(i int32, test func(int32) bool) bool {
+	all := l.children(l.parents[i])
+	at, _ := slices.BinarySearchFunc(all, l.spans[i].Start, func(j int32, start int64) int { return cmp.Compare(l.spans[j].Start, start) })
+	return l.spans[i].Parent != 0 && slices.ContainsFunc(all[at:min(at+layerReach, len(all))], func(j int32) bool {
+		return j != i && l.spans[j].Parent == l.spans[i].Parent && l.compareProcesses(i, j) == 0 && test(j)
+	})
+}
+
+// attr returns a span's attribute, or nil.
+func (l *layers) attr(i int32, key string) *span.Pair {
+	at := l.spans[i].First
+	for _, v := range l.batch.Form(l.spans[i].Form) {
+		at += uint32(bit(v.Opaque()))
+		switch p := l.batch.Pair(v); {
+		case p.Key != key:
+		case v.Opaque() && !l.batch.Variables[at].Opaque():
+			return l.batch.Pair(l.batch.Variables[at].Value())
+		default:
+			return p
+		}
+	}
+	return nil
+}
+
+// twoLibraries reports whether two spans of one process name different instrumentation scopes.
+func (l *layers) twoLibraries(i, j int32) bool {
+	a, b := l.attr(i, span.KeyScopeName), l.attr(j, span.KeyScopeName)
+	return a != nil && b != nil && a.Value != b.Value && l.compareProcesses(i, j) == 0
+}
+
+// rounding is the millisecond to which JavaScript's SDK rounds a span's start.
+const rounding = 1e6
+
+// after reports whether one span began after another had ended. One without a duration may not have been finished.
+func (l *layers) after(later, earlier int32) bool {
+	a, b := &l.spans[earlier], &l.spans[later]
+	rounded := a.Start%rounding == 0 && b.Start%rounding == 0 && (a.Op != b.Op || l.twoLibraries(later, earlier))
+	return a.Duration() > 0 && b.Duration() > 0 && b.Start >= a.End+rounding*int64(bit(rounded))
+}
+
+// within reports whether one span ran within another's time.
+func (l *layers) within(inner, outer int32) bool {
+	return l.spans[inner].Start > l.spans[outer].Start-rounding && l.spans[inner].End < l.spans[outer].End+rounding
+}
+
+// judgeRequest compares a server or consumer with the one of its kind above it.
+func (l *layers) judgeRequest(i int32) {
+	outer := l.above(i)
+	if outer < 0 || l.spans[outer].Kind != l.spans[i].Kind {
+		return
+	}
+	in, out := &l.spans[i], &l.spans[outer]
+	later, ofTopic := l.after(i, outer), l.at(i).Target == call.Topic
+	switch {
+	case ofTopic && l.at(outer).Target == call.Receives:
+		l.find(outer, call.Again)
+	case !later:
+	case in.Kind == span.KindServer || in.Op == out.Op || ofTopic && l.at(i).To != l.at(outer).To:
+		l.find(i, call.Apart)
+	case ofTopic && !failed(out): // a poll that names no operation
+		l.find(outer, call.Again)
+	}
+}
+
+// judgeWrapper finds a client that names a server's service, and reached it through a client that calls it otherwise.
+// It reports whether the server is under two clients at all.
+func (l *layers) judgeWrapper(server int32) bool {
+	inner := l.parents[server]
+	if inner < 0 || l.spans[inner].Kind != span.KindClient {
+		return false
+	}
+	outer := l.above(inner)
+	if outer < 0 || l.spans[outer].Kind != span.KindClient {
+		return false
+	}
+	if in, out := l.at(inner), l.at(outer); out.Names(l.at(server)) && in.To != "" && in.To != out.To {
+		l.find(outer, call.Again)
+	}
+	return true
+}
+
+// judgeTransport finds a call that spells its peer otherwise than the request under it, but had no time left to make another.
+func (l *layers) judgeTransport(i int32) {
+	outer := l.above(i)
+	if outer < 0 || l.at(outer).Target != call.Request || l.at(i).To == "" || l.at(i).To == l.at(outer).To {
+		return
+	}
+	const moment = 2e6
+	if in, out := &l.spans[i], &l.spans[outer]; l.fills(i, outer) && out.End-in.End <= max(moment, out.Duration()/100) {
+		l.find(outer, call.Again)
+	}
+}
+
+// fills reports whether one span took most of another's time, and came to the same.
+func (l *layers) fills(inner, outer int32) bool {
+	in, out := &l.spans[inner], &l.spans[outer]
+	return l.within(inner, outer) && failed(in) == failed(out) && 2*in.Duration() > out.Duration()
+}
+
+// judgeQuery finds a mapper's span above its driver's. Directly above it, the center sees that by itself.
+func (l *layers) judgeQuery(i int32) {
+	outer := l.above(i)
+	if outer >= 0 && outer != l.parents[i] && l.at(outer).Target == call.Database && l.at(outer).To == l.at(i).To &&
+		l.within(i, outer) && l.twoLibraries(i, outer) {
+		l.find(outer, call.Again)
+	}
+}
+
+// judgeBeside finds an SDK's span that names nothing, and did not pass its context to the request that it made.
+func (l *layers) judgeBeside(i int32) {
+	if len(l.children(i)) == 0 && l.hasNext(i, func(j int32) bool {
+		other := l.at(j)
+		return other.Kind == span.KindClient && other.Target == call.Request && other.To != "" && l.fills(j, i)
+	}) {
+		l.find(i, call.Again)
+	}
+}
+
+// judgeReceive finds whether a receive span brought any message that only it can count.
+func (l *layers) judgeReceive(i int32) {
+	count := l.attr(i, "messaging.batch.message_count")
+	if l.spans[i].Kind == span.KindConsumer {
+		l.judgeRequest(i)
+	}
+	switch {
+	case count != nil && !count.Opaque && !failed(&l.spans[i]) && (count.Value == "0" || strings.Trim(count.Value, "\x00") == ""),
+		l.hasNext(i, func(j int32) bool {
+			return l.at(j).Kind == span.KindConsumer && l.at(j).Target == call.Topic && l.at(j).To == l.at(i).To
+		}):
+		l.find(i, call.Empty)
+	case count != nil || l.attr(i, "messaging.message.id") != nil:
+		l.find(i, call.Full)
+	}
 }
 
 // layerReach is how many spans are tried as the outer one, and how many lie between two clients of one call at most.
 const layerReach = 8
 
-// inner returns the places of the second layers.
-func (l layers) inner() (places []int32) {
+// judgeSiblings finds the second layers of server spans that are not under the first. Those take their parent from the request too, as MCP's servers do.
+func (l *layers) judgeSiblings() {
 	var servers []int32
 	for i := range l.spans {
 		if l.spans[i].Kind == span.KindServer {
@@ -87,33 +301,36 @@ func (l layers) inner() (places []int32) {
 	})
 	for n, inner := range servers {
 		if slices.ContainsFunc(servers[max(n-layerReach, 0):n], func(outer int32) bool { return l.repeats(inner, outer) }) {
-			places = append(places, inner)
+			l.find(inner, call.Again)
 		}
 	}
-	return places
 }
 
-func (l layers) compareProcesses(i, j int32) int {
+func (l *layers) process(i int32) span.Value { return l.batch.Variables[l.spans[i].First].Value() }
+
+func (l *layers) compareProcesses(i, j int32) int {
 	return cmp.Or(cmp.Compare(l.spans[i].Service, l.spans[j].Service), cmp.Compare(l.process(i), l.process(j)))
 }
 
 // repeats reports whether a server span is a second one for the request of another, which began no later.
-// A retry or a mirrored request has the same operation as the first, or runs in another process, or after it.
-func (l layers) repeats(inner, outer int32) bool {
+// A retry or a mirrored request has the same operation and library as the first, or runs in another process, or after it.
+func (l *layers) repeats(inner, outer int32) bool {
 	in, out, caller, outerCaller := &l.spans[inner], &l.spans[outer], l.parents[inner], l.parents[outer]
 	switch {
-	case l.compareProcesses(inner, outer) != 0 || in.Op == out.Op || in.Start > out.End || in.Parent == 0:
+	case l.compareProcesses(inner, outer) != 0 || in.Start > out.End || in.Parent == 0 || in.Op == out.Op && !l.twoLibraries(inner, outer):
 		return false
 	case caller >= 0 && l.spans[caller].Service == in.Service: // the center judges that
 		return false
 	case in.Flags&span.LinksInTrace != 0: // its link is to the span that was current, and its callers may be in another region
 		return true
+	case caller < 0 && in.Parent == out.Parent: // which may be no client, and have made two calls at once
+		return in.End <= out.End && l.twoLibraries(inner, outer)
 	}
 	return in.End <= out.End && (l.isAbove(caller, outerCaller) || l.isAbove(outerCaller, caller))
 }
 
 // isAbove reports whether one span is a client, and another is that span or a client under it in the same call.
-func (l layers) isAbove(client, other int32) bool {
+func (l *layers) isAbove(client, other int32) bool {
 	if client < 0 || other < 0 || l.spans[client].Kind != span.KindClient || l.spans[other].Kind != span.KindClient {
 		return false
 	}

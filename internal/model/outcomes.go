@@ -39,10 +39,11 @@ func (w *noter) judgeOutcomes(u *unpacked, v Verdicts) {
 		m, o := v.paths[s.Path].making, noCallee
 		for j := 0; m.Span != nil && j < len(s.Children); j++ {
 			shape := s.Children[j].Shape
-			child, of := &w.facts[u.Paths[u.Shapes[shape].Path].Row], noCallee
+			path := &u.Paths[u.Shapes[shape].Path]
+			child, of := &w.facts[path.Row], noCallee
 			if m.Has(&child.Span) && !child.Kind.Calls() {
 				of = w.outcomes[shape]
-			} else if call.Counts(m.Span, &child.Span) && m.AnsweredBy(&child.Span) {
+			} else if call.Counts(m.Span, &child.Span) && m.AnsweredBy(&child.Span, path.Status == span.StatusError) {
 				of = child.place
 			}
 			if of != noCallee {

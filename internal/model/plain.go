@@ -40,7 +40,7 @@ func (f *Fitter) addPlain(spans []span.Skeleton) bool {
 	}
 	f.flat.Begin()
 	for at, i := range f.linker.Order {
-		f.records[i].Anchored = f.cfg.CrossRegion && spans[i].Kind.Calls() && !spans[i].Database && len(f.linker.Children(i)) == 0
+		f.records[i].Anchored = f.cfg.CrossRegion && spans[i].Kind.Calls() && !f.queries(&spans[i]) && len(f.linker.Children(i)) == 0
 		f.flatten(&tree.Head{Fragment: spans[i].Parent != 0}, f.linker.Order[at:at+1])
 		f.mark(i, markPlain)
 	}

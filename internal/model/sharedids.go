@@ -34,7 +34,7 @@ func (f *Fitter) detachStrays(trace uint64, spans []span.Skeleton) {
 			if len(f.sharers) < f.cfg.MaxServices {
 				f.sharers[s.Service] = true
 			}
-		case s.Service != client.Service && mayShare(client) && !client.Database && (!called(s) || f.sharers[s.Service]):
+		case s.Service != client.Service && mayShare(client) && !f.queries(client) && (!called(s) || f.sharers[s.Service]):
 			strays = append(strays, int32(i))
 			f.memory.Want(trace, stitch.KeyOf(trace, s.Parent))
 		}
@@ -50,7 +50,7 @@ func (f *Fitter) seeksTwin(spans []span.Skeleton, top int32) bool {
 	switch s := &spans[top]; {
 	case !f.cfg.CrossRegion || !mayShare(s):
 	case s.Kind == span.KindClient:
-		return !s.Database && !f.hasTwin(spans, top)
+		return !f.queries(s) && !f.hasTwin(spans, top)
 	case s.Kind == span.KindServer:
 		return s.Parent == 0 && (f.sharers[s.Service] || s.ID != f.trace.Low && f.fromZipkin(s))
 	}

@@ -27,7 +27,7 @@ type Interval struct {
 }
 
 // Counts are some spans, and the requests among them. A request is a server or consumer span that is not nested
-// (see span.Kind.Nested) as far as its own piece shows. Only the center can tell that the top of a fragment is.
+// (see call.Nested) as far as its own piece shows. Only the center can tell that the top of a fragment is.
 type Counts struct {
 	Spans, Errors            uint64
 	Requests, FailedRequests uint64
@@ -221,14 +221,13 @@ func (t *timelines) add(service uint64, window, end int64, failed, request bool)
 func (f *Fitter) countMoments(spans []span.Skeleton) {
 	f.servings = reuse.Resize(f.servings, len(spans))
 	for _, i := range f.linker.Order {
-		node, kind := &f.nodes[i], spans[i].Kind
+		node, own := &f.nodes[i], f.layers.span(&spans[i])
 		var above call.Serving
-		if p := f.linker.Parent[i]; p >= 0 && f.nodes[p].Service == node.Service {
-			above = f.servings[p]
+		if p := f.linker.Parent[i]; p >= 0 && f.servings[p] != 0 {
+			above = f.servings[p].Enter(f.layers.span(&spans[p]), own)
 		}
-		f.servings[i] = above.With(kind)
-		nested := above.Nests(&call.Span{Kind: kind}) || spans[i].Flags&span.SecondLayer != 0
-		f.timelines.add(node.Service, f.windows[i], spans[i].End, node.Status == span.StatusError, kind.Serves() && !nested)
+		f.servings[i] = above.With(own)
+		f.timelines.add(node.Service, f.windows[i], spans[i].End, node.Status == span.StatusError, own.Kind.Serves() && !above.Nests(own))
 	}
 }
 

@@ -66,11 +66,11 @@ func countTrace(counts map[serviceAt]model.Counts, spans []span.Span, window tim
 		if s.Status == span.StatusError {
 			one.Errors = 1
 		}
-		if s.Op.Kind.Serves() && !s.Op.Kind.Nested(func(yield func(span.Kind) bool) {
-			for p := byID[s.Parent]; p != nil && p.Op.Service == s.Op.Service && yield(p.Op.Kind); {
-				p = byID[p.Parent]
-			}
-		}) {
+		nested := false
+		for p := byID[s.Parent]; p != nil && p.Op.Service == s.Op.Service && !p.Op.Kind.Calls(); p = byID[p.Parent] {
+			nested = nested || p.Op.Kind == s.Op.Kind
+		}
+		if s.Op.Kind.Serves() && !nested {
 			one.Requests, one.FailedRequests = 1, one.Errors
 		}
 		one.Add(counts[at])

@@ -69,9 +69,6 @@ func NewOpaquePair(key string, t Type) *Pair {
 	return p
 }
 
-// OfDatabase reports whether the key is one of those that describe a call to a database.
-func (p *Pair) OfDatabase() bool { return strings.HasPrefix(p.Key, "db.") }
-
 // Attr is one attribute of one span.
 type Attr struct {
 	*Pair

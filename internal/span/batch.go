@@ -17,7 +17,6 @@ type Skeleton struct {
 	Kind        Kind
 	Status      Status
 	Flags       Flags
-	Database    bool // it has a key that starts with "db."
 }
 
 // Skeleton returns the span's skeleton, without a row or values.
@@ -160,7 +159,6 @@ func (b *Batch) AddTrace(id TraceID, spans []Span) {
 			b.Variables, b.pairs = append(b.Variables, v), append(b.pairs, a.Pair)
 		}
 		flat.Form, b.pairs = b.numberKeys(flat.Row, b.pairs), b.pairs[:0]
-		flat.Database = slices.ContainsFunc(attrs, func(a Attr) bool { return a.OfDatabase() })
 		b.Spans = append(b.Spans, flat)
 	}
 }

@@ -72,7 +72,7 @@ var (
 	dbSystem    = read(nil, DimDBSystem, "db.system")
 	broker      = read(nil, "messaging.system.name", "messaging.system")
 	topic       = slices.Concat(read(nil, "messaging.destination.template"), read(foldTopic, DimTopic, "messaging.source.name", "messaging.destination"))
-	messaging   = slices.Concat(read(nil, DimMessaging, "messaging.operation"), read(handlingOnly, keyMessagingName))
+	messaging   = slices.Concat(read(nil, DimMessaging, "messaging.operation"), read(operationType, keyMessagingName))
 	sampling    = read(nil, DimSampling)
 )
 
@@ -84,11 +84,13 @@ var socketAddresses = []string{"network.peer.address", "net.sock.peer.addr", "ne
 
 const keyMessagingName = "messaging.operation.name"
 
-// handlingOnly takes the type of a messaging operation from its name, if that is one which moves no message. Each broker has its own names for the rest.
-func handlingOnly(name string) string {
+// operationType takes the type of a messaging operation from its name, if that is a usual one which sends nothing. Each broker has its own names for the rest.
+func operationType(name string) string {
 	switch name {
 	case "create":
 		return name
+	case "receive", "poll":
+		return "receive"
 	case "settle", "ack", "nack":
 		return "settle"
 	}
@@ -312,9 +314,10 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 			return cmp.Or(t.get(route), t.get(path), urlPath)
 		}))
 	case (calls || kind == KindConsumer) && f.get(topic, broker) != "":
-		set(DimTopic, f.get(topic, broker))
-		if calls {
-			set(DimMessaging, f.get(messaging))
+		operation := f.get(messaging)
+		set(DimTopic, f.topic(!calls || operation == "receive"))
+		if calls || operation == "receive" {
+			set(DimMessaging, operation)
 		}
 	case kind == KindClient && f.get(database, dbSystem) != "":
 		set(DimDatabase, f.get(database, dbSystem))
@@ -327,6 +330,16 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 		}
 		set(DimPeer, name)
 	}
+}
+
+// topic returns a span's destination. RabbitMQ's senders name "exchange:key", and its receivers add their queue, which is left out.
+func (f *facts) topic(receives bool) string {
+	name := f.get(topic, broker)
+	if at := strings.LastIndexByte(name, ':'); receives && at > 0 && f.get(broker) == "rabbitmq" &&
+		(strings.Count(name, ":") == 2 || strings.HasSuffix(name, ".gen-{id}")) {
+		return name[:at]
+	}
+	return name
 }
 
 // peer returns the service or the host that a span calls.
@@ -411,19 +424,29 @@ func peerName(host string) string {
 	return name
 }
 
+// MayBeOnePeer reports whether two values of DimPeer may mean the same: a name and an address, or a short name and its longer form.
+func MayBeOnePeer(a, b string) bool {
+	named := func(peer string) bool { return !isAddress(peer) && !strings.Contains(peer, ":") }
+	return named(a) != named(b) || strings.HasPrefix(a+".", b+".") || strings.HasPrefix(b+".", a+".") || strings.HasPrefix(a, b+":") || strings.HasPrefix(b, a+":")
+}
+
 func isAddress(host string) bool {
 	_, err := netip.ParseAddr(host)
 	return err == nil || host == "localhost"
 }
 
-// foldTopic folds the names that brokers make up for each reply queue.
+// madeUp has the beginnings of the names that brokers and frameworks make up for each temporary queue.
+var madeUp = []string{"amq.gen-", "spring.gen-", "amq.rabbitmq.reply-to.", "_INBOX."}
+
+// foldTopic folds those names, in each part of a destination.
 func foldTopic(name string) string {
-	for _, prefix := range [...]string{"amq.gen-", "_INBOX."} {
-		if strings.HasPrefix(name, prefix) {
-			return prefix + "{id}"
+	parts := strings.Split(name, ":")
+	for i, part := range parts {
+		if at := slices.IndexFunc(madeUp, func(prefix string) bool { return strings.HasPrefix(part+".", prefix) }); at >= 0 {
+			parts[i] = madeUp[at] + "{id}"
 		}
 	}
-	return name
+	return strings.Join(parts, ":")
 }
 
 var grpcCodeNames = [...]string{

@@ -27,12 +27,9 @@ const (
 	DimSampling    = "sampling.threshold"         // the "th" of the trace state, as it was sent
 )
 
-// DimNested is a dimension that no attribute gives and no query sees. A shard sets it for a server span that
-// serves the same request as another, though it is not under that one. Such a span counts as nested.
+// DimNested is a dimension that no attribute gives and no query sees. In it a shard records what
+// a span's times, attributes and neighbours show of its part in a call. Package call has its values.
 const DimNested = "tracefold.nested"
-
-// NestedPair is the one value of DimNested.
-var NestedPair = NewPair(DimNested, TypeString, "true")
 
 // Row is an operation with its values of the dimensions. Counts and percentiles are kept for
 // each row and status. Like an Op, it is immutable, and equal content has an equal Hash.

@@ -8,7 +8,6 @@ package span
 import (
 	"cmp"
 	"encoding/hex"
-	"iter"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -55,8 +54,6 @@ const (
 	BadClock
 	// LinksInTrace means that a server span links to a span of its own trace other than its parent.
 	LinksInTrace
-	// SecondLayer means that a shard has given the span the dimension DimNested.
-	SecondLayer
 )
 
 // A span counts in the window of its end, if that is at most MaxLate before its arrival and MaxEarly after.
@@ -123,17 +120,3 @@ func (k Kind) Calls() bool { return k == KindClient || k == KindProducer }
 
 // Serves reports whether spans of this kind take a call from outside their process.
 func (k Kind) Serves() bool { return k == KindServer || k == KindConsumer }
-
-// Nested reports whether a span of this kind serves a request that one above it already serves.
-// above yields the kinds of its ancestors, from its parent up, as long as they are in its service.
-func (k Kind) Nested(above iter.Seq[Kind]) bool {
-	if !k.Serves() {
-		return false
-	}
-	for other := range above {
-		if other == k || other.Calls() {
-			return other == k
-		}
-	}
-	return false
-}

@@ -1,11 +1,13 @@
 # F16+: retries without a method or a status count as one call
 
-**Status:** open. It is what the fix of [F16](F16-setup-span-names-host.md) left.
+**Status:** fixed.
 
 **Found by** an independent test of what earlier fixes left, run by a model.
 
-**How it shows.** 60 tries of which 40 failed showed as 20 calls with no failure, and no mark.
+**How it showed.** 60 tries of which 40 failed showed as 20 calls with no failure, and no mark.
 
-**Likely cause.** Such spans are taken for the set-up of one call.
+**Cause.** Only an HTTP method or a status code made a client a request, and any other was taken for the set-up of a connection.
 
-**Tests.** `remainders/retries_without_method` in `test/cases`.
+**Fix.** A shard marks a client that has `rpc.method` as a request.
+
+**Tests.** `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`; `remainders/retries_without_method` in `test/cases`.

@@ -18,7 +18,10 @@ It was also reported as V4.
 The center decides that when it applies the model. If the first consumer span comes in a later one, in a trace of its own or under its producer, it counts too, and nothing ties it to the `receive` span. Ten such messages show as 20, as in 2416ff7.
 From that model on, each message counts once. Empty polls before it count as messages for the same reason.
 
-No plain rule mends it:
+Rollouts no longer show it. A poll that states 0 messages never counts, and a new version is taken to be like one that has had both kinds of span, unless its `receive` span says that it brought a message.
+`TestANewVersionsEmptyPollsAreNoMessages` is back for that.
+
+No plain rule mends the rest:
 
 | Option | Why not |
 |---|---|

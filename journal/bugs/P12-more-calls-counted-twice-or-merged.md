@@ -14,6 +14,8 @@ It was also reported as S10 and P7+.
 | Two databases that differ only in a connection string, or in their system | One node | Two |
 | Topics of one name on two brokers | One node | Two |
 
-Counts of spans are right in each. The [graph's rules](../service-graph.md) were just made fewer, so these should be weighed together, and not each get a rule.
+Counts of spans are right in each.
 
-**Tests.** `remainders/one_call_counts_more` and `remainders/two_peers_merge` in `test/cases`.
+**Fixed so far.** The first three rows. A shard tells a mapper from its driver, and two layers from a hedged request, by their instrumentation scopes. Azure's spans of messages are known by their names.
+
+**Tests.** `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center` and `remainders/one_call_counts_more` in `test/cases` have the fixes. `remainders/two_peers_merge` shows what is left.

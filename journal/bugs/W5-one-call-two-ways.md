@@ -1,11 +1,14 @@
 # W5: a call that is traced in two ways counts twice
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of spans and profiles as common libraries make them, run by a model.
 
-**How it shows.** 20 calls showed as 40 for a database with its own spans, for a `receive` span under its producer, and for two libraries side by side.
+**How it showed.** 20 calls showed as 40 for a database with its own spans, for a `receive` span under its producer, and for two libraries side by side.
 
-**Likely cause.** Each of the two spans is counted by a rule of its own. A database's server answers a call only if it is named like the schema.
+**Cause.** A query was answered only by a service with the name of its schema. A `receive` under a producer counted from the producer, and its consumer span from the topic. Nothing compared sibling clients.
 
-**Tests.** `field/database_own_spans`, `record/receive_under_producer` and `reports/call_traced_beside` in `test/cases`.
+**Fix.** Any server of another service answers a query. The call to a `receive` has the mark by which an answer takes either it or the topic's row.
+A shard takes a client that names nothing and has no child for a wrapper, if a sibling request fills most of its time and has the same outcome. That last is a guess.
+
+**Tests.** `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`; `field/database_own_spans`, `record/receive_under_producer` and `reports/call_traced_beside` in `test/cases`.

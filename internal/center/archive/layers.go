@@ -2,8 +2,9 @@ package archive
 
 import (
 	"encoding/binary"
+	"slices"
+	"strings"
 
-	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
@@ -13,48 +14,65 @@ import (
 	"tracefold/internal/span/record"
 )
 
-// secondLayers returns the server spans of a trace that counts take as nested though they are under no other,
-// because a second instrumentation made them for the same request. As in the counts, each region's spans are judged alone.
-func secondLayers(trace []Part) map[pcommon.SpanID]bool {
-	inner := map[pcommon.SpanID]bool{}
+// spanName tells the spans of a trace apart, even if a server has its client's id.
+type spanName struct {
+	service string
+	kind    ptrace.SpanKind
+	id      pcommon.SpanID
+}
+
+func nameOf(service string, s ptrace.Span) spanName { return spanName{service, s.Kind(), s.SpanID()} }
+
+// nestedIn returns the server and consumer spans of a trace that are no requests of their own.
+func nestedIn(trace []Part) map[spanName]bool {
+	var spans []span.Span
+	var names []spanName
 	for _, p := range trace {
-		var spans []span.Skeleton
-		var processes []uint64
 		for _, rs := range p.Traces.ResourceSpans().All() {
-			service, process := ServiceOf(rs.Resource()), processOf(rs.Resource())
+			service, resource := ServiceOf(rs.Resource()), span.NewResource(pairsOf(rs.Resource().Attributes()))
 			for _, ss := range rs.ScopeSpans().All() {
 				for _, s := range ss.Spans().All() {
-					spans, processes = append(spans, skeletonOf(service, s)), append(processes, process)
+					spans, names = append(spans, spanOf(service, resource, ss.Scope().Name(), s)), append(names, nameOf(service, s))
 				}
 			}
 		}
-		for _, number := range model.SecondLayers(spans, processes) {
-			var id pcommon.SpanID
-			binary.BigEndian.PutUint64(id[:], number)
-			inner[id] = true
-		}
 	}
-	return inner
+	nested := map[spanName]bool{}
+	for i, is := range model.Nested(spans) {
+		nested[names[i]] = is
+	}
+	return nested
 }
 
-// processOf is equal for resources that have the same attributes, in any order.
-func processOf(resource pcommon.Resource) (sum uint64) {
-	for key, value := range resource.Attributes().All() {
-		sum += xxh3.HashStringSeed(value.AsString(), xxh3.HashString(key))
+// pairsOf returns attributes as text, in order of key.
+func pairsOf(attrs pcommon.Map) (pairs []*span.Pair) {
+	for key, value := range attrs.All() {
+		pairs = append(pairs, span.NewPair(key, span.TypeString, value.AsString()))
 	}
-	return sum
+	slices.SortFunc(pairs, func(a, b *span.Pair) int { return strings.Compare(a.Key, b.Key) })
+	return pairs
 }
 
-// skeletonOf returns what model.SecondLayers reads of a span.
-func skeletonOf(service string, s ptrace.Span) span.Skeleton {
+// spanOf returns what model.Nested reads of a span.
+func spanOf(service string, resource *span.Resource, scope string, s ptrace.Span) span.Span {
 	id, parent := s.SpanID(), s.ParentSpanID()
 	start, _ := pspan.Times(s)
 	out := span.Span{ID: binary.BigEndian.Uint64(id[:]), Parent: binary.BigEndian.Uint64(parent[:]), Start: start, End: int64(s.EndTimestamp()),
-		Op: span.NewOp(service, record.OperationName(s.Name()), span.Kind(s.Kind()))}
+		Op: span.NewOp(service, record.OperationName(s.Name()), span.Kind(s.Kind())), Resource: resource}
+	for _, p := range pairsOf(s.Attributes()) {
+		out.Attrs = append(out.Attrs, span.Attr{Pair: p})
+	}
+	if scope != "" {
+		out.Attrs = append(out.Attrs, span.Attr{Pair: span.NewPair(span.KeyScopeName, span.TypeString, scope)})
+	}
+	if pspan.Failed(s) {
+		out.Status = span.StatusError
+	}
 	for _, link := range s.Links().All() {
 		if link.TraceID() == s.TraceID() && link.SpanID() != parent {
 			out.Flags |= span.LinksInTrace
 		}
 	}
-	return out.Skeleton()
+	out.Derive()
+	return out
 }

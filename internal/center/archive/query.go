@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -39,35 +40,12 @@ func (q *Query) Passes(service, operation string, failed bool, d time.Duration) 
 
 // SpanFilter returns the filters that are about one span of a trace, but for its time.
 func (q *Query) SpanFilter(trace []Part) func(region string, _ pcommon.Resource, _ ptrace.Span) bool {
-	type name struct {
-		service string
-		id      pcommon.SpanID
-	}
-	var byName map[name]ptrace.Span // these two are made when they are first needed
-	var inner map[pcommon.SpanID]bool
-	nested := func(service string, s ptrace.Span) bool {
-		if byName == nil {
-			byName, inner = map[name]ptrace.Span{}, secondLayers(trace)
-			for _, p := range trace {
-				for service, s := range spansOf(p.Traces) {
-					byName[name{service, s.SpanID()}] = s
-				}
-			}
-		}
-		return inner[s.SpanID()] && s.Kind() == ptrace.SpanKindServer || span.Kind(s.Kind()).Nested(func(yield func(span.Kind) bool) {
-			for range len(byName) - 1 { // parents may form a cycle
-				var ok bool
-				if s, ok = byName[name{service, s.ParentSpanID()}]; !ok || !yield(span.Kind(s.Kind())) {
-					return
-				}
-			}
-		})
-	}
+	nested := sync.OnceValue(func() map[spanName]bool { return nestedIn(trace) })
 	return func(region string, resource pcommon.Resource, s ptrace.Span) bool {
 		service, kind := ServiceOf(resource), span.Kind(s.Kind())
 		_, duration := pspan.Times(s)
 		if !q.takes(region, q.Kinds) || !q.Passes(service, record.OperationName(s.Name()), pspan.Failed(s), time.Duration(duration)) ||
-			!q.TakesKind(kind, kind.Serves()) || q.Kind == query.Served && nested(service, s) {
+			!q.TakesKind(kind, kind.Serves()) || q.Kind == query.Served && nested()[nameOf(service, s)] {
 			return false
 		}
 		for key, want := range q.Dimensions {

@@ -174,7 +174,7 @@ func (a *adder) takesSpans(k sums.Key) bool {
 	case !a.calls():
 		return a.TakesKind(k.Kind, k.Served()) && (a.MatchNested == nil || a.MatchNested(k.Marks&sums.Nested != 0))
 	case k.Kind == sums.ToService:
-		return !a.CalleeSide || k.Marks&sums.Open == 0
+		return (!a.CalleeSide || k.Marks&sums.Open == 0) && (!a.Peers || k.Marks&sums.OfTopic == 0)
 	case a.CallerSide && (k.Kind == sums.FromTopic || k.Kind == sums.FromUnseen):
 		return false
 	case k.Kind == sums.FromUnseen:

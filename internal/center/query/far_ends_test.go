@@ -62,8 +62,12 @@ func TestCallsWhoseEndsAreFarApart(t *testing.T) {
 			spans: []timed{{0, 0, 2, ending(0, 1, 0, "front", client)}, {0, 1, 1, ending(1, 1, 0, "front", server)}, restarted(2), callee(1, 2, 1, server)},
 			calls: "front>back:1",
 		},
-		"a lost shard, and a caller without a key": {
+		"a lost shard, and a caller that queries": {
 			spans: []timed{{0, 1, 1, database}, restarted(2), callee(1, 2, 1, server)},
+			calls: "front>back:1",
+		},
+		"a lost shard, and a caller that is not found": {
+			spans: []timed{{0, 1, 2, database}, restarted(2), callee(1, 2, 1, server)},
 			calls: "?>back:1", marked: []int{1}, reason: "a shard that restarted",
 		},
 		"old keys that had no room mark only the trailing": {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
 
@@ -139,11 +140,11 @@ func (v *innerValues) read(ctx context.Context, m Model, name string) (all inner
 func (v *innerValues) outerOf(g *model.Group, rows []int, path int32) int32 {
 	for {
 		above := path
-		if !v.rows[rows[path]].Op.Kind.Nested(func(yield func(span.Kind) bool) {
-			for above = g.Paths[path].Parent; above >= 0 && rows[above] >= 0 && yield(v.rows[rows[above]].Op.Kind); {
+		if !call.Nested(new(call.Of(v.rows[rows[path]])), func(yield func(*call.Span) bool) {
+			for above = g.Paths[path].Parent; above >= 0 && rows[above] >= 0 && yield(new(call.Of(v.rows[rows[above]]))); {
 				above = g.Paths[above].Parent
 			}
-		}) {
+		}) || above == path {
 			return path
 		}
 		path = above

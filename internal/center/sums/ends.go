@@ -16,12 +16,13 @@ import (
 	"tracefold/internal/span"
 )
 
-var endsFormat = codec.Format{Name: "list of cut calls", Magic: "TFCE", Version: 3, Oldest: 1}
+var endsFormat = codec.Format{Name: "list of cut calls", Magic: "TFCE", Version: 4, Oldest: 1}
 
-// An end is its key, the number of its side, its duration's bucket, and since version 3, its group and its check.
+// An end is its key, the number of its side, its duration's bucket, since version 3 its group and its check, and since version 4 its stamp plus one.
 const (
-	oldEndBytes = 8 + 4 + 2
-	endBytes    = oldEndBytes + 8 + 4
+	oldEndBytes    = 8 + 4 + 2
+	unstampedBytes = oldEndBytes + 8 + 4
+	endBytes       = unstampedBytes + 4
 )
 
 // endWriter makes a list of ends. Keyed ones must come in order.
@@ -45,7 +46,8 @@ func (w *endWriter) number(s side) uint32 {
 func (w *endWriter) add(c *model.Cut, side uint32) {
 	appendEnd := func(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(c.Key.Append(dst), side), hist.Code(c.Bucket))
-		return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(dst, c.Group), uint32(c.Check))
+		dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(dst, c.Group), uint32(c.Check))
+		return binary.LittleEndian.AppendUint32(dst, uint32(c.Stamp))
 	}
 	if c.Claim != nil {
 		w.claimed = c.Claim.Append(appendEnd(w.claimed))
@@ -134,6 +136,10 @@ func (p packedEnds) check(i int) stitch.Check {
 	return stitch.Check(binary.LittleEndian.Uint32(p[i*endBytes+oldEndBytes+8:]))
 }
 
+func (p packedEnds) stamp(i int) stitch.Stamp {
+	return stitch.Stamp(binary.LittleEndian.Uint32(p[i*endBytes+unstampedBytes:]))
+}
+
 // with yields each end that has one of some keys, which are in order. Either list may be far the longer.
 func (p packedEnds) with(keys []stitch.Key) iter.Seq[int] {
 	const far = 64 // times as long
@@ -215,7 +221,7 @@ func (l *Ends) end(p packedEnds, i int) (*end, error) {
 		return nil, codec.ErrCorrupt
 	}
 	s, err := l.side(p, i)
-	return &end{side: s, key: p.key(i), check: p.check(i), group: p.group(i), bucket: hist.FromCode(bucket)}, err
+	return &end{side: s, key: p.key(i), check: p.check(i), stamp: p.stamp(i), group: p.group(i), bucket: hist.FromCode(bucket)}, err
 }
 
 // ReadEnds decodes the two lists that end the sums of the model of the window at start. The first has so many bytes.
@@ -240,7 +246,7 @@ func readEnds(b []byte, callees bool, start time.Time) (*Ends, error) {
 	for i := range l.encoded {
 		l.encoded[i] = in.Bytes()
 	}
-	if version := codec.VersionOf(b); version < endsFormat.Version {
+	if version := codec.VersionOf(b); version < 3 {
 		t := &translator{in: in, sides: l.encoded, callees: callees}
 		if version == 1 {
 			t.version1(start)
@@ -252,11 +258,15 @@ func readEnds(b []byte, callees bool, start time.Time) (*Ends, error) {
 		}
 		return readEnds(t.finish(), callees, start)
 	}
+	size, widen := endBytes, func(ends []byte) []byte { return ends }
+	if codec.VersionOf(b) == 3 {
+		size, widen = unstampedBytes, withoutStamps
+	}
 	claimed := codec.NewReader(in.Bytes())
 	for claimed.Len() > 0 && claimed.Err() == nil {
-		l.claimed = append(l.claimed, claimed.Take(endBytes)...)
+		l.claimed = append(l.claimed, widen(claimed.Take(size))...)
 		l.Claims = append(l.Claims, stitch.ReadClaim(claimed))
 	}
-	l.keyed, l.sides = in.Take(in.Len()), make([]*side, len(l.encoded))
+	l.keyed, l.sides = widen(in.Take(in.Len())), make([]*side, len(l.encoded))
 	return l, cmp.Or(in.Err(), claimed.Err())
 }

@@ -137,7 +137,8 @@ func newServiceAdder(tally *model.Tally, base time.Time) *serviceAdder {
 
 // add sets a service's blocks of the spanTables, and returns its calls.
 func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
-	a.next()
+	rows, _ := s.Rows() // Begin has read them
+	a.next(rows)
 	a.adder.Add(s, func(s model.Sum) { a.adder.SplitRoots(&s, a.addSpans); a.addSum(&s) }, a.addEdge)
 	a.flush()
 	for _, t := range spanTables {
@@ -162,7 +163,7 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 			a.dimensions[p.Key] = true
 		}
 	}
-	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested)
+	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested || roots && a.onlyPolls(s.Row))
 	if roots {
 		keys[0].Marks, keys[1].Marks = keys[0].Marks|Root, keys[1].Marks|Root
 	}

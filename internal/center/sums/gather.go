@@ -56,6 +56,7 @@ type end struct {
 	party  *Party
 	key    stitch.Key
 	check  stitch.Check
+	stamp  stitch.Stamp // plus one, or 0 if it has none
 	group  uint64
 	bucket uint16
 	isNew  bool

@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )
@@ -43,7 +44,7 @@ var CallDimensions = []string{
 // late, lost or in a browser. A join that finds it withdraws this call. A request that starts a trace is no call.
 const CallerNotSeen = "(caller not seen)"
 
-// OfTopic marks the calls from CallerNotSeen that also count as from a topic. An answer has one or the other.
+// OfTopic marks the calls from CallerNotSeen, or to a receive span, that also count as from a topic. An answer has one or the other.
 const OfTopic Marks = 1 << 7
 
 var unseen = node{name: CallerNotSeen, kind: FromUnseen}
@@ -180,6 +181,10 @@ type graph struct {
 
 	coarsened map[*span.Row]float64  // the bound on percentiles
 	consumes  map[string][]*span.Row // by topic, a row of consumer spans for each deployment
+	answers   answers
+	succeeds  map[string]bool // the peers of calls that did not fail
+	receives  []*span.Row
+	recalled  map[Key]bool // see recall
 	senders   []sender
 	senderOf  map[model.End]int
 	calls     calls
@@ -190,6 +195,7 @@ type graph struct {
 type rowNode struct {
 	node
 	sampling Dimensions
+	ofTopic  bool // see call.Span.OfTopic
 }
 
 // sender is the client or producer spans of one row, status and window.
@@ -209,27 +215,37 @@ type callee struct {
 func newGraph() *graph {
 	return &graph{
 		coarsened: map[*span.Row]float64{}, consumes: map[string][]*span.Row{}, senderOf: map[model.End]int{},
-		calls: calls{}, rows: map[*span.Row]*rowNode{},
+		answers: answers{}, succeeds: map[string]bool{}, recalled: map[Key]bool{}, calls: calls{}, rows: map[*span.Row]*rowNode{},
 	}
 }
 
-// next makes g ready for another service. It keeps coarsened.
-func (g *graph) next() {
-	g.senders = g.senders[:0]
+// next makes g ready for another service, which has these rows. It keeps coarsened.
+func (g *graph) next(rows []*span.Row) {
+	g.senders, g.receives = g.senders[:0], g.receives[:0]
+	clear(g.answers)
+	clear(g.succeeds)
+	clear(g.recalled)
 	clear(g.consumes)
 	clear(g.senderOf)
 	clear(g.calls)
 	clear(g.rows)
+	for _, row := range rows {
+		if row.Value(span.DimMessaging) == "receive" {
+			g.receives = append(g.receives, row)
+		} else if row.Op.Kind == span.KindConsumer {
+			g.addConsumer(row)
+		}
+	}
 }
 
 func (g *graph) addSum(s *model.Sum) {
-	if s.Op.Kind == span.KindConsumer {
-		g.addConsumer(s.Row)
-	}
 	if s.CallsCoarsened {
 		g.coarsened[s.Row] = max(g.coarsened[s.Row], s.Error)
 	}
 	if s.Op.Kind.Calls() {
+		if s.Status != span.StatusError {
+			g.succeeds[s.Row.Value(span.DimPeer)] = true
+		}
 		g.senderOf[endOf(s)], g.senders = len(g.senders), append(g.senders, sender{Sum: *s})
 	}
 }
@@ -240,7 +256,7 @@ func endOf(s *model.Sum) model.End { return model.End{Row: s.Row, Status: s.Stat
 func (g *graph) addEdge(e model.Edge) {
 	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
 	if e.From.Row == nil {
-		if e.To.Row.Op.Kind == span.KindConsumer {
+		if e.To.Row.Op.Kind == span.KindConsumer && (e.Orphan || !g.onlyPolls(e.To.Row)) {
 			from = node{name: g.topic(e.To.Row), kind: ToTopic}
 		}
 		if e.Orphan {
@@ -248,6 +264,9 @@ func (g *graph) addEdge(e model.Edge) {
 		}
 	} else if i, ok := g.senderOf[e.From]; ok {
 		s := &g.senders[i]
+		if e.To.Row != nil {
+			g.answers.add(wayOfRow(from, s.Row), to.node)
+		}
 		// Edges come in order of row, so those to one node mostly come together.
 		if n := len(s.callees); n > 0 && *s.callees[n-1].node == to.node {
 			s.callees[n-1].count += e.Count
@@ -256,7 +275,7 @@ func (g *graph) addEdge(e model.Edge) {
 		}
 	}
 	if from.name != "" && e.To.Row != nil {
-		g.addCalls(e, from, failure(e.Failed, e.To.Status == span.StatusError))
+		g.addCalls(e, from, failure(e.Failed, e.To.Status == span.StatusError)|ofTopic(e.From.Row != nil && to.ofTopic))
 	}
 }
 
@@ -268,7 +287,7 @@ func (g *graph) addCalls(e model.Edge, from node, marks Marks) {
 	g.calls.add(edge{e.To.Window.UnixMilli(), from, to.node, to.sampling, marks}, &v)
 }
 
-// ofTopic returns the marks of a call from CallerNotSeen, given whether it also counts as from a topic.
+// ofTopic returns the marks of a call, given whether it also counts as from a topic.
 func ofTopic(also bool) Marks {
 	if also {
 		return OfTopic
@@ -280,7 +299,7 @@ func (g *graph) node(row *span.Row) *rowNode {
 	n := g.rows[row]
 	if n == nil {
 		if n = new(rowNode); row != nil {
-			*n = rowNode{nodeOf(row), dimensionsOf(row, span.DimSampling)}
+			*n = rowNode{nodeOf(row), dimensionsOf(row, span.DimSampling), new(call.Of(row)).OfTopic()}
 		}
 		g.rows[row] = n
 	}

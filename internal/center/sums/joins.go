@@ -20,6 +20,7 @@ type Joins struct {
 	spans   map[spanRow]*pile
 	callees map[likeCalls]map[string]bool // of the open calls that the step has seen answered
 	orphans map[int64]Orphans
+	answers answers
 }
 
 // spanRow is a row of one of the spanTables.
@@ -50,7 +51,7 @@ func Join(parties []*Party) (*Joins, error) {
 	}
 	slices.SortStableFunc(ends, compareEnds)
 	before, after := settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return e.isNew })), settle(ends)
-	j := &Joins{calls{}, map[spanRow]*pile{}, map[likeCalls]map[string]bool{}, map[int64]Orphans{}}
+	j := &Joins{calls{}, map[spanRow]*pile{}, map[likeCalls]map[string]bool{}, map[int64]Orphans{}, answers{}}
 	for c := range after {
 		if c.what == closed && c.other != nil && c.span.varied {
 			if j.callees[c.span.like()] == nil {
@@ -86,7 +87,7 @@ func (j *Joins) add(c correction, undo Marks) {
 		return
 	}
 	v, less := e.value(e.bucket), undo^Withdrawn
-	hasTopic := e.Span.Kind == span.KindConsumer && e.Span.Target == call.Topic
+	hasTopic := e.Span.Kind == span.KindConsumer && e.Span.To != "" && (e.Span.Target == call.Topic || e.Span.Target == call.Receives)
 	if hasTopic && (c.what == called || c.what == nested) {
 		j.calls.add(edge{e.window, node{name: e.Span.To, kind: ToTopic}, e.node, e.sampling, less}, &v)
 	}
@@ -107,6 +108,9 @@ func (j *Joins) add(c correction, undo Marks) {
 		j.addSpan(e, false, less, &v)
 		j.addSpan(e, true, undo, &v)
 	case closed:
+		if c.other != nil && undo == 0 {
+			j.answers.add(wayOf(e.node, &e.Span, e.operation, e.procedure), c.other.node)
+		}
 		moves := c.other == nil || e.target != c.other.node
 		dealt := c.other != nil && j.dealt(e, c.other)
 		if e.target.name != "" {
@@ -124,7 +128,7 @@ func (j *Joins) addCall(e *end, from node, more Dimensions, failed, coarsened bo
 	if v.Coarsened = v.Coarsened || coarsened; failed {
 		v.Errors = 1
 	}
-	j.calls.add(edge{e.window, from, e.node, more, failure(failed, e.Failed) | marks}, &v)
+	j.calls.add(edge{e.window, from, e.node, more, failure(failed, e.Failed) | ofTopic(e.Span.OfTopic()) | marks}, &v)
 }
 
 // dealt reports whether the duration that an open call was dealt may be that of a call to another service than its callee.
@@ -159,7 +163,8 @@ func (j *Joins) Empty() bool { return len(j.calls)+len(j.spans) == 0 }
 func (j *Joins) Finish(start time.Time, earlier File) (File, []time.Time, error) {
 	w, scratch, windows := newWriter(start), new(scratch), map[int64]time.Time{}
 	note := func(window time.Time) bool { windows[window.UnixMilli()] = window.UTC(); return true }
-	for _, r := range j.calls.rows(scratch) {
+	rows := j.calls.rows(scratch) // each answer has one
+	for _, r := range rows {
 		note(r.window)
 		w.addCall(r)
 	}
@@ -167,6 +172,9 @@ func (j *Joins) Finish(start time.Time, earlier File) (File, []time.Time, error)
 		note(time.UnixMilli(r.window))
 		w.add(r.table, r.service, time.UnixMilli(r.window), r.blanked(), j.spans[r].sum(scratch))
 	}
+	j.answers.each(func(from way, to node) {
+		w.add(Deployments, from.caller.name, rows[0].window, from.key(to, scratch), &Value{Count: 1})
+	})
 	if earlier.Data != nil {
 		x, err := earlier.index()
 		if err == nil {

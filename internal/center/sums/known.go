@@ -13,7 +13,16 @@ import (
 // maxKnown bounds each kind of thing that a Known holds.
 const maxKnown = 1 << 18
 
-// Known is what other models have shown of the services: their names, where they run, and which topics they have consumer
+// maxAnswerers is more than enough to show that a peer has several.
+const maxAnswerers = 16
+
+// alsoPolls is the Kind of a row of Deployments for a topic of which a version has both receive and consumer spans. It is stored.
+const alsoPolls span.Kind = 6
+
+// lastSeen is the dimension of a row of Deployments that only repeats what was known: the hour in which it was last seen.
+const lastSeen = "seen"
+
+// Known is what other models have shown of the services: their names, where they run, at which peers they answer, and which topics they have consumer
 // spans for. A callee that is down, or in another region, is not in its callers' model, and nor is a consumer that is idle.
 // The zero value and nil know nothing. It is safe for concurrent use.
 type Known struct {
@@ -22,12 +31,14 @@ type Known struct {
 	deployments map[node]time.Time
 	places      map[string][]Dimensions // those of the deployments, by name
 	consumers   map[consumer]time.Time
+	answers     answers
 }
 
 // consumer is a version of a service that has consumer spans for a topic.
 type consumer struct {
 	region, service, topic string
 	where                  Dimensions
+	polls                  bool // it stands for any version, of which one has receive spans too
 }
 
 // Learn takes in a region's sums file, given its index and the bytes of its table Deployments.
@@ -36,7 +47,7 @@ func (k *Known) Learn(region string, x *Index, table []byte) error {
 	defer k.mu.Unlock()
 	if k.services == nil {
 		k.services, k.deployments, k.consumers = map[string]time.Time{}, map[node]time.Time{}, map[consumer]time.Time{}
-		k.places = map[string][]Dimensions{}
+		k.places, k.answers = map[string][]Dimensions{}, answers{}
 	}
 	row, first := new(Row), x.Offset(Deployments, 0)
 	for i := range x.Len() {
@@ -57,10 +68,23 @@ func (k *Known) Learn(region string, x *Index, table []byte) error {
 
 // note takes in a row of the table Deployments. Before version 6 a service's rows named its callees, which says as much.
 func (k *Known) note(region, service string, key Key, at time.Time) {
+	seen, err := time.Parse(time.RFC3339, key.Dimensions.Value(lastSeen))
+	if err == nil {
+		at = seen
+	}
 	switch {
-	case key.Kind == ToTopic:
-		see(k.consumers, consumer{region, service, key.Name, key.Dimensions.under(AtCaller)}, at)
+	case key.Kind == ToTopic || key.Kind == alsoPolls:
+		see(k.consumers, consumer{region, service, key.Name, key.Dimensions.under(AtCaller), key.Kind == alsoPolls}, at)
+	case key.Kind == ToHost:
+		w := way{node{name: service, where: key.Dimensions.under(AtCaller)}, key.Dimensions.Value(span.DimPeer), key.Dimensions.Value(byOperation)}
+		if k.answers[w] == nil && len(k.answers) < maxKnown {
+			k.answers[w] = map[node]time.Time{}
+		}
+		if to := (node{name: key.Name, where: key.Dimensions.under(AtCallee), unknown: key.Marks & Unknown}); k.answers[w] != nil && (len(k.answers[w]) < maxAnswerers || !k.answers[w][to].IsZero()) {
+			see(k.answers[w], to, at)
+		}
 	case key.Kind == ToService && key.Marks == 0:
+		see(k.services, key.Name, at)
 		if d := (node{name: key.Name, where: key.Dimensions.under(AtCallee)}); see(k.deployments, d, at) {
 			k.places[d.name] = append(k.places[d.name], d.where)
 		}
@@ -84,6 +108,7 @@ func (k *Known) Forget(before time.Time) {
 	forget(k.services, before)
 	forget(k.deployments, before)
 	forget(k.consumers, before)
+	maps.DeleteFunc(k.answers, func(_ way, seen map[node]time.Time) bool { forget(seen, before); return len(seen) == 0 })
 	clear(k.places)
 	for d := range k.deployments {
 		k.places[d.name] = append(k.places[d.name], d.where)
@@ -94,14 +119,23 @@ func forget[K comparable](seen map[K]time.Time, before time.Time) {
 	maps.DeleteFunc(seen, func(_ K, at time.Time) bool { return at.Before(before) })
 }
 
-// service reports whether a name is a service's, and returns the namespaces and environments in which it has run.
-func (k *Known) service(name string) (places []Dimensions, ok bool) {
+// service returns the namespaces and environments in which a service has run, and when it was last seen, if ever.
+func (k *Known) service(name string) (places []Dimensions, seen time.Time) {
 	if k == nil {
-		return nil, false
+		return nil, seen
 	}
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	return slices.Clone(k.places[name]), !k.services[name].IsZero()
+	return slices.Clone(k.places[name]), k.services[name]
+}
+
+func (k *Known) answerers(w way) map[node]time.Time {
+	if k == nil {
+		return nil
+	}
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return maps.Clone(k.answers[w])
 }
 
 func (k *Known) consumes(c consumer) bool {
@@ -148,5 +182,26 @@ func (g *graph) appendDeployments(dst []byte, service string, s *scratch) []byte
 			add(edge{from: node{where: dimensionsOf(row, deployment...)}, to: node{name: topic, kind: ToTopic}})
 		}
 	}
+	for _, row := range g.receives {
+		if g.ownConsumers(row) {
+			add(edge{from: nodeOf(row), to: node{name: g.topic(row), kind: alsoPolls}})
+		}
+	}
+	g.answers.each(func(from way, to node) { dst = appendRow(dst, 0, from.key(to, s), &Value{Count: 1}) })
+	for _, k := range slices.SortedFunc(maps.Keys(g.recalled), compareKeys) {
+		dst = appendRow(dst, 0, k, &Value{Count: 1})
+	}
 	return dst
+}
+
+// recall repeats a row of Deployments on which an open call rests. A node that starts then learns it, though the sums that first had it have expired.
+func (g *graph) recall(k Key, seen time.Time) {
+	k.Dimensions = k.Dimensions.With(lastSeen, seen.UTC().Truncate(time.Hour).Format(time.RFC3339))
+	g.recalled[k] = true
+}
+
+func (g *graph) recallService(name string, places []Dimensions, seen time.Time) {
+	for _, where := range places {
+		g.recall(Key{Name: name, Dimensions: new(scratch).callDimensions(edge{to: node{where: where}})}, seen)
+	}
 }

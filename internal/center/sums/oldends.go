@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"slices"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -10,6 +11,15 @@ import (
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
+
+// withoutStamps returns the ends of a list of version 3 as those that have no stamp.
+func withoutStamps(old []byte) []byte {
+	ends := make([]byte, 0, len(old)/unstampedBytes*endBytes)
+	for e := range slices.Chunk(old, unstampedBytes) {
+		ends = append(append(ends, e...), 0, 0, 0, 0)
+	}
+	return ends
+}
 
 // translator writes an old list anew. That does not say what kind of span an end is. So any callee
 // answers its caller and is never nested, which is how the builds that wrote it went on to join it.

@@ -27,7 +27,7 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		v.Durations, v.Error, v.Coarsened = durations, s.Error, dealt
 		return g.flag(&v, s.Row)
 	}
-	c.to = g.target(s.Row, c.from)
+	c.to = g.target(s.Row, c.from, s.Status == span.StatusError)
 	switch does := call.Of(s.Row).Target; {
 	case does == call.Handles, does == call.Receives && g.hasConsumers(s.Row):
 		return nil
@@ -37,9 +37,8 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 	case g.oldPeers != nil: // its rows did not show which calls are part of others
 		g.calls.add(c, value(s.Durations, false))
 		return nil
-	default: // other services' spans under these are calls of their own
-		database := s.Row.Value(span.DimDatabase)
-		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" && to.name != database })
+	case c.to.kind == ToTopic: // other services' spans under these are calls of their own
+		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
 	}
 	for _, to := range s.share(a, c.to) {
 		v := value(to.durations, to.dealt)

@@ -3,9 +3,11 @@ package sums
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -85,7 +87,7 @@ func settle(ends []*end) map[correction]bool {
 			servers = append(servers, e)
 		}
 		switch e.Role {
-		case model.Anchor, model.Lead, model.Placed:
+		case model.Anchor, model.Lead, model.Placed, model.Foster:
 			s.callers[e.key] = append(s.callers[e.key], e)
 			continue
 		case model.Stray:
@@ -146,10 +148,44 @@ func (s *settling) findParent(f *fragment) {
 		rank := func(a *end) int { return call.Rank(a.Span.Kind, e.Span.Kind, call.Crosses(&a.Span, &e.Span)) }
 		f.named, f.parent = e, e.parent
 		for _, a := range s.callers[e.key] {
-			if holds(a, e) && (f.parent == nil || rank(a) < rank(f.parent)) {
+			if holds(a, e) && (f.parent == nil || cmp.Or(cmp.Compare(rank(a), rank(f.parent)), cmp.Compare(e.since(a).Abs(), e.since(f.parent).Abs())) < 0) {
 				f.parent = a
 			}
 		}
+	}
+	if f.parent == nil && f.top != nil && f.top.Span.Kind == span.KindServer {
+		for _, a := range s.callers[f.top.key] {
+			if a.Role == model.Foster && a.party == f.top.party && a.check.Agrees(f.top.check) && a.Span.Names(&f.top.Span) {
+				f.parent = a
+			}
+		}
+	}
+}
+
+// since returns the time from an anchor's stamp to a fragment's, to within a tick, or 0 if that is not known.
+func (e *end) since(anchor *end) time.Duration {
+	if e.stamp == 0 || anchor.stamp == 0 {
+		return 0
+	}
+	guess := time.Duration(e.window-anchor.window) * time.Millisecond
+	if e.Span.Kind == span.KindConsumer {
+		guess -= e.duration()
+	}
+	lag, _ := (e.stamp - 1).Since(anchor.stamp - 1).Near(int64(guess))
+	return time.Duration(lag)
+}
+
+func (e *end) duration() time.Duration { return time.Duration(hist.Value(e.bucket)) }
+
+// apart reports whether a fragment began after the request above it had ended, as far as stamps show. See call.Apart.
+func (f *fragment) apart() bool {
+	switch lag := f.top.since(f.parent); {
+	case lag <= 0 || !f.top.Span.Kind.Serves():
+		return false
+	case f.top.Span.Kind == span.KindConsumer: // its stamp is of its start
+		return f.top.row.Name == f.parent.operation || f.top.Span.Target == call.Topic && f.parent.Span.Target == call.Topic && f.top.Span.To != f.parent.Span.To
+	default:
+		return lag > time.Duration(f.top.Ticks)*stitch.Tick
 	}
 }
 
@@ -210,7 +246,7 @@ func (e *end) under(makings map[uint32]making) making {
 
 // answer closes a call if a child answers it. If the child's piece has counted the caller's side, it is not counted again.
 func (s *settling) answer(m making, child *end, counted bool) {
-	if !m.AnsweredBy(&child.Span) {
+	if !m.AnsweredBy(&child.Span, child.Failed) {
 		return
 	}
 	if counted || !call.Counts(m.Span, &child.Span) {
@@ -277,7 +313,7 @@ func (s *settling) nest(f *fragment) {
 			s.correct(correction{what: adopted, span: e})
 		}
 		switch {
-		case e.Span.Target == call.Repeats: // its piece has it nested
+		case e.Span.Apart, call.Serving(0).Nests(&e.Span): // its piece has judged it
 		case entered.Nests(&e.Span):
 			s.correct(correction{what: nested, span: e})
 		case highest == nil || !e.Span.Kind.Serves():
@@ -305,6 +341,9 @@ func (s *settling) placeBelow(f *fragment) {
 // entered returns the call.Serving that a fragment's top has entered. If more may be above a fragment that has no parent, it returns that one's top.
 func (s *settling) entered(f *fragment) (entered call.Serving, highest *end) {
 	for n := 0; n < maxChain && f != nil && f.top != nil && f.parent != nil; n++ {
+		if f.apart() {
+			return entered, nil
+		}
 		above := f.parent.Serving.Enter(&f.parent.Span, &f.top.Span)
 		if entered |= above; above&call.Exposed == 0 {
 			return entered, nil

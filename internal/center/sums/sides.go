@@ -20,7 +20,8 @@ type side struct {
 	sampling      Dimensions
 	error         uint64 // the bound on percentiles, in errorUnit
 	target        node   // for which an open call is counted, if any; or else the Cut's Caller
-	operation     string // of an open call that is varied
+	operation     string // of an open call, or of an anchor that is a consumer
+	procedure     bool   // of an open call: it has the status code of a remote procedure
 	varied, mixed bool   // of an open call: its deck has several durations; see deck
 	row           Key    // of a Top, Inner or Placed that serves; see spanKeys
 }
@@ -49,9 +50,9 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	}
 	d := ds[deckOf(c.End)]
 	if s.Open = c.Open && d != nil; s.Open {
-		s.target, s.varied, s.mixed = d.target, len(d.durations) > 1, d.mixed
+		s.target, s.varied, s.mixed, s.procedure = d.target, len(d.durations) > 1, d.mixed, c.Row.Value(span.DimRPCStatus) != ""
 	}
-	if s.varied {
+	if s.Open || c.Role == model.Anchor && s.Span.Kind == span.KindConsumer {
 		s.operation = c.Row.Op.Name
 	}
 	if c.Caller != nil {
@@ -95,7 +96,8 @@ func (s *side) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, byte(s.Role), byte(s.Serving), byte(s.Span.Kind), byte(s.Span.Target)), uint64(s.Place))
 	dst = binary.AppendUvarint(dst, uint64(s.Under))
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
-	return codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
+	dst = codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
+	return binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.procedure)), uint64(s.Ticks))
 }
 
 // readOldSide reads as much of a side as a list of version 2 has.
@@ -114,6 +116,10 @@ func readSide(in *codec.Reader) *side {
 	s.Role, s.Serving, s.Span.Kind, s.Span.Target = model.Role(in.Byte()), call.Serving(in.Byte()), span.Kind(in.Byte()), call.Target(in.Byte())
 	s.Place, s.Under, s.Span.Service, s.Span.To = uint32(in.Uvarint()), uint32(in.Uvarint()), s.name, string(in.Bytes())
 	s.row = Key{string(in.Bytes()), Dimensions(in.Bytes()), s.Span.Kind, span.Status(in.Byte()), Marks(in.Byte())}
-	s.operation = string(in.Bytes())
+	s.operation, s.Span.Namespace = string(in.Bytes()), s.where.Value(span.DimNamespace)
+	if in.Len() > 0 { // since version 4
+		flags := in.Byte()
+		s.Span.Apart, s.procedure, s.Ticks = flags&1 != 0, flags&2 != 0, uint32(in.Uvarint())
+	}
 	return s
 }

@@ -32,7 +32,7 @@ const (
 	Brief                    // empty: as Totals, with the Kind of Key.Brief, no Status, and the service's version
 	Profiles                 // only in a roll-up of profiles, and not for Scan
 	Rows                     // the operation, with all its dimensions
-	Deployments              // the service itself, for each namespace and environment, or a topic that it has consumer spans for; see Known
+	Deployments              // the service itself, for each namespace and environment, a topic that it has consumer spans for, or a service that it calls; see Known
 	Timeline                 // counts by tick, for Row.Intervals; the Kind is that of Key.Brief. Only a model's own sums have it
 	Suspects                 // an attribute's value that went with failures; see SuspectOf. Only a model's own sums have it
 	tables

@@ -1,17 +1,17 @@
 package sums
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 
+	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
 
-// An open call has no callee's span to say whom it reached, so it counts for what its own span names. Who answered other
-// calls to that address is no evidence, since a gateway has many services behind it and an address can change hands.
+// An open call has no callee's span to say whom it reached, so it counts for what its own span names. See answers.go for a name that is no service's.
 
 // target returns the node that a row of client or producer spans names. It is the zero node for the caller's own service.
-func (g *graph) target(row *span.Row, caller node) node {
+func (g *graph) target(row *span.Row, caller node, failed bool) node {
 	database, topic, peer := g.peer(row, span.DimDatabase), g.peer(row, span.DimTopic), g.peer(row, span.DimPeer)
 	switch {
 	case database != "" && peer != "":
@@ -22,27 +22,40 @@ func (g *graph) target(row *span.Row, caller node) node {
 		return node{name: topic, kind: ToTopic}
 	case peer == "" && row.Unknown && g.oldPeers == nil:
 		return node{name: OtherPeers, kind: ToHost}
-	case peer == "":
-		return node{name: CalleeNotSeen, kind: ToHost}
 	}
-	name := peer
-	if first, _, _ := strings.Cut(peer, "."); strings.Contains(peer+".", ".svc.") { // as Kubernetes names a service
-		name = first
+	name, namespace := call.ServiceAt(peer)
+	earlier, seen := g.known.service(name)
+	if places, isService := g.services[name]; peer != "" && (isService || !seen.IsZero()) {
+		if !isService {
+			g.recallService(name, earlier, seen)
+		}
+		to := nearest(name, namespace, append(earlier, places...), caller)
+		if own := caller.where.Value(span.DimNamespace); name == caller.name && (own == "" || cmp.Or(to.where.Value(span.DimNamespace), own) == own) {
+			return node{}
+		}
+		return to
 	}
-	if name == caller.name {
-		return node{}
+	if failed {
+		if to, ok := g.answerer(wayOfRow(caller, row), row); ok {
+			return to
+		}
 	}
-	earlier, wasService := g.known.service(name)
-	if places, isService := g.services[name]; isService || wasService {
-		return nearest(name, append(earlier, places...), caller)
-	}
-	return node{name: peer, kind: ToHost}
+	return node{name: cmp.Or(peer, CalleeNotSeen), kind: ToHost}
 }
 
-// nearest returns the service that a name means to a caller, given the places where services of that name run.
+// nearest returns the service that a name and perhaps a namespace mean to a caller, given the places where services of that name run.
 // As in DNS, the caller's own environment and namespace come first. If several places remain, the place is not known.
-func nearest(name string, places []Dimensions, caller node) node {
-	for _, key := range [...]string{span.DimEnvironment, span.DimNamespace} {
+func nearest(name, namespace string, places []Dimensions, caller node) node {
+	keys := []string{span.DimEnvironment, span.DimNamespace}
+	if namespace != "" { // of Kubernetes, which services need not state as theirs
+		keys = keys[:1]
+		named := slices.DeleteFunc(slices.Clone(places), func(place Dimensions) bool { return place.Value(span.DimNamespace) != namespace })
+		if len(named) == 0 {
+			named = slices.DeleteFunc(places, func(place Dimensions) bool { return place.Value(span.DimNamespace) != "" })
+		}
+		places = named
+	}
+	for _, key := range keys {
 		differs := func(place Dimensions) bool { return place.Value(key) != caller.where.Value(key) }
 		if same := slices.DeleteFunc(slices.Clone(places), differs); len(same) > 0 && caller.unknown == 0 {
 			places = same
@@ -86,9 +99,9 @@ func (g *graph) addConsumer(row *span.Row) {
 	}
 }
 
-// hasConsumers reports whether the processes that have a row of receive spans also have consumer spans for its topic. Then a
+// ownConsumers reports whether the processes that have a row of receive spans also have consumer spans for its topic. Then a
 // receive span with none under it is an empty poll, or its consumer is elsewhere, as under the producer.
-func (g *graph) hasConsumers(row *span.Row) bool {
+func (g *graph) ownConsumers(row *span.Row) bool {
 	topic := g.topic(row)
 	alike := func(other *span.Row) bool {
 		return !slices.ContainsFunc(deployment, func(key string) bool {
@@ -101,5 +114,16 @@ func (g *graph) hasConsumers(row *span.Row) bool {
 			return true
 		}
 	}
-	return g.known.consumes(consumer{g.region, row.Op.Service, topic, dimensionsOf(row, deployment...)})
+	return g.known.consumes(consumer{g.region, row.Op.Service, topic, dimensionsOf(row, deployment...), false})
+}
+
+// hasConsumers is ownConsumers, but takes a new version to be like one that has had both kinds of span, unless its span says that it brought a message.
+func (g *graph) hasConsumers(row *span.Row) bool {
+	return g.ownConsumers(row) || row.Value(span.DimNested) != call.Full &&
+		g.known.consumes(consumer{g.region, row.Op.Service, g.topic(row), dimensionsOf(row, EndDimensions...), true})
+}
+
+// onlyPolls reports whether a row of consumer spans receives messages that other consumer spans process.
+func (g *graph) onlyPolls(row *span.Row) bool {
+	return row.Op.Kind == span.KindConsumer && row.Value(span.DimMessaging) == "receive" && g.hasConsumers(row)
 }

@@ -4,7 +4,9 @@ package call
 
 import (
 	"cmp"
+	"iter"
 	"slices"
+	"strings"
 
 	"tracefold/internal/span"
 )
@@ -18,19 +20,33 @@ const (
 	Host        // a peer and no more, as in the spans of a connection's set-up
 	Database
 	Topic
-	Request  // a peer, with a method or a status code
+	Request  // a method or a status code, and mostly a peer
 	Receives // from a topic
-	Handles  // a topic's messages without moving them: it creates or settles them
-	Repeats  // a server span for a request that another already serves; see span.DimNested
+	Handles  // a topic's messages without moving them: it creates or settles them, or polls and gets none
+	Repeats  // a server span for a request that another already serves
+	Polls    // a consumer span whose messages each have a consumer span under it
 )
 
 // Span is all that the rules need of a span.
 type Span struct {
-	Service string
-	Kind    span.Kind
-	Target  Target
-	To      string // its name
+	Service, Namespace string
+	Kind               span.Kind
+	Target             Target
+	To                 string // its name
+	Apart              bool   // see the finding of that name
 }
+
+// The findings of a shard, which are the values of span.DimNested. They are stored.
+const (
+	// Again is a span whose call or request other spans count.
+	Again = "true"
+	// Apart is a server or consumer that began after the one above it had ended, or a client that calls a procedure.
+	Apart = "apart"
+	// Empty is a receive span that brought no message, or none that lacks a consumer span beside it.
+	Empty = "empty"
+	// Full is a receive span that says that it brought a message.
+	Full = "full"
+)
 
 // setUp is the spans of Go's otelhttptrace that name a host. That may be a proxy, or another name of their request's peer.
 var setUp = []string{"http.getconn", "http.dns", "http.connect", "http.tls"}
@@ -38,31 +54,75 @@ var setUp = []string{"http.getconn", "http.dns", "http.connect", "http.tls"}
 // handling is the messaging operations that neither send nor receive. The last three are older names for settling.
 var handling = []string{"create", "settle", "ack", "nack", "modack"}
 
+// creating is the spans that Azure's SDKs make for each message of a batch. They name no operation.
+var creating = []string{"ServiceBus.message", "EventHubs.message", "Azure.ServiceBus.message", "Azure.EventHubs.message"}
+
 // Of returns what a row says of its spans.
 func Of(row *span.Row) Span {
-	s := Span{Service: row.Op.Service, Kind: row.Op.Kind}
-	if s.Kind == span.KindServer && row.Value(span.DimNested) != "" {
+	s := Span{Service: row.Op.Service, Namespace: row.Value(span.DimNamespace), Kind: row.Op.Kind}
+	if s.Kind.Calls() || s.Kind == span.KindConsumer {
+		s.Target, s.To = targetOf(row)
+	}
+	switch finding := row.Value(span.DimNested); {
+	case finding == Empty:
+		s.Target = Handles
+	case finding == Apart && s.Kind.Serves():
+		s.Apart = true
+	case finding == Apart:
+		s.Target = Request
+	case finding != Again:
+	case s.Kind == span.KindServer:
 		s.Target = Repeats
-	}
-	if !s.Kind.Calls() && s.Kind != span.KindConsumer {
-		return s
-	}
-	switch database, topic, peer := row.Value(span.DimDatabase), row.Value(span.DimTopic), row.Value(span.DimPeer); {
-	case database != "":
-		s.Target, s.To = Database, database
-	case row.Value(span.DimMessaging) == "receive":
-		s.Target, s.To = Receives, topic
-	case slices.Contains(handling, row.Value(span.DimMessaging)):
-		s.Target, s.To = Handles, topic
-	case topic != "":
-		s.Target, s.To = Topic, topic
-	case peer == "" || slices.Contains(setUp, row.Op.Name):
-	case cmp.Or(row.Value(span.DimMethod), row.Value(span.DimHTTPStatus), row.Value(span.DimRPCStatus)) != "":
-		s.Target, s.To = Request, peer
+	case s.Kind == span.KindConsumer:
+		s.Target = Polls
 	default:
-		s.Target, s.To = Host, peer
+		s.Kind, s.Target, s.To = span.KindInternal, None, ""
 	}
 	return s
+}
+
+func targetOf(row *span.Row) (Target, string) {
+	database, topic, peer := row.Value(span.DimDatabase), row.Value(span.DimTopic), row.Value(span.DimPeer)
+	switch operation := row.Value(span.DimMessaging); {
+	case database != "":
+		return Database, database
+	case operation == "receive":
+		return Receives, topic
+	case row.Op.Kind.Calls() && (slices.Contains(handling, operation) || operation == "" && slices.Contains(creating, row.Op.Name)):
+		return Handles, topic
+	case topic != "":
+		return Topic, topic
+	case slices.Contains(setUp, row.Op.Name):
+	case cmp.Or(row.Value(span.DimMethod), row.Value(span.DimHTTPStatus), row.Value(span.DimRPCStatus)) != "":
+		return Request, peer
+	case peer != "":
+		return Host, peer
+	}
+	return None, ""
+}
+
+// ServiceAt returns the service that a peer's name would mean, and its namespace if that is a name of Kubernetes.
+func ServiceAt(peer string) (service, namespace string) {
+	before, _, ok := strings.Cut(peer+".", ".svc.")
+	if !ok {
+		return peer, ""
+	}
+	service, namespace, _ = strings.Cut(before, ".")
+	return service, namespace[strings.LastIndexByte(namespace, '.')+1:]
+}
+
+// Names reports whether a span's peer has the name of another's service.
+func (s *Span) Names(other *Span) bool {
+	service, _ := ServiceAt(s.To)
+	return !s.Stores() && service == other.Service
+}
+
+// NamesNothing reports whether a span says nothing of what it calls.
+func (s *Span) NamesNothing() bool { return s.To == "" && !s.Stores() }
+
+// OfTopic reports whether a span's messages count as from its topic even if its parent is their producer.
+func (s *Span) OfTopic() bool {
+	return s.To != "" && (s.Target == Polls || s.Target == Receives && s.Kind.Calls())
 }
 
 // Stores reports whether a span deals with a database or a topic. No span answers such a call, as a rule.
@@ -71,19 +131,24 @@ func (s *Span) Stores() bool { return s.Target != None && s.Target != Host && s.
 // MayBePart reports whether a span may be part of a call that another leads.
 func (s *Span) MayBePart() bool { return !s.Kind.Serves() }
 
-// Crosses reports whether a child is in another service than its parent.
-func Crosses(parent, child *Span) bool { return parent.Service != child.Service }
+// Crosses reports whether a child is in another service than its parent. A span that lacks a namespace may be in any.
+func Crosses(parent, child *Span) bool {
+	return parent.Service != child.Service || parent.Namespace != child.Namespace && parent.Namespace != "" && child.Namespace != ""
+}
 
 // Counts reports whether a child is a call from its parent's service to its own.
-func Counts(parent, child *Span) bool { return Crosses(parent, child) && child.Target != Repeats }
+func Counts(parent, child *Span) bool {
+	return Crosses(parent, child) && child.Target != Repeats && child.Target != Handles
+}
 
 // Making is the call that a span leads or is part of. The zero value is none. T names a span.
 //
 // A client or producer span leads a call. Its attempts, its connection's set-up and a second
 // instrumentation are part of that call. The first span under those that is not may answer it.
 type Making[T any] struct {
-	Lead T
-	Span *Span // the lead's
+	Lead       T
+	Span       *Span // the lead's
+	leadFailed bool
 	// The nearest client or producer span, whose status and duration are those of the caller's side.
 	Nearest T
 	Failed  bool
@@ -95,7 +160,7 @@ func (m Making[T]) Has(child *Span) bool {
 	switch lead := m.Span; {
 	case lead == nil || Crosses(lead, child) || !child.MayBePart():
 		return false
-	case !child.Kind.Calls() || child.Target == None:
+	case !child.Kind.Calls() || child.NamesNothing():
 		return true
 	case lead.Stores(): // a driver or a transport, but under a callback it is another call
 		return !m.Between && (!child.Stores() || child.Target == lead.Target && child.To == lead.To)
@@ -105,16 +170,32 @@ func (m Making[T]) Has(child *Span) bool {
 }
 
 // AnsweredBy reports whether a child keeps its parent's call from being an open one.
-func (m Making[T]) AnsweredBy(child *Span) bool {
+func (m Making[T]) AnsweredBy(child *Span, failed bool) bool {
 	switch lead := m.Span; {
 	case lead == nil || m.Has(child):
 		return false
 	case lead.Target == Database:
-		return child.Service == lead.To && Crosses(lead, child)
+		return Crosses(lead, child) && (child.Kind == span.KindServer || child.Service == lead.To)
 	case lead.Target == Receives:
 		return child.Kind == span.KindConsumer && child.To == lead.To && !Crosses(lead, child)
+	case lead.Stores():
+		return false
 	default:
-		return !lead.Stores()
+		return Crosses(lead, child) || !child.Kind.Calls() || m.carriedBy(child, failed)
+	}
+}
+
+// carriedBy reports whether a call that is made under this one is its transport or one of its tries, and no side call, as for a token.
+func (m Making[T]) carriedBy(child *Span, failed bool) bool {
+	switch lead := m.Span; {
+	case lead.Target == None, child.To == lead.To:
+		return true
+	case m.leadFailed && !failed:
+		return false
+	case lead.Target == Host:
+		return true
+	default:
+		return !child.Stores() && (lead.To == "" || span.MayBeOnePeer(lead.To, child.To))
 	}
 }
 
@@ -127,9 +208,9 @@ func (m Making[T]) With(name T, child *Span, failed bool) Making[T] {
 	case !child.Kind.Calls():
 		return Making[T]{}
 	case m.Has(child):
-		return Making[T]{m.Lead, m.Span, name, failed, false}
+		return Making[T]{m.Lead, m.Span, m.leadFailed, name, failed, false}
 	}
-	return Making[T]{name, child, name, failed, false}
+	return Making[T]{name, child, failed, name, failed, false}
 }
 
 // Caller returns the span from which a parent's child in another service is called.
@@ -146,31 +227,57 @@ type Serving uint8
 // Exposed says that those ancestors reach the top of a fragment, so more of them may be in another piece.
 const Exposed Serving = 1
 
+// receiving says that one of them is a consumer span that only receives. The other bits are those of span kinds.
+const receiving Serving = 1 << 6
+
 // Enter returns how much of a parent's Serving holds for its child.
 func (s Serving) Enter(parent, child *Span) Serving {
-	if Crosses(parent, child) {
+	if child.Apart || Crosses(parent, child) {
 		return 0
 	}
 	return s
 }
 
-// Nests reports whether a span that has entered s serves a request that is already served. See span.Kind.Nested.
+// Nests reports whether a span that has entered s is of a kind that serves, and yet no request of its own.
 func (s Serving) Nests(own *Span) bool {
-	return own.Kind.Serves() && s&(1<<own.Kind) != 0 || own.Target == Repeats
+	if !own.Kind.Serves() {
+		return false
+	}
+	return s&(1<<own.Kind) != 0 || own.Target == Repeats || own.Target == Polls || own.Target == Handles ||
+		s&receiving != 0 && own.Kind == span.KindConsumer && own.Target != Topic
+}
+
+// Nested is Nests for a span whose ancestors are at hand, from its parent up. It stops at the one that the span is nested in.
+func Nested(own *Span, above iter.Seq[*Span]) bool {
+	if alone := Serving(0).Nests(own); alone || !own.Kind.Serves() {
+		return alone
+	}
+	child := own
+	for parent := range above {
+		if parent.Kind.Calls() || Exposed.Enter(parent, child) == 0 {
+			return false
+		}
+		if child = parent; Serving(0).With(parent).Nests(own) {
+			return true
+		}
+	}
+	return false
 }
 
 // Orphans reports whether a span that has entered s is a request whose caller is not known, as the spans above it end in a missing parent.
 func (s Serving) Orphans(own *Span) bool { return own.Kind.Serves() && s == Exposed && !s.Nests(own) }
 
 // With returns the Serving of a span that has entered s.
-func (s Serving) With(kind span.Kind) Serving {
+func (s Serving) With(own *Span) Serving {
 	switch {
-	case kind.Calls():
+	case own.Kind.Calls():
 		return 0
-	case kind.Serves():
-		return s | 1<<kind
+	case !own.Kind.Serves() || own.Target == Polls || own.Target == Handles:
+		return s
+	case own.Target == Receives:
+		return s | receiving
 	}
-	return s
+	return s | 1<<own.Kind
 }
 
 // Rank orders the spans that have the id of a child's parent, the likeliest lowest. Where a server shares

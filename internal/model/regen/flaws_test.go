@@ -86,6 +86,7 @@ func TestTreesCutByALostShardAreJoinedOrFlagged(t *testing.T) {
 	server, local := sp("server", span.KindServer, 3, 2, 20, 70), sp("local", 0, 4, 1, 81, 82)
 	direct, query := sp("server", span.KindServer, 3, 1, 20, 70), client
 	query.Attrs = []span.Attr{{Pair: span.NewPair("db.system.name", span.TypeString, "etcd")}}
+	query.Derive()
 	for name, test := range map[string]struct {
 		before, after []span.Span
 		usual         [][]span.Span // the pieces of another trace, after the loss
@@ -259,10 +260,10 @@ func TestASkewAcrossACutIsUndoneByTheNextCall(t *testing.T) {
 		near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
 		for i := range int64(50) {
 			at := 10_000 + 370*i
-			near.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("client", span.KindClient, 1, 0, at, at+100)})
+			near.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("client", span.KindClient, 1, 0, at, at+100)})
 			callee := sp("callee", span.KindServer, 3, 2, at+45, at+55)
 			callee.Op = span.NewOp("other", "callee", span.KindServer)
-			far.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("server", span.KindServer, 2, 1, at+40+skew, at+60+skew), callee})
+			far.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("server", span.KindServer, 2, 1, at+40+skew, at+60+skew), callee})
 		}
 		for _, tr := range traces(t, []regen.Source{seal(t, "r1", near, model.Budget{}), seal(t, "r2", far, model.Budget{})}, regen.Query{}) {
 			if client, callee := tr.Spans[0], tr.Spans[2]; callee.Start < client.Start || callee.End > client.End {
@@ -277,9 +278,9 @@ func TestACallToAnotherRegionEndsByItsRoot(t *testing.T) {
 	near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
 	for i := range int64(200) {
 		takes := 10 + i%40
-		near.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1070),
+		near.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1070),
 			sp("client", span.KindClient, 2, 1, 1065-takes, 1069)})
-		far.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("server", span.KindServer, 3, 2, 1067-takes, 1067)})
+		far.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("server", span.KindServer, 3, 2, 1067-takes, 1067)})
 	}
 	for _, tr := range traces(t, []regen.Source{seal(t, "r1", near, model.Budget{}), seal(t, "r2", far, model.Budget{})}, regen.Query{}) {
 		if client, server := tr.Spans[1], tr.Spans[2]; server.End > client.End {

@@ -175,7 +175,7 @@ func (e *engine) top(p piece) piece {
 func (e *engine) children(joints []joint, p piece, g *groupView) []joint {
 	for _, a := range g.links.Within(p.number, p.number+1).Anchors {
 		joints = e.rootsUnder(e.anchored(joints, p, a, a.Key), p, a)
-		if a.Node == 0 {
+		if a.Node == 0 || a.Check&stitch.Fosters != 0 {
 			joints = e.anchored(joints, p, a, a.Key.Foster())
 		}
 	}

@@ -41,7 +41,7 @@ type Query struct {
 	MinDuration, MaxDuration time.Duration        // the span's bucket has such a duration, so its real one may have been
 	Errors                   bool                 // the span failed
 	NotStatus                []span.Status        // it has none of these
-	Unnested                 bool                 // it is not span.Kind.Nested
+	Unnested                 bool                 // it is not call.Nested
 	Rows                     func(*span.Row) bool // of the span
 	Tags                     []values.Tag         // the span has them all, and the model can vouch for that
 	// WholeFrom and WholeTo are the range of the search that this query is a part of.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/values"
@@ -363,11 +364,10 @@ func (s *search) shows(sp *Span) bool {
 	return sp.End >= s.from && sp.End < s.to && s.inRegions(sp.Region)
 }
 
-// nested reports whether a span of the trace at hand is span.Kind.Nested.
+// nested is call.Nested for a span of the trace at hand.
 func (s *search) nested(i int) bool {
-	own := s.facts[i].op
-	return own.row.Value(span.DimNested) != "" || own.Kind.Nested(func(yield func(span.Kind) bool) {
-		for p := s.facts[i].parent; p >= 0 && s.facts[p].op.ServiceHash == own.ServiceHash && yield(s.facts[p].op.Kind); {
+	return call.Nested(new(call.Of(s.facts[i].op.row)), func(yield func(*call.Span) bool) {
+		for p := s.facts[i].parent; p >= 0 && yield(new(call.Of(s.facts[p].op.row))); {
 			p = s.facts[p].parent
 		}
 	})

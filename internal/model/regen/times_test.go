@@ -132,11 +132,11 @@ func TestOnlyTheSlowestTreesKeepWhichCallEndedLast(t *testing.T) {
 func TestALateSpanOfASlightlySkewedHostStillEndsAfterItsRoot(t *testing.T) {
 	f := model.NewFitter(model.Config{CrossRegion: true})
 	for i := range int64(100) {
-		f.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 370*i, 370*i+10), sp("client", span.KindClient, 2, 1, 370*i+5, 370*i+9)})
+		f.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 370*i, 370*i+10), sp("client", span.KindClient, 2, 1, 370*i+5, 370*i+9)})
 	}
 	next := f.Next()
 	for i := range int64(100) {
-		next.AddTrace(span.TraceID{byte(i)}, []span.Span{sp([]string{"right", "skewed"}[i%2], span.KindServer, 3, 2, 370*i+6+i%2*3, 370*i+8+i%2*3)})
+		next.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp([]string{"right", "skewed"}[i%2], span.KindServer, 3, 2, 370*i+6+i%2*3, 370*i+8+i%2*3)})
 	}
 	for _, tr := range traces(t, []regen.Source{seal(t, "r1", f, model.Budget{}), seal(t, "r1", next, model.Budget{})}, regen.Query{}) {
 		if root, server := tr.Spans[0], tr.Spans[2]; server.End > root.End != (server.Op.Name == "skewed") {

@@ -41,7 +41,7 @@ func KeyOf(trace, id uint64) Key {
 	return Key(Mix(Mix(id)^trace)>>(64-KeyBits))&^0xffff | Key(tagOf(trace))
 }
 
-// Foster returns the key of the anchor that takes a fragment with this key if no model has its parent: the top
+// Foster returns the key of the anchor that takes a fragment with this key if no model has its parent: a
 // span of another piece of its trace. It is its own inverse.
 func (k Key) Foster() Key { return k ^ 1<<16 }
 

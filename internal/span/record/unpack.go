@@ -42,9 +42,8 @@ type template struct {
 }
 
 const (
-	templateDatabase = 1
-	templateWide     = wideDigests
-	templateFailed   = uint8(span.StatusError) // stands for an unset status
+	templateWide   = wideDigests
+	templateFailed = uint8(span.StatusError) // stands for an unset status
 )
 
 // numbers has what an Unpacker calls a dictionary's entries, by code. 0 is not known yet.
@@ -159,7 +158,7 @@ func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
 		status, first := span.Status(head>>headStatusShift&3), len(b.Variables)
 		s.ID, s.Parent, s.Start, s.End = load(ids[8*i:]), parent, int64(end-duration), int64(end)
 		s.Op, s.Service, s.Row, s.Form, s.First = t.op, t.service, t.row, t.form, uint32(first)
-		s.Kind, s.Flags, s.Database = t.kind, flags, t.facts&templateDatabase != 0
+		s.Kind, s.Flags = t.kind, flags
 		s.Status = min(status|span.Status(t.facts&templateFailed)&-span.Status(one(status == span.StatusUnset)), span.StatusError)
 
 		b.Variables = slices.Grow(b.Variables, 1+int(t.variables)+choicesAtOnce)[:first+1+int(t.variables)]
@@ -226,7 +225,7 @@ func (u *Unpacker) addTemplate(s *shape, resource *span.Resource) {
 		} else if p.Opaque {
 			u.moreTags = append(u.moreTags, keyTagOf(p.KeyHash))
 		}
-		u.form, t.variables, t.facts = append(u.form, u.batch.NumberPair(p)), t.variables+uint16(one(p.Opaque)), t.facts|templateDatabase*uint8(one(p.OfDatabase()))
+		u.form, t.variables = append(u.form, u.batch.NumberPair(p)), t.variables+uint16(one(p.Opaque))
 	}
 	t.form = u.batch.AddForm(u.form)
 	u.templates = append(reuse.Reserve(u.templates, 1), t)

@@ -1,0 +1,288 @@
+package center_test
+
+import (
+	"testing"
+	"time"
+
+	"tracefold/internal/span"
+	"tracefold/internal/testenv"
+)
+
+const (
+	httpTo   = " http.request.method=GET server.address="
+	grpcTo   = " rpc.grpc.status_code=0 server.address="
+	onOrders = " messaging.system=kafka messaging.destination.name=orders messaging.operation"
+	postgres = " db.system.name=postgresql db.namespace=app server.address=pg"
+	scope    = " " + span.KeyScopeName + "="
+)
+
+// request is one that shop serves, and that starts the trace.
+func (e *event) request() *span.Span {
+	e.served("shop", false)
+	return e.span(nil, 0, 900, false, "shop home server")
+}
+
+// call is one from shop that arrives. The client's text is without its service.
+func (e *event) call(parent *span.Span, from int, failed bool, client, callee string) *span.Span {
+	e.arrived("shop", callee, failed, e.took+10, e.took)
+	c := e.span(parent, from, from+e.took+10, failed, "shop "+client)
+	e.span(c, from+5, from+5+e.took, failed, callee+" serve server")
+	return c
+}
+
+// refused is a call from shop that never arrives.
+func (e *event) refused(parent *span.Span, from int, client, callee string) *span.Span {
+	e.called("shop>"+callee, true)
+	return e.span(parent, from, from+100, true, "shop "+client)
+}
+
+// message is one that mail takes from the topic.
+func (e *event) message(parent *span.Span, from int, failed bool, text string) *span.Span {
+	e.called("orders>mail", failed)
+	e.served("mail", failed)
+	return e.span(parent, from, from+e.took, failed, text)
+}
+
+func (e *event) publish() *span.Span {
+	e.called("shop>orders", false)
+	return e.span(e.request(), 1, 5, false, "shop send producer"+onOrders+".type=send")
+}
+
+// unsent stands for a span that went nowhere, or to another system.
+var unsent = &span.Span{ID: 1 << 40}
+
+func answers(client, callee string) func(*event) {
+	return func(e *event) { e.call(e.request(), 10, e.failed, client, callee) }
+}
+
+func isDown(client string) rendering {
+	return rendering{before: answers(client, "bank"), draw: func(e *event) { e.refused(e.request(), 10, client, "bank") }}
+}
+
+func fetchesAToken(client string) rendering {
+	return rendering{before: answers(client, "bank"), draw: func(e *event) {
+		e.call(e.refused(e.request(), 10, client, "bank"), 11, false, "GET client"+httpTo+"auth", "auth")
+	}}
+}
+
+func wraps(outer, inner string) func(*event) {
+	return func(e *event) {
+		e.call(e.span(e.request(), 9, 21+e.took, e.failed, "shop "+outer), 10, e.failed, inner, "bank")
+	}
+}
+
+func retries(wrapper, try string) rendering {
+	return rendering{before: answers(try, "bank"), draw: func(e *event) {
+		w := e.span(e.request(), 1, 800, e.failed, "shop "+wrapper)
+		e.refused(w, 10, try, "bank")
+		e.refused(w, 200, try, "bank")
+		e.call(w, 400, e.failed, try, "bank")
+		e.client["shop>bank"] = append(e.client["shop>bank"], 100, 100)
+	}}
+}
+
+// polls takes up to three messages at a time, or none.
+func polls(kind, operation string) rendering {
+	draw := func(e *event) {
+		poll := e.span(nil, 0, 4, false, "mail poll "+kind+onOrders+operation+"=receive")
+		for i := range e.took % 4 {
+			e.message(poll, 5+100*i, e.failed && i == 0, "mail process consumer"+onOrders+operation+"=process")
+		}
+	}
+	return rendering{before: draw, draw: draw}
+}
+
+func twoServerSpans(inner string) rendering {
+	return rendering{bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.arrived("shop", "bank", e.failed, e.took+10, e.took)
+		c := e.span(e.request(), 10, 20+e.took, e.failed, "shop GET client"+httpTo+"bank")
+		e.span(c, 15, 15+e.took, e.failed, "bank GET server"+scope+"http")
+		e.span(c, 16, 14+e.took, e.failed, "bank "+inner+" server"+scope+"framework")
+	}}
+}
+
+// bugs marks the open bug that shows, by the name of a cutting, or "" for all.
+type bugs map[string]func(*testing.T)
+
+func whenCut(bug func(*testing.T)) bugs { return bugs{"by process": bug, "by span": bug} }
+
+func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not seen\)>bank`) }
+func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
+func dealtLatency(t *testing.T)      { testenv.KnownBug(t, "W7", `has a p99 of`) }
+func mixedProcesses(t *testing.T)    { testenv.KnownBug(t, "F18+", `got map\[orders>mail:\{60 0`) }
+
+var renderings = map[string]rendering{
+	"HTTP":                  {draw: answers("GET client"+httpTo+"bank", "bank")},
+	"RPC at an address":     {draw: answers("Bank/Pay client"+grpcTo+"10.0.0.7", "bank")},
+	"a client with no peer": {draw: answers("GET client", "bank")},
+	"RPC over HTTP":         {draw: wraps("Bank/Pay client"+grpcTo+"bank", "POST client"+httpTo+"bank")},
+	"an SDK over HTTP":      {draw: wraps("pay client peer.service=bank", "POST client"+httpTo+"pay.example")},
+	"a balancer over HTTP":  {draw: wraps("GET client"+httpTo+"bank", "GET client"+httpTo+"10.0.0.7")},
+	"a longer name below":   {draw: wraps("GET client"+httpTo+"bank", "GET client"+httpTo+"bank.prod.svc")},
+	"an alias below":        {draw: wraps("Bank/Pay client"+grpcTo+"bank", "POST client"+httpTo+"pay.example"), bugs: bugs{"by span": apartInOneProcess}},
+	"HTTP retries":          retries("pay client"+httpTo+"bank", "GET client"+httpTo+"bank"),
+	"Thrift retries":        retries("pay client rpc.method=Pay server.address=bank", "Bank/Pay client rpc.method=Pay server.address=bank"),
+
+	"a token for a dead callee":              fetchesAToken("Bank/Pay client" + grpcTo + "bank"),
+	"a token for a call with no status code": fetchesAToken("pay client peer.service=bank"),
+	"a token for a call with no peer":        fetchesAToken("Bank/Pay client rpc.grpc.status_code=14"),
+	"a token for a live callee": {draw: func(e *event) {
+		e.called("shop>login.example", false)
+		e.span(e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank"), 11, 14, false, "shop POST client"+httpTo+"login.example")
+	}},
+	"a cached token for an outside host": {draw: func(e *event) {
+		e.called("shop>maps.example", e.failed)
+		e.called("shop>redis", false)
+		e.span(e.span(e.request(), 10, 90, e.failed, "shop GET client"+httpTo+"maps.example"), 11, 12, false, "shop GET client db.system=redis")
+	}},
+
+	"a dead callee by name":      isDown("GET client" + httpTo + "bank"),
+	"a dead callee by address":   isDown("GET client" + httpTo + "10.0.0.7 server.port=8080"),
+	"a dead callee by alias":     isDown("GET client" + httpTo + "pay.example"),
+	"a dead callee by procedure": isDown("Bank/Pay client rpc.grpc.status_code=14"),
+	"a gateway that fails for an outside host": {before: answers("GET client"+httpTo+"gateway", "bank"), draw: func(e *event) {
+		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"gateway", "bank")
+		e.refused(e.spans[0], 200, "GET client http.response.status_code=502"+httpTo+"gateway", "gateway")
+	}},
+
+	"a silent proxy": {bugs: whenCut(apartBehindAProxy), draw: func(e *event) {
+		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank")
+		e.spans[2].Parent = unsent.ID
+	}},
+	"a traced proxy": {draw: func(e *event) {
+		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "proxy")
+		e.arrived("proxy", "bank", e.failed, e.took-2, e.took-4)
+		e.span(e.span(e.spans[2], 16, 14+e.took, e.failed, "proxy egress client"), 17, 13+e.took, e.failed, "bank serve server")
+	}},
+	"a browser's request beside a refused call": {before: answers("GET client"+httpTo+"bank", "bank"), draw: func(e *event) {
+		e.refused(e.request(), 10, "GET client"+httpTo+"bank", "bank")
+		e.called("(caller not seen)>bank", e.failed)
+		e.served("bank", e.failed)
+		e.span(unsent, 300, 320, e.failed, "bank serve server")
+	}},
+
+	"nested server spans": {draw: func(e *event) {
+		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank")
+		e.span(e.span(e.spans[2], 15, 16, false, "bank middleware internal"), 17, 16+e.took, e.failed, "bank route server")
+	}},
+	"nested spans whose starts are rounded": {draw: func(e *event) {
+		e.start = e.start.Truncate(time.Millisecond)
+		e.served("bank", e.failed)
+		outer := e.span(nil, 0, 1, e.failed, "bank GET server")
+		e.span(outer, 1, 2, e.failed, "bank route server")
+		outer.End -= 1e5
+	}},
+	"sibling server spans":             twoServerSpans("route"),
+	"sibling server spans of one name": twoServerSpans("GET"),
+	"a context that leaks between requests": {draw: func(e *event) {
+		var last *span.Span
+		for i := range 5 {
+			e.served("bank", e.failed && i == 3)
+			last = e.span(last, 400*i, 400*i+e.took, e.failed && i == 3, "bank serve server")
+		}
+	}},
+	"a context that leaks between quick requests": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.served("bank", false)
+		e.served("bank", e.failed)
+		e.span(e.span(nil, 0, 5, false, "bank serve server"), 6, 9, e.failed, "bank serve server")
+	}},
+	"a context that leaks between messages": {draw: func(e *event) {
+		var last *span.Span
+		for i := range 3 {
+			last = e.message(last, 400*i, e.failed, "mail process consumer"+onOrders+"=process")
+		}
+	}},
+	"an SDK beside its HTTP library": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.called("shop>llm.example", e.failed)
+		e.span(e.request(), 10, 90, e.failed, "shop chat client gen_ai.operation.name=chat")
+		e.span(e.spans[0], 11, 89, e.failed, "shop POST client"+httpTo+"llm.example")
+	}},
+
+	"namesakes": {draw: func(e *event) {
+		e.arrived("api", "api", e.failed, e.took+10, e.took)
+		c := e.span(nil, 0, e.took+10, e.failed, "api GET client service.namespace=shop"+httpTo+"api.billing.svc")
+		e.span(c, 5, 5+e.took, e.failed, "api serve server service.namespace=billing")
+	}},
+	"a dead namesake": {before: func(e *event) { e.span(nil, 0, 1, false, "api tick internal service.namespace=billing") }, draw: func(e *event) {
+		e.called("api>api", true)
+		e.span(nil, 0, 9, true, "api GET client service.namespace=shop"+httpTo+"api.billing.svc")
+	}},
+	"equal ids": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		for pod := range 3 {
+			e.call(nil, 700*pod, e.failed && pod == 1, "pay client", "bank").ID = 99
+			e.spans[2*pod+1].Parent = 99
+		}
+	}},
+	"no trace ids": {draw: func(e *event) {
+		e.noID = true
+		e.called("shop>maps.example", e.failed)
+		e.served("kiosk", false)
+		e.span(nil, 0, 20, e.failed, "shop GET client"+httpTo+"maps.example")
+		e.span(nil, 400, 405, false, "kiosk serve server http.route=/").ID = 1
+	}},
+	"an outside host beside a service": {bugs: whenCut(dealtLatency), draw: func(e *event) {
+		e.call(e.request(), 10, false, "GET client", "bank")
+		e.called("shop>(callee not seen)", false)
+		e.span(e.spans[0], 100, 850, false, "shop GET client")
+	}},
+
+	"a database that sends spans": {draw: answers("SELECT client"+postgres, "vtgate")},
+	"HTTP with a key of db":       {draw: answers("GET client db.shard=a"+httpTo+"bank", "bank")},
+	"a mapper over its driver": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.called("shop>app@pg", e.failed)
+		mapper := e.span(e.request(), 10, 90, e.failed, "shop find client"+postgres+scope+"orm")
+		e.span(e.span(mapper, 11, 89, e.failed, "shop execute internal"), 12, 88, e.failed, "shop SELECT client"+postgres+scope+"driver")
+	}},
+	"a query in a cursor's callback": {draw: func(e *event) {
+		e.called("shop>app@pg", false)
+		e.called("shop>app@pg", e.failed)
+		cursor := e.span(e.request(), 10, 90, false, "shop SELECT client"+postgres+scope+"driver")
+		e.span(e.span(cursor, 11, 89, false, "shop row internal"), 12, 88, e.failed, "shop UPDATE client"+postgres+scope+"driver")
+	}},
+
+	"polls by the new conventions": polls("client", ".type"),
+	"polls by the old conventions": polls("consumer", ""),
+	"only receive spans":           {draw: func(e *event) { e.message(nil, 0, e.failed, "mail poll consumer"+onOrders+"=receive") }},
+	"a consumer under its producer": {draw: func(e *event) {
+		e.called("shop>mail", e.failed)
+		e.served("mail", e.failed)
+		e.span(e.publish(), 50, 90, e.failed, "mail process consumer"+onOrders+".type=process")
+	}},
+	"a receive under its producer": {before: polls("client", ".type").draw, draw: func(e *event) {
+		e.message(e.span(e.publish(), 40, 45, false, "mail poll client"+onOrders+".type=receive"), 50, e.failed, "mail process consumer"+onOrders+".type=process")
+	}},
+	"an old receive under its producer": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.message(e.span(e.publish(), 40, 45, false, "mail poll consumer"+onOrders+"=receive"), 50, e.failed, "mail process consumer"+onOrders+"=process")
+	}},
+	"polls that say that they are empty": {draw: func(e *event) {
+		e.span(nil, 0, 4, false, "mail poll client messaging.batch.message_count=0"+onOrders+".type=receive")
+		e.span(nil, 5, 9, false, "mail poll consumer messaging.batch.message_count=0"+onOrders+"=receive")
+	}},
+	"a new version's empty polls": {before: polls("client", ".type").draw, draw: func(e *event) {
+		e.span(nil, 0, 4, false, "mail poll client service.version=v2"+onOrders+".type=receive")
+	}},
+	"a new version with only receive spans": {before: polls("client", ".type").draw, draw: func(e *event) {
+		e.called("orders>mail", e.failed)
+		e.span(nil, 0, 4, e.failed, "mail poll client service.version=v2 messaging.batch.message_count=1"+onOrders+".type=receive")
+	}},
+	"processes with and without consumer spans": {bugs: bugs{"": mixedProcesses}, draw: func(e *event) {
+		e.called("orders>mail", e.failed)
+		e.span(nil, 0, 4, e.failed, "mail poll client service.instance.id=a messaging.batch.message_count=1"+onOrders+".type=receive")
+		e.message(nil, 0, false, "mail process consumer service.instance.id=b"+onOrders+".type=process")
+	}},
+	"RabbitMQ": {draw: func(e *event) {
+		const rabbit = " messaging.system=rabbitmq messaging.destination.name="
+		for topic, names := range map[string][2]string{
+			"orders:created":             {"orders:created", "orders:created:billing"},
+			"logs":                       {"logs", "logs:amq.gen-JzTY20BRgKO"},
+			"amq.rabbitmq.reply-to.{id}": {"amq.rabbitmq.reply-to.g1h2AA5yZXBseQ", "amq.rabbitmq.reply-to"},
+			"spring.gen-{id}":            {"spring.gen-x7Qa", "spring.gen-x7Qa"},
+		} {
+			e.called("shop>"+topic, false)
+			e.called(topic+">mail", e.failed)
+			e.served("mail", e.failed)
+			e.span(nil, 0, 4, false, "shop publish producer"+rabbit+names[0])
+			e.span(nil, 9, 20, e.failed, "mail process consumer"+rabbit+names[1])
+		}
+	}},
+}

@@ -1,0 +1,113 @@
+package sums
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tracefold/internal/model/call"
+	"tracefold/internal/span"
+)
+
+// A service that is down sends no spans, and its callers may know it only by an address or an alias. So a call that failed
+// unanswered counts for the service that has answered its like, if that is only one: a gateway has many behind it.
+
+// way is how a service calls another. An empty operation stands for any.
+type way struct {
+	caller          node
+	peer, operation string
+}
+
+// anyRequest is the names that HTTP clients give to their requests, wherever those go.
+var anyRequest = []string{"", "GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "CONNECT", "TRACE", "QUERY"}
+
+// wayOf returns that of a span, which is the zero way if nothing says where it went. Without a peer, only a remote procedure's name does.
+func wayOf(caller node, s *call.Span, operation string, procedure bool) way {
+	if slices.Contains(anyRequest, strings.TrimSpace(strings.TrimPrefix(strings.ToUpper(operation), "HTTP"))) {
+		operation = ""
+	}
+	if s.Stores() || caller.unknown != 0 || s.To == "" && (!procedure || operation == "") {
+		return way{}
+	}
+	return way{caller, s.To, operation}
+}
+
+func wayOfRow(caller node, row *span.Row) way {
+	return wayOf(caller, new(call.Of(row)), row.Op.Name, row.Value(span.DimRPCStatus) != "")
+}
+
+// forms returns a way, and then that of any operation at its peer.
+func (w way) forms() []way {
+	switch {
+	case w == way{}:
+		return nil
+	case w.peer == "" || w.operation == "":
+		return []way{w}
+	}
+	return []way{w, {w.caller, w.peer, ""}}
+}
+
+// byOperation is the dimension of a way's operation in the table Deployments.
+const byOperation = "operation"
+
+// key returns the row of that table which says that a service answered.
+func (w way) key(to node, s *scratch) Key {
+	more := Dimensions("").With(span.DimPeer, w.peer).With(byOperation, w.operation)
+	return Key{Name: to.name, Kind: ToHost, Marks: to.unknown, Dimensions: s.callDimensions(edge{from: w.caller, to: to, more: more})}
+}
+
+// answers is the services that answered each way. In a Known, it says when they last did.
+type answers map[way]map[node]time.Time
+
+// add notes an answer, unless the peer has the service's name.
+func (as answers) add(from way, to node) {
+	if service, _ := call.ServiceAt(from.peer); service == to.name {
+		return
+	}
+	for _, w := range from.forms() {
+		if as[w] == nil {
+			as[w] = map[node]time.Time{}
+		}
+		as[w][to] = time.Time{}
+	}
+}
+
+// each calls fn with the answers in order.
+func (as answers) each(fn func(way, node)) {
+	for _, w := range slices.SortedFunc(maps.Keys(as), func(a, b way) int {
+		return cmp.Or(a.caller.compare(b.caller), cmp.Compare(a.peer, b.peer), cmp.Compare(a.operation, b.operation))
+	}) {
+		for _, to := range slices.SortedFunc(maps.Keys(as[w]), node.compare) {
+			fn(w, to)
+		}
+	}
+}
+
+// answerer returns the one service that a row of failed calls was meant for, if that is known.
+func (g *graph) answerer(from way, row *span.Row) (node, bool) {
+	for _, w := range from.forms() {
+		earlier := g.known.answerers(w)
+		all := slices.AppendSeq(slices.Collect(maps.Keys(earlier)), maps.Keys(g.answers[w]))
+		if len(all) == 0 {
+			continue
+		}
+		for to, seen := range earlier {
+			if len(g.answers[w]) == 0 {
+				g.recall(w.key(to, new(scratch)), seen)
+			}
+		}
+		// Where other calls succeed, the peer may be a gateway that fails for something else. It would respond, or be new to the center.
+		mayBeGateway := w.operation == "" && (len(earlier) == 0 || row.Value(span.DimHTTPStatus) != "") && g.succeeds[w.peer]
+		switch one := all[0]; {
+		case mayBeGateway, slices.ContainsFunc(all, func(to node) bool { return to.name != one.name }):
+			return node{}, false
+		case slices.ContainsFunc(all, func(to node) bool { return to != one }):
+			return node{name: one.name, unknown: Unknown}, true
+		default:
+			return one, true
+		}
+	}
+	return node{}, false
+}

@@ -1,0 +1,316 @@
+package center_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"tracefold/internal/center/api"
+	"tracefold/internal/link"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+	"tracefold/internal/span"
+	"tracefold/internal/testenv"
+)
+
+// This test draws what really happened, and only then the spans that some instrumentation makes of it.
+// The truth is never read from the spans, so it shares no rule with the product. renderings_test.go has the instrumentations.
+
+// event is one thing that happened, and the trace that is made of it.
+type event struct {
+	*truth
+	failed bool
+	took   int // by the callee, in milliseconds
+	start  time.Time
+	spans  []*span.Span
+	noID   bool // the trace has none
+}
+
+// truth is what happened, by "caller>callee" or by the service that served it.
+type truth struct {
+	calls, requests map[string]outcomes
+	server, client  map[string][]int // the durations of calls between services
+}
+
+type outcomes struct{ n, failed uint64 }
+
+func (o outcomes) plus(n, failed uint64) outcomes { return outcomes{o.n + n, o.failed + failed} }
+
+func (o outcomes) and(failed bool) outcomes { return o.plus(1, map[bool]uint64{true: 1}[failed]) }
+
+func (tr *truth) called(edge string, failed bool) { tr.calls[edge] = tr.calls[edge].and(failed) }
+
+func (tr *truth) served(service string, failed bool) {
+	tr.requests[service] = tr.requests[service].and(failed)
+}
+
+// arrived is a call that its callee served, and how long it took each side.
+func (tr *truth) arrived(caller, callee string, failed bool, client, server int) {
+	edge := caller + ">" + callee
+	tr.called(edge, failed)
+	tr.served(callee, failed)
+	tr.client[edge], tr.server[edge] = append(tr.client[edge], client), append(tr.server[edge], server)
+}
+
+// span adds one that runs between two milliseconds. It is written as "service name kind", and then any "key=value".
+func (e *event) span(parent *span.Span, from, to int, failed bool, text string) *span.Span {
+	words := strings.Fields(text)
+	kind := slices.Index([]string{"", "internal", "server", "client", "producer", "consumer"}, words[2])
+	s := &span.Span{ID: uint64(len(e.spans) + 1), Start: e.start.UnixNano() + int64(from)*1e6, End: e.start.UnixNano() + int64(to)*1e6,
+		Op: span.NewOp(words[0], words[1], span.Kind(kind)), Resource: span.NewResource(nil)}
+	if parent != nil {
+		s.Parent = parent.ID
+	}
+	if failed {
+		s.Status = span.StatusError
+	}
+	for _, word := range words[3:] {
+		key, value, _ := strings.Cut(word, "=")
+		pair := span.NewPair(key, span.TypeString, value)
+		if n, err := strconv.ParseUint(value, 10, 64); err == nil {
+			pair = span.NewPair(key, span.TypeInt, string(binary.LittleEndian.AppendUint64(nil, n)))
+		}
+		if key == "service.instance.id" {
+			s.Resource = span.NewResource([]*span.Pair{pair})
+		} else {
+			s.Attrs = append(s.Attrs, span.Attr{Pair: pair})
+		}
+	}
+	s.Derive()
+	e.spans = append(e.spans, s)
+	return s
+}
+
+// rendering is a kind of event under one instrumentation.
+type rendering struct {
+	before func(*event) // makes the spans of an earlier window
+	draw   func(*event)
+	bugs   bugs
+}
+
+// place is where a span is fitted: in which of two regions, and how many windows late.
+type place struct{ region, late int }
+
+// cuttings place a span, given places that were drawn for its process and for itself.
+var cuttings = map[string]func(process, own place) place{
+	"whole":      func(_, _ place) place { return place{} },
+	"by process": func(process, _ place) place { return process },
+	"by span":    func(process, own place) place { return place{process.region, own.late} },
+}
+
+func TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut(t *testing.T) {
+	testenv.Long(t)
+	for name, r := range renderings {
+		for how, cut := range cuttings {
+			if r.bugs[""] != nil && how != "whole" {
+				continue
+			}
+			t.Run(name+", "+how, func(t *testing.T) {
+				for when, mark := range r.bugs {
+					if when == how || when == "" {
+						mark(t)
+					}
+				}
+				withSite(t, func(s *site) {
+					window := s.window.Add(time.Minute)
+					s.requireTruth(window, s.play(r, cut))
+				})
+			})
+		}
+	}
+}
+
+// play delivers four windows from two regions. The events are in the second.
+func (s *site) play(r rendering, cut func(process, own place) place) *truth {
+	newTruth := func() *truth {
+		return &truth{map[string]outcomes{}, map[string]outcomes{}, map[string][]int{}, map[string][]int{}}
+	}
+	random, happened, cfg := rand.New(rand.NewPCG(1, 2)), newTruth(), model.Config{CrossRegion: true, Withhold: true}
+	due := map[place][]func(*model.Fitter){}
+	render := func(draw func(*event), tr *truth, window int) {
+		e := &event{truth: tr, failed: random.IntN(4) == 0, took: 20 + random.IntN(60),
+			start: s.window.Add(time.Duration(window)*time.Minute + time.Duration(random.Int64N(50e9)))}
+		draw(e)
+		var id span.TraceID
+		if s.traces++; !e.noID {
+			binary.BigEndian.PutUint64(id[:], s.traces)
+		}
+		processes, parts := map[string]place{}, map[place][]span.Span{}
+		for _, sp := range e.spans {
+			process := sp.Op.Service + "/" + sp.Row.Value(span.DimNamespace)
+			if _, ok := processes[process]; !ok {
+				processes[process] = place{random.IntN(2), random.IntN(3)}
+			}
+			at := cut(processes[process], place{late: random.IntN(3)})
+			at.late = window * (1 + at.late)
+			parts[at] = append(parts[at], *sp)
+		}
+		for at, spans := range parts {
+			due[at] = append(due[at], func(f *model.Fitter) { f.AddTrace(id, spans) })
+		}
+	}
+	for range 60 {
+		if render(r.draw, happened, 1); r.before != nil {
+			render(r.before, newTruth(), 0)
+		}
+	}
+	fitters := []*model.Fitter{model.NewFitter(cfg), model.NewFitter(cfg)}
+	for window := range 4 {
+		time.Sleep(time.Until(s.window.Add(85 * time.Second)))
+		for region, f := range fitters {
+			for _, add := range due[place{region, window}] {
+				add(f)
+			}
+			fitters[region] = f.Next()
+			s.deliverWithReserve(fmt.Sprint("r", 1+region), cfg, f)
+		}
+		s.window = s.window.Add(time.Minute)
+	}
+	s.answerAsks("r1")
+	s.answerAsks("r2")
+	time.Sleep(10 * time.Second)
+	return happened
+}
+
+// deliverWithReserve hands the center a model, and its keys too.
+func (s *site) deliverWithReserve(region string, cfg model.Config, f *model.Fitter) {
+	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	if s.Deliver(region, spool.Window{Start: s.window, Model: file, Reserve: reserve}); len(reserve) == 0 {
+		return
+	}
+	v, err := s.Ledger.View(s.t.Context())
+	if err == nil {
+		err = s.Ledger.TakeReserve(s.t.Context(), region, s.window, v.Region(region).Record(s.window).ModelHash, reserve)
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// answerAsks has the center look up the keys that it needs in a region's reserves.
+func (s *site) answerAsks(region string) {
+	round, err := s.Ledger.Round(s.t.Context(), region)
+	for err == nil && round.To != nil {
+		reply := &link.Reply{From: round.From, To: round.To}
+		for _, window := range round.Reserves {
+			reply.Answers = append(reply.Answers, link.Answer{Window: window})
+		}
+		if err = s.Ledger.Reply(s.t.Context(), region, reply); err == nil {
+			round, err = s.Ledger.Round(s.t.Context(), region)
+		}
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// requireTruth compares a window's edges, requests, PromQL graph and Jaeger dependencies with what happened. No count may be marked.
+func (s *site) requireTruth(window time.Time, want *truth) {
+	same := func(what string, got, want map[string]outcomes) {
+		if maps.DeleteFunc(got, func(_ string, o outcomes) bool { return o == outcomes{} }); !maps.Equal(got, want) {
+			s.t.Errorf("%s\n got %v\nwant %v", what, got, want)
+		}
+	}
+	end := window.Unix() + 60
+	var edges api.Edges
+	var operations api.Operations
+	s.get(fmt.Sprintf("/tracefold/v1/edges?peers=true&from=%d&to=%d", window.Unix(), end), http.StatusOK, &edges)
+	s.get(fmt.Sprintf("/tracefold/v1/operations?kind=served&from=%d&to=%d", window.Unix(), end), http.StatusOK, &operations)
+	if marks := slices.Concat(edges.Incomplete, operations.Incomplete); len(marks) > 0 {
+		s.t.Errorf("marked: %+v", marks)
+	}
+	calls, requests, between, topics := map[string]outcomes{}, map[string]outcomes{}, map[string]outcomes{}, false
+	for _, e := range edges.Edges {
+		edge := e.Caller + ">" + e.Callee
+		calls[edge], topics = calls[edge].plus(e.Calls, e.Failed), topics || e.CallerType == "topic"
+		if e.CalleeType == "" {
+			between[edge] = outcomes{n: want.calls[edge].n}
+		}
+	}
+	for _, o := range operations.Operations {
+		requests[o.Service] = requests[o.Service].plus(o.Count, o.Errors)
+	}
+	same("edges", calls, want.calls)
+	same("requests served", requests, want.requests)
+	s.requireLatencies(edges.Edges, want)
+
+	graph := map[string]outcomes{}
+	for i, metric := range []string{"total", "failed_total"} {
+		var answer struct {
+			Data struct {
+				Result []struct {
+					Metric struct{ Client, Server string }
+					Values [][2]any
+				}
+			}
+		}
+		expr := url.QueryEscape("sum by (client, server) (increase(traces_service_graph_request_" + metric + "[1m]))")
+		s.get(fmt.Sprintf("/api/v1/query_range?step=60&start=%d&end=%d&query=%s", end, end, expr), http.StatusOK, &answer)
+		for _, series := range answer.Data.Result {
+			n, _ := strconv.ParseUint(series.Values[0][1].(string), 10, 64)
+			edge := series.Metric.Client + ">" + series.Metric.Server
+			graph[edge] = graph[edge].plus(n*uint64(1-i), n*uint64(i))
+		}
+	}
+	if same("PromQL", graph, want.calls); topics {
+		return // which Jaeger does not show
+	}
+	var jaeger struct {
+		Data []struct {
+			Parent, Child string
+			CallCount     uint64
+		}
+	}
+	s.get(fmt.Sprintf("/api/dependencies?lookback=60000&endTs=%d", end*1000), http.StatusOK, &jaeger)
+	links := map[string]outcomes{}
+	for _, l := range jaeger.Data {
+		links[l.Parent+">"+l.Child] = outcomes{n: l.CallCount}
+	}
+	same("Jaeger", links, between)
+}
+
+// requireLatencies wants one span of each side for each call. Where one row has all of a side's spans, it compares their median too.
+func (s *site) requireLatencies(edges []api.Edge, want *truth) {
+	for edge := range want.server {
+		servers, clients := map[string]api.Spans{}, map[string]api.Spans{}
+		for _, e := range edges {
+			if e.Caller+">"+e.Callee != edge {
+				continue
+			}
+			servers[e.Region] = e.Spans
+			for region, origin := range e.CallerRegions {
+				if origin.Client != nil {
+					clients[region] = *origin.Client
+				}
+			}
+		}
+		for i, side := range []map[string]api.Spans{servers, clients} {
+			durations, n := slices.Sorted(slices.Values([][]int{want.server[edge], want.client[edge]}[i])), 0
+			for _, got := range side {
+				n += int(got.Count)
+				if slowest := float64(slices.Max(durations)) * 1e6; float64(got.P99) > 1.03*slowest && !got.Coarsened {
+					s.t.Errorf("%s: side %d has a p99 of %v ns, and none took over %v", edge, i, got.P99, slowest)
+				}
+				median := float64(durations[(len(durations)-1)/2]) * 1e6
+				if int(got.Count) == len(durations) && math.Abs(float64(got.P50)/median-1) > 0.03 {
+					s.t.Errorf("%s: side %d has a median of %v ns, not %v", edge, i, got.P50, median)
+				}
+			}
+			if n != len(durations) {
+				s.t.Errorf("%s: side %d has %d spans, not %d", edge, i, n, len(durations))
+			}
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"tracefold/internal/model/call"
+	"tracefold/internal/span"
+)
+
+// A proxy may make a span id and send no span. No key then ties its client to its server, but their trace, names and times do.
+// The proxy's spans may also just be late, so the shard only proposes the client, and the center takes it while the parent is missing.
+
+// openClient is one that nothing in its piece answers, and the top of that piece.
+type openClient struct {
+	place, top int32
+	answered   bool // by a fragment
+}
+
+// openClients returns those of the trace at hand in order of start, by the service that they name.
+func (f *Fitter) openClients(spans []span.Skeleton) map[string][]openClient {
+	open, top := map[string][]openClient{}, int32(0)
+	for _, i := range f.linker.Order {
+		if f.linker.Parent[i] < 0 {
+			top = i
+		}
+		if s := f.layers.span(&spans[i]); s.Kind == span.KindClient && s.To != "" && !s.Stores() && f.unanswered(spans, i) {
+			service, _ := call.ServiceAt(s.To)
+			open[service] = append(open[service], openClient{place: i, top: top})
+		}
+	}
+	for _, clients := range open {
+		slices.SortStableFunc(clients, func(a, b openClient) int { return cmp.Compare(spans[a.place].Start, spans[b.place].Start) })
+	}
+	return open
+}
+
+// callerAmong returns the client that most likely called a server, and notes that it has one.
+// A client that failed may never have arrived, so it must have been running when the server began. Any other may have a clock that is off.
+func callerAmong(clients []openClient, spans []span.Skeleton, server int32) (int32, bool) {
+	s := &spans[server]
+	if s.Kind != span.KindServer {
+		return 0, false
+	}
+	const reach = 64 // clients on either side, so that the work is not quadratic
+	after := sort.Search(len(clients), func(i int) bool { return spans[clients[i].place].Start > s.Start })
+	var best *openClient
+	var least [4]int64
+	for i := max(after-reach, 0); i < min(after+reach, len(clients)); i++ {
+		c := &spans[clients[i].place]
+		gap := max(c.Start-s.Start, s.Start-c.End, 0)
+		if clients[i].top == server || gap > 0 && (failed(c) || clients[i].answered) {
+			continue
+		}
+		cost := [...]int64{int64(bit(clients[i].answered)), gap, int64(bit(failed(c) != failed(s))), max(c.End-s.End, s.End-c.End) + s.Start - c.Start}
+		if best == nil || slices.Compare(cost[:], least[:]) <= 0 {
+			best, least = &clients[i], cost
+		}
+	}
+	if best == nil {
+		return 0, false
+	}
+	best.answered = true
+	return best.place, true
+}
+
+func failed(s *span.Skeleton) bool { return s.Status == span.StatusError }

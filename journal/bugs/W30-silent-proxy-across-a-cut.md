@@ -1,0 +1,13 @@
+# W30: behind a silent proxy, a call whose ends are fitted apart counts twice
+
+**Status:** open.
+
+**Found by** the test that was written for [V3](V3-silent-proxy-doubles-calls.md).
+
+**How it shows.** A proxy makes a span id and sends no span. The client and the server are in different regions, or a shard fits one before the other comes. The call counts from its client, and again from `(caller not seen)`, with no mark.
+
+**Cause.** Only a shard that has both spans can pair them. The center finds ends by the key of a span, and the server has only the proxy's.
+
+**Not built.** A second key, of the trace and the callee's name, for each unanswered client and each server without a parent. Every call between regions would pay for it on the link.
+
+**Tests.** Expected to fail: "a silent proxy" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, when it is cut.

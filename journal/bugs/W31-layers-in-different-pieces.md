@@ -1,0 +1,20 @@
+# W31: what only a shard can tell is wrong when a cut parts one process's spans
+
+**Status:** open.
+
+**Found by** the test that was written for [W2](W2-call-with-side-call-vanishes.md) and [W3](W3-requests-vanish-as-nested.md).
+
+**How it shows.** Each of these is right if the two spans are fitted together, and wrong with no mark if they are not.
+
+| The spans | Apart, they count as |
+|---|---|
+| A call and its transport, with unrelated names for their peer | Two calls. c298602d had one |
+| An SDK's span and the request beside it; a mapper's and its driver's, with a span between | Two calls |
+| Two sibling server spans of one request | Two requests |
+| A `receive` of the kind consumer that has a parent, and its message | Two requests. c298602d had one, also for a batch |
+| Two requests with a leaked context, less than 268 ms further apart than the slowest of their kind takes | One request, at times |
+| Calls with equal ids | An extra open call, at times |
+
+**Cause.** The center has only rows, parents and stamps of 134 ms. It would need each end's exact times and scope.
+
+**Tests.** Expected to fail: those renderings in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, cut by span.

@@ -1,0 +1,11 @@
+# Testing the graph against what happened
+
+The graph's earlier property test counted spans by a copy of the product's rules, so it showed that cuts changed nothing, and not that the rules were right.
+`TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center` draws calls and requests first. Each rendering then makes the spans of one instrumentation, and the truth is never read from them.
+It cuts them by region and window, and compares `edges`, the requests served, PromQL and Jaeger. It does not yet fold rows, restart the center or make sums again.
+
+Most wrong answers had one cause: a rule asked whether a span was under another, and not whether it traced the same call. That often takes times or attributes, which only a shard has.
+So a shard records a finding in the hidden dimension `tracefold.nested`, and `model/call` alone says what follows from it. A finding travels in the row, so pieces, flat cells, joins and searches all get it with no new format.
+The price is that a finding about two spans needs both in one batch ([W31](bugs/W31-layers-in-different-pieces.md)).
+
+Renderings are written by a model from the conventions. The public captures caught a mistake that none of them had ([W3](bugs/W3-requests-vanish-as-nested.md)).
