@@ -97,7 +97,7 @@ func (n *node) report() report {
 	return r
 }
 
-func (n *node) serveReport(ctx context.Context, h hello) (report, error) {
+func (n *node) serveReport(_ context.Context, h hello) (report, error) {
 	n.learn(h.standing)
 	s := n.disk.get()
 	n.mu.Lock()
@@ -114,7 +114,7 @@ func (n *node) serveReport(ctx context.Context, h hello) (report, error) {
 		return r, errors.New("the node is stopping")
 	}
 	if h.Beat == 0 {
-		r.Seen, r.Leading = seen, r.Leading && server != nil && server.hasQuorum(ctx)
+		r.Seen, r.Leading = seen, r.Leading && server != nil && server.quorum.recent(func() bool { return server.hasQuorum(n.cluster.life) })
 	}
 	return r, nil
 }

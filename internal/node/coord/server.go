@@ -49,9 +49,10 @@ func init() {
 
 // server is a voter's embedded etcd.
 type server struct {
-	etcd *embed.Etcd
-	grpc *grpc.Server
-	raft *http.Server
+	quorum proof
+	etcd   *embed.Etcd
+	grpc   *grpc.Server
+	raft   *http.Server
 
 	digest atomic.Pointer[digest] // the last at a multiple of compareEvery
 	stop   context.CancelFunc     // of what watches over etcd
@@ -222,7 +223,7 @@ func (s *server) hasQuorum(ctx context.Context) bool {
 }
 
 func (s *server) list(ctx context.Context, prefix string) ([]Entry, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout/2)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	from, end := keyRange(prefix, true)
 	resp, err := s.etcd.Server.Range(ctx, &pb.RangeRequest{Key: from, RangeEnd: end})

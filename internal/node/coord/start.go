@@ -59,11 +59,12 @@ type node struct {
 	saved   atomic.Int64 // the latest version of the list that a majority of its voters are known to have
 
 	// For the goroutine that starts the node, and then for beat.
-	voter     voter
-	catchUps  int
-	committed position // by the log that it started with
-	inspected time.Time
-	unread    error // why that inspection could not read the log
+	voter          voter
+	catchUps       int
+	slowAdmissions int      // the tries in a row that ran out of time
+	committed      position // by the log that it started with
+	inspected      time.Time
+	unread         error // why that inspection could not read the log
 
 	entering sync.Mutex // held while a node pledges, joins the voters, opens or takes on their list
 

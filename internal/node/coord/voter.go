@@ -184,12 +184,17 @@ func (n *node) follow(ctx context.Context, a action) error {
 
 // copyLog starts etcd as a learner, and returns once that has caught up.
 func (n *node) copyLog(ctx context.Context, leader string) error {
-	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	// The leader must commit two changes, however slow the voters' disks are. So each try that runs out makes the next longer.
+	callCtx, cancel := context.WithTimeout(ctx, time.Duration(1+n.slowAdmissions)*callTimeout)
 	defer cancel()
 	ad, err := peer.CallJSON[application, admission](callCtx, n.Peer, n.addr(leader), admitPath, application{n.own(), n.report()})
 	if err != nil {
+		if callCtx.Err() != nil {
+			n.slowAdmissions++
+		}
 		return err
 	}
+	n.slowAdmissions = 0
 	if err := n.enrol(ad.Group); err != nil {
 		return err
 	}
