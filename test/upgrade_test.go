@@ -23,15 +23,6 @@ import (
 // releases are the commits that users may be running, the oldest first.
 var releases = []string{"2a0b32d", "2416ff7", "732badbd", "c298602d"}
 
-// buildReleased builds a released commit from the repository's history.
-func buildReleased(t *testing.T, released string) string {
-	dir := t.TempDir()
-	output(t, exec.Command(testenv.Program(t, "git"), "-C", "..", "archive", "--output", filepath.Join(dir, "source.tar"), released, "go.mod", "go.sum", "cmd", "internal"))
-	output(t, exec.Command("tar", "-C", dir, "-xf", filepath.Join(dir, "source.tar")))
-	output(t, exec.Command("go", "build", "-C", dir, "-trimpath", "-o", "tracefold", "./cmd/tracefold"))
-	return filepath.Join(dir, "tracefold")
-}
-
 // spawn starts a program that is interrupted when the test ends.
 func spawn(t *testing.T, log, program string, args ...string) {
 	out, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
@@ -83,7 +74,7 @@ func TestUpgradeFromEachReleaseUnderLoad(t *testing.T) {
 
 func upgradeUnderLoad(t *testing.T, released string) {
 	t.Parallel()
-	old, dir := buildReleased(t, released), t.TempDir()
+	old, dir := testenv.BuildRelease(t, "..", released), t.TempDir()
 	spawn(t, filepath.Join(dir, "up.log"), old, "cluster", "up", "--dir", dir, "--regions=1", "--edges=3", "--centers=3", "--window", window.String(), "--grace", grace.String())
 	s := &system{Running: new(cluster.Running), t: t}
 	await(t, "the released cluster", func() bool {

@@ -1,6 +1,6 @@
 # A24: a model with both replayed and new data hides its late spans
 
-**Status:** fixed.
+**Status:** fixed. It was also reported as S2 and M12.
 
 **Found by** the fix of [A10](A10-late-spans-after-restore.md), which called it a limit. A model that wrote none of that fix judged that it can be fixed.
 
