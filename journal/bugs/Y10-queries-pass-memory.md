@@ -1,4 +1,4 @@
-# Y10: one query, or an open overview, takes the center past its memory
+# Y10: one query takes the center past its memory
 
 **Status:** open.
 
@@ -6,6 +6,8 @@
 
 **How it shows.** A center with 1 GiB passed 2 GiB.
 
-**Likely cause.** Patterns, long labels and a trace that is being assembled are not charged. The overview's cache is bounded by entries and not by bytes.
+**Likely cause.** Patterns, long labels and a trace that is being assembled are not charged.
+
+**The part that is fixed.** An open overview did the same, as its caches were bounded by entries. It now uses the engine's cache, which is bounded in bytes. `TestAnOpenOverviewKeepsNoMoreThanTheCacheHolds` in `internal/center/webui` kept 21.7 MB with a cache of 4 MiB before that.
 
 **Tests.** `readers/promql_outgrows_memory`, `limits/search_builds_huge_trace` and `limits/overview_cache_passes_memory` in `test/cases`.

@@ -66,6 +66,14 @@ type verdict struct {
 	Unknown []string  `json:"unknown"` // the regions that delivered too little of the range
 }
 
+func (s *server) sharedVerdict(ctx context.Context, q selection) (*verdict, error) {
+	version, err := s.historyVersion(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	return shared(ctx, s.engine, s.turnsFor(q.Filter), "verdict "+version, func() (*verdict, error) { return s.verdict(ctx, q) })
+}
+
 // verdict judges the overview and a service's pages alike, so they agree.
 func (s *server) verdict(ctx context.Context, q selection) (*verdict, error) {
 	all, err := s.reached(ctx, q.Filter)
@@ -194,7 +202,10 @@ func (s *server) judge(ctx context.Context, all []delivery, q selection) (found 
 	if err != nil {
 		return nil, err
 	}
-	subjects := s.requests(histories, q.Filter)
+	subjects, err := s.requests(ctx, histories, q.Filter)
+	if err != nil {
+		return nil, err
+	}
 	ofValues, err := s.blameValues(ctx, q, subjects)
 	reckon(q.Filter, func() {
 		for who, tracks := range subjects {
@@ -215,7 +226,7 @@ func reckon(q query.Filter, work func()) {
 }
 
 // requests returns each subject's tracks, with their findings.
-func (s *server) requests(histories []*history, q query.Filter) map[subject][]*track {
+func (s *server) requests(ctx context.Context, histories []*history, q query.Filter) (map[subject][]*track, error) {
 	serves := map[string]bool{}
 	reckon(q, func() {
 		for _, h := range histories {
@@ -230,26 +241,47 @@ func (s *server) requests(histories []*history, q query.Filter) map[subject][]*t
 	})
 	all := map[subject][]*track{}
 	for _, h := range histories {
-		known, _ := s.findings.Get(h.version) // a delivery changes only one region's
 		var tracks map[subject]*track
-		reckon(q, func() {
-			tracks = h.tracks(serves)
-			for who, t := range tracks {
-				var ok bool
-				if t.found, ok = known[who]; !ok {
-					t.found = t.findings()
-				}
-			}
-		})
-		found := map[subject][]finding{}
-		for who, t := range tracks {
-			found[who], all[who] = t.found, append(all[who], t)
+		reckon(q, func() { tracks = h.tracks(serves) })
+		found, err := s.findings(ctx, h, q, tracks)
+		if err != nil {
+			return nil, err
 		}
-		if h.version != "" {
-			s.findings.Add(h.version, found)
+		for who, t := range tracks {
+			known, ok := found[who]
+			if !ok { // another region has since shown that the service serves requests
+				known = t.findings()
+			}
+			for _, f := range known {
+				f.track = t
+				t.found = append(t.found, f)
+			}
+			all[who] = append(all[who], t)
 		}
 	}
-	return all
+	return all, nil
+}
+
+// findings returns those of a history's tracks, without the tracks. The fleet's are kept, as a delivery changes only one region's.
+func (s *server) findings(ctx context.Context, h *history, q query.Filter, tracks map[subject]*track) (map[subject][]finding, error) {
+	find := func() (found map[subject][]finding, bytes int64, _ error) {
+		found = make(map[subject][]finding, len(tracks))
+		reckon(q, func() {
+			for who, t := range tracks {
+				own := t.findings()
+				for i := range own {
+					own[i].track = nil
+				}
+				found[who], bytes = own, bytes+2*who.bytes()+sizeOf(own)
+			}
+		})
+		return found, bytes, nil
+	}
+	if h.version == "" {
+		found, _, err := find()
+		return found, err
+	}
+	return query.Remember(ctx, s.engine, "findings "+h.version, find)
 }
 
 // changesOf judges each region by itself, since eleven healthy ones can hide the twelfth,

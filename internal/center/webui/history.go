@@ -39,13 +39,32 @@ func (s *server) reached(ctx context.Context, f query.Filter) ([]delivery, error
 	if err != nil {
 		return nil, err
 	}
+	return s.deliveries(ctx, reach(f, regions))
+}
+
+// reach widens a range to its history.
+func reach(f query.Filter, regions []query.Region) query.Filter {
 	end, window := f.From, time.Minute
 	for _, r := range regions {
 		end, window = clock.Later(end, clock.Earlier(r.Next, f.To)), min(window, r.Window)
 	}
 	f.From = clock.Later(clock.Earlier(f.From, end.Add(-leastReach)), end.Add(-mostReach*window))
 	f.To = clock.Later(f.To, end.Add(ahead*longestWindow(regions)))
-	return s.deliveries(ctx, f)
+	return f
+}
+
+// historyVersion is equal for two selections only while they have the same windows, and the same history around them.
+func (s *server) historyVersion(ctx context.Context, q selection) (string, error) {
+	regions, err := s.regions(ctx, q.Filter)
+	if err != nil {
+		return "", err
+	}
+	version, err := s.engine.Version(ctx, reach(q.Filter, regions))
+	key := fmt.Appendf(nil, "%q %q %q", version, q.operation, q.role)
+	for _, r := range regions {
+		key = fmt.Appendln(key, ledger.Floor(q.From, r.Window), clock.Earlier(ledger.Ceil(q.To, r.Window), r.Next))
+	}
+	return string(key), err
 }
 
 // wholeStarts returns the starts of the whole windows in a range.
@@ -102,6 +121,9 @@ type subject struct {
 	served             bool
 }
 
+// bytes is about the memory that it takes.
+func (who subject) bytes() int64 { return int64(64 + len(who.service) + len(who.operation)) }
+
 type entry struct {
 	subject unique.Handle[subject]
 	reading
@@ -111,10 +133,11 @@ type entry struct {
 // history is one region's sampled windows. A subject that is absent from one had no spans in it.
 type history struct {
 	delivery
-	starts  []time.Time
-	windows [][]entry
-	late    map[string]time.Duration // by service, unless the delivery is one service's own
-	version string                   // of the fleet's: it is equal only for equal histories
+	starts    []time.Time
+	windows   [][]entry
+	late      map[string]time.Duration     // by service, unless the delivery is one service's own
+	version   string                       // of the fleet's: it is equal only for equal histories
+	versionOf func(start time.Time) uint64 // see query.Engine.WindowVersions
 }
 
 // history reads the windows around q's range.
@@ -129,6 +152,9 @@ func (s *server) history(ctx context.Context, d delivery, page selection) (*hist
 		q.By |= query.ByName
 	}
 	var err error
+	if h.versionOf, err = s.engine.WindowVersions(ctx, q.Filter); err != nil {
+		return nil, err
+	}
 	read := func(starts []time.Time) ([][]entry, error) { return s.readService(ctx, q, starts, d.Window) }
 	if q.Service == "" {
 		read, err = s.fleetReader(ctx, h, q)
@@ -204,27 +230,38 @@ func (s *server) readService(ctx context.Context, q query.SumsQuery, starts []ti
 	return all, nil
 }
 
-// fleetReader returns a function that reads every service, a window at a time. Each is kept until late spans add to it.
+// fleetReader returns a function that reads every service, a window at a time. Each is kept until late spans or a join change it.
 func (s *server) fleetReader(ctx context.Context, h *history, q query.SumsQuery) (func([]time.Time) ([][]entry, error), error) {
-	states, err := s.engine.States(ctx, q.Filter)
-	if err != nil {
-		return nil, err
-	}
+	var err error
 	h.late, err = s.lateness(ctx, h.Region, q.Filter)
 	q.Unshared, h.version = true, fmt.Sprintln(h.Next, h.late)
 	return func(starts []time.Time) (all [][]entry, _ error) {
 		for _, start := range starts {
-			i, _ := slices.BinarySearchFunc(states, start, func(w query.Window, t time.Time) int { return w.Start.Compare(t) })
-			key := fmt.Sprintln(h.Name, h.Epoch, start.UnixNano(), states[min(i, len(states)-1)].Spans, q.Kind, q.Dimensions)
+			key := fmt.Sprintf("readings %q %d %d %d %q %q", h.Name, start.UnixNano(), h.Window, h.versionOf(start), q.Kind, q.Dimensions)
 			h.version += key
-			windows, err := s.readings.get(ctx, key, func() ([][]entry, error) { return s.readWindows(ctx, q, start, h.Window, 1) })
+			entries, err := query.Remember(ctx, s.engine, key, func() ([]entry, int64, error) {
+				windows, err := s.readWindows(ctx, q, start, h.Window, 1)
+				return windows[0], bytesOf(windows[0]), err
+			})
 			if err != nil {
 				return nil, err
 			}
-			all = append(all, windows...)
+			all = append(all, entries)
 		}
 		return all, nil
 	}, err
+}
+
+// bytesOf is about the memory of a window's entries. It counts their names, as no other window may share them.
+func bytesOf(entries []entry) int64 {
+	bytes := sizeOf(entries)
+	for _, e := range entries {
+		bytes += int64(len(e.subject.Value().service)) + sizeOf(e.values)
+		for _, v := range e.values {
+			bytes += int64(len(v.cause.Value().Key) + len(v.cause.Value().Value))
+		}
+	}
+	return bytes
 }
 
 // readWindows reads n windows in a row.
@@ -268,13 +305,13 @@ func (s *server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 
 // track is one subject's readings in one region, or with no region, in all together.
 type track struct {
-	region   string
-	epoch    int
-	window   time.Duration
-	starts   []time.Time
-	readings []reading
-	values   map[cause]samples // each one's share of errors, in the windows whose entries have it
-	found    []finding
+	region    string
+	versionOf func(start time.Time) uint64
+	window    time.Duration
+	starts    []time.Time
+	readings  []reading
+	values    map[cause]samples // each one's share of errors, in the windows whose entries have it
+	found     []finding
 }
 
 // index returns that of the first window from a time on.
@@ -303,7 +340,7 @@ func (h *history) tracks(serves map[string]bool) map[subject]*track {
 			t := all[who]
 			if t == nil {
 				n, _ := slices.BinarySearchFunc(h.starts, h.Next.Add(-h.late[who.service]), time.Time.Compare)
-				t = &track{region: h.Name, epoch: h.Epoch, window: h.Window, starts: h.starts[:n], readings: make([]reading, n)}
+				t = &track{region: h.Name, versionOf: h.versionOf, window: h.Window, starts: h.starts[:n], readings: make([]reading, n)}
 				all[who] = t
 			}
 			if i < len(t.readings) {

@@ -10,8 +10,6 @@ import (
 	"time"
 	"unique"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
@@ -115,7 +113,6 @@ func BenchmarkCriticalPaths(b *testing.B) {
 func BenchmarkJudging(b *testing.B) {
 	center, random := newSite(b), rand.New(rand.NewPCG(1, 1))
 	s := &server{engine: center.Engine}
-	s.findings, _ = lru.New[string, map[subject][]finding](64)
 	var histories []*history
 	for region := range 12 {
 		center.play(fmt.Sprint("r", region), 1, quiet)
@@ -134,10 +131,17 @@ func BenchmarkJudging(b *testing.B) {
 		}
 		histories = append(histories, h)
 	}
-	s.requests(histories, query.Filter{})
+	requests := func() map[subject][]*track {
+		all, err := s.requests(b.Context(), histories, query.Filter{})
+		if err != nil {
+			b.Fatal(err)
+		}
+		return all
+	}
+	requests()
 	for b.Loop() {
 		histories[0].version += "+"
-		for who, tracks := range s.requests(histories, query.Filter{}) {
+		for who, tracks := range requests() {
 			changesOf(who, tracks, nil)
 		}
 	}

@@ -2,13 +2,10 @@ package webui
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
-	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/query"
 )
 
 // Which windows a history has depends on its range, and on how long ago the trouble began. Dated from
@@ -78,16 +75,11 @@ func (s *server) settleEnd(ctx context.Context, q selection, c *change) error {
 // judgeAround returns the changes that show in the windows on either side of a time. They are shared, so do not change them.
 func (s *server) judgeAround(ctx context.Context, q selection, at time.Time, window time.Duration) ([]*change, error) {
 	q.Filter = interval{at.Add(-leastDense * window), at}.in(q.Filter)
-	regions, err := s.regions(ctx, q.Filter)
+	version, err := s.historyVersion(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	// Deliveries well after those windows change nothing of them.
-	key := fmt.Sprintf("%q %q %q %q %q %d", q.Service, q.operation, q.role, q.Kind, q.Dimensions, at.UnixNano())
-	for _, r := range regions {
-		key += fmt.Sprintln(r.Name, r.Epoch, clock.Earlier(r.Next, at.Add(ahead*window+query.LateReach)).UnixNano())
-	}
-	return s.onsets.get(ctx, key, func() ([]*change, error) {
+	return shared(ctx, s.engine, s.onsets, "onsets "+version, func() ([]*change, error) {
 		all, err := s.reached(ctx, q.Filter)
 		if err != nil {
 			return nil, err

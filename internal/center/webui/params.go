@@ -88,14 +88,14 @@ func (s *server) changes(r *http.Request, f query.Filter) (any, error) {
 			return nil, cmp.Or(errs[:]...)
 		}
 	}
-	shared, err := s.shared(func(r *http.Request, _ query.Filter) (any, error) { return s.verdict(r.Context(), q) })(r, f)
+	v, err := s.sharedVerdict(r.Context(), q)
 	if err != nil || f.Service == "" {
-		return shared, err
+		return v, err
 	}
 	answer := struct {
 		*verdict
 		Comparison comparison `json:"comparison"`
-	}{verdict: shared.(*verdict)}
+	}{verdict: v}
 	answer.Comparison, err = s.compare(r.Context(), f, answer.Changes, w)
 	return answer, err
 }

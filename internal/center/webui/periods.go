@@ -22,18 +22,19 @@ type packed struct {
 }
 
 func (s *server) period(ctx context.Context, d delivery, f query.Filter) (period, error) {
-	key, err := s.version(ctx, d.only(f))
+	key, err := s.engine.Version(ctx, d.only(f))
 	if err != nil {
 		return nil, err
 	}
-	return s.periods.get(ctx, key, func() (p period, _ error) {
+	return query.Remember(ctx, s.engine, "period "+key, func() (p period, bytes int64, _ error) {
 		all, err := s.fleet(ctx, d, query.SumsQuery{Filter: f, By: query.ByService | query.ByServed, Unshared: true})
 		var durations []byte
 		for labels, t := range all {
 			durations, t.Durations = t.Durations.Append(durations[:0]), nil
 			p = append(p, packed{subject{service: labels.Service, served: labels.Kind.Serves()}, *t, slices.Clone(durations)})
+			bytes += int64(len(labels.Service) + len(durations))
 		}
-		return p, err
+		return p, bytes + sizeOf(p), err
 	})
 }
 

@@ -30,11 +30,22 @@ type rowKey struct {
 
 // services lists every service's requests over the range, or all its spans if it serves none.
 func (s *server) services(r *http.Request, f query.Filter) (any, error) {
-	all, err := s.deliveries(r.Context(), f)
+	if err := bounded(f); err != nil {
+		return nil, err
+	}
+	version, err := s.engine.Version(r.Context(), f)
 	if err != nil {
 		return nil, err
 	}
-	periods, err := inEach(r.Context(), all, func(ctx context.Context, d delivery) (period, error) { return s.period(ctx, d, f) })
+	return shared(r.Context(), s.engine, s.turnsFor(f), "services "+version, func() (any, error) { return s.listServices(r.Context(), f) })
+}
+
+func (s *server) listServices(ctx context.Context, f query.Filter) (any, error) {
+	all, err := s.deliveries(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	periods, err := inEach(ctx, all, func(ctx context.Context, d delivery) (period, error) { return s.period(ctx, d, f) })
 	if err != nil {
 		return nil, err
 	}

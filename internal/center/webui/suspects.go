@@ -207,9 +207,11 @@ func (s *server) readValue(ctx context.Context, q selection, c cause, t *track, 
 			continue
 		}
 		f.From, f.To = t.starts[i], t.starts[i].Add(t.window)
-		// Late spans change the number received.
-		key := fmt.Sprintf("%q %q %q %q %q %q %d %d %v", t.region, f.Service, q.operation, f.Kind, f.Dimensions, c, t.epoch, f.From.UnixNano(), t.readings[i].received)
-		one, err := s.valueSamples.get(ctx, key, func() (sample, error) { return s.valueSample(ctx, f, q.operation, c) })
+		key := fmt.Sprintf("value %q %q %q %q %q %q %d %d %d", t.region, f.Service, q.operation, f.Kind, f.Dimensions, c, f.From.UnixNano(), t.window, t.versionOf(f.From))
+		one, err := query.Remember(ctx, s.engine, key, func() (sample, int64, error) {
+			one, err := s.valueSample(ctx, f, q.operation, c)
+			return one, sizeOf(samples{one}), err
+		})
 		if err != nil {
 			return v, err
 		}

@@ -107,7 +107,7 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 		}
 		key += version
 	}
-	return s.callTrees.get(r.Context(), fmt.Sprint(key, p.base == nil), func() (*trees, error) {
+	return shared(r.Context(), s.engine, s.callTrees, fmt.Sprint("trees ", key, p.base == nil), func() (*trees, error) {
 		t := &trees{Without: p.without}
 		if t.Only, err = s.ration(r.Context(), &q); err != nil {
 			return nil, err

@@ -10,9 +10,9 @@ import (
 	"net/http"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
@@ -36,16 +36,10 @@ const callTreesAtOnce = 8
 type handler = func(*http.Request, query.Filter) (any, error)
 
 type server struct {
-	engine       *query.Engine
-	archive      *archive.Archive
-	periods      *memo[period]                             // with 2,100 services, each is about 2 MB
-	readings     *memo[[][]entry]                          // and each of these 170 kB
-	findings     *lru.Cache[string, map[subject][]finding] // by the version of a history
-	valueSamples *memo[sample]
-	onsets       *memo[[]*change]
-	overviews    *memo[any]
-	summaries    *memo[any]
-	callTrees    *memo[*trees]
+	engine  *query.Engine
+	archive *archive.Archive
+	// These limit how many of each are made at once.
+	overviews, summaries, callTrees, onsets *semaphore.Weighted
 
 	needsModels bool // see ofModels
 }
@@ -60,14 +54,12 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	for _, f := range files {
 		handle("ui/"+f.Name(), file(f.Name()))
 	}
-	findings, _ := lru.New[string, map[subject][]finding](64) // the size is positive
 	s := &server{
-		findings: findings, onsets: newMemo[[]*change](1024, 8), valueSamples: newMemo[sample](1<<17, 8),
-		engine: e, archive: a, periods: newMemo[period](32, 4), readings: newMemo[[][]entry](2560, 4),
-		overviews: newMemo[any](16, 4), summaries: newMemo[any](256, 16), callTrees: newMemo[*trees](32, callTreesAtOnce),
+		engine: e, archive: a, overviews: semaphore.NewWeighted(4), summaries: semaphore.NewWeighted(16),
+		callTrees: semaphore.NewWeighted(callTreesAtOnce), onsets: semaphore.NewWeighted(8),
 	}
 	for name, route := range map[string]handler{
-		"status": s.status, "windows": s.windows, "services": s.shared(s.services), "changes": s.changes,
+		"status": s.status, "windows": s.windows, "services": s.services, "changes": s.changes,
 		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,
 		"keys": s.keys, "values": s.values, "traces": s.traces, "real": s.realTraces, "trace": s.trace,
 	} {
