@@ -54,6 +54,7 @@ A good span that is resent after its fingerprint has expired falls in an old win
 | Keep the newest forgotten time of each service | Two hosts with different errors would mark each other's spans |
 | **Keep the stretch of times that each resource's forgotten spans had** | Chosen. A clock that runs never returns to that stretch, so only a resend, or a clock that was set back, marks a window |
 
+Since [L16](bugs/L16-bad-clock-resend-unmarked.md) the stretches are kept by service, as a resend may have another resource.
 It costs nothing for good spans, and about 130 bytes in etcd for each bad clock and window. Two cases stay unmarked. A clock that stands still, as when a sender
 leaves out its times, shows nothing either way. And a span that was too early at first may be resent so late that it has become a good one.
 

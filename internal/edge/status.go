@@ -122,3 +122,10 @@ func (e *Edge) publishMetrics() {
 	}
 	nodesAwayGauge.Set(float64(max(e.env.Cluster.Size(), len(s.Nodes)) - len(e.env.Cluster.Live())))
 }
+
+func (e *Edge) openWindow() time.Time {
+	if st := e.view.Current().State; st != nil {
+		return time.Unix(0, st.Next).UTC()
+	}
+	return time.Time{}
+}

@@ -109,6 +109,9 @@ func (s *Shipper) status() Status {
 	if s.cfg.SpoolLimit != nil {
 		st.SpoolLimit = s.cfg.SpoolLimit()
 	}
+	if s.cfg.OpenWindow != nil {
+		st.OpenWindow = s.cfg.OpenWindow()
+	}
 	if s.cfg.Detail != nil {
 		st.Detail = s.cfg.Detail()
 	}

@@ -23,6 +23,9 @@ type Status struct {
 	BitsPerSecond     int64 `json:"link_bits_per_second"`
 	UsedBitsPerSecond int64 `json:"link_used_bits_per_second"`
 
+	// OpenWindow is the start of the first window that is not committed, once the region has one.
+	OpenWindow time.Time `json:"open_window,omitzero"`
+
 	// DropKeys is RegionDrops. It is nil only from a release that did not send it.
 	DropKeys []string `json:"drop_keys,omitzero"`
 

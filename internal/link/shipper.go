@@ -65,6 +65,9 @@ type Config struct {
 	// ReserveRoom, if set, is the bytes that those may take before the oldest are passed to the center.
 	ReserveRoom func() int64
 
+	// OpenWindow, if set, returns Status.OpenWindow.
+	OpenWindow func() time.Time
+
 	// DropKeys are taken out of models that were sealed before they were dropped.
 	DropKeys []string
 

@@ -102,3 +102,24 @@ func sleepAndWake(t *testing.T, center witness) {
 		w.settle()
 	})
 }
+
+// The span comes again through another Collector, which adds to its resource.
+func TestABadClockThatIsResentWithAnotherResourceMarksItsWindow(t *testing.T) {
+	testenv.Long(t)
+	simulate(t, 45, 1, minuteWindows, func(w *world) {
+		w.oracle.lossy = true
+		w.oracle.finish()
+		time.Sleep(time.Minute)
+		first := w.oracle.badClocks(-year)
+		w.oracle.resend(first)
+		time.Sleep(spool.Horizon + 5*time.Minute)
+		w.crowdDisks(3 * time.Minute)
+		w.untilSecond(30)
+		first[0].collector = "other"
+		w.oracle.resend(append(w.oracle.newSpans(1), first...))
+		again := w.oracle.badClocks(0) // stands for the second copy
+		if w.settle(); !w.windowAt(again[0].end).marked("twice") {
+			w.t.Error(w.windowAt(again[0].end))
+		}
+	})
+}

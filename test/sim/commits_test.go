@@ -171,6 +171,8 @@ func (w *world) syncDeletions() {
 	}
 }
 
+const lateSpool = "all but one node, which is late with the spool"
+
 // losses are what may be gone when the power comes back. Each gets the edge that stored the last copy, and a backup that is two windows old.
 var losses = map[string]func(*world, *machine, backup){
 	"nothing":           func(*world, *machine, backup) {},
@@ -181,6 +183,16 @@ var losses = map[string]func(*world, *machine, backup){
 	"etcd and a disk":   func(w *world, m *machine, _ backup) { emptyEtcd(w.edges...); m.replaceDisk(vfs.NewMem()) },
 	"etcd, and a node is late": func(w *world, m *machine, _ backup) {
 		emptyEtcd(w.edges...)
+		w.startAllBut(m)
+		w.mixed(time.Minute)
+	},
+	lateSpool: func(w *world, m *machine, _ backup) {
+		emptyEtcd(w.edges...)
+		for _, other := range w.edges {
+			if other != m {
+				other.replaceDisk(vfs.NewMem())
+			}
+		}
 		w.startAllBut(m)
 		w.mixed(time.Minute)
 	},
@@ -202,6 +214,9 @@ func crashAtEachWrite(t *testing.T, writes int64, usual map[string][]int64, of f
 				exactly(t, 3, nil, func(w *world) {
 					w.mixed(14 * time.Second)
 					b := w.backUp()
+					if name == lateSpool {
+						w.cutLink()
+					}
 					w.mixed(20 * time.Second) // until just before a seal
 					last := w.edges[max(slices.Index(w.edges, w.haltAtWrite(n, of(w)...)), 0)]
 					crashAll(w.machines()...)
@@ -221,7 +236,7 @@ func crashAtEachWrite(t *testing.T, writes int64, usual map[string][]int64, of f
 func TestACrashAfterAnyWriteOfACommitLosesNothing(t *testing.T) {
 	crashAtEachWrite(t, 17, map[string][]int64{
 		"nothing": {12, 15, 16}, "a disk": {10}, "the region's etcd": {9, 10, 12, 13, 15, 16}, "both etcds": {12},
-		"etcd and a disk": {10, 13}, "etcd, and a node is late": {10, 13}, "a backup is copied over": {10, 15},
+		"etcd and a disk": {10, 13}, "etcd, and a node is late": {10, 13}, "a backup is copied over": {10, 15}, lateSpool: {10, 16},
 	}, func(w *world) []*machine { return w.edges })
 }
 

@@ -32,6 +32,7 @@ type sentSpan struct {
 	name              string
 	start, end        time.Time
 	failed            bool
+	collector         string            // an attribute of its batch's resource, if set
 	odd               func(ptrace.Span) // changes what must not change its count
 	acked             time.Time         // first; zero if never
 }
@@ -170,6 +171,9 @@ func marshal(spans []*sentSpan) []byte {
 	rs.Resource().Attributes().PutStr("service.name", "shop")
 	list := rs.ScopeSpans().AppendEmpty().Spans()
 	for _, s := range spans {
+		if s.collector != "" {
+			rs.Resource().Attributes().PutStr("collector.name", s.collector)
+		}
 		out := list.AppendEmpty()
 		out.SetTraceID([16]byte(binary.BigEndian.AppendUint64(make([]byte, 8), s.trace)))
 		out.SetSpanID([8]byte(binary.BigEndian.AppendUint64(nil, s.id)))

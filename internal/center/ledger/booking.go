@@ -50,6 +50,9 @@ func (b *booking) book(a *arrival) {
 		if a.First.Before(a.Start) {
 			b.head.Epoch++
 			b.breakChain(rec, "the center was rebuilt")
+		} else if p := b.before.Pulse; p != nil && !p.Began.IsZero() && p.Began.Before(a.Start) {
+			b.head.First, b.head.Next, b.head.Epoch = p.Began, p.Began, 2
+			b.breakChain(rec, "the region was rebuilt or restored from a backup")
 		}
 	case a.Prev == b.head.Hash && a.Start.After(b.head.Next): // the region left out windows in which no span can count
 		b.loseUntil(rec, "the region was down")
@@ -67,7 +70,7 @@ func (b *booking) book(a *arrival) {
 		}
 	}
 	if !a.Restored.IsZero() && !a.Restored.Equal(b.head.Restored) { // the chain may show nothing
-		b.head.Restored, b.head.Relearning = a.Restored, relearn
+		b.head.Restored, b.head.Relearning, b.head.ForgottenTimes = a.Restored, relearn, b.head.BadTimes
 		b.note(rec.Hash, spool.Note{
 			Reason: fmt.Sprintf("the region started from copies of its data at %s, and what it acknowledged after they were made is lost", a.Restored.Format(time.RFC3339)),
 			From:   cmp.Or(a.RestoredFrom, rec.Start).Add(-span.MaxLate), To: a.Restored.Add(span.MaxEarly),
@@ -94,7 +97,8 @@ func (b *booking) mark(a *arrival) {
 		rec.Forgotten = forgotten
 	}
 	// Data with a bad clock counts at its arrival, so no restart keeps a resend from the first copy.
-	if b.head.Relearning > 0 && (a.BadClocks || len(rec.BadClocks) > 0) {
+	b.head.BadTimes = b.head.BadTimes.With(a.BadTimes)
+	if b.head.Relearning > 0 && (a.BadClocks || len(rec.BadClocks) > 0) || a.BadTimes.Overlaps(b.head.ForgottenTimes) {
 		b.note(rec.Hash, spool.Note{Reason: spool.Unchecked, From: rec.Start, To: rec.lastUse()})
 	}
 	if len(a.Notes) == 0 { // the region accepted data throughout
@@ -148,6 +152,7 @@ func (b *booking) breakChain(rec *Record, why string) {
 // is replayed or sent again may be in a model on each side.
 func (b *booking) restart(a *arrival) {
 	b.head.Restarts = append(slices.DeleteFunc(slices.Clone(b.head.Restarts), b.expired), a.record.Start)
+	b.head.ForgottenTimes = b.head.BadTimes
 	b.head.Relearning, b.head.Forgotten = relearn, clock.Later(b.head.Forgotten, b.head.Writers.forgottenBy(&a.Entry))
 }
 

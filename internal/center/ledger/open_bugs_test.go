@@ -8,6 +8,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
@@ -40,25 +41,47 @@ func (c center) requireOneWholeCall() {
 
 // The server's span waits at its sender while r1 is rebuilt.
 func TestATraceIsWholeAcrossARebuild(t *testing.T) {
-	testenv.KnownBug(t, "F27", `traces of \[1 1\] spans: <nil>`)
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		c.Deliver("r2", halfOfACall(t, 2, span.KindClient))
 		c.Deliver("r2", c.window(3))
 		c.send(sealedBy("first", nil, c.chain(2, "a", by("old", c.window(2))))...)
 		c.send(sealedBy("second", nil, c.chain(3, "b", by("new", halfOfACall(t, 3, span.KindServer))))...)
 		c.requireOneWholeCall()
+		c.requireTheCallInTheGraph()
 	})
 }
 
-// Former voters deliver window 2 of r1 before the present one returns with its own model of it.
-func TestASecondModelsCallsAreJoined(t *testing.T) {
-	testenv.KnownBug(t, "Z1", `traces of \[1( 1)?\] spans: <nil>`)
-	run(t, ledger.Config{}, func(t *testing.T, c center) {
-		c.Deliver("r2", halfOfACall(t, 2, span.KindClient))
-		shared := sealedBy("present", nil, c.chain(0, "a", c.idle(0, 2)...))
-		c.send(shared...)
-		c.send(sealedBy("former", nil, c.chain(0, "fork", c.idle(2, 4)...))...)
-		c.send(sealedBy("present", nil, c.chain(0, shared[1].Hash(), by("p", halfOfACall(t, 2, span.KindServer))))...)
+// sendACalleeInASecondModel has former voters deliver window 2 of r1 before the present one returns with its own model of it.
+func (c center) sendACalleeInASecondModel() {
+	c.Deliver("r2", halfOfACall(c.t, 2, span.KindClient))
+	shared := sealedBy("present", nil, c.chain(0, "a", c.idle(0, 2)...))
+	c.send(shared...)
+	former := sealedBy("former", nil, c.chain(0, "fork", c.idle(2, 5)...))
+	c.send(former[:2]...)
+	c.send(sealedBy("present", nil, c.chain(0, shared[1].Hash(), by("p", halfOfACall(c.t, 2, span.KindServer))))...)
+	c.send(former[2])
+}
+
+func TestATraceIsWholeWithASpanOfASecondModel(t *testing.T) {
+	run(t, ledger.Config{}, func(_ *testing.T, c center) {
+		c.sendACalleeInASecondModel()
 		c.requireOneWholeCall()
+	})
+}
+
+func (c center) requireTheCallInTheGraph() {
+	time.Sleep(time.Minute)
+	answer, err := c.Sums(c.t.Context(), query.SumsQuery{Table: sums.Calls, By: query.ByService | query.ByName})
+	must(c.t, err)
+	if cells := querytest.Cells(answer); cells[querytest.Cell{Window: time.Time{}.Unix(), Service: "a", Operation: "b"}] != 1 {
+		c.t.Errorf("the graph lacks the call: %v", cells)
+	}
+}
+
+func TestASecondModelsCallsAreJoined(t *testing.T) {
+	testenv.KnownBug(t, "Z1", `the graph lacks the call`)
+	run(t, ledger.Config{}, func(_ *testing.T, c center) {
+		c.sendACalleeInASecondModel()
+		c.requireTheCallInTheGraph()
 	})
 }

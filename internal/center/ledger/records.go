@@ -70,6 +70,8 @@ type Head struct {
 	CenterRestores []Period `json:",omitempty"`
 	// Restored is the last time at which the region said that it had started from a backup.
 	Restored time.Time `json:",omitzero"`
+	// BadTimes joins those of all entries, and ForgottenTimes is what it was at the last restart or restore.
+	BadTimes, ForgottenTimes spool.Times `json:",omitempty"`
 	// Relearning is how much longer the region must accept data, before no resend can be of a time before the last of those.
 	Relearning time.Duration `json:",omitempty"`
 	// Lacking says which windows may show dropped keys. It is nil before version 5.
@@ -95,6 +97,8 @@ type Pulse struct {
 	Status link.Status `json:"status"`
 	// Dropped is Region.Dropped in an answer. As it is stored, see formerDropped.
 	Dropped span.Dropped `json:"dropped,omitzero"`
+	// Began is the first open window that the region named. It is kept only until the region delivers.
+	Began time.Time `json:"began,omitzero"`
 	// Sightings is those that the center node had of the region.
 	Sightings []Sighting `json:"sightings,omitempty"`
 }

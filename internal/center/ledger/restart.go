@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/span"
 )
 
@@ -11,6 +13,24 @@ import (
 // data that one from before it has (see writers.go). A model has no ids, so the center cannot take the
 // duplicates out. Instead, only one side adds to each window: the earlier one if the window lies
 // before the restart, and the later one otherwise. That holds only between models that may have the same data.
+
+// began returns Pulse.Began, given the open window that a heartbeat names. It shows a rebuild before the region's first delivery.
+func (l *Ledger) began(ctx context.Context, region string, open time.Time) (time.Time, error) {
+	if r := l.Cached().Region(region); r != nil && r.Epoch > 0 {
+		return time.Time{}, nil
+	}
+	r, err := l.region(ctx, region)
+	if err != nil || r.Pulse == nil || r.Pulse.Began.IsZero() {
+		return open, err
+	}
+	return r.Pulse.Began, nil
+}
+
+// ReplayedAcross reports whether the region restarted between two windows, and may then have replayed data.
+func (r *Region) ReplayedAcross(a, b time.Time) bool {
+	from, to := clock.Earlier(a, b), clock.Later(a, b)
+	return r.Restarted(a, b) && (r.restartedBlindly(from, to) || slices.ContainsFunc(r.replaying, func(rec *Record) bool { return rec.Start.After(from) && !rec.Oldest.After(to) }))
+}
 
 // Restarted reports whether the region restarted between two windows.
 func (r *Region) Restarted(a, b time.Time) bool {

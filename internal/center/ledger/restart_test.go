@@ -73,3 +73,19 @@ func TestARegionThatIsRebuiltWithLongerWindowsKeepsItsFirst(t *testing.T) {
 		}
 	})
 }
+
+// A bad clock runs on through a rebuild. Half an hour later, one of its first spans comes again.
+func TestABadTimeFromBeforeARebuildMarksItsWindowHoweverLate(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		showing := func(second int64, w spool.Window) spool.Window {
+			w.BadClocks, w.BadTimes = true, spool.Times{{second, second + 50}}
+			return w
+		}
+		c.send(sealedBy("first", nil, c.chain(0, "a", by("old", showing(0, c.window(0, 0)))))...)
+		later := append(c.idle(1, 30), by("new", showing(1800, c.window(30, 30))), by("new", showing(10, c.window(31, 31))))
+		c.send(sealedBy("second", nil, c.chain(1, "b", later...))...)
+		if c.says(30, "twice") || !c.says(31, "twice") {
+			t.Errorf("%+v", c.windows(30, 32))
+		}
+	})
+}

@@ -52,6 +52,7 @@ func (b *booking) bookSecond(a *arrival) {
 		if b.noteWriters(a); rec.Length > b.before.lengthAt(rec.Start) {
 			b.noteReach(a, secondLonger)
 		}
+		b.head.BadTimes, b.head.ForgottenTimes = b.head.BadTimes.With(a.BadTimes), b.head.ForgottenTimes.With(a.BadTimes)
 		for _, n := range a.Notes {
 			b.note(rec.Hash, n)
 		}

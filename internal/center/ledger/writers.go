@@ -133,7 +133,7 @@ func (ws writers) with(e *spool.Entry, rec *Record, broke time.Time) writers {
 			Sealer: e.Sealer, End: rec.End, AppliedAt: clock.Later(rec.AppliedAt, rec.End), Reach: rec.Newest.Add(rec.Length),
 			Stamps: spool.StampsAt(e.Stamps, i), Epoch: rec.Epoch,
 		}
-		if first := c.Stamps[0]; first != 0 && first < broke.UnixMilli() {
+		if first := c.Stamps[0]; first != 0 && first < broke.Unix() {
 			c.Knew = e.Earlier
 		}
 		if old, known := next[name]; known {

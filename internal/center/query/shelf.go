@@ -116,11 +116,11 @@ func (s *shelf) Near(of regen.Source) ([]regen.Source, error) {
 	s.asked.add(own.Start, home)
 	var found []shelved
 	for _, r := range s.view.Regions {
-		for _, rec := range r.Records {
+		for _, rec := range r.Models() {
 			reach := stitch.Reach + max(own.Length, rec.Length)
 			near := rec.Start.Sub(own.Start).Abs() <= reach ||
 				home.Sub(rec.Newest) <= reach && rec.Oldest.Sub(home) <= reach && busiest(rec).Sub(home).Abs() <= reach
-			if near && rec.Model.Name != "" && !rec.Oldest.IsZero() && !r.Restarted(rec.Start, own.Start) && !own.region.Restarted(rec.Start, own.Start) {
+			if near && rec.Model.Name != "" && !rec.Oldest.IsZero() && !r.ReplayedAcross(rec.Start, own.Start) && !own.region.ReplayedAcross(rec.Start, own.Start) {
 				found = append(found, shelved{r, rec})
 			}
 		}

@@ -26,7 +26,7 @@ const LongestMemory = 2 * span.MaxLate
 
 // Reading is a stretch of a bad clock's times. Both periods include their ends.
 type Reading struct {
-	Clock   uint64 `json:"clock"` // the hash of a resource, or of a profile's service
+	Clock   uint64 `json:"clock"` // the hash of a service, since a resend may differ in the rest of its resource
 	Ends    Period `json:"ends"`
 	Arrived Period `json:"arrived"`
 }

@@ -54,6 +54,9 @@ func (c *commit) markBadClocks() {
 		}
 	}
 	c.marks.BadClocks = len(c.added.BadClocks) > 0
+	for _, r := range c.added.BadClocks {
+		c.marks.BadTimes = c.marks.BadTimes.With(spool.Times{{r.Ends.From / 1e9, r.Ends.To / 1e9}})
+	}
 }
 
 // deletion returns the removal of a window's fingerprints, with their files.

@@ -25,20 +25,23 @@ func (m *remembrance) addDigest(d record.Digest) {
 
 // noteClock notes new data whose clock is bad, or for which forgotten.WasEarly holds. It counts at some time, and was sent with some end.
 func (m *remembrance) noteClock(clock uint64, sent, counts int64, bad bool) {
-	at := cut.Period{From: counts, To: counts}
-	if m.forgotten.MayHave(clock, sent, bad) {
-		if m.repeated == nil {
-			m.repeated = new(at)
-		}
-		*m.repeated = m.repeated.Join(at)
-	}
-	if !bad {
+	if m.noteRepeat(clock, sent, counts, bad); !bad {
 		return
 	}
 	if m.badClocks == nil {
 		m.badClocks = cut.Readings{}
 	}
-	m.badClocks.Add(cut.Reading{Clock: clock, Ends: cut.Period{From: sent, To: sent}, Arrived: at})
+	m.badClocks.Add(cut.Reading{Clock: clock, Ends: cut.Period{From: sent, To: sent}, Arrived: cut.Period{From: counts, To: counts}})
+}
+
+// noteRepeat notes data whose clock has shown its end before, among what is forgotten.
+func (m *remembrance) noteRepeat(clock uint64, sent, counts int64, bad bool) {
+	if at := (cut.Period{From: counts, To: counts}); m.forgotten.MayHave(clock, sent, bad) {
+		if m.repeated == nil {
+			m.repeated = new(at)
+		}
+		*m.repeated = m.repeated.Join(at)
+	}
 }
 
 // moveTo puts all of the open window in the result of a tenure that has that share of the region.

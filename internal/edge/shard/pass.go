@@ -128,10 +128,10 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 			switch s := &spans[i]; verdicts[i] {
 			case dedup.New:
 				if s.MendStart(); r.source.badClock(s.End) {
-					a.noteClock(a.clockOf(s), s.End, r.source.now, true)
+					a.noteSpanClock(s, r.source.now, true)
 					s.Start, s.End, s.Flags = r.source.now-s.Duration(), r.source.now, s.Flags|span.BadClock
 				} else if a.forgotten.WasEarly(s.End) {
-					a.noteClock(a.clockOf(s), s.End, s.End, false)
+					a.noteSpanClock(s, s.End, false)
 				}
 			case dedup.Duplicate:
 				a.duplicates++
@@ -148,9 +148,10 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 	}
 }
 
-// clockOf names a span's clock by its resource.
-func (a *assembler) clockOf(s *span.Skeleton) uint64 {
-	return a.batch.Resource(a.batch.Variables[s.First].Value()).Hash
+// noteSpanClock names a span's clock by its service. What releases up to c298602d stored names it by its whole resource.
+func (a *assembler) noteSpanClock(s *span.Skeleton, counts int64, bad bool) {
+	a.noteRepeat(a.batch.Resource(a.batch.Variables[s.First].Value()).Hash, s.End, counts, bad)
+	a.noteClock(s.Service, s.End, counts, bad)
 }
 
 // inherited reports whether an earlier tenure may have counted part of a trace, whose parents this one then lacks.

@@ -10,9 +10,9 @@ import (
 
 // writersOf returns whose data a frame with some stamp is. It is from a stretch of a segment, or else from the file that is being resumed.
 func (a *assembler) writersOf(stretch *Skip, since, stamp int64) cut.Writers {
-	switch ms := stamp / 1e6; {
+	switch second := stamp / 1e9; {
 	case stretch != nil:
-		return cut.Writers{Names: []string{stretch.Segment.Writer()}, Stamps: []spool.Stamps{{ms, ms}}, Arrived: since}
+		return cut.Writers{Names: []string{stretch.Segment.Writer()}, Stamps: []spool.Stamps{{second, second}}, Arrived: since}
 	case len(a.resuming.Names) > 0:
 		return a.resuming
 	}

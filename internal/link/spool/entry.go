@@ -34,12 +34,14 @@ type Marks struct {
 	Forgotten time.Time `json:",omitzero"`
 	// BadClocks says that some spans or profiles count at their arrival.
 	BadClocks bool `json:",omitempty"`
+	// BadTimes has the ends that they were sent with.
+	BadTimes Times `json:",omitempty"`
 }
 
 // AnyWriter stands for writers that are not known.
 const AnyWriter = "*"
 
-// Stamps is the first and the last time that a writer put on some of its frames, in Unix milliseconds. A frame has the
+// Stamps is the first and the last time that a writer put on some of its frames, in Unix seconds. A frame has the
 // same time whenever it is read, so two models whose Stamps do not overlap share none. The zero value stands for any time.
 type Stamps [2]int64
 
@@ -139,7 +141,7 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 	e := Entry{
 		Start: w.Start.UTC(), Length: length, First: first.UTC(), Prev: prev,
 		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.Reserve != nil, Taken: w.Taken,
-		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks}, Version: format.Version,
+		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks, BadTimes: w.BadTimes}, Version: format.Version,
 		Origin: Origin{Writers: w.Writers, Stamps: w.Stamps, Arrived: w.Arrived.UTC()},
 	}
 	if held := m.Summary().Windows; len(held) > 0 {
