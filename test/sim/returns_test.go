@@ -47,3 +47,66 @@ func TestSegmentsThatWereDeclaredLostCountWhenTheirNodesReturn(t *testing.T) {
 		})
 	}
 }
+
+func TestSpansThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost(t *testing.T) {
+	testenv.Long(t)
+	for _, late := range []time.Duration{-3 * time.Second, 0, 25 * time.Second} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			t.Parallel()
+			returnWithoutFingerprints(t, late, 1)
+		})
+	}
+}
+
+// A trace goes into a window by its first span, which is here on another edge than the rest, and up to 13 s earlier.
+func TestTracesThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost(t *testing.T) {
+	testenv.Long(t)
+	for _, late := range []time.Duration{0, 25 * time.Second} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			t.Parallel()
+			returnWithoutFingerprints(t, late, 14)
+		})
+	}
+}
+
+// returnWithoutFingerprints has five edges go when the first part of their open segments is committed, and return after they were given up.
+// Nothing is sent twice, so every window must be exact. A trace gets a span each second, and has up to longest.
+func returnWithoutFingerprints(t *testing.T, late time.Duration, longest int) {
+	simulateNow(t, 94, 8, minuteWindows, func(w *world) {
+		w.oracle.lossy = true
+		w.oracle.finish()
+		stay, gone := w.edges[:3], w.edges[3:]
+		refuseWrites("store/", stay...) // so that every fingerprint goes with the others
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(160 * time.Second)))
+		for second := range 43 { // until 3 s after the seal
+			for i, m := range w.edges {
+				s := spanAt(second*len(w.edges)+i, time.Now().Add(-late))
+				if lane := (i + second) % len(w.edges); longest > 1 {
+					length := longest - lane
+					s.trace, s.id, s.parent = 1<<40+uint64(second/length*len(w.edges)+lane), uint64(second%length+1), uint64(second%length)
+				}
+				w.oracle.mu.Lock()
+				w.oracle.spans = append(w.oracle.spans, s)
+				w.oracle.mu.Unlock()
+				if !w.oracle.offer(w.t.Context(), m, []*sentSpan{s}) {
+					w.t.Fatal("a span was refused")
+				}
+			}
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+		}
+		crashAll(gone...)
+		w.deleteStoredFiles(gone...)
+		mendDisks(stay...)
+		time.Sleep(90 * time.Second)
+		lost, err := leader.DeclareLost(w.t.Context(), w.edges[0].peer, w.holder(leader.Role).cfg.Peer)
+		if w.must(err); len(lost.Segments) == 0 {
+			w.t.Fatal("nothing was lost")
+		}
+		time.Sleep(3 * time.Minute)
+		for _, m := range gone {
+			m.start()
+		}
+		time.Sleep(time.Minute)
+		w.requireAllCounted()
+	})
+}

@@ -13,7 +13,7 @@ import (
 // State is how far a region is committed, and who works on the rest.
 //
 // Everything in the cuts before Replay is in a committed model, Skipped, or set Aside.
-// Later cuts may be partly committed. The fingerprint files say which part, so
+// Later cuts may be partly committed. The Consumed records say which part, as do the fingerprint files, so
 // a shard that replays from Replay counts exactly what is left.
 type State struct {
 	Window time.Duration `json:"window"`
@@ -37,6 +37,8 @@ type State struct {
 	Terms     []Point   `json:"terms,omitempty"`
 	Replayed  Replayed  `json:"replayed,omitzero"`
 	Inherited Inherited `json:"inherited,omitzero"`
+	// AwaitLost has the windows whose Consumed records are kept in case a lost segment turns up.
+	AwaitLost []int64 `json:"await_lost,omitempty"`
 	// Interrupted means that a tenure was lost while Next waited for its commit, so the shards make checkpoints of that window.
 	Interrupted bool `json:"interrupted,omitempty"`
 	// NoRoom means that the disks could not take what Next sets aside, so new tenures leave that in its segments, as Skipped.

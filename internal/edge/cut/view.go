@@ -22,6 +22,7 @@ type Snapshot struct {
 	Cuts         []*Cut          // consecutive, from State.Replay
 	Fingerprints []*Fingerprints // oldest first
 	Digests      []*Digests      // likewise
+	Consumed     []*Consumed     // likewise
 	Checkpoints  []*Checkpoint
 	// Heard is when this node saw the last cut being made. It is zero if the cut
 	// was already there when the node began to follow.
@@ -170,6 +171,7 @@ func (v *View) Follow(ctx context.Context, kv coord.KV) error {
 			next.State, next.StateRev = old.State, old.StateRev
 			next.Cuts, next.Fingerprints = slices.Clone(old.Cuts), slices.Clone(old.Fingerprints)
 			next.Digests, next.Checkpoints = slices.Clone(old.Digests), slices.Clone(old.Checkpoints)
+			next.Consumed = slices.Clone(old.Consumed)
 		}
 		if failure = cmp.Or(failure, next.apply(changed)); failure != nil {
 			stop()
@@ -198,6 +200,8 @@ func (s *Snapshot) apply(changed []coord.Entry) error {
 			s.Fingerprints, err = update(s.Fingerprints, e)
 		case strings.HasPrefix(e.Key, digestPrefix):
 			s.Digests, err = update(s.Digests, e)
+		case strings.HasPrefix(e.Key, consumedPrefix):
+			s.Consumed, err = update(s.Consumed, e)
 		case strings.HasPrefix(e.Key, checkpointPrefix):
 			s.Checkpoints, err = update(s.Checkpoints, e)
 		}

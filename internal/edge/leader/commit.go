@@ -28,11 +28,12 @@ type commit struct {
 	seal     *cut.Cut
 	replay   []*cut.Cut // those from the window's end on, which stay
 
-	state    cut.State
-	added    cut.Fingerprints
-	marks    spool.Marks
-	asideOps []coord.Op
-	forget   []*cut.Fingerprints
+	state       cut.State
+	added       cut.Fingerprints
+	marks       spool.Marks
+	asideOps    []coord.Op
+	consumedOps []coord.Op
+	forget      []*cut.Fingerprints
 }
 
 // newCommit needs a snapshot whose next window is sealed, the result of each of its tenures
@@ -57,6 +58,7 @@ func newCommit(schedule cut.Schedule, snap *cut.Snapshot, results []shard.Result
 		c.counted(since)
 	}
 	c.updateSkips()
+	c.consumedOps = c.updateConsumed()
 	lostAside := c.updateAside()
 	if p := c.state.Plain; p != nil && p.Window < end {
 		c.state.Plain = nil
@@ -236,7 +238,7 @@ func (c *commit) fingerprints() cut.Fingerprints {
 // ops returns the writes of the commit, all but the spool's. Those that cannot wait are three for
 // each tenure at most. Fingerprints are deleted as far as there is room.
 func (c *commit) ops() []coord.Op {
-	ops := append([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.asideOps...)
+	ops := slices.Concat([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.asideOps, c.consumedOps)
 	for _, r := range c.results {
 		if r.Fingerprints != nil {
 			ops = append(ops, r.Stored.Op())

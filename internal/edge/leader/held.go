@@ -115,6 +115,7 @@ func Withdraw(ctx context.Context, r Region, start time.Time) error {
 	st.Plain = &cut.Plain{Window: r.Schedule.End(r.Schedule.Of(snap.Last().Time)), Whole: true}
 	reissue(&st, func(cut.Tenure) bool { return true })
 	ops := append(it.Withdraw(empty, spool.Recount{Since: time.Unix(0, since).UTC(), Until: time.Unix(0, st.Next).UTC()}), st.Put())
+	ops = append(ops, withdrawConsumed(snap, h.Window)...)
 	for _, f := range snap.Fingerprints {
 		if f.Window == h.Window {
 			ops = append(ops, deletion(f)...)

@@ -69,6 +69,8 @@ type assembler struct {
 	replayed cut.Replayed
 	noted    []origin // by source: the last one that writers has
 
+	taken labels // what the open window has taken since its end
+
 	remembrance
 	passing
 	arrived, duplicates int // spans, since the worker last took these counts
@@ -151,8 +153,8 @@ func (a *assembler) addRuns(from origin, runs []record.Run) {
 	for i := range runs {
 		run := &runs[i]
 		a.arrived += run.Spans()
-		end := run.Earliest
-		if from.badClock(end) {
+		end, bad := run.Earliest, from.badClock(run.Earliest)
+		if bad {
 			end = from.now
 		}
 		slot := a.pending.slot(run.Trace, hashes[i])
@@ -163,7 +165,7 @@ func (a *assembler) addRuns(from origin, runs []record.Run) {
 		if t.last != a.now {
 			t.last, q.slots = a.now, append(q.slots, slot)
 		}
-		t.first, t.firstEnd = min(t.first, a.since), min(t.firstEnd, end)
+		t.first, t.firstEnd, t.badClock = min(t.first, a.since), min(t.firstEnd, end), t.badClock || bad
 		if a.pending.add(t, from, run.Data); t.runs.size > maxTraceBytes {
 			a.pass([]int32{slot}, false)
 		}
@@ -181,6 +183,7 @@ func (a *assembler) addProfile(p heldProfile) {
 }
 
 func (a *assembler) passProfile(p heldProfile) {
+	a.noteTakenProfile(p)
 	verdict := dedup.Unknown
 	if !a.postpones(p.stretch, p.end) {
 		verdict = a.judge(p)

@@ -59,6 +59,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 				fresh += a.judgeTrace(t, a.hashes[k], runs[:n], a.arrival(first))
 				fresh -= a.countedAcrossUpgrade(t, a.hashes[k], a.arrival(first))
 				a.settle(t, first, runs[:n])
+				a.noteTaken(l)
 				a.pending.remove(l)
 			}
 			runs = runs[n:]

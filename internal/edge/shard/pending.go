@@ -26,6 +26,7 @@ type pendingTrace struct {
 	firstEnd int64 // the earliest end of a span
 	runs     chain // each after its source's number and its length
 	hash     uint32
+	badClock bool   // a run counts at its arrival
 	loads    uint64 // pending's, when it was last loaded
 }
 

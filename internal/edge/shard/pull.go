@@ -58,6 +58,7 @@ type pull struct {
 	slice   []byte
 	err     error
 	fetched chan struct{}
+	omit    func(int, record.Label) bool // what commits have taken of it
 
 	// pick has the owner's records picked out of the range, from its own copy if
 	// it has one. Otherwise all owners ask the first holder, which splits it once.
@@ -70,7 +71,10 @@ func (p *puller) ask(ctx context.Context, c pacedCut) {
 		return
 	}
 	maps.DeleteFunc(p.writers, func(_ string, w *writer) bool { return c.Seq > w.used+keepDecoder })
-	p.asked, p.rounds = c.Seq, rounds(c.Ranges)
+	p.asked, p.rounds = c.Seq, rounds(divide(c.Ranges, p.consumed))
+	for _, r := range slices.Concat(p.rounds...) {
+		r.omit = consumedIn(r.Stretch(), p.consumed, p.node.cfg.Schedule)
+	}
 	if len(p.rounds) > 0 {
 		p.start(ctx, p.rounds[0], c.Seq, c.spread)
 	}
@@ -96,6 +100,7 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) (skips []Sk
 				slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
 				delete(p.writers, r.Writer)
 				skips = append(skips, *a.stretch)
+				p.leftOut(r.Stretch())
 			}
 		}
 	}
@@ -158,11 +163,15 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 		return
 	}
 	w := r.writer
-	if r.err = a.read(w.decoder, r.slice); errors.Is(r.err, record.ErrNeedDefinitions) {
+	read := func() error {
+		w.decoder.Omit = r.omit
+		return a.read(w.decoder, r.slice)
+	}
+	if r.err = read(); errors.Is(r.err, record.ErrNeedDefinitions) {
 		w.decoder = record.NewDecoder()
 		p.offCore(ctx, func() { p.fetch(ctx, r, true) })
 		if r.err == nil {
-			r.err = a.read(w.decoder, r.slice)
+			r.err = read()
 		}
 	}
 	if cap(r.slice) <= keepBuffer {

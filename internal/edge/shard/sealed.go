@@ -97,17 +97,18 @@ type Ref struct {
 
 // Result is what must be committed along with a tenure's chunks.
 type Result struct {
-	Taken        model.Totals  `json:"taken"`        // what the chunks hold
-	Fingerprints *dedup.File   `json:"fingerprints"` // nil if there are none
-	Stored       store.Ref     `json:"stored"`       // that file, staged
-	Blind        bool          `json:"blind"`        // duplicates may have been counted
-	Unchecked    dedup.Ticks   `json:"unchecked"`    // likewise, among what ends at these times
-	BadClocks    []cut.Reading `json:"bad_clocks"`
-	Digests      dedup.Digests `json:"digests,omitempty"`  // of the requests that it read
-	Repeated     *cut.Period   `json:"repeated,omitempty"` // when data counts that a bad clock may hide as a resend; it includes its end
-	Writers      cut.Writers   `json:"writers"`
-	Skipped      []Skip        `json:"skipped"`
-	Unreadable   int           `json:"unreadable"` // acknowledged profiles that are in no model
+	Taken        model.Totals   `json:"taken"`        // what the chunks hold
+	Fingerprints *dedup.File    `json:"fingerprints"` // nil if there are none
+	Stored       store.Ref      `json:"stored"`       // that file, staged
+	Blind        bool           `json:"blind"`        // duplicates may have been counted
+	Unchecked    dedup.Ticks    `json:"unchecked"`    // likewise, among what ends at these times
+	BadClocks    []cut.Reading  `json:"bad_clocks"`
+	Digests      dedup.Digests  `json:"digests,omitempty"`  // of the requests that it read
+	Repeated     *cut.Period    `json:"repeated,omitempty"` // when data counts that a bad clock may hide as a resend; it includes its end
+	Writers      cut.Writers    `json:"writers"`
+	Skipped      []Skip         `json:"skipped"`
+	Consumed     cut.ConsumedBy `json:"consumed"`
+	Unreadable   int            `json:"unreadable"` // acknowledged profiles that are in no model
 
 	Aside       *cut.Aside `json:"aside"`        // nil if nothing was set aside
 	StoredAside store.Ref  `json:"stored_aside"` // that file, staged

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -44,6 +45,8 @@ type worker struct {
 	puller    *puller
 	assembler assembler
 	fit       *fit
+	consumed  []*cut.Consumed // what commits have taken of the segments
+	unread    []unread        // of the cuts that a commit may still speak of
 	resumed   map[string]bool // the Aside files that it has read
 	noRoom    bool            // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
 	unheard   bool            // the holders of one did not answer, so the rest wait for the next load
@@ -217,7 +220,8 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 		w.sealed[0].scratch.Close()
 	}
 	w.mu.Unlock()
-	w.unheard = false
+	w.unheard, w.consumed = false, snap.Consumed
+	w.unread = slices.DeleteFunc(w.unread, func(u unread) bool { return u.seq < snap.State.Replay })
 	maps.DeleteFunc(w.resumed, func(name string, _ bool) bool {
 		return !slices.ContainsFunc(snap.State.Aside, func(f cut.Aside) bool { return f.Name == name })
 	})
@@ -313,11 +317,16 @@ func (w *worker) seal() {
 	s.result.Writers = a.takeWriters()
 	a.moveTo(&s.result, w.tenure.Share())
 	if writers := a.aside.writers; w.noRoom {
-		s.result.Skipped, w.noRoom = append(s.result.Skipped, a.aside.leave()...), false
+		left := a.aside.leave()
+		for _, skip := range left {
+			w.leftOut(cut.ByteRange{Segment: skip.Segment, From: skip.From, To: math.MaxInt64})
+		}
+		s.result.Skipped, w.noRoom = append(s.result.Skipped, left...), false
 	} else if file, arrivals := a.aside.take(); file != nil {
 		s.aside, s.result.Aside = file, &cut.Aside{Partitions: w.tenure.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits, Writers: writers}
 	}
 	s.bytes, s.scratch = w.fit.fitter.Bytes(), w.fit.scratch
+	s.result.Consumed = w.consumedBy()
 	w.fit.seal(func(chunks [][]*chunk, load []int) {
 		s.chunks, s.load = chunks, load
 		w.mu.Lock()

@@ -20,6 +20,8 @@ var errBadRecord = fmt.Errorf("%w: a run is cut short", codec.ErrCorrupt)
 type Decoder struct {
 	// OnDigest, if set, is given the digest of each request that is in the slice's partitions.
 	OnDigest func(Digest)
+	// Omit, if set, says which runs and profiles not to pass on.
+	Omit func(partition int, l Label) bool
 
 	runs  []Run
 	have  Have
@@ -94,6 +96,10 @@ func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error 
 			if len(records) < runPrefix || len(records) < runPrefix+columnBytes*int(records[runPrefix-1]) {
 				return errBadRecord
 			}
+			if d.Omit != nil && d.Omit(partitionOf(data[:keyBytes]), RunLabel(span.TraceID(data), records)) {
+				data = rest
+				continue
+			}
 			if d.runs, data = append(d.runs, Run{span.TraceID(data), int64(load(records)), records}), rest; len(d.runs) == most {
 				onRuns(dict, d.runs)
 				d.runs = d.runs[:0]
@@ -111,7 +117,10 @@ func (d *Decoder) eachProfile(sections [][]byte, onProfile ProfileFunc) error {
 		for d.former = nil; len(body) >= formerIdentityBytes+8 && load(body) == formerIdentityMark; body = body[formerIdentityBytes:] {
 			d.former = append(d.former, load(body[8:]))
 		}
-		onProfile(load(key[8:]), int64(load(body)), body[8:])
+		identity, end := load(key[8:]), int64(load(body))
+		if d.Omit == nil || !d.Omit(partitionOf(key[:8]), ProfileLabel(identity, end)) {
+			onProfile(identity, end, body[8:])
+		}
 	})
 }
 

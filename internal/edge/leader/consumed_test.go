@@ -1,0 +1,36 @@
+package leader
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/node/coord"
+)
+
+func TestARecordOfConsumedBytesStaysWhileTheyMayBeReadAgain(t *testing.T) {
+	of := func(window int, id segment.ID) *cut.Consumed {
+		return &cut.Consumed{Window: second(window), Partly: []cut.ByteRange{{Segment: id, From: 10, To: 20}}}
+	}
+	spent, skippedLater := of(20, "spent"), of(30, "skipped later")
+	snap := &cut.Snapshot{
+		State: &cut.State{
+			Next: second(1000), AwaitLost: []int64{second(0)}, Base: map[segment.ID]int64{"skipped": 30, "skipped later": 30, "lost": 10},
+			Skipped: map[segment.ID]cut.Skip{"skipped": {From: 10}, "skipped later": {From: 20}},
+		},
+		Cuts: []*cut.Cut{{
+			Seq: 1, Since: second(1000), Time: second(1016),
+			Ranges: []cut.Range{{Segment: "again", To: 30, Again: true}}, Unsure: []cut.Unsure{{Segment: "lost", Lost: true}},
+		}},
+		Consumed: []*cut.Consumed{of(0, "lost long ago"), of(10, "skipped"), spent, skippedLater, of(40, "lost"), of(50, "again"), of(990, "recent")},
+	}
+	c := newCommit(schedule, snap, nil, nil, nil)
+	if want := []coord.Op{c.consumed().Put(), skippedLater.Delete(), spent.Delete()}; !reflect.DeepEqual(c.consumedOps, want) {
+		t.Errorf("the commit writes %v, want %v", c.consumedOps, want)
+	}
+	if want := []int64{second(40), second(0)}; !slices.Equal(c.state.AwaitLost, want) {
+		t.Errorf("lost segments hold %v, want %v", c.state.AwaitLost, want)
+	}
+}

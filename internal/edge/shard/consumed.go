@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"log/slog"
+	"slices"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/dedup"
+	"tracefold/internal/span/record"
+)
+
+// A replay reads cuts of which earlier commits have counted a part. So a shard tells each commit exactly what
+// the window took from the log, and a replay leaves that out. See cut.Consumed.
+
+const (
+	// mostChoiceBytes is the room in one commit for the choices of all tenures, and spareChoiceBytes what each may take beyond its share.
+	mostChoiceBytes  = 768 << 10
+	spareChoiceBytes = 1 << 10
+)
+
+// unread is a stretch that a worker left out of a log cut.
+type unread struct {
+	cut.ByteRange
+	seq uint64
+}
+
+// consumedBy returns the tenure's part of the open window's record, once the assembler has finished that window.
+func (w *worker) consumedBy() cut.ConsumedBy {
+	by := cut.ConsumedBy{Partitions: w.tenure.Partitions, Choice: w.assembler.takeChoice()}
+	if size := by.Choice.Bytes(); size > int(mostChoiceBytes*w.tenure.Share())+spareChoiceBytes {
+		slog.Warn("Only the fingerprints will say which spans of the grace period a window took", "tenure", w.tenure.ID, "bytes", size)
+		by.Choice = cut.Choice{}
+	}
+	for _, u := range w.unread {
+		by.Unread = append(by.Unread, u.ByteRange)
+	}
+	return by
+}
+
+// leftOut notes that the worker has not dealt with a stretch of the cut that it is reading, or of an earlier one.
+func (w *worker) leftOut(s cut.ByteRange) {
+	for i := range w.unread {
+		if u := &w.unread[i]; u.Segment == s.Segment && u.From <= s.To && s.From <= u.To {
+			u.From, u.To, u.seq = min(u.From, s.From), max(u.To, s.To), w.next
+			return
+		}
+	}
+	w.unread = append(w.unread, unread{s, w.next})
+}
+
+// labels collects those of runs and profiles for a cut.Choice.
+type labels struct {
+	traces [2][]uint64 // by cut.SideOf
+	own    []uint64
+}
+
+func (s *labels) add(l record.Label, windowEnd int64) {
+	traces := &s.traces[cut.SideOf(l.End, windowEnd)]
+	if n := len(*traces); n == 0 || (*traces)[n-1] != l.Trace {
+		*traces = append(*traces, l.Trace)
+	}
+	s.own = append(s.own, l.Own)
+}
+
+// eachLabel passes on the label of each run of a trace.
+func (p *pending) eachLabel(t *loadedTrace, fn func(record.Label)) {
+	for rest := t.runs; len(rest) > 0; {
+		var data []byte
+		_, data, rest = p.nextRun(rest)
+		fn(record.RunLabel(p.traces[t.slot].id, data))
+	}
+}
+
+// noteTaken is told of each trace that the open window takes.
+func (a *assembler) noteTaken(t *loadedTrace) {
+	if end := a.schedule.End(a.window); a.pending.traces[t.slot].last >= end {
+		a.pending.eachLabel(t, func(l record.Label) { a.taken.add(l, end) })
+	}
+}
+
+// noteTakenProfile is likewise for profiles.
+func (a *assembler) noteTakenProfile(p heldProfile) {
+	if end := a.schedule.End(a.window); a.now >= end {
+		a.taken.add(record.ProfileLabel(p.identity, p.sent), end)
+	}
+}
+
+// takeChoice returns which of the data that arrived after the open window's end went into that window, and which is still
+// pending. Call it after finish.
+func (a *assembler) takeChoice() (c cut.Choice) {
+	end, taken, p := a.schedule.End(a.window), a.taken, a.pending
+	if a.taken = (labels{}); len(taken.own) == 0 {
+		return c
+	}
+	var left labels
+	for _, held := range a.profiles {
+		left.add(record.ProfileLabel(held.identity, held.sent), end)
+	}
+	eachSide := func(fn func(slot, side int, trace uint64)) {
+		for slot := range p.traces {
+			if t := &p.traces[slot]; t.last != 0 {
+				trace := record.TraceLabel(t.id)
+				if fn(slot, 1, trace); t.firstEnd < end || t.badClock {
+					fn(slot, 0, trace)
+				}
+			}
+		}
+	}
+	eachSide(func(_, side int, trace uint64) { left.traces[side] = append(left.traces[side], trace) })
+	for side := range c.Left {
+		c.Left[side] = dedup.NewCascade(left.traces[side], taken.traces[side])
+	}
+	var divided []int32 // the window has some of their runs
+	eachSide(func(slot, side int, trace uint64) {
+		if !c.Left[side].Has(trace) {
+			divided = append(divided, int32(slot))
+		}
+	})
+	for len(divided) > 0 {
+		var loaded []loadedTrace
+		loaded, divided = p.load(divided)
+		for i := range loaded {
+			p.eachLabel(&loaded[i], func(l record.Label) { left.own = append(left.own, l.Own) })
+		}
+	}
+	c.Taken = dedup.NewCascade(taken.own, left.own)
+	return c
+}
+
+// divide splits ranges at the bounds that the records name, so that each record treats each resulting range in one way.
+func divide(ranges []cut.Range, records []*cut.Consumed) (pieces []cut.Range) {
+	for _, r := range ranges {
+		borders := []int64{r.To}
+		for _, c := range records {
+			borders = c.AppendBorders(borders, r.Stretch())
+		}
+		slices.Sort(borders)
+		for _, r.To = range slices.Compact(borders) {
+			pieces = append(pieces, r)
+			r.From = r.To
+		}
+	}
+	return pieces
+}
+
+// consumedIn returns the record.Decoder.Omit for a piece that divide made.
+func consumedIn(s cut.ByteRange, records []*cut.Consumed, schedule cut.Schedule) func(int, record.Label) bool {
+	var tests []func(int, record.Label) bool
+	for _, c := range records {
+		if test := c.In(s, schedule); test != nil {
+			tests = append(tests, test)
+		}
+	}
+	if len(tests) == 0 {
+		return nil
+	}
+	return func(partition int, l record.Label) bool {
+		return slices.ContainsFunc(tests, func(test func(int, record.Label) bool) bool { return test(partition, l) })
+	}
+}

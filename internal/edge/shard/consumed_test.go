@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/span"
+	"tracefold/internal/span/record"
+)
+
+// label spells out that of a run with only s, since stored choices depend on it.
+func (s sent) label() record.Label {
+	trace, end := xxh3.Hash(binary.BigEndian.AppendUint64(make([]byte, 8), s.trace)), epoch+s.end*second
+	own, _ := binary.Append(nil, binary.LittleEndian, []uint64{trace, s.id, uint64(end)})
+	return record.Label{Trace: trace, Own: xxh3.Hash(own), End: end}
+}
+
+// Traces straddle the window's end, come late, have bad clocks, get more spans after they were passed on, or go early for lack of memory.
+func TestAChoiceSaysExactlyWhatAWindowTook(t *testing.T) {
+	for _, budget := range []int{1 << 30, 150_000, 40_000} {
+		r, random := newRig(t), rand.New(rand.NewPCG(1, uint64(budget)))
+		r.a.budget = budget
+		var inGrace []sent
+		profiles := map[uint64]int64{}
+		for now := int64(40); now < 80; now++ {
+			var spans []sent
+			for _, n := range random.Perm(300)[:40] {
+				s := sent{trace: uint64(now)*20 + uint64(n), id: random.Uint64(), end: now + []int64{0, 0, 0, -1, -3, 3, -25, 4000, -100_000}[random.IntN(9)]}
+				if n < 30 {
+					s.trace = uint64(1 + n)
+				}
+				spans = append(spans, s)
+			}
+			if r.at(now, spans...); now >= 60 {
+				inGrace, profiles[uint64(now)] = append(inGrace, spans...), now-random.Int64N(15)
+				r.addProfile(uint64(now), epoch+profiles[uint64(now)]*second, fmt.Append(nil, "p", now))
+			}
+		}
+		r.a.finish()
+		choice, end, taken := r.a.takeChoice(), epoch+60*second, 0
+		for _, s := range inGrace {
+			passed := slices.ContainsFunc(r.spans, func(p span.Skeleton) bool { return p.ID == s.id })
+			if choice.Has(s.label(), end) != passed {
+				t.Fatalf("budget %d: %+v was passed on: %v, but the choice says otherwise", budget, s, passed)
+			}
+			if passed {
+				taken++
+			}
+		}
+		if taken == 0 || taken == len(inGrace) {
+			t.Errorf("budget %d: the window took %d of %d", budget, taken, len(inGrace))
+		}
+		for identity, ends := range profiles {
+			if choice.Has(record.ProfileLabel(identity, epoch+ends*second), end) != slices.Contains(r.passed, fmt.Sprintf("w0:p%d@%d", identity, ends)) {
+				t.Errorf("budget %d: the choice is wrong about profile %d", budget, identity)
+			}
+		}
+	}
+}
+
+// One tenure could not read part of a segment, so all read it again. Only that tenure's partitions are left to count there.
+func TestOnlyWhatACommitReadIsPassedOver(t *testing.T) {
+	var first, second record.PartitionSet
+	first.Add(0)
+	second.Add(1)
+	records := []*cut.Consumed{{
+		Whole: []cut.ByteRange{{Segment: "a", From: 10, To: 50}}, Partly: []cut.ByteRange{{Segment: "a", From: 50, To: 60}},
+		Tenures: []cut.ConsumedBy{{Partitions: first}, {Partitions: second, Unread: []cut.ByteRange{{Segment: "a", From: 20, To: 30}}}},
+	}}
+	var got []string
+	for _, piece := range divide([]cut.Range{{Segment: "a", To: 70}, {Segment: "b", To: 70}}, records) {
+		text := fmt.Sprint(piece.Segment, piece.From, "-", piece.To)
+		if omit := consumedIn(piece.Stretch(), records, cut.Schedule{}); omit != nil {
+			text += fmt.Sprint(" ", omit(0, record.Label{}), omit(1, record.Label{}), omit(2, record.Label{}))
+		}
+		got = append(got, text)
+	}
+	want := []string{"a0-10", "a10-20 true true false", "a20-30 true false false", "a30-50 true true false", "a50-60 false false false", "a60-70", "b0-70"}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
