@@ -122,6 +122,9 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 	return e.store(ctx, came, b, func(size int) { e.admission.quota.settle(t, service, size) })
 }
 
+// OnStored keeps an acknowledged request for real traces.
+func (e *Edge) OnStored(req intake.Request, b *record.Batch) { e.real.OnStored(req, b) }
+
 // store takes a batch that came at some time. It tells framed the batch's size, before it waits for the disks.
 func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, framed func(size int)) error {
 	err := e.segments.Append(ctx, func(dst []byte, fresh bool) []byte {
@@ -174,15 +177,19 @@ func (e *Edge) diskShort() bool {
 	return store.Capacity(e.diskUsed()-e.budget.data/3, e.env.Cluster.Size()) > apart
 }
 
+// promised returns what the coming commits need free, beyond the reserve.
+func (e *Edge) promised() int64 { return e.budget.keepFree(e.segments.Bytes()) - e.budget.keepFree(0) }
+
 func (e *Edge) watchDisk(ctx context.Context) {
 	for tick := time.Tick(time.Second); ; {
 		free, _, err := e.env.FS.Space()
+		free += e.real.RingBytes() // which gives way
 		used := e.diskUsed()
 		e.admission.spare.Store(min(free-e.budget.keepFree(0), e.budget.data+e.budget.reserve/2-used))
 		free -= e.budget.keepFree(e.segments.Bytes())
-		e.admission.full.Store(err == nil && free < 0)
+		e.admission.full.Store(err == nil && refuses(e.admission.full.Load(), free, min(free+used, e.budget.data)))
 		room := e.budget.data - used
-		if e.admission.overBudget.Store(room < 0); err == nil {
+		if e.admission.overBudget.Store(refuses(e.admission.overBudget.Load(), room, e.budget.data)); err == nil {
 			room = min(room, free)
 		}
 		e.admission.room.Store(room)

@@ -56,3 +56,14 @@ func newBudget(cfg config.Node) budget {
 // keepFree returns the free space below which intake pushes back. Segments go only once their fingerprints
 // and keys are stored, which for the smallest spans take almost as much, so a disk with less could never be freed.
 func (b budget) keepFree(segments int64) int64 { return max(b.reserve, b.reserve/4*3+segments) }
+
+// idleSwing is how much the use of an idle node's disk varies: each probe that starts a segment takes a block, until the next commit.
+const idleSwing = 6 * 4096
+
+// refuses reports whether a node with so much room left on a disk takes no new data, given whether it refused a moment ago.
+// A refusal ends only with room to go on for a while. Otherwise the next few blocks would start it again.
+func refuses(refused bool, room, disk int64) bool {
+	return room < 0 || refused && room < roomToResume(disk)
+}
+
+func roomToResume(disk int64) int64 { return disk/100 + idleSwing }

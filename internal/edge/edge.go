@@ -75,7 +75,7 @@ func New(env node.Env) *Edge {
 	})
 	e.real = supply.New(supply.Config{
 		// The ring gives way well before the disk is so full that intake pushes back.
-		Ring:  ring.Config{Bytes: e.budget.recall, KeepFree: e.budget.reserve / 2 * 3, DropKeys: cfg.DropKeys},
+		Ring:  ring.Config{Bytes: e.budget.recall, KeepFree: e.budget.reserve / 2 * 3, Promised: e.promised, DropKeys: cfg.DropKeys},
 		OneIn: cfg.SampleOneIn, Window: cfg.Window, BitsPerSecond: int64(cfg.LinkRate),
 		Spooled: func() bool { _, windows := e.spool.Usage(); return windows > 0 },
 	}, env.FS, env.Cluster, env.Peer)

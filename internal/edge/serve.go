@@ -83,7 +83,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 	defer requests.Close()
 	door := intake.New(intake.Config{
 		DropKeys: env.Config.DropKeys, Dimensions: env.Config.Dimensions,
-		Memory: requests, Allow: guard.Allow, OnBusy: e.Refused, Sampled: e.real.Sampled, OnStored: e.real.OnStored,
+		Memory: requests, Allow: guard.Allow, OnBusy: e.Refused, Sampled: e.real.Sampled, OnStored: e.OnStored,
 	}, startingSink{e, sync.OnceFunc(func() { e.awaitReady(ctx) })})
 	mux := env.Routes(func(ctx context.Context) error {
 		if stopping.Err() != nil {

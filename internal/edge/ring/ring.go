@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,6 +50,8 @@ type Config struct {
 	Bytes    int64    // the most that its files take
 	KeepFree int64    // it shrinks, down to nothing, to leave this much of the disk free
 	DropKeys []string // are removed from what it finds, even if they were not when that came
+	// Promised, if set, returns how many bytes others are about to write. The ring leaves those free too.
+	Promised func() int64
 }
 
 // Ring is safe for concurrent use.
@@ -58,6 +61,7 @@ type Ring struct {
 	parser *record.Parser
 	wake   chan struct{} // the queue has its first request, or is full
 	loaded chan struct{}
+	size   atomic.Int64 // of the files
 
 	mu     sync.Mutex // never held while the disk is used
 	queue  queue
@@ -149,6 +153,9 @@ func (r *Ring) Reach() (since int64, lapses []exact.Lapse) {
 	r.lapses = slices.DeleteFunc(r.lapses, func(l exact.Lapse) bool { return l.To < r.since })
 	return r.since, slices.Clone(r.lapses)
 }
+
+// Size returns the bytes of the ring's files. Whoever needs the disk may count them as free.
+func (r *Ring) Size() int64 { return r.size.Load() }
 
 // Run reads what an earlier run left, and then writes until ctx ends.
 func (r *Ring) Run(ctx context.Context) {

@@ -42,7 +42,8 @@ func (r *Ring) flush() {
 		r.spare = queue{}
 	}
 	since, _ := r.Reach()
-	ringBytes.Set(float64(r.bytes()))
+	r.size.Store(r.bytes())
+	ringBytes.Set(float64(r.Size()))
 	ringReach.Set(time.Since(time.Unix(0, since)).Seconds())
 }
 
@@ -126,6 +127,9 @@ func (r *Ring) bytes() (n int64) {
 func (r *Ring) makeRoom(need int64) bool {
 	excess := r.bytes() + need - r.cfg.Bytes
 	if free, _, err := r.fs.Space(); err == nil {
+		if r.cfg.Promised != nil {
+			free -= r.cfg.Promised()
+		}
 		excess = max(excess, r.cfg.KeepFree+need-free)
 	}
 	for excess > 0 && len(r.files) > 0 {

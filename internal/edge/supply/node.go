@@ -93,6 +93,9 @@ func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 	return n
 }
 
+// RingBytes returns the size of the ring.
+func (n *Node) RingBytes() int64 { return n.ring.Size() }
+
 // Run writes the ring and the list of followed traces, and mirrors the sample until ctx ends.
 func (n *Node) Run(ctx context.Context) {
 	var wg sync.WaitGroup
