@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"tracefold/internal/node/config"
@@ -72,29 +73,29 @@ func Missing(dir string, nodes []config.Node) (missing []config.Node, err error)
 			missing[i] = founding(n, have)
 			continue
 		}
-		like := typical(group)
+		like := typical(n, group)
 		like.Voters = grown(like.Node, added)
 		missing[i] = joining(n, like)
 	}
 	return missing, nil
 }
 
-// typical returns a node with the voters that most of its group's files list. A dead node's file may be out of date.
-func typical(group []written) written {
-	alike := func(n written) int {
-		return len(slices.DeleteFunc(slices.Clone(group), func(other written) bool { return !sameVoters(n.Voters, other.Voters) }))
+// typical returns the last of the nodes that would give a new one the same settings as most others would. A dead
+// node's file may be out of date, and the files do not say who is dead. So it drops each key that any of them drops.
+func typical(n config.Node, group []written) (like written) {
+	settings := func(old written) config.Node {
+		old.DropKeys = nil
+		return joining(n, old)
 	}
-	return slices.MaxFunc(group, func(a, b written) int { return alike(a) - alike(b) })
-}
-
-func sameVoters(a, b []config.Voter) bool { return slices.Equal(voterNames(a), voterNames(b)) }
-
-func voterNames(voters []config.Voter) (names []string) {
-	for _, v := range voters {
-		names = append(names, v.Name)
+	most, dropped := 0, []string(nil)
+	for _, old := range group {
+		alike := slices.DeleteFunc(slices.Clone(group), func(other written) bool { return !reflect.DeepEqual(settings(old), settings(other)) })
+		if dropped = union(dropped, old.DropKeys); len(alike) >= most {
+			like, most = old, len(alike)
+		}
 	}
-	slices.Sort(names)
-	return names
+	like.DropKeys = dropped
+	return like
 }
 
 // joining returns n with the settings of a node of its group.
