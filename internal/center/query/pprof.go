@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
@@ -26,7 +26,7 @@ func (e *Engine) Pprof(ctx context.Context, q ProfileQuery, comments func(Covera
 		if err != nil {
 			return nil, err
 		}
-		coarse, err := s.coarsenedStacks(ctx, p.From, p.To)
+		coarse, err := s.coarsenedStacks(ctx)
 		if p.Incomplete = append(p.Incomplete, coarse...); err != nil {
 			return nil, err
 		}
@@ -55,11 +55,12 @@ func (e *Engine) Pprof(ctx context.Context, q ProfileQuery, comments func(Covera
 // CoarseStacks is the reason on the windows in which a profile's service gave up stacks.
 const CoarseStacks = "stacks were coarsened, so light functions may be missing"
 
-// coarsenedStacks returns the runs of a range's windows in which the selected service, or else any, gave up stacks.
-func (s *selection) coarsenedStacks(ctx context.Context, from, to time.Time) (runs []ledger.Range, _ error) {
+// coarsenedStacks returns the runs of windows in which the selected service, or else any, gave up stacks.
+// That includes those that add nothing to the profile, as its version may have been folded there.
+func (s *selection) coarsenedStacks(ctx context.Context) (runs []ledger.Range, _ error) {
 	for _, sc := range s.scopes {
 		var list windowList
-		for _, w := range sc.Windows(from, to, sc.First) {
+		for _, w := range sc.Windows(clock.Later(sc.from, sc.Horizon.Models), sc.to, sc.First) {
 			list = append(list, Window{Window: w})
 		}
 		if err := s.engine.findCoarsened(ctx, sc, s.Service, list); err != nil {

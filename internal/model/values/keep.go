@@ -127,7 +127,7 @@ func (b *builder) number(c *Counted) {
 				v.number = others[v.typ]
 			}
 		}
-		key := tableKey{first, uint32(len(t.pairs)), k.column, !k.resource && k.lumped < k.remaining}
+		key := tableKey{first, uint32(len(t.pairs)), k.column, k.lumped < k.remaining}
 		if k.column == bundles {
 			k.column = t.addColumn(&key)
 			t.columns[k.column].specific = k.specific()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tracefold/internal/span"
@@ -94,11 +95,16 @@ func (s *Search) pairs(tag Tag) []presence {
 		if !tag.names(pairs[0].Key) {
 			continue
 		}
-		kept := slices.ContainsFunc(pairs, tag.Matches)
+		var kept []span.Type
+		for _, p := range pairs {
+			if tag.Matches(p) && !slices.Contains(kept, p.Type) {
+				kept = append(kept, p.Type)
+			}
+		}
 		for i, p := range pairs {
 			if tag.Matches(p) {
 				found[int(k.first)+i] = has
-			} else if isRemainder(p) && (!kept || k.short || p.Type == span.TypeOther) {
+			} else if isRemainder(p) && (len(kept) == 0 || k.short || p.Type == span.TypeOther || !slices.Contains(kept, p.Type) && canSpell(p.Type, tag.Value)) {
 				found[int(k.first)+i] = mayHave
 			}
 		}
@@ -277,3 +283,16 @@ func (v *Verdict) Holds(h *Hand, seat int32, band int) bool {
 }
 
 func (v *Verdict) holds(band int, card int32) bool { return v.cards[band*len(v.deck.counts)+int(card)] }
+
+// canSpell reports whether some value of a type has a text.
+func canSpell(typ span.Type, text string) bool {
+	switch typ {
+	case span.TypeInt, span.TypeDouble:
+		_, err := strconv.ParseFloat(text, 64)
+		return err == nil
+	case span.TypeBool:
+		return text == "true" || text == "false"
+	default:
+		return true
+	}
+}
