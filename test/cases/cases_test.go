@@ -57,7 +57,7 @@ func TestCases(t *testing.T) {
 	if *which == "" {
 		t.Skip("the scripts run only with -cases")
 	}
-	env := append(os.Environ(), "TRACEFOLD="+testenv.Build(t, root), "COLLECTOR_YAML="+abs(t, root+"/deploy/collector.yaml"),
+	env := append(os.Environ(), "TRACEFOLD="+testenv.Build(t, root), "COLLECTOR_YAML="+abs(t, root+"/deploy/collector.yaml"), "ALERTS="+abs(t, root+"/deploy/alerts.yaml"),
 		"PYTHONPATH="+abs(t, "."), "PYTHONDONTWRITEBYTECODE=1", "PYTHONUNBUFFERED=1")
 	for _, r := range table(t) {
 		if !r.always && *which != "all" {
