@@ -29,7 +29,6 @@ func TestAServiceThatDropsItsConsumerSpansKeepsItsEdge(t *testing.T) {
 }
 
 func TestEachQueryUnderAMapperIsACall(t *testing.T) {
-	testenv.KnownBug(t, "P17", `got \["shop o 10"\]`)
 	const driver = "shop SELECT client 2ms db.name=o otel.scope.name=pg"
 	withSite(t, func(s *site) {
 		s.send(10, "shop find client 9ms db.name=o otel.scope.name=orm", driver, driver, driver)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"tracefold/internal/model"
 )
@@ -188,5 +189,17 @@ func TestANewVersionsEmptyPollsAreNoMessages(t *testing.T) {
 		s.send(10, receive+" service.version=2")
 		s.deliver("r1")
 		s.promQL(allCalls, "orders mail 1")
+	})
+}
+
+// The center first hears of bank after it has applied the calls to it.
+func TestSumsThatAreMadeAgainKeepTheirJoinedCalls(t *testing.T) {
+	withSite(t, func(s *site) {
+		window, n := s.window.Add(time.Minute), 0
+		happened := s.play(renderings["HTTP"], func(_, _ place) place { n++; return place{region: map[int]int{0: 1}[n%3]} }) // every third span is the server
+		if err := s.Ledger.Repair(s.t.Context(), "r1", s.Ledger.Cached().Region("r1").Record(window).Sums.Name); err != nil {
+			s.t.Fatal(err)
+		}
+		s.requireTruth(window, happened)
 	})
 }

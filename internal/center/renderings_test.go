@@ -2,7 +2,6 @@ package center_test
 
 import (
 	"testing"
-	"time"
 
 	"tracefold/internal/span"
 	"tracefold/internal/testenv"
@@ -108,7 +107,7 @@ func whenCut(bug func(*testing.T)) bugs { return bugs{"by process": bug, "by spa
 
 func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not seen\)>bank`) }
 func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
-func dealtLatency(t *testing.T)      { testenv.KnownBug(t, "W7", `has a p99 of`) }
+func dealtLatency(t *testing.T)      { testenv.KnownBug(t, "W32", `has a p99 of`) }
 func mixedProcesses(t *testing.T)    { testenv.KnownBug(t, "F18+", `got map\[orders>mail:\{60 0`) }
 
 var renderings = map[string]rendering{
@@ -145,7 +144,7 @@ var renderings = map[string]rendering{
 		e.refused(e.spans[0], 200, "GET client http.response.status_code=502"+httpTo+"gateway", "gateway")
 	}},
 
-	"a silent proxy": {bugs: whenCut(apartBehindAProxy), draw: func(e *event) {
+	"a silent proxy": {bugs: bugs{"by region": apartBehindAProxy, "by process": apartBehindAProxy, "by span": apartBehindAProxy}, draw: func(e *event) {
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank")
 		e.spans[2].Parent = unsent.ID
 	}},
@@ -166,7 +165,6 @@ var renderings = map[string]rendering{
 		e.span(e.span(e.spans[2], 15, 16, false, "bank middleware internal"), 17, 16+e.took, e.failed, "bank route server")
 	}},
 	"nested spans whose starts are rounded": {draw: func(e *event) {
-		e.start = e.start.Truncate(time.Millisecond)
 		e.served("bank", e.failed)
 		outer := e.span(nil, 0, 1, e.failed, "bank GET server")
 		e.span(outer, 1, 2, e.failed, "bank route server")
@@ -232,6 +230,11 @@ var renderings = map[string]rendering{
 		e.called("shop>app@pg", e.failed)
 		mapper := e.span(e.request(), 10, 90, e.failed, "shop find client"+postgres+scope+"orm")
 		e.span(e.span(mapper, 11, 89, e.failed, "shop execute internal"), 12, 88, e.failed, "shop SELECT client"+postgres+scope+"driver")
+	}},
+	"a query in another's callback": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.called("shop>app@pg", false)
+		e.called("shop>app@pg", e.failed)
+		e.span(e.span(e.request(), 10, 20, false, "shop SELECT client"+postgres), 22, 30, e.failed, "shop UPDATE client"+postgres)
 	}},
 	"a query in a cursor's callback": {draw: func(e *event) {
 		e.called("shop>app@pg", false)

@@ -106,3 +106,21 @@ func TestCallsToALateCalleeAreSteadyForARulerWithADelay(t *testing.T) {
 func TestCallsToALateCalleeAreSteadyWhicheverRegionDeliversFirst(t *testing.T) {
 	lateCallee(t, func(minute int) [2]string { return orders[minute%2] })
 }
+
+func TestARuleCountsACallOnceWhileItsCallerIsLate(t *testing.T) {
+	withSite(t, func(s *site) {
+		var late [][]querytest.Trace
+		for minute := range 6 {
+			s.send(20, "web call client 9ms failed peer.service=bank @late", "bank serve server 5ms failed")
+			if late = append(late, s.pending["late"]); minute >= 2 {
+				s.pending["r1"] = append(s.pending["r1"], late[minute-2]...)
+			}
+			s.deliver("r1")
+			for _, metric := range []string{"total", "failed_total"} {
+				if got := s.rule("sum(sum by (client) (increase(traces_service_graph_request_"+metric+"[1m])))", 0); got != 20 {
+					t.Errorf("in minute %d, %s is %v for 20", minute, metric, got)
+				}
+			}
+		}
+	})
+}

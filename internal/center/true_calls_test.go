@@ -103,6 +103,7 @@ type place struct{ region, late int }
 // cuttings place a span, given places that were drawn for its process and for itself.
 var cuttings = map[string]func(process, own place) place{
 	"whole":      func(_, _ place) place { return place{} },
+	"by region":  func(process, _ place) place { return place{process.region, 0} },
 	"by process": func(process, _ place) place { return process },
 	"by span":    func(process, own place) place { return place{process.region, own.late} },
 }

@@ -53,11 +53,15 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 			if !kept {
 				key |= stitch.Spare
 			}
-			if kept || spare {
-				f.anchors = append(f.anchors, stitch.End{Key: key, Check: f.trace.Check(s.ID), Stamp: stitch.AnchorStamp(s.Kind, s.End), Node: uint32(at)})
-			}
 			// A claim needs no reserve, and serves as well once the call is answered.
 			r.Anchored = waited || exposed || f.keys[i] && (s.Kind != span.KindClient || f.unanswered(spans, i))
+			stamp := stitch.AnchorStamp(s.Kind, s.End)
+			if key >= stitch.Withheld && r.Anchored && s.Kind == span.KindClient && !f.queries(s) && f.unanswered(spans, i) {
+				stamp = stamp.Lasting(r.Bucket)
+			}
+			if kept || spare {
+				f.anchors = append(f.anchors, stitch.End{Key: key, Check: f.trace.Check(s.ID), Stamp: stamp, Node: uint32(at)})
+			}
 		}
 		if p := f.linker.Parent[i]; p >= 0 && called(s) && !f.keys[p] {
 			f.mark(i, markKeyless)

@@ -27,6 +27,7 @@ type Cut struct {
 	Group uint64
 	// Bucket, of a hist.Histogram, is dealt from the durations of like spans, whoever called them. Only a Top, Twin, Root or Inner has one, and a Below or Placed with a Caller.
 	Bucket uint16
+	Timed  bool // an anchor has its own Bucket, and its Lead has the same
 	Lead   *Cut // of an anchor that is Led
 	// Caller is the From of the Edge of a Placed, or of a Below in another service.
 	// Of a client's Anchor that is not Open, it is any child that serves or is in another service, or the client itself if those are in several.
@@ -178,6 +179,9 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	c, role := Cut{Key: a.Key, Check: a.Check, Stamp: a.Stamp + 1}, Anchor
 	if a.Check&stitch.Fosters != 0 {
 		c.Key, role = a.Key.Foster(), Foster
+	}
+	if fine, ok := a.Stamp.Bucket(); ok && fine < hist.FineBuckets {
+		c.Bucket, c.Timed = hist.Round(hist.FineScale).Index(fine), true
 	}
 	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(c, role, path) })
 	if role == Foster && anchor.Row.Op.Kind != span.KindClient {

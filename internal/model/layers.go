@@ -185,8 +185,8 @@ const rounding = 1e6
 // after reports whether one span began after another had ended. One without a duration may not have been finished.
 func (l *layers) after(later, earlier int32) bool {
 	a, b := &l.spans[earlier], &l.spans[later]
-	rounded := a.Start%rounding == 0 && b.Start%rounding == 0 && (a.Op != b.Op || l.twoLibraries(later, earlier))
-	return a.Duration() > 0 && b.Duration() > 0 && b.Start >= a.End+rounding*int64(bit(rounded))
+	mayBeLayers := a.Op != b.Op || l.twoLibraries(later, earlier)
+	return a.Duration() > 0 && b.Duration() > 0 && b.Start >= a.End+rounding*int64(bit(mayBeLayers))
 }
 
 // within reports whether one span ran within another's time.
@@ -248,11 +248,13 @@ func (l *layers) fills(inner, outer int32) bool {
 	return l.within(inner, outer) && failed(in) == failed(out) && 2*in.Duration() > out.Duration()
 }
 
-// judgeQuery finds a mapper's span above its driver's. Directly above it, the center sees that by itself.
+// judgeQuery finds a callback's query, and a mapper's span above its driver's. The center sees by itself a mapper directly above one query.
 func (l *layers) judgeQuery(i int32) {
-	outer := l.above(i)
-	if outer >= 0 && outer != l.parents[i] && l.at(outer).Target == call.Database && l.at(outer).To == l.at(i).To &&
-		l.within(i, outer) && l.twoLibraries(i, outer) {
+	switch outer := l.above(i); {
+	case outer < 0 || l.at(outer).Target != call.Database || l.at(outer).To != l.at(i).To:
+	case l.after(i, outer):
+		l.find(i, call.Apart)
+	case l.within(i, outer) && l.twoLibraries(i, outer) && (outer != l.parents[i] || len(l.children(outer)) > 1):
 		l.find(outer, call.Again)
 	}
 }

@@ -13,6 +13,6 @@ A request that began after its parent's tree gets a key in place of a claim, sin
 Searches, timelines and values use the one rule in `model/call`, and `Kind.Nested` is gone.
 
 **Wrong at first.** Comparing times as they were sent split 81 requests of the astronomy shop's capture in two. JavaScript's SDK rounds a start to a millisecond, so an inner span can seem to begin after a short outer one.
-The Zipkin capture has unfinished spans without a duration, which showed the same way. Across a cut we first took the likelier reading of two stamps, which split nested spans that outlast their parents. It now takes only a certain one; see [W31](W31-layers-in-different-pieces.md).
+Allowing for that only where starts are whole milliseconds failed on a replay, which moves them. The Zipkin capture has unfinished spans without a duration, which showed the same way. Across a cut we first took the likelier reading of two stamps, which split nested spans that outlast their parents. It now takes only a certain one; see [W31](W31-layers-in-different-pieces.md).
 
 **Tests.** `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`; `field/leaked_context_requests` and `field/consumer_receive_batch` in `test/cases`.

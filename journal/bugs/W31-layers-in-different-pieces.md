@@ -10,6 +10,7 @@
 |---|---|
 | A call and its transport, with unrelated names for their peer | Two calls. c298602d had one |
 | An SDK's span and the request beside it; a mapper's and its driver's, with a span between | Two calls |
+| A query and its callback's; a mapper's span and its several queries | One call |
 | Two sibling server spans of one request | Two requests |
 | A `receive` of the kind consumer that has a parent, and its message | Two requests. c298602d had one, also for a batch |
 | Two requests with a leaked context, less than 268 ms further apart than the slowest of their kind takes | One request, at times |

@@ -51,12 +51,16 @@ func (l *Ledger) learn(ctx context.Context) *sums.Known {
 	return &k.Known
 }
 
-func (l *Ledger) learnFrom(ctx context.Context, region string, f File) error {
+func (l *Ledger) sumsIndex(ctx context.Context, f File) (*sums.Index, error) {
 	b, err := l.files.ReadAt(ctx, f.Name, 0, int64(f.IndexBytes))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	x, err := sums.ReadIndex(b)
+	return sums.ReadIndex(b)
+}
+
+func (l *Ledger) learnFrom(ctx context.Context, region string, f File) error {
+	x, err := l.sumsIndex(ctx, f)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"slices"
 
+	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -127,15 +130,50 @@ func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Reco
 	if err != nil {
 		return err
 	}
-	d, err := l.digest(ctx, r, nil, m, rec.Start)
+	joined, err := l.joined(ctx, r, rec)
 	if err != nil {
 		return err
 	}
-	rec.ProfilesTo = d.profilesTo
+	var file sums.File
+	background.Do(func() {
+		err = model.Guard(func() (err error) {
+			rec.ProfilesTo = l.judgeProfiles(ctx, r, nil, m, rec.Start)
+			file, err = sums.Again(m, r.Name, rec.Start, l.learn(ctx), joined)
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
 	var op coord.Op
-	rec.Sums, op, err = l.stageFile(ctx, "sums", c.region, rec.Start, d.sums)
+	rec.Sums, op, err = l.stageFile(ctx, "sums", c.region, rec.Start, file)
 	c.ops = append(c.ops, op)
 	return err
+}
+
+// joined reads what the files in reach of a record show of its lost sums. Those that are lost too show nothing.
+func (l *Ledger) joined(ctx context.Context, r *Region, rec *Record) (j sums.Joined, _ error) {
+	answers, err := l.readAnswers(ctx, rec)
+	if err == nil {
+		err = j.AddCallers(answers)
+	}
+	errs := []error{err}
+	for _, later := range within(r.Records, rec.Start, rec.End.Add(r.reach())) {
+		if later.Parents.Name != "" {
+			b, err := l.files.Get(ctx, later.Parents.Name)
+			errs = append(errs, err, j.AddParents(b))
+		}
+		for _, f := range []File{later.Sums, later.Joins.joinsFile()} {
+			if f.Name == "" || f.Name == rec.Sums.Name {
+				continue
+			}
+			x, err := l.sumsIndex(ctx, f)
+			if errs = append(errs, err); err == nil {
+				j.AddLater(x)
+			}
+		}
+	}
+	return j, errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, store.ErrLost) || ignoreReplaced(err) == nil })...)
 }
 
 // lose returns rec as a lost window, and removes its data from every view.

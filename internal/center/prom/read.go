@@ -167,10 +167,17 @@ func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, g
 	}
 	add := func(t *track, points []query.Point) { t.points = append(t.points, points...) }
 	q.WithoutLost = s.mode == rate && !g.list[0].byDelivery // a rule must see every span
+	withdrawn := map[*track]query.Point{}                   // from the calls that earlier runs saw
 	if st := g.list[0]; st.byDelivery {
 		q.ModelsFrom, q.ModelsTo = st.from, st.to
 		if err := read(time.Time{}, st.lateBefore, 0, func(t *track, late []query.Point) { late[0].Start = st.from; add(t, late) }); err != nil {
 			return nil, err
+		}
+		if q.Withdrawals = s.readsEdges(); q.Withdrawals {
+			if err := read(time.Time{}, st.lateBefore, 0, func(t *track, less []query.Point) { withdrawn[t] = less[0] }); err != nil {
+				return nil, err
+			}
+			q.Withdrawals = false
 		}
 		// Newer models are left for the next run. A long range needs roll-ups, which hold them, but they hardly matter to it.
 		if q.ModelsFrom, q.ModelsTo = st.from.Add(-span.MaxEarly-g.regions[0].Length), st.modelsTo; st.to.Sub(st.from) > time.Hour {
@@ -180,6 +187,11 @@ func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, g
 	for _, p := range pieces(g.list) {
 		if err := read(p.from, p.to, p.step, add); err != nil {
 			return nil, err
+		}
+	}
+	for t, less := range withdrawn {
+		if n := len(t.points); n > 0 {
+			t.points[n-1].AddTimes(&less.Value, -1)
 		}
 	}
 	if s.positive {

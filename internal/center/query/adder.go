@@ -209,7 +209,7 @@ func (a *adder) target(region, service string, k sums.Key) *tally {
 	} else if a.By&ByWeight != 0 && judged {
 		s.Weight = k.Dimensions.Weight()
 	}
-	if k.Marks&sums.Withdrawn != 0 {
+	if k.Marks&sums.Withdrawn != 0 != a.Withdrawals {
 		s.times = -s.times
 	}
 	if s == a.last && a.lastTally != nil { // neighbouring rows mostly go together

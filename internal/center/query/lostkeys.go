@@ -29,6 +29,7 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 	ownCallers, otherCallers := map[time.Time]bool{}, map[time.Time]bool{} // the windows in which callers lost keys
 	var unnamed []time.Time                                                // the windows in which old models may have
 	flagged := map[string]bool{}                                           // the services of others
+	var callees []time.Time                                                // the windows in which fragments lost keys
 	var all []scope
 	for _, r := range s.view.Regions {
 		sc := scope{Region: r}
@@ -38,6 +39,9 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 			return func(row *sums.Row) {
 				steps, callers, what := others, otherCallers, string(row.Name)
 				old := (row.Marks|marks)&sums.Unknown != 0 && (what == model.GaveUpShapes || what == model.GaveUpJoins)
+				if what == model.GaveUpCalleeKeys || what == model.GaveUpCallers {
+					callees = append(callees, outerWindows(r, p, row.Window, q.Step)...)
+				}
 				switch {
 				case old:
 					if unnamed, flagged[service] = append(unnamed, outerWindows(r, p, row.Window, q.Step)...), true; q.Service == "" {
@@ -77,6 +81,9 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 	}
 	a.markCallees(own, ownCallers, all)
 	a.markCallees(others, otherCallers, all)
+	if err := e.markCallers(ctx, a, own, callees, all, &s.usage); err != nil {
+		return nil, err
+	}
 	beside := others
 	if q.Service == "" {
 		beside = own
@@ -110,6 +117,43 @@ func (a *adder) markCallees(steps map[stepOf]bool, callers map[time.Time]bool, s
 			}
 		}
 	}
+}
+
+// markCallers adds the steps with open calls that a fragment of some windows may have answered. A caller's span often ends a window after its callee's.
+func (e *Engine) markCallers(ctx context.Context, a *adder, steps map[stepOf]bool, callees []time.Time, scopes []scope, u *usage) error {
+	slices.SortFunc(callees, time.Time.Compare)
+	calls := SumsQuery{Filter: Filter{Service: a.Service}, Table: a.Table, By: ByKind, Peers: a.Peers, CountsOnly: true}
+	answered := calls
+	answered.CalleeSide = true
+	for _, w := range slices.CompactFunc(callees, time.Time.Equal) {
+		for _, sc := range scopes {
+			next := w.Add(sc.Length)
+			step := stepOf{sc.Name, "", a.startOf(next)}
+			if a.CalleeSide || steps[step] || a.startOf(w) == step.start && !w.Before(sc.from) || next.Before(sc.from) || !next.Before(sc.to) {
+				continue
+			}
+			window := []scope{{sc.Region, next, next.Add(sc.Length)}}
+			all, allErr := e.addUp(ctx, calls, window, u)
+			arrived, err := e.addUp(ctx, answered, window, u)
+			if err = cmp.Or(allErr, err); err != nil {
+				return err
+			}
+			if countOf(all, sums.ToService)+countOf(all, sums.ToHost) > countOf(arrived, sums.ToService) {
+				steps[step] = true
+			}
+		}
+	}
+	return nil
+}
+
+// countOf returns the calls of one kind, in series that have one point each.
+func countOf(byKind []*Series, kind span.Kind) (n uint64) {
+	for _, s := range byKind {
+		if s.Kind == kind {
+			n += s.Points[0].Count
+		}
+	}
+	return n
 }
 
 // outerWindows returns the window of a flag. A roll-up does not say which that was, so it returns those coarsened ones of its step that adjoin another.
@@ -208,9 +252,28 @@ func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, 
 		return loose != 0 || touched, err
 	}
 	// A flat piece may lie between a call and the attempt that was joined. The call may then count as an open one too, or have the wrong status while none is open.
+	if joined, err := e.mayHaveJoinedCalls(ctx, scopes, q.Service); !joined {
+		return false, err
+	}
 	calls.CalleeSide = false
 	all, err := e.addUp(ctx, calls, scopes, u)
 	return slices.ContainsFunc(all, func(s *Series) bool { return flagged[s.Name] }), err
+}
+
+// mayHaveJoinedCalls reports whether a service has callers in any file but its models' own sums.
+func (e *Engine) mayHaveJoinedCalls(ctx context.Context, scopes []scope, service string) (bool, error) {
+	for _, sc := range scopes {
+		callers := &scanner{Engine: e, region: sc.Name, table: sums.Callers, service: service}
+		for _, p := range sc.JoinedPieces(sc.from, sc.to, 0) {
+			if p.Record != nil && p.Record.ModelHash != "" {
+				continue
+			}
+			if x, err := e.index(ctx, sc.Name, p.Sums); err != nil || len(callers.choose(x)) > 0 {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
 }
 
 func hasExposed(sc scope) bool {

@@ -32,6 +32,7 @@ func TestCallsWhoseKeysWereGivenUpAreMarkedAtBothEnds(t *testing.T) {
 		c := querytest.New(t, ledger.Config{})
 		c.Deliver("r1", spool.Window{Start: at(0), Model: file})
 		c.Deliver("r2", spool.Window{Start: at(0), Model: querytest.Fit(t, time.Minute, querytest.Trace{ID: span.TraceID{1}, Spans: []span.Span{one(5, 2, "ledger", span.KindServer)}})})
+		time.Sleep(10 * time.Second) // for the joins
 		for _, want := range []struct {
 			table   sums.Table
 			service string

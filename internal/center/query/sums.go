@@ -87,6 +87,8 @@ type SumsQuery struct {
 	CallerSide bool
 	// Weighted counts a sampled span as all those that it stands for. A Value is then an estimate if it is Sampled.
 	Weighted bool
+	// Withdrawals counts by how much joins have withdrawn more than there is. They can, if ModelsFrom leaves out the model that had the calls.
+	Withdrawals bool
 	// ModelsFrom and ModelsTo, if set, narrow the answer to what the models of those windows brought.
 	ModelsFrom, ModelsTo time.Time
 
@@ -260,7 +262,7 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 	}
 	var own []*Series
 	key := answerKey(fmt.Sprintf("sums %q %q %q %q %q %q %v", q.Service, q.Kind, q.Dimensions, q.ByDimensions, q.callerRegions, q.MatchKey,
-		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Weighted}), slices.Concat(pieces...))
+		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Weighted, q.Withdrawals}), slices.Concat(pieces...))
 	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
 		if own, err = add(); err != nil {
 			return nil, 0, err

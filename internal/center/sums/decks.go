@@ -28,7 +28,8 @@ type deck struct {
 	dealt     uint64
 	mixed     bool // its calls may go to several services, or its durations be those of others
 
-	ends []uint64 // the rank at which each bucket ends
+	left hist.Histogram // those that have not been dealt
+	ends []uint64       // the rank at which each bucket ends
 	step uint64
 }
 
@@ -39,10 +40,36 @@ func deckOf(e model.End) uint64 {
 	return stitch.Mix(stitch.Mix(e.Row.Hash+uint64(e.Status)) + uint64(e.Window.UnixMilli()))
 }
 
-// deal returns the next duration.
-func (d *deck) deal() uint16 {
-	d.dealt++
-	return d.card(d.dealt - 1)
+// deal returns a cut's duration: of those that are left, the nearest to its own, or else to the next card.
+func (d *deck) deal(c *model.Cut) uint16 {
+	if d.left == nil {
+		d.left = slices.Clone(d.durations)
+		for n := range d.dealt { // to the model's own anchors, of which none is timed
+			d.take(d.card(n))
+		}
+	}
+	if d.dealt++; c.Timed {
+		return d.take(c.Bucket)
+	}
+	return d.take(d.card(d.dealt - 1))
+}
+
+func (d *deck) take(wanted uint16) uint16 {
+	if len(d.left) == 0 {
+		return wanted
+	}
+	off := func(i int) float64 {
+		return math.Abs(float64(hist.Value(d.left[i].Index)) - float64(hist.Value(wanted)))
+	}
+	at := sort.Search(len(d.left)-1, func(i int) bool { return d.left[i].Index >= wanted })
+	if at > 0 && off(at-1) < off(at) {
+		at--
+	}
+	index := d.left[at].Index
+	if d.left[at].Count--; d.left[at].Count == 0 {
+		d.left = slices.Delete(d.left, at, at+1)
+	}
+	return index
 }
 
 // card returns the nth duration. Steps of about the golden ratio spread any number of them evenly, and come to each once.

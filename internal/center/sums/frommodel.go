@@ -25,6 +25,10 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 // Begin is FromModel but for a quick last step, which alone reads the flags in the model's Summary.
 // It reads the file from the start, so it can work while that comes.
 func Begin(m *model.Model, region string, start time.Time, known *Known) (finish func() File, guide []byte, _ error) {
+	return begin(m, region, start, known, Joined{})
+}
+
+func begin(m *model.Model, region string, start time.Time, known *Known, joined Joined) (finish func() File, guide []byte, _ error) {
 	oldPeers, err := m.OldPeers()
 	if err != nil {
 		return nil, nil, err
@@ -44,7 +48,7 @@ func Begin(m *model.Model, region string, start time.Time, known *Known) (finish
 	}
 	var open, callees, callers []byte
 	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
-		open, callees, callers = w.addTally(tally, places, oldPeers, region, known)
+		open, callees, callers = w.addTally(tally, places, oldPeers, region, known, joined)
 		return errors.Join(w.addTimelines(m, tally.Services), w.addSuspects(tally.Services))
 	})
 	var marks Marks
@@ -68,7 +72,7 @@ func Begin(m *model.Model, region string, start time.Time, known *Known) (finish
 
 // addTally adds a model's spans and calls, and returns the parts that follow the blocks.
 // Each service is added up by itself, so its tables stay in a cache and all cores can work.
-func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, oldPeers map[*span.Row]*span.Pair, region string, known *Known) (encodedDecks, callees, callers []byte) {
+func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, oldPeers map[*span.Row]*span.Pair, region string, known *Known, joined Joined) (encodedDecks, callees, callers []byte) {
 	blocks, rows := make([]*[tables][]byte, len(tally.Services)), make([][]callRow, len(tally.Services))
 	for i, s := range tally.Services {
 		blocks[i] = w.rowsOf(s.Name)
@@ -78,7 +82,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		if workers[worker] == nil {
 			workers[worker] = newServiceAdder(tally, w.base)
 			g := workers[worker].graph
-			g.services, g.oldPeers, g.region, g.known = places, oldPeers, region, known
+			g.services, g.oldPeers, g.region, g.known, g.joined = places, oldPeers, region, known, joined
 		}
 		rows[i] = workers[worker].add(tally.Services[i], blocks[i])
 		return nil
@@ -87,7 +91,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		w.packed[t] = true
 	}
 	g, open := newGraph(), decks{}
-	g.oldPeers = oldPeers
+	g.oldPeers, g.joined = oldPeers, joined
 	for _, a := range workers {
 		if a != nil {
 			maps.Copy(w.dimensions, a.dimensions)

@@ -177,6 +177,7 @@ type graph struct {
 	services map[string][]Dimensions  // of the whole model, with their placesOf
 	oldPeers map[*span.Row]*span.Pair // nil for a model with dimensions
 	known    *Known
+	joined   Joined
 	region   string
 
 	coarsened map[*span.Row]float64  // the bound on percentiles
@@ -259,7 +260,7 @@ func (g *graph) addEdge(e model.Edge) {
 		if e.To.Row.Op.Kind == span.KindConsumer && (e.Orphan || !g.onlyPolls(e.To.Row)) {
 			from = node{name: g.topic(e.To.Row), kind: ToTopic}
 		}
-		if e.Orphan {
+		if e.Orphan && !g.joined.withoutUnseen {
 			g.addCalls(e, unseen, ofTopic(from.name != ""))
 		}
 	} else if i, ok := g.senderOf[e.From]; ok {

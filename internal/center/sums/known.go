@@ -200,8 +200,11 @@ func (g *graph) recall(k Key, seen time.Time) {
 	g.recalled[k] = true
 }
 
-func (g *graph) recallService(name string, places []Dimensions, seen time.Time) {
-	for _, where := range places {
-		g.recall(Key{Name: name, Dimensions: new(scratch).callDimensions(edge{to: node{where: where}})}, seen)
+func (g *graph) recallService(name string) {
+	g.known.mu.RLock()
+	defer g.known.mu.RUnlock()
+	for _, where := range g.known.places[name] {
+		to := node{name: name, where: where}
+		g.recall(Key{Name: name, Dimensions: new(scratch).callDimensions(edge{to: to})}, g.known.deployments[to])
 	}
 }

@@ -27,9 +27,12 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		v.Durations, v.Error, v.Coarsened = durations, s.Error, dealt
 		return g.flag(&v, s.Row)
 	}
-	c.to = g.target(s.Row, c.from, s.Status == span.StatusError)
+	var counted bool
+	if c.to, counted = g.joined.target(&s.Sum); !counted {
+		c.to = g.target(s.Row, c.from, s.Status == span.StatusError)
+	}
 	switch does := call.Of(s.Row).Target; {
-	case does == call.Handles, does == call.Receives && g.hasConsumers(s.Row):
+	case does == call.Handles, does == call.Receives && !counted && g.hasConsumers(s.Row):
 		return nil
 	case does == call.Receives:
 		c.to, s.callees = node{name: g.topic(s.Row), kind: FromTopic}, slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })

@@ -48,6 +48,9 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	if s.Span.Kind == span.KindConsumer && g.topic(c.Row) == OtherTopics {
 		s.Span.Target, s.Span.To, s.Coarsened = call.Topic, OtherTopics, true
 	}
+	if g.joined.withoutUnseen && (c.Role == model.Top || c.Role == model.Inner) {
+		s.Serving = 0
+	}
 	d := ds[deckOf(c.End)]
 	if s.Open = c.Open && d != nil; s.Open {
 		s.target, s.varied, s.mixed, s.procedure = d.target, len(d.durations) > 1, d.mixed, c.Row.Value(span.DimRPCStatus) != ""

@@ -27,7 +27,7 @@ func (g *graph) target(row *span.Row, caller node, failed bool) node {
 	earlier, seen := g.known.service(name)
 	if places, isService := g.services[name]; peer != "" && (isService || !seen.IsZero()) {
 		if !isService {
-			g.recallService(name, earlier, seen)
+			g.recallService(name)
 		}
 		to := nearest(name, namespace, append(earlier, places...), caller)
 		if own := caller.where.Value(span.DimNamespace); name == caller.name && (own == "" || cmp.Or(to.where.Value(span.DimNamespace), own) == own) {

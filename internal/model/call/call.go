@@ -40,7 +40,7 @@ type Span struct {
 const (
 	// Again is a span whose call or request other spans count.
 	Again = "true"
-	// Apart is a server or consumer that began after the one above it had ended, or a client that calls a procedure.
+	// Apart is a server, consumer or query that began after the one above it had ended, or a client that calls a procedure.
 	Apart = "apart"
 	// Empty is a receive span that brought no message, or none that lacks a consumer span beside it.
 	Empty = "empty"
@@ -66,7 +66,7 @@ func Of(row *span.Row) Span {
 	switch finding := row.Value(span.DimNested); {
 	case finding == Empty:
 		s.Target = Handles
-	case finding == Apart && s.Kind.Serves():
+	case finding == Apart && s.Target != Host:
 		s.Apart = true
 	case finding == Apart:
 		s.Target = Request
@@ -158,7 +158,7 @@ type Making[T any] struct {
 // Has reports whether a child is part of its parent's call.
 func (m Making[T]) Has(child *Span) bool {
 	switch lead := m.Span; {
-	case lead == nil || Crosses(lead, child) || !child.MayBePart():
+	case lead == nil || Crosses(lead, child) || !child.MayBePart() || child.Apart:
 		return false
 	case !child.Kind.Calls() || child.NamesNothing():
 		return true

@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
@@ -39,6 +40,43 @@ var colStamp = entropy.NewColumn("links/stamp", 2)
 
 // AnchorStamp returns the stamp of a parent. Times are in Unix nanoseconds.
 func AnchorStamp(kind span.Kind, end int64) Stamp { return stamp(end, kind == span.KindProducer) }
+
+// Lasting returns an anchor's stamp with its span's hist.Fine bucket, above the bit of a message. A reserve and its answers keep that, and a model does not.
+func (s Stamp) Lasting(bucket uint16) Stamp {
+	if s&message != 0 {
+		return s
+	}
+	return s | (Stamp(bucket)+1)<<(DialBits+1)
+}
+
+// Bucket returns what Lasting was given.
+func (s Stamp) Bucket() (_ uint16, ok bool) {
+	above := s >> (DialBits + 1)
+	return uint16(above - 1), above != 0 && s&(message|oldStamp) == 0
+}
+
+// AppendBuckets appends what Links.Encode leaves out of the stamps of some anchors, in order of key.
+func AppendBuckets(dst []byte, anchors []End) []byte {
+	anchors = slices.Clone(anchors)
+	SortByKey(anchors)
+	for _, a := range anchors {
+		var n uint64
+		if bucket, ok := a.Stamp.Bucket(); ok {
+			n = uint64(bucket) + 1
+		}
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+// ReadBuckets puts that back into anchors that were decoded.
+func ReadBuckets(in *codec.Reader, anchors []End) {
+	for i := range anchors {
+		if n := in.Uvarint(); n > 0 {
+			anchors[i].Stamp = anchors[i].Stamp.Lasting(uint16(n - 1))
+		}
+	}
+}
 
 // FragmentStamp returns the stamp of a fragment's top span.
 func FragmentStamp(kind span.Kind, start, end int64) Stamp {

@@ -1,0 +1,68 @@
+package sums
+
+import (
+	"time"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model"
+	"tracefold/internal/model/call"
+	"tracefold/internal/span"
+)
+
+// Joined is what other files show of a model's lost sums. Stored joins withdraw
+// rows of those, so new sums must have the same, whatever the center has learnt since.
+type Joined struct {
+	targets       map[likeCalls]node
+	withoutUnseen bool // they were from before version 6, and had no calls from CallerNotSeen
+}
+
+// Again makes a model's sums anew.
+func Again(m *model.Model, region string, start time.Time, known *Known, joined Joined) (File, error) {
+	finish, _, err := begin(m, region, start, known, joined)
+	if err != nil {
+		return File{}, err
+	}
+	return finish(), nil
+}
+
+// AddLater takes in the index of a file that was written after the lost one.
+func (j *Joined) AddLater(x *Index) { j.withoutUnseen = j.withoutUnseen || x.stored <= Timeline }
+
+// AddParents takes in what Claims.Encode wrote.
+func (j *Joined) AddParents(b []byte) error {
+	l, err := readEnds(b, false, time.Time{})
+	if err != nil {
+		return err
+	}
+	return j.AddCallers(l)
+}
+
+// AddCallers takes in whom the open calls of a list were counted for.
+func (j *Joined) AddCallers(l *Ends) error {
+	if j.targets == nil {
+		j.targets = map[likeCalls]node{}
+	}
+	for _, encoded := range l.encoded {
+		in := codec.NewReader(encoded)
+		s := readSide(in)
+		if in.Err() != nil {
+			return in.Err()
+		}
+		if s.Open {
+			j.targets[s.like()] = s.target
+		}
+	}
+	return nil
+}
+
+func (j Joined) target(s *model.Sum) (node, bool) {
+	if len(j.targets) == 0 {
+		return node{}, false
+	}
+	like := likeCalls{nodeOf(s.Row), s.Op.Name, call.Of(s.Row).To, s.Window.UnixMilli(), s.Status == span.StatusError}
+	to, ok := j.targets[like]
+	if like.operation = ""; !ok { // which a list of version 3 may lack
+		to, ok = j.targets[like]
+	}
+	return to, ok
+}
