@@ -1,11 +1,15 @@
 # Q2: an incident that spreads gets one start, and a figure of neither region
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI's routes, run by a model.
 
-**How it shows.** Two regions that failed 50% read 25%. If the second was the worse, the first was in no change.
+**How it showed.** Two regions that failed 50% read 25%. If the second was the worse, the first was in no change.
 
-**Likely cause.** One region's change is matched with the other's, and its figure then takes in a healthy region.
+**Cause.** Changes were matched and merged by time alone, whatever their regions. Figures were narrowed only to at most half of the regions.
 
-**Tests.** `pages/spreading_merges_regions` in `test/cases`.
+**Fix.** Regions share a change only if they may have begun and ended together. A change is matched only in its own regions, and always has their figures. The overview lists a service again for another region that is in trouble.
+
+**Cost.** A service can take several of the overview's 100 rows.
+
+**Tests.** `TestChangesAreTheTruthOfTheirRegionsAndTime` in `internal/center/webui`, and `TestAnOldIncidentKeepsEachRegionsStart`. `TestPagesListEachRegionOfAnIncidentThatSpreads` in `test` uses a browser. The first to show it was `pages/spreading_merges_regions` in `test/cases`.

@@ -1,11 +1,13 @@
 # Q7: a card shows a change that the tables do not
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI's routes, run by a model.
 
-**How it shows.** The card had "p50 7.45 → 14.1 ms".
+**How it showed.** The card had "p50 7.45 → 14.1 ms".
 
-**Likely cause.** They use two different tests of significance.
+**Cause.** The allowance for a drifting mix of requests grew with the number of standard errors, so it was wider in tables than in changes.
 
-**Tests.** `pages/card_and_table_disagree` in `test/cases`.
+**Fix.** It is the same in both. A card takes its percentile from those that the tables show, if they show any.
+
+**Tests.** `TestATableShowsAMedianThatItsCardShows` in `internal/center/webui`. The first to show it was `pages/card_and_table_disagree` in `test/cases`.

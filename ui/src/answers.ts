@@ -170,6 +170,10 @@ export interface Change {
   region?: string;
   /** The measures of shifts whose figures are of that region alone. The others are those of the page's tables. */
   regional: Measure[];
+  /** The regions that those others leave out, as the tables do. */
+  without?: string[];
+  /** Whether its traffic is that of its last windows, which is far from its mean. */
+  latest?: boolean;
   /** The service whose change probably caused this one. Only the overview says. */
   follows?: string;
   regions: string[];
@@ -186,6 +190,8 @@ export interface Compared {
   base: { from: Time; to: Time } | null;
   since?: Time;
   regions: string[];
+  /** The regions that delivered too little of one of the two ranges. */
+  unknown: string[];
 }
 
 export interface Curve {

@@ -105,7 +105,7 @@ type table struct {
 }
 
 func (s *server) table(ctx context.Context, by split, f query.Filter, base *query.Filter) (_ table, err error) {
-	p, byRegion := pairing{f, base, []string{}}, by.key == nil
+	p, byRegion := pairing{now: f, base: base, without: []string{}}, by.key == nil
 	if !byRegion { // whose rows mix none
 		if p, err = s.pair(ctx, f, base); err != nil {
 			return table{}, err
@@ -138,7 +138,10 @@ func (s *server) table(ctx context.Context, by split, f query.Filter, base *quer
 	for _, key := range slices.SortedFunc(maps.Keys(keys), compareKeys) {
 		r := compareRow(key, now, before, func(p part) bool { return !byRegion || p.Name == key.Name })
 		if lagging[key.From] || lagging[key.To] { // a call counts only once both its regions have delivered
-			r.Rate, r.Before, r.Shifts, r.Harmed = nil, nil, nil, 0
+			r.Before, r.Shifts, r.Harmed = nil, nil, 0
+			if r.Short = r.Count > 0; !r.Short {
+				r.Rate = nil
+			}
 		}
 		rows = append(rows, r)
 	}

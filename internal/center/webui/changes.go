@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
@@ -35,6 +34,10 @@ type change struct {
 	Shifts  []shift  `json:"shifts"`
 	// Regional is the measures of Shifts whose figures are of Region alone. The others are those of the page's tables.
 	Regional []string `json:"regional"`
+	// Without is the regions that the other figures leave out, as in pairing.
+	Without []string `json:"without,omitempty"`
+	// Latest means that its traffic is that of its last windows, which is far from its mean.
+	Latest bool `json:"latest,omitempty"`
 	// Follows is the service whose change probably caused this one. Only the overview says.
 	Follows string `json:"follows,omitempty"`
 
@@ -47,6 +50,7 @@ type change struct {
 	tentative bool      // see tentativeT
 	clear     bool      // it is about no one value, or see clearT
 	present   []string  // the regions that have its subject
+	apart     []string  // the other regions that have such trouble at that time, but from or to another
 	focus     interval  // see comparison
 	narrowed  []string
 }
@@ -59,7 +63,7 @@ func compareChanges(a, b *change) int {
 	return cmp.Or(cmp.Compare(b.harm, a.harm), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Operation, b.Operation), a.Start.Compare(b.Start))
 }
 
-// verdict is a service's changes that touch a range or, for the overview, each service's foremost.
+// verdict is a service's changes that touch a range or, for the overview, each service's foremost incident.
 type verdict struct {
 	Changes []*change `json:"changes"`
 	Judged  bool      `json:"judged"`  // there were windows enough to find any
@@ -71,6 +75,13 @@ func (s *server) sharedVerdict(ctx context.Context, q selection) (*verdict, erro
 	if err != nil {
 		return nil, err
 	}
+	regions, err := s.allRegions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range regions { // which depends on those that are not selected too
+		version += strconv.FormatBool(overtaken(r, regions, q.To))
+	}
 	return shared(ctx, s.engine, s.turnsFor(q.Filter), "verdict "+version, func() (*verdict, error) { return s.verdict(ctx, q) })
 }
 
@@ -80,7 +91,7 @@ func (s *server) verdict(ctx context.Context, q selection) (*verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.judge(ctx, all, q)
+	found, err := s.judge(ctx, all, q, q.To)
 	if err == nil {
 		found, err = s.finish(ctx, all, q, found)
 	}
@@ -94,7 +105,7 @@ func (s *server) verdict(ctx context.Context, q selection) (*verdict, error) {
 	}
 	if err == nil && q.Service == "" {
 		err = s.rankCulpritsFirst(ctx, found)
-		found = distinct(found, func(a, b *change) bool { return a.Service == b.Service })
+		found = distinct(found, (*change).standsFor)
 	}
 	// The history before a range says nothing of a region that delivered none of the range itself.
 	v, asked := &verdict{Changes: first(found, maxChanges), Unknown: []string{}}, rangeOf(q.Filter)
@@ -110,7 +121,6 @@ func (s *server) verdict(ctx context.Context, q selection) (*verdict, error) {
 
 // finish keeps the changes that touch q's range, and gives each its start, the ranges to compare, and their figures.
 func (s *server) finish(ctx context.Context, all []delivery, q selection, found []*change) ([]*change, error) {
-	const atOnce = 4
 	found = slices.DeleteFunc(found, func(c *change) bool { return !c.seen.After(q.From) && !c.open })
 	for _, c := range found {
 		if !c.End.Before(q.To) { // as far as this range goes, it lasts
@@ -118,38 +128,58 @@ func (s *server) finish(ctx context.Context, all []delivery, q selection, found 
 		}
 	}
 	slices.SortFunc(found, compareChanges)
-	if q.Service == "" { // only one of a service's is listed: its foremost, unless that is due to another service
+	if q.Service == "" { // only one of a service's incidents is listed: its foremost, unless that is due to another service
 		found = distinct(found, func(a, b *change) bool {
-			return a.Service == b.Service && a.clear && a.Start.Before(q.To) && (b.Cause == cause{} || !b.End.IsZero())
+			return a.standsFor(b) && a.clear && a.Start.Before(q.To) && (b.Cause == cause{} || !b.End.IsZero())
 		})
 	}
 	found = first(found, maxChanges)
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(atOnce)
-	for i, c := range found {
-		if i >= maxSettled && q.Service == "" {
-			if c.Unknown = c.unknown(all, q.To); !c.clear || !c.Start.Before(q.To) {
-				found[i] = nil
-			}
-			continue
-		}
-		g.Go(func() error {
-			c, err := s.settle(ctx, q, found[i])
-			if found[i] = nil; err != nil || c == nil || !c.Start.Before(q.To) || !c.seen.After(q.From) && !c.open {
-				return err
-			}
-			found[i], c.Unknown = c, c.unknown(all, q.To)
-			if err := s.frame(ctx, q, all, c); err != nil {
-				return err
-			}
-			return s.restate(ctx, q, c)
-		})
+	var rough []*change
+	if q.Service == "" && len(found) > maxSettled {
+		found, rough = found[:maxSettled], slices.DeleteFunc(found[maxSettled:], func(c *change) bool { return !c.clear || !c.Start.Before(q.To) })
 	}
-	err := g.Wait()
-	// Chance can split one change in two, which the windows around their starts then join.
-	return distinct(slices.DeleteFunc(found, func(c *change) bool { return c == nil }), func(a, b *change) bool {
-		return a.Service == b.Service && a.Operation == b.Operation && a.Start.Equal(b.Start) && a.Cause == b.Cause && a.mayBe(b)
-	}), err
+	for _, c := range rough {
+		c.Unknown = c.unknown(all, q.To)
+	}
+	settled, err := inFew(ctx, found, func(ctx context.Context, c *change) ([]*change, error) { return s.settleEach(ctx, q, c) })
+	if err != nil {
+		return nil, err
+	}
+	found = joined(slices.DeleteFunc(slices.Concat(settled...), func(c *change) bool { return !c.Start.Before(q.To) || !c.seen.After(q.From) && !c.open }))
+	found, err = inFew(ctx, found, func(ctx context.Context, c *change) (_ *change, err error) {
+		if err = s.frame(ctx, q, all, c); err == nil {
+			err = s.restate(ctx, q, c)
+		}
+		c.Unknown = c.unknown(all, q.To)
+		return c, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return append(found, rough...), nil
+}
+
+// joined makes one change of those that chance had split, and that the windows around their starts date alike.
+func joined(all []*change) []*change {
+	return distinct(all, func(a, b *change) bool {
+		same := a.Service == b.Service && a.Operation == b.Operation && a.Start.Equal(b.Start) && a.Cause == b.Cause && a.isLike(b) &&
+			(a.End.Equal(b.End) || a.covers(b))
+		if same && len(a.Regions) > 0 {
+			a.Regions = union(a.Regions, b.Regions)
+		}
+		return same
+	})
+}
+
+// covers reports whether a change names every region that another does.
+func (c *change) covers(o *change) bool { return len(except(o.Regions, c.Regions)) == 0 }
+
+// standsFor reports whether the overview, which lists this change, can do without a lesser one.
+// It cannot if that has another region in trouble at the same time, or the start of the same trouble.
+func (c *change) standsFor(o *change) bool {
+	meanwhile := c.End.IsZero() == o.End.IsZero() && (c.End.IsZero() || c.overlaps(o))
+	adds := meanwhile && (!c.covers(o) || c.mayBe(o) && o.Start.Before(c.Start))
+	return c.Service == o.Service && !adds
 }
 
 // distinct drops each change that repeats an earlier one. It stops at twice as many as can be listed.
@@ -186,7 +216,7 @@ func (s *server) judgeOperations(ctx context.Context, all []delivery, page selec
 		return nil, nil
 	}
 	page.among = func(name string) bool { return parts[name] > 0 }
-	found, err := s.judge(ctx, all, page)
+	found, err := s.judge(ctx, all, page, page.To)
 	// Requests that move from one name to another are no trouble.
 	found = slices.DeleteFunc(found, func(c *change) bool {
 		c.harm *= parts[c.Operation]
@@ -196,8 +226,8 @@ func (s *server) judgeOperations(ctx context.Context, all []delivery, page selec
 	return found, err
 }
 
-// judge returns the changes in the history of q's range, the foremost first.
-func (s *server) judge(ctx context.Context, all []delivery, q selection) (found []*change, _ error) {
+// judge returns the changes in the history of q's range, the foremost first. What is over only at until or later is grouped as if it lasted.
+func (s *server) judge(ctx context.Context, all []delivery, q selection, until time.Time) (found []*change, _ error) {
 	histories, err := inEach(ctx, all, func(ctx context.Context, d delivery) (*history, error) { return s.history(ctx, d, q) })
 	if err != nil {
 		return nil, err
@@ -209,7 +239,7 @@ func (s *server) judge(ctx context.Context, all []delivery, q selection) (found 
 	ofValues, err := s.blameValues(ctx, q, subjects)
 	reckon(q.Filter, func() {
 		for who, tracks := range subjects {
-			found = append(found, changesOf(who, tracks, ofValues[who])...)
+			found = append(found, changesOf(who, tracks, ofValues[who], until)...)
 		}
 	})
 	slices.SortFunc(found, compareChanges)
@@ -284,157 +314,12 @@ func (s *server) findings(ctx context.Context, h *history, q query.Filter, track
 	return query.Remember(ctx, s.engine, "findings "+h.version, find)
 }
 
-// changesOf judges each region by itself, since eleven healthy ones can hide the twelfth,
-// and all together, since each alone may have too few spans.
-func changesOf(who subject, tracks []*track, ofValues []finding) (changes []*change) {
-	var found, sums []finding
-	for _, t := range tracks {
-		found = append(found, t.found...)
-	}
-	if len(tracks) > 1 {
-		sums = together(tracks).findings()
-		found = append(found, slices.DeleteFunc(slices.Clone(sums), func(sum finding) bool {
-			return slices.ContainsFunc(found, func(f finding) bool { return f.measure == sum.measure && f.overlaps(sum) })
-		})...)
-	}
-	if found = withValues(found, ofValues); !who.served {
-		found = withoutNewInstrumentation(found)
-	}
-	slices.SortStableFunc(found, func(a, b finding) int { return cmp.Compare(b.harm, a.harm) })
-	for rest := found; len(rest) > 0; {
-		lead := rest[0]
-		c := &change{Service: who.service, Operation: who.operation, Served: who.served, harm: lead.harm}
-		c.window, c.tentative, c.open = lead.window, lead.tentative(), lead.over == 0 && lead.last == len(lead.starts)-1
-		c.clear = lead.clear || lead.cause == cause{}
-		var group []finding
-		rest = slices.DeleteFunc(slices.Clone(rest), func(f finding) bool {
-			// A change has one cause, and nothing tentative is a part of another finding's.
-			if !f.accompanies(lead) || f.cause != (cause{}) && c.Cause != (cause{}) || len(group) > 0 && (f.tentative() || lead.tentative()) {
-				return false
-			}
-			group, c.Cause = append(group, f), cmp.Or(c.Cause, f.cause)
-			return true
-		})
-		c.describe(group, found, sums, tracks)
-		changes = append(changes, c)
-	}
-	return changes
-}
-
-// withoutNewInstrumentation is for spans that are not requests. A release may add or drop some of those,
-// which moves their rate, and with it every share and percentile. So then only a full stop counts, or more errors a second.
-func withoutNewInstrumentation(found []finding) []finding {
-	return slices.DeleteFunc(slices.Clone(found), func(f finding) bool {
-		i := slices.IndexFunc(found, func(o finding) bool { return o.Measure == traffic && o.region == f.region && o.overlaps(f) })
-		if i < 0 {
-			return false
-		}
-		rate := found[i].shift
-		return !(f.Measure == traffic && f.After < f.Before/10 || f.Measure == errorShare && busier.passed(f.Before*rate.Before, f.After*rate.After))
-	})
-}
-
-func (f finding) end() time.Time { return f.starts[f.last].Add(f.window) }
-
-func (f finding) overlaps(o finding) bool {
-	return f.start().Before(o.end()) && o.start().Before(f.end())
-}
-
-// accompanies reports whether two findings are one change: they may have begun together, and both last or are over.
-func (f finding) accompanies(o finding) bool {
-	slack := max(f.window, o.window)
-	return (f.over == 0) == (o.over == 0) &&
-		!f.starts[f.before].After(o.start().Add(slack)) && !o.starts[o.before].After(f.start().Add(slack))
-}
-
-func (f finding) start() time.Time { return f.starts[f.first] }
-
-// roughly reports whether windows just before the finding were not read.
-func (f finding) roughly() bool { return f.start().Sub(f.starts[f.before]) > f.window }
-
-// earliest returns the finding that dates a change: its worst, unless another shows it sooner. None dates it better than a value's own.
-func earliest(group, sums []finding) finding {
-	lead, first := group[0], group[0]
-	if lead.cause != (cause{}) || lead.roughly() {
-		return lead
-	}
-	for _, f := range group {
-		if f.track == lead.track && f.cause == (cause{}) && f.first == lead.before { // a high percentile shows it a window before the median
-			first = f
-		}
-	}
-	// The worst region may be so because chance hid its first windows. The sum of all may show those.
-	for _, sum := range sums {
-		near := lead.start().Sub(sum.start()) <= leastBefore*lead.window
-		if near && sum.start().Before(first.start()) && sum.overlaps(lead) {
-			first = sum
-		}
-	}
-	return first
-}
-
-// describe fills in a change from a group of the subject's findings, of which the first is the worst. sums are those of all regions together.
-func (c *change) describe(group, found, sums []finding, tracks []*track) {
-	lead, first := group[0], earliest(group, sums)
-	whole := group[max(slices.IndexFunc(group, func(f finding) bool { return f.cause == cause{} }), 0)]
-	c.Region, c.Regional = whole.region, []string{}
-	c.Start, c.Roughly, c.Base = first.start(), first.roughly(), usualBefore(append(slices.Clip(group), first), found)
-	for _, f := range group {
-		if c.seen = clock.Later(c.seen, f.end()); f.over > 0 {
-			c.End, c.roughEnd = clock.Later(c.End, f.starts[f.over]), c.roughEnd || f.starts[f.over].After(f.end())
-		}
-		// Errors are those of the cause, if there is one. The other figures are of one region: the worst that has any.
-		shown := f.region == whole.region && f.cause == cause{}
-		if f.Measure == errorShare && c.Cause != (cause{}) {
-			shown = f.cause == c.Cause
-		}
-		if shown && !slices.ContainsFunc(c.Shifts, f.isLike) {
-			if c.Shifts = append(c.Shifts, f.shift); f.region != "" && f.cause == (cause{}) {
-				c.Regional = append(c.Regional, f.Measure)
-			}
-		}
-	}
-	c.Regions = []string{}
-	for _, t := range tracks {
-		c.present = append(c.present, t.region)
-		found := slices.ContainsFunc(group, func(f finding) bool { return f.region == t.region || slices.Contains(f.regions, t.region) })
-		if found || lead.region != "" && lead.cause == (cause{}) && t.shows(lead, t.index(c.Start), t.index(c.seen)) {
-			c.Regions = append(c.Regions, t.region)
-		}
-		if found || len(lead.regions) == 0 && lead.region == "" {
-			c.rate += t.busiest(c.Start.Add(-leastBefore*c.window), c.seen)
-		}
-	}
-}
-
-// usualBefore returns the latest few windows before a change that no other change touches. They lie within the subject's life.
-func usualBefore(group, all []finding) interval {
-	window, end := group[0].window, group[0].starts[group[0].before]
-	for _, f := range group {
-		end = clock.Earlier(end, f.starts[f.before])
-	}
-	born := group[0].starts[group[0].born]
-	plain := interval{clock.Later(end.Add(-leastDense*window), born), clock.Later(end, born.Add(window))}
-	usual := intervals{plain}
-	for _, f := range all {
-		if f.over > 0 { // one that lasts is in both ranges alike
-			usual = usual.without(interval{f.starts[f.before], f.starts[f.over].Add(f.window)})
-		}
-	}
-	for _, i := range slices.Backward(usual) {
-		if i.To.Sub(i.From) >= 2*window {
-			return i
-		}
-	}
-	return plain
-}
-
 // unknown returns the service's regions that have not delivered enough to say.
 func (c *change) unknown(all []delivery, to time.Time) []string {
 	if !c.End.IsZero() {
 		to = clock.Earlier(to, c.End.Add(c.window))
 	}
-	names := slices.Concat(behind(all, to), unrated(all, interval{c.Start, to}))
+	names := slices.Concat(c.Without, behind(all, to), unrated(all, interval{c.Start, to}))
 	return list(slices.DeleteFunc(slices.Clone(c.present), func(region string) bool { return !slices.Contains(names, region) }))
 }
 
@@ -445,5 +330,18 @@ func behind(all []delivery, to time.Time) []string {
 	for _, d := range all {
 		end, window = clock.Later(end, clock.Earlier(d.filled, to)), max(window, d.Window)
 	}
-	return unrated(all, interval{end.Add(-2 * window), end})
+	names := unrated(all, interval{end.Add(-2 * window), end})
+	for _, d := range all {
+		if overtaken(d.Region, d.peers, to) {
+			names = append(names, d.Name)
+		}
+	}
+	return names
+}
+
+// overtaken reports whether any region, selected or not, has two more windows before a time than this one.
+func overtaken(r query.Region, all []query.Region, to time.Time) bool {
+	return r.Epoch > 0 && slices.ContainsFunc(all, func(o query.Region) bool {
+		return clock.Earlier(o.Next, to).Sub(r.Next) >= 2*max(r.Window, o.Window)
+	})
 }

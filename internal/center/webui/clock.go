@@ -67,3 +67,13 @@ func lcm(a, b time.Duration) time.Duration {
 	}
 	return a / x * b
 }
+
+// union returns the regions of both lists, in order.
+func union(a, b []string) []string {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(a, b)), compareRegions))
+}
+
+// except returns the regions of one list that another lacks.
+func except(regions, others []string) []string {
+	return list(slices.DeleteFunc(slices.Clone(regions), func(r string) bool { return slices.Contains(others, r) }))
+}

@@ -17,8 +17,10 @@ type comparison struct {
 	Focus  interval  `json:"focus"`
 	Base   *interval `json:"base"`
 	Since  time.Time `json:"since,omitzero"` // when the change began, or the moment that the operator chose
-	// Regions is those that changed, if they are few of the page's. Healthy ones would only dilute the answers.
+	// Regions is those that changed, if the page has others. Healthy ones would only dilute the answers.
 	Regions []string `json:"regions"`
+	// Unknown is the regions that delivered too little of one of the two ranges to compare them.
+	Unknown []string `json:"unknown"`
 }
 
 // wish is what the operator asked to compare. If it is zero, that is the foremost change with its usual time.
@@ -31,7 +33,21 @@ type wish struct {
 }
 
 // compare decides a page's comparison, given its changes.
-func (s *server) compare(ctx context.Context, page query.Filter, changes []*change, w wish) (c comparison, _ error) {
+func (s *server) compare(ctx context.Context, page query.Filter, changes []*change, w wish) (comparison, error) {
+	c, err := s.ranges(ctx, page, changes, w)
+	if c.Unknown = []string{}; err != nil || c.Base == nil {
+		return c, err
+	}
+	if len(c.Regions) > 0 {
+		page.Regions = c.Regions
+	}
+	p, err := s.pair(ctx, c.Focus.in(page), new(c.Base.in(page)))
+	c.Unknown = list(p.uncompared)
+	return c, err
+}
+
+// ranges chooses a comparison's ranges and regions.
+func (s *server) ranges(ctx context.Context, page query.Filter, changes []*change, w wish) (c comparison, _ error) {
 	c = comparison{Focus: rangeOf(page), Base: w.base, Regions: []string{}}
 	regions, err := s.regions(ctx, page)
 	if err != nil || w.nothing {
@@ -42,7 +58,7 @@ func (s *server) compare(ctx context.Context, page query.Filter, changes []*chan
 		i, split := w.choose(changes, c.Focus, window)
 		if i >= 0 {
 			chosen := changes[i]
-			return comparison{&i, chosen.focus, &chosen.Base, chosen.Start, list(chosen.narrowed)}, nil
+			return comparison{Change: &i, Focus: chosen.focus, Base: &chosen.Base, Since: chosen.Start, Regions: list(chosen.narrowed)}, nil
 		}
 		if split.IsZero() {
 			return c, nil

@@ -68,6 +68,8 @@ type delivery struct {
 	lost intervals
 	// filled is the end of the windows that are not still filling.
 	filled time.Time
+	// peers is all regions, selected or not.
+	peers []query.Region
 }
 
 // deliveries returns those of the regions that a filter selects.
@@ -76,12 +78,16 @@ func (s *server) deliveries(ctx context.Context, f query.Filter) ([]delivery, er
 	if err != nil {
 		return nil, err
 	}
+	peers, err := s.allRegions(ctx)
+	if err != nil {
+		return nil, err
+	}
 	coverage, err := s.coverage(ctx, f, regions)
 	all := make([]delivery, len(regions))
 	for i, r := range regions {
 		applied := intervals{}.and(ledger.Floor(f.From, r.Window), clock.Earlier(ledger.Ceil(f.To, r.Window), r.Next))
 		applied = without(applied, r.Name, coverage.Gaps)
-		d := delivery{r, without(applied.within(interval{r.First, r.Next}), r.Name, coverage.Incomplete), applied, nil, r.Next}
+		d := delivery{r, without(applied.within(interval{r.First, r.Next}), r.Name, coverage.Incomplete), applied, nil, r.Next, peers}
 		for _, gap := range coverage.Gaps {
 			if gap.Region == r.Name && gap.State == ledger.Lost {
 				d.lost = d.lost.and(gap.Start, gap.End)
@@ -238,6 +244,8 @@ type pairing struct {
 	base *query.Filter // nil if there is none, or nothing of it compares
 	// without is the regions that are left out of both.
 	without []string
+	// uncompared is the regions that lack much of either range. They are left out, unless that leaves none.
+	uncompared []string
 }
 
 // pair leaves out the regions that lack much of either range. With them, a gap would read as
@@ -264,10 +272,10 @@ func (s *server) pair(ctx context.Context, now query.Filter, base *query.Filter)
 			left = append(left, d.Name)
 		}
 	}
-	if len(kept) == 0 {
+	if p.uncompared = left; len(kept) == 0 {
 		return p, nil
 	}
-	p = pairing{now, new(*base), list(left)}
+	p = pairing{now, new(*base), list(left), left}
 	p.now.Regions, p.base.Regions = kept, kept
 	return p, nil
 }

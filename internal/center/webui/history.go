@@ -107,7 +107,7 @@ func (r *reading) add(o *reading) {
 func readingOf(v *tally, refused uint64) reading {
 	r := reading{count: float32(v.Count), errors: float32(v.Errors), refused: float32(refused), received: float32(v.received)}
 	for i, p := range percentiles {
-		if lo, hi, ok := sigmas(1.5).percentileBounds(v, p.q); ok {
+		if lo, hi, ok := windowSigmas.percentileBounds(v, p.q); ok {
 			l, bucket := &r.latency[i], hist.Index(v.Durations.Quantile(p.q))
 			l.bucket, l.below, l.above = bucket, uint8(min(bucket-hist.Index(lo), math.MaxUint8)), uint8(min(hist.Index(hi)-bucket, math.MaxUint8))
 		}

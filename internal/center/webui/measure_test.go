@@ -142,7 +142,7 @@ func BenchmarkJudging(b *testing.B) {
 	for b.Loop() {
 		histories[0].version += "+"
 		for who, tracks := range requests() {
-			changesOf(who, tracks, nil)
+			changesOf(who, tracks, nil, at(95))
 		}
 	}
 }

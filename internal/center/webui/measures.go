@@ -108,10 +108,13 @@ func latencyMeasure(i int) measure {
 			if least <= most || support(usual, run, (1-p.q)/4) < leastEvidence || !slower.passed(before, after) {
 				return shift{}, 0
 			}
-			return shift{p.name, before, after}, (1 - p.q) * (1 - before/after) / 2
+			return shift{p.name, before, after}, slowHarm(p.q, before, after)
 		},
 	}
 }
+
+// slowHarm is about the share of requests that the rise of a percentile hurts.
+func slowHarm(q, before, after float64) float64 { return (1 - q) * (1 - before/after) / 2 }
 
 // margin scales a window's bound on a percentile to some windows together. Those were picked for standing
 // out, among thousands of series, so chance needs a wide berth. A wide bound spans two modes,

@@ -1,6 +1,7 @@
 package webui
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,6 +19,22 @@ const (
 	// maxSettles is how often it is judged again. Each time cuts the doubt of a rough start to a fifth or less.
 	maxSettles = 6
 )
+
+// settleEach is settle for a change whose regions may turn out to have begun at different times.
+func (s *server) settleEach(ctx context.Context, page selection, c *change) (each []*change, _ error) {
+	for {
+		settled, err := s.settle(ctx, page, c)
+		if err != nil || settled == nil {
+			return each, err
+		}
+		rest := *c
+		each, rest.Regions, rest.apart = append(each, settled), except(c.Regions, settled.Regions), union(c.apart, settled.Regions)
+		if len(rest.Regions) == 0 || len(rest.Regions) == len(c.Regions) {
+			return each, nil
+		}
+		c = &rest
+	}
+}
 
 // settle returns a change as the windows around its start have it. It returns nil if they do not bear out a change that is not clear.
 func (s *server) settle(ctx context.Context, page selection, c *change) (*change, error) {
@@ -48,10 +65,8 @@ func (s *server) settle(ctx context.Context, page selection, c *change) (*change
 		settled.Cause, settled.Region, settled.Shifts, settled.Regional = dated.Cause, dated.Region, dated.Shifts, dated.Regional
 	}
 	settled.Start, settled.Roughly, settled.Base = dated.Start, dated.Roughly, dated.Base
-	if len(dated.Regions) > 0 { // it may have spread since
-		settled.Regions = slices.Concat(dated.Regions, c.Regions)
-		slices.SortFunc(settled.Regions, compareRegions)
-		settled.Regions = slices.Compact(settled.Regions)
+	if len(dated.Regions) > 0 { // a region with few requests may show it in only one of the two
+		settled.Regions = union(except(dated.Regions, c.apart), except(c.Regions, dated.apart))
 	}
 	if c.End.IsZero() || !c.roughEnd {
 		return &settled, nil
@@ -84,26 +99,36 @@ func (s *server) judgeAround(ctx context.Context, q selection, at time.Time, win
 		if err != nil {
 			return nil, err
 		}
-		return s.judge(ctx, all, q)
+		return s.judge(ctx, all, q, at.Add((ahead+1)*window))
 	})
 }
 
-// among returns this change as other windows gave it, or nil. One of another cause is another change.
+// among returns this change as other windows gave it, or nil: of those that it may be, the one that begins nearest to it.
+// One of another cause is another change.
 func (c *change) among(others []*change) *change {
 	for _, fits := range []func(*change) bool{
 		func(o *change) bool { return o.Cause == c.Cause && (c.tentative || !o.tentative) },
 		func(o *change) bool { return !o.tentative && (o.Cause == cause{} && c.clear || c.Cause == cause{}) },
 	} {
-		if i := slices.IndexFunc(others, func(o *change) bool { return fits(o) && c.mayBe(o) }); i >= 0 {
-			return others[i]
+		if like := slices.DeleteFunc(slices.Clone(others), func(o *change) bool { return !fits(o) || !c.mayBe(o) }); len(like) > 0 {
+			return slices.MinFunc(like, func(a, b *change) int { return cmp.Compare(a.Start.Sub(c.Start).Abs(), b.Start.Sub(c.Start).Abs()) })
 		}
 	}
 	return nil
 }
 
-// mayBe reports whether a change that other windows gave may be this one: it is of the same kind, at the same time.
-func (c *change) mayBe(o *change) bool {
-	return o.Start.Before(c.seen) && c.Start.Before(o.seen) && slices.ContainsFunc(o.Shifts, c.Shifts[0].isLike)
+// mayBe reports whether a change that other windows gave may be this one: it is like it, and in one of its regions.
+func (c *change) mayBe(o *change) bool { return c.isLike(o) && c.sharesRegion(o) }
+
+// isLike reports whether two changes are of the same kind, at the same time.
+func (c *change) isLike(o *change) bool {
+	return c.overlaps(o) && slices.ContainsFunc(o.Shifts, c.Shifts[0].isLike)
+}
+
+func (c *change) overlaps(o *change) bool { return o.Start.Before(c.seen) && c.Start.Before(o.seen) }
+
+func (c *change) sharesRegion(o *change) bool {
+	return len(c.Regions) == 0 || len(o.Regions) == 0 || slices.ContainsFunc(c.Regions, func(r string) bool { return slices.Contains(o.Regions, r) })
 }
 
 // isLike reports whether two shifts are of one measure and go the same way. All percentiles count as one.

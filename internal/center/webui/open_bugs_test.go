@@ -1,6 +1,7 @@
 package webui
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"testing"
 
@@ -15,4 +16,9 @@ func TestNoRouteOfThePagesIgnoresAParameter(t *testing.T) {
 			t.Errorf("%s got status %d", path, s.request(path).Code)
 		}
 	}
+}
+
+func TestAQuietServicesFirstTroubleIsFoundInEveryDraw(t *testing.T) {
+	testenv.KnownBug(t, "Q22", `is not listed`)
+	load{errorShare, 80, true}.check(t, rand.New(rand.NewPCG(1, 2)))
 }

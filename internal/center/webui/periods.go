@@ -61,8 +61,18 @@ func (s *server) fleet(ctx context.Context, d delivery, q query.SumsQuery) (map[
 
 // inEach calls fn for all regions at once.
 func inEach[R, T any](ctx context.Context, all []R, fn func(context.Context, R) (T, error)) ([]T, error) {
+	return atOnce(ctx, len(all), all, fn)
+}
+
+// inFew is inEach for work that takes many reads.
+func inFew[R, T any](ctx context.Context, all []R, fn func(context.Context, R) (T, error)) ([]T, error) {
+	return atOnce(ctx, 4, all, fn)
+}
+
+func atOnce[R, T any](ctx context.Context, n int, all []R, fn func(context.Context, R) (T, error)) ([]T, error) {
 	results := make([]T, len(all))
 	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(n)
 	for i, d := range all {
 		g.Go(func() (err error) {
 			results[i], err = fn(ctx, d)

@@ -1,9 +1,11 @@
 package webui
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/query"
@@ -16,7 +18,7 @@ import (
 // frame sets the two ranges and the regions that a page compares for a change. all is the page's deliveries.
 func (s *server) frame(ctx context.Context, page selection, all []delivery, c *change) (err error) {
 	f := page.about(c).Filter
-	if len(c.Regions) > 0 && 2*len(c.Regions) <= len(all) {
+	if len(c.Regions) > 0 && len(c.Regions) < len(all) {
 		c.narrowed, f.Regions = c.Regions, c.Regions
 		all = slices.DeleteFunc(slices.Clone(all), func(d delivery) bool { return !slices.Contains(c.Regions, d.Name) })
 	}
@@ -36,58 +38,107 @@ func (s *server) frame(ctx context.Context, page selection, all []delivery, c *c
 	return err
 }
 
-// restate gives a change the figures of its two ranges. A figure that shows no change there, as when
-// healthy regions dilute it, stays that of the worst region.
+// restate gives a change the figures of its two ranges, in its regions. If those hide a measure's shift, as when they differ
+// widely, it gives that of the worst region. Only a change with nothing to compare keeps the figures that it was found by.
 func (s *server) restate(ctx context.Context, page selection, c *change) error {
 	q := page.about(c)
 	if c.narrowed != nil {
 		q.Regions = c.narrowed
 	}
-	p, err := s.pair(ctx, c.focus.in(q.Filter), new(c.Base.in(q.Filter)))
-	var was, is totals
-	if err == nil && p.base != nil {
-		if was, err = s.totalsOf(ctx, q, *p.base, c.Cause); err == nil {
-			is, err = s.totalsOf(ctx, q, p.now, c.Cause)
-		}
+	whole, err := s.contrast(ctx, q, c)
+	if err != nil {
+		return err
 	}
-	c.Shifts, c.Regional = slices.Clone(c.Shifts), slices.Clone(c.Regional)
+	q.Regions = []string{c.Region}
+	worst := sync.OnceValues(func() (*contrast, error) { return s.contrast(ctx, q, c) })
+	shifts, regional := slices.Clone(c.Shifts), []string{}
 	for i, old := range c.Shifts {
-		if s, ok := restated(old, &was, &is); ok {
-			c.Shifts[i], c.Regional = s, slices.DeleteFunc(c.Regional, func(measure string) bool { return measure == s.Measure })
+		source, isRegional := whole, false
+		if _, _, shows := whole.restated(old); !shows && slices.Contains(c.Regional, old.Measure) && slices.Contains(c.Regions, c.Region) {
+			own, err := worst()
+			if err != nil {
+				return err
+			}
+			if _, known, shows := own.restated(old); shows || !known {
+				source, isRegional = own, len(c.Regions) > 1
+			}
+		}
+		if now, known, _ := source.restated(old); known {
+			shifts[i], c.Latest = now, c.Latest || now.Measure == traffic && now.After != source.is.rate
+		}
+		if isRegional {
+			regional = append(regional, shifts[i].Measure)
 		}
 	}
-	return err
+	c.Shifts, c.Regional, c.Without = shifts, regional, except(whole.without, except(whole.without, c.present))
+	return nil
 }
 
-func restated(old shift, was, is *totals) (s shift, ok bool) {
-	if was.seconds == 0 || is.seconds == 0 {
-		return old, false
+// latestWindows is how many of a change's last windows give its latest traffic.
+const latestWindows = 3
+
+// contrast is some regions' spans in a change's two ranges.
+type contrast struct {
+	was, is totals
+	latest  totals   // of a change in traffic
+	without []string // as in pairing
+}
+
+func (s *server) contrast(ctx context.Context, q selection, c *change) (*contrast, error) {
+	p, err := s.pair(ctx, c.focus.in(q.Filter), new(c.Base.in(q.Filter)))
+	both := &contrast{without: p.without}
+	if err != nil || p.base == nil {
+		return both, err
 	}
+	var errs [3]error
+	both.was, errs[0] = s.totalsOf(ctx, q, *p.base, c.Cause)
+	both.is, errs[1] = s.totalsOf(ctx, q, p.now, c.Cause)
+	p.now.From = clock.Later(p.now.To.Add(-latestWindows*c.window), p.now.From.Add(c.window))
+	if p.now.From.Before(p.now.To) && slices.ContainsFunc(c.Shifts, func(s shift) bool { return s.Measure == traffic }) {
+		both.latest, errs[2] = s.totalsOf(ctx, q, p.now, cause{})
+	}
+	return both, cmp.Or(errs[:]...)
+}
+
+// restated returns the figures of a shift's measure, if they are known, and whether they show such a shift.
+func (c *contrast) restated(old shift) (s shift, known, shows bool) {
+	was, is := &c.was, &c.is
+	known = was.seconds > 0 && is.seconds > 0 && (old.Measure == traffic || was.Count > 0 && is.Count > 0)
 	switch s.Measure = old.Measure; s.Measure {
 	case traffic:
-		// A change of traffic gives the latest rate. That may be far from the range's mean, as when a service fell and then stopped.
 		s.Before, s.After = was.rate, is.rate
-		if near := func(a, b float64) bool { return !busier.passed(a, b) && !busier.passed(b, a) }; !near(s.After, old.After) {
-			s.After = old.After
-			return s, near(s.Before, old.Before)
+		// A service that fell and then stopped has no traffic, whatever its mean.
+		if last := &c.latest.tally; last.seconds > 0 && (last.Count == 0 || tableSigmas.busier(last, &is.tally) || tableSigmas.busier(&is.tally, last)) {
+			s.After = last.rate
 		}
-		return s, true
+		shows = s.isLike(old)
 	case errorShare:
 		s.Before, s.After = was.failing, is.failing
 		if was.failing < 0 { // the value is new, and is compared with its service
 			s.Before = was.errorShare()
 		}
-		return s, was.Count > 0 && moreErrors.passed(s.Before, s.After)
+		known, shows = known && is.failing >= 0, moreErrors.passed(s.Before, s.After)
 	case refusedShare:
 		s.Before, s.After = share(was.refused, was.Count), share(is.refused, is.Count)
-		return s, was.Count > 0 && moreRefused.passed(s.Before, s.After)
+		shows = moreRefused.passed(s.Before, s.After)
+	default:
+		s, shows = c.slowdown(old)
 	}
+	return s, known, known && shows
+}
+
+// slowdown returns the percentile whose rise in the tables hurts most. If they show none, it returns that of the old shift.
+func (c *contrast) slowdown(old shift) (s shift, shows bool) {
+	inTable, worst := tableSigmas.shifts(&c.was.tally, &c.is.tally), 0.0
 	for _, p := range percentiles {
-		if p.name == s.Measure {
-			s.Before, s.After = float64(was.Durations.Quantile(p.q)), float64(is.Durations.Quantile(p.q))
+		now := shift{p.name, float64(c.was.Durations.Quantile(p.q)), float64(c.is.Durations.Quantile(p.q))}
+		if harm := slowHarm(p.q, now.Before, now.After); harm > worst && slices.Contains(inTable, now) {
+			s, worst = now, harm
+		} else if worst == 0 && p.name == old.Measure {
+			s = now
 		}
 	}
-	return s, was.Count > 0 && slower.passed(s.Before, s.After)
+	return s, slower.passed(s.Before, s.After)
 }
 
 // totals is some spans in one range.

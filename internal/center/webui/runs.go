@@ -140,7 +140,9 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 	}
 	variance := usual.variance()
 	if len(run) > len(usual) { // a few usual windows may be alike by chance
-		variance = max(variance, run.jitter())
+		before, _ := usual.mean()
+		after, _ := run.mean()
+		variance = max(variance, run.jitter()-max(m.noise(after)-m.noise(before), 0)) // less what only its higher level brings
 	}
 	if m.t(variance, usual, run) < least {
 		return nil, all
@@ -205,33 +207,81 @@ type finding struct {
 	clear   bool // see clearT
 	// These are windows of the track. born is the subject's first whole one, before the last usual one, and over the first usual one again, or 0.
 	born, before, first, last, over int
+	// doubt is how many windows before first are not clearly below it.
+	doubt int
 }
 
 // findings returns a track's changes.
 func (t *track) findings() (found []finding) {
 	for i := range measures {
-		m := &measures[i]
-		all := m.samples(t)
-		runs, usual := m.runs(all, t.window.Seconds(), mostRuns)
-		for _, run := range runs {
-			from, to := all.from(run[0].window), all.from(run[len(run)-1].window+1)
-			if usual.from(run[0].window) < min(leastBefore, max(len(usual), m.leastUsual())) {
-				continue
-			}
-			if _, harm := m.harm(slices.Concat(all[:all.from(usual[0].window)], usual), run, t.window.Seconds()); m.mayReturn && harm == 0 {
-				continue
-			}
-			f := finding{track: t, measure: m, born: all[0].window, before: all[from-1].window, first: run[0].window, last: all[len(all)-1].window}
-			f.rise, f.t = rise(usual, run), m.t(usual.variance(), usual, run)
-			f.shift, f.harm = m.harm(usual, run, t.window.Seconds())
-			// It is over if several usual windows follow, or fewer that differ from it by clearly more than either varies.
-			if later := usual[usual.from(all[to-1].window):]; len(later) >= leastAfter || len(later) > 0 && m.t(max(usual.variance(), run.jitter()), later, run) >= edgeT {
-				f.last, f.over = all[to-1].window, all[to].window
-			}
-			found = append(found, f)
-		}
+		found = append(found, measures[i].findings(t)...)
 	}
 	return found
+}
+
+// findings returns a track's changes in one measure. Runs in a row are the levels of one incident, which lasts from
+// the first to the last. A later level is a finding of its own only if it is clearly worse than the one before.
+func (m *measure) findings(t *track) (found []finding) {
+	all, window := m.samples(t), t.window.Seconds()
+	runs, usual := m.runs(all, window, mostRuns)
+	runs = slices.DeleteFunc(runs, func(run samples) bool {
+		_, harm := m.harm(slices.Concat(all[:all.from(usual[0].window)], usual), run, window)
+		return usual.from(run[0].window) < min(leastBefore, max(len(usual), m.leastUsual())) || m.mayReturn && harm == 0
+	})
+	slices.SortFunc(runs, func(a, b samples) int { return a[0].window - b[0].window })
+	bounds := func(run samples) (from, to int) { return all.from(run[0].window), all.from(run[len(run)-1].window + 1) }
+	for i := len(runs) - 2; i >= 0; i-- { // a brief level is only how the next began
+		_, end := bounds(runs[i])
+		if next, _ := bounds(runs[i+1]); next == end && len(runs[i]) < leastBefore {
+			runs = slices.Replace(runs, i, i+2, slices.Concat(runs[i], runs[i+1]))
+		}
+	}
+	for i, run := range runs {
+		from, to := bounds(run)
+		lower := usual // what it rose from, and may fall back to
+		if j := slices.IndexFunc(runs[:i], func(o samples) bool { return slices.Contains(o, all[from-1]) }); j >= 0 {
+			if lower = runs[j]; !m.worsens(lower[:lower.from(run[0].window)], run, window) {
+				continue
+			}
+		}
+		final := run
+		for _, next := range runs[i+1:] {
+			if start, end := bounds(next); start <= to && to < end {
+				to, final = end, next
+			}
+		}
+		f := finding{track: t, measure: m, born: all[0].window, before: all[from-1].window, first: run[0].window, last: all[len(all)-1].window}
+		f.rise, f.t = rise(usual, run), m.t(usual.variance(), usual, run)
+		f.shift, f.harm = m.harm(usual, run, window)
+		if whole, harm := m.harm(usual, all[from:to], window); harm > f.harm {
+			f.shift, f.harm = whole, harm
+		}
+		variance := max(usual.variance(), run.jitter())
+		for f.doubt+1 < from && m.t(variance, all[from-f.doubt-1:from], run) < edgeT {
+			f.doubt++
+		}
+		// It is over if several usual windows follow, or fewer that differ from it by clearly more than either varies.
+		isOver := func(later samples) bool {
+			later = later[later.from(all[to-1].window+1):]
+			return len(later) >= leastAfter || len(later) > 0 && m.t(max(usual.variance(), final.jitter()), later, final) >= edgeT
+		}
+		if isOver(usual) || isOver(lower) {
+			f.last, f.over = all[to-1].window, all[to].window
+		}
+		found = append(found, f)
+	}
+	return found
+}
+
+// worsens reports whether a run is a change even against the level of trouble before it. Trouble that grows steadily is only one.
+func (m *measure) worsens(level, run samples, window float64) bool {
+	const leastStep = 0.6 // of the whole rise
+	if len(level) < leastBefore {
+		return false
+	}
+	_, harm := m.harm(level, run, window)
+	last, next := level[len(level)-leastBefore:], first(run, leastBefore)
+	return harm > 0 && rise(last, next) >= leastStep*rise(level, run) && m.t(level.variance(), last, next) >= leastT
 }
 
 // from returns the index of the first sample of a window or a later one.

@@ -52,8 +52,9 @@ func (z sigmas) shareBounds(share, n float64) (lo, hi float64) {
 // percentileBounds returns between which durations a percentile lies. It is not ok with too few spans to tell.
 func (z sigmas) percentileBounds(t *tally, q float64) (lo, hi int64, ok bool) {
 	// The mix of quick and slow requests drifts, however many there are, and between two modes a percentile then leaps.
+	// That drift is no matter of chance, so it is as wide for every z, and a table shows what a change does.
 	const mostBeyond = 300
-	n := min(float64(t.received), mostBeyond/(1-q))
+	n := min(float64(t.received), mostBeyond/(1-q)*float64(z*z/(windowSigmas*windowSigmas)))
 	least, most := z.shareBounds(q, max(n, 1))
 	return t.Durations.Quantile(least), t.Durations.Quantile(most), (1-most)*n >= 1
 }
@@ -99,6 +100,9 @@ func (z sigmas) busier(low, high *tally) bool {
 	}
 	return bound(high, -1) > bound(low, 1) && busier.passed(low.rate, high.rate)
 }
+
+// windowSigmas is for the percentiles of single windows, from which changes are found.
+const windowSigmas sigmas = 1.5
 
 // tableSigmas is for the figures of tables, each side of which is moved so far towards the other.
 const tableSigmas sigmas = 2.5

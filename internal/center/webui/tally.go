@@ -40,7 +40,7 @@ func share(part, whole uint64) float64 { return float64(part) / float64(max(whol
 type stats struct {
 	api.Spans
 	Rate       *float64 `json:"rate"`            // null if no window is whole, and the others have no spans
-	Short      bool     `json:"short,omitempty"` // some of its counts and rate are of a region with no whole window
+	Short      bool     `json:"short,omitempty"` // some of its counts and rate are of a region with no whole window, or of calls with one that lacks many
 	ErrorShare float64  `json:"error_share"`
 	Estimated  bool     `json:"estimated,omitempty"`
 }

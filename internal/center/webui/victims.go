@@ -65,8 +65,7 @@ func (s *server) usualCalls(ctx context.Context, c *change) (*callGraph, error) 
 // mayFollow reports whether another service's change could explain one of this one's shifts, if their calls connect them.
 func (c *change) mayFollow(o *change, s shift) bool {
 	lag := c.Start.Sub(o.Start)
-	inSameRegion := len(c.Regions) == 0 || len(o.Regions) == 0 || slices.ContainsFunc(c.Regions, func(r string) bool { return slices.Contains(o.Regions, r) })
-	return c.Service != o.Service && -maxLead*c.window <= lag && lag <= maxLag*c.window && c.End.IsZero() == o.End.IsZero() && inSameRegion &&
+	return c.Service != o.Service && -maxLead*c.window <= lag && lag <= maxLag*c.window && c.End.IsZero() == o.End.IsZero() && c.sharesRegion(o) &&
 		slices.ContainsFunc(o.Shifts, s.isLike) && (s.Measure != errorShare || c.Cause == cause{} || c.Cause == o.Cause) &&
 		o.harmed() >= c.harmed()/4 // a few failures do not explain many
 }

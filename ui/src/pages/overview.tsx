@@ -1,6 +1,6 @@
-import type { Region } from "../answers";
+import type { Change, Region } from "../answers";
 import { useApi } from "../api";
-import { age, bits, bytes, clock, few, period, plural } from "../format";
+import { age, bits, bytes, clock, few, period, plural, seconds } from "../format";
 import { BadClock, Coverage, Legend, useWindows, WindowStrip } from "../parts/coverage";
 import { Await, Badge, Empty, Meter, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
@@ -124,6 +124,12 @@ function Health({ region }: { region: Region }) {
   );
 }
 
+/** A service's page opens on its foremost change, unless the link names another. */
+function linkToChange(c: Change, all: Change[]) {
+  const foremost = all.find((o) => o.service === c.service) === c;
+  return link("service", { ...about(c.service), ...(!foremost && { around: seconds(c.start) }) });
+}
+
 function Changes() {
   const view = useView();
   const answer = useApi("changes", scope(view));
@@ -153,7 +159,7 @@ function Changes() {
                   title: "Service",
                   kind: "text",
                   cell: (c) => (
-                    <a class="cut short" href={link("service", about(c.service))} title={c.service}>
+                    <a class="cut short" href={linkToChange(c, changes)} title={c.service}>
                       {c.service}
                     </a>
                   ),

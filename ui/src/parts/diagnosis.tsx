@@ -85,15 +85,17 @@ function Card<T>({ id, title, href, answer: { data, error, loading, outdated }, 
 function Nothing({ c, children }: { c: Comparison; children: ComponentChildren }) {
   const all = useView().regions.map((r) => r.name);
   const regions = c.region ? c.region.split(",") : all;
-  const unknown = regions.filter((name) => c.changes.data?.unknown.includes(name));
+  const { data } = c.changes;
+  const unknown = regions.filter((name) => data?.unknown.concat(data.comparison?.unknown ?? []).includes(name));
   if (unknown.length === 0) return <span class="muted">{children}</span>;
+  // A region that is left out of the comparison has no part in what was looked at, whatever else it delivered.
+  const some = c.series.data?.regions.some(
+    (r) => regions.includes(r.name) && !data?.comparison?.unknown.includes(r.name) && r.rate.some(Boolean),
+  );
   return (
     <span class="muted">
       Unknown in {few(unknown)}, which delivered too little.
-      {(unknown.length < regions.length ||
-        c.series.data?.regions.some((r) => regions.includes(r.name) && r.rate.some(Boolean))) && (
-        <> In what came: {children}</>
-      )}
+      {some && <> In what came: {children}</>}
     </span>
   );
 }
@@ -107,7 +109,7 @@ const Long = ({ name }: { name: string }) => (
 function Began({ c: { change: chosen, changes, since } }: { c: Comparison }) {
   const { data, error } = changes;
   const change = chosen ?? (since ? undefined : data?.changes[0]); // another baseline does not undo a change
-  const others = data?.changes.filter((other) => other !== change).slice(0, 2) ?? [];
+  const others = data?.changes.filter((other) => other !== change).filter((o, i) => i < 2 || !o.end) ?? [];
   return (
     <div id="card-when" class={change && !change.end ? "panel card alarm" : "panel card"}>
       <h3>When it began</h3>

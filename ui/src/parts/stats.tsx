@@ -41,8 +41,15 @@ export function Shifts({ shifts, after: words }: { shifts: Shift[]; after?: (mea
 
 export function What({ change: c }: { change: Change }) {
   const scope = (measure: Measure) => {
-    if (measure === "errors" && c.cause) return `where ${c.cause.key} = ${valueText(c.cause.value)}`;
-    return c.regional.includes(measure) && c.regions.length > 1 ? `in ${c.region}` : "";
+    const regional = c.regional.includes(measure);
+    return [
+      measure === "errors" && c.cause && `where ${c.cause.key} = ${valueText(c.cause.value)}`,
+      measure === "rate" && c.latest && "in its last windows",
+      regional && c.regions.length > 1 && `in ${c.region}`,
+      !regional && c.without && `without ${few(c.without)}`,
+    ]
+      .filter(Boolean)
+      .join(" ");
   };
   return (
     <>
@@ -78,7 +85,7 @@ export function When({ change: c }: { change: Change }) {
 export const aboutEstimates =
   "Some spans were sampled before they were sent. Rates and percentiles count each as all that it stands for.";
 
-const aboutShort = "Some of it is of a region whose windows are all incomplete, so there may have been more.";
+const aboutShort = "Some of it is of a region whose windows are missing or incomplete, so there may have been more.";
 
 export function statsColumns<T extends Row>(counts = true): (Column<T> | false)[] {
   const column = (title: string, of: Measure, value: (r: T) => number | null, show: (n: number) => string) => ({

@@ -22,7 +22,7 @@ export interface Comparison {
   base?: Range;
   /** When the change began, or the moment that the operator chose. */
   since?: number;
-  /** The regions that changed, with commas, if those are few of the page's. Tables are about them alone. */
+  /** The regions that changed, with commas, if the page has others. Tables are about them alone. */
   region?: string;
 }
 
