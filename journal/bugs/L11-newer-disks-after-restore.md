@@ -11,6 +11,7 @@
 **Fix.** Each entry has, for each writer, the first and the last time on the frames that it took. Two models can share data only if those stretches overlap ([design](../one-commit.md)).
 The one spooled model that does overlap the snapshot is still not counted: see [L30](L30-partly-replayed-model.md).
 
-**Cost.** An entry grows by 30 bytes for each writer, and a window's record by about 60.
+**Cost.** An entry grows by 24 bytes for each writer, and a window's record by about 55.
+The center stores an entry in two labels. With the times in milliseconds, that made the center of 1 MiB in `TestOldFingerprintsGiveWayToNewData` expire a window. So they are in seconds, as in the frames, and the labels are compressed.
 
 **Tests.** `TestASpoolCountsThoughTheRegionRanFromAnOlderSnapshot` in `test/sim`, and `restore/newer_disks_after_restore` in `test/cases`.

@@ -331,7 +331,7 @@ func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f su
 	}
 	var encoded []byte
 	if !lab.Entry.Start.IsZero() {
-		encoded = format.WrapJSON(lab)
+		encoded = lab.encode()
 	}
 	ref, err := l.files.StageLabelled(ctx, name, f.Data, encoded)
 	if err != nil {

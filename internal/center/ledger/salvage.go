@@ -9,7 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -39,6 +42,24 @@ type label struct {
 	Answered  *answered `json:",omitempty"`
 }
 
+// A label is compressed, as the two of a quiet window would otherwise take more room than its data.
+var (
+	labelFormat                = codec.Format{Name: "label of a window's file", Magic: "TFLL", Version: 1}
+	labelEncoder, labelDecoder = codec.Zstd(zstd.SpeedDefault, 1<<16, 64<<20)
+)
+
+func (lab *label) encode() []byte {
+	return labelFormat.Wrap(nil, labelEncoder.EncodeAll(format.WrapJSON(lab), nil))
+}
+
+func readLabel(b []byte) (lab label, err error) {
+	if packed, other := labelFormat.Unwrap(b); other == nil { // releases up to c298602d did not compress them
+		b, err = labelDecoder.DecodeAll(packed, nil)
+	}
+	err = cmp.Or(err, format.UnwrapJSON(b, &lab))
+	return lab, err
+}
+
 // remains is the nameless files of one window.
 type remains struct {
 	label       // of the sums, if they are there
@@ -50,8 +71,8 @@ type remains struct {
 func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
 	byHash, beside := map[string]*remains{}, map[string][]nameless{}
 	for _, o := range orphans {
-		var lab label
-		if format.UnwrapJSON(o.Label, &lab) != nil || lab.Region != region {
+		lab, err := readLabel(o.Label)
+		if err != nil || lab.Region != region {
 			continue
 		}
 		if lab.Kind != modelKind && lab.Kind != sumsKind {
@@ -197,8 +218,8 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 		}
 		undecided, lacking := map[string]bool{}, map[string]bool{}
 		for _, o := range orphans {
-			var lab label
-			if format.UnwrapJSON(o.Label, &lab) != nil {
+			lab, err := readLabel(o.Label)
+			if err != nil {
 				continue
 			}
 			if r := v.Region(lab.Region); r == nil || !lab.Entry.Start.Before(r.Next) {
