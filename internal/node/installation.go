@@ -173,6 +173,9 @@ func (d dataFolders) stampFolder(folder string) error {
 	if err == nil {
 		return f.Close()
 	}
+	if !errors.Is(err, fs.ErrNotExist) { // a stamp need not be readable
+		return nil
+	}
 	if f, err = d.disk.Create(name); err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ There is one cascade for the traces with runs that end within the window, nearly
 | Keep the grace period's fingerprints with every segment's holders | They are by trace, not by segment, and each seal would wait for a write on every node |
 | Use the record only once fingerprints are known to be lost | By then the spans are set aside and have lost their offsets. It would also be a path that hardly ever runs |
 
+**What went wrong first.** A new tenure took duplicates in its replay as the sign that a trace had earlier pieces. Omitted runs gave no such sign, so the shard now notes their traces.
+
 **Cost.** Each commit writes one more record to etcd, and each seal makes the cascades.
 
 **Bounds.** A record stays while its bytes may be read again, and for good if one of its segments was declared lost; the newest 32 are kept. The cascades of a commit may take 768 KiB.

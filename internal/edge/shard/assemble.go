@@ -69,7 +69,8 @@ type assembler struct {
 	replayed cut.Replayed
 	noted    []origin // by source: the last one that writers has
 
-	taken labels // what the open window has taken since its end
+	taken   labels          // what the open window has taken since its end
+	omitted map[uint64]bool // by record.TraceLabel: the traces of which an earlier tenure took a part; see inherited
 
 	remembrance
 	passing

@@ -144,7 +144,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 		}
 		a.pending.unuse(r.source)
 	}
-	if a.inherited(first, spans[t.From:t.To], verdicts[t.From:t.To]) {
+	if a.inherited(t.ID, first, spans[t.From:t.To], verdicts[t.From:t.To]) {
 		a.out.doubt(t.ID)
 	}
 }
@@ -156,12 +156,16 @@ func (a *assembler) noteSpanClock(s *span.Skeleton, counts int64, bad bool) {
 }
 
 // inherited reports whether an earlier tenure may have counted part of a trace, whose parents this one then lacks.
-// There are two signs. The replay of the first grace has duplicates, which are what that tenure counted after its
+// There are two signs. The replay of the first grace has duplicates or omits runs, which are what that tenure counted after its
 // last window's end. Or a span began shortly before this tenure's first window, so its relatives may have come earlier.
-func (a *assembler) inherited(first int64, spans []span.Skeleton, verdicts []dedup.Verdict) bool {
+func (a *assembler) inherited(id span.TraceID, first int64, spans []span.Skeleton, verdicts []dedup.Verdict) bool {
 	reach := int64(stitch.Reach)
 	if a.resumed == 0 || a.window > a.resumed+reach {
+		a.omitted = nil
 		return false
+	}
+	if a.omitted[record.TraceLabel(id)] {
+		return true
 	}
 	replayed := first < a.resumed+int64(a.schedule.Grace)
 	for i, verdict := range verdicts {

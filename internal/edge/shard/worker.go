@@ -104,7 +104,7 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *
 		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
 	if slices.ContainsFunc(snap.Fingerprints, func(f *cut.Fingerprints) bool { return len(f.Files) > 0 }) {
-		w.assembler.resumed = snap.State.Next
+		w.assembler.resumed, w.assembler.omitted = snap.State.Next, map[uint64]bool{}
 	}
 	return w
 }
