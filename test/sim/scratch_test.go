@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/edge/leader"
 	"tracefold/internal/node/config"
 	"tracefold/internal/testenv"
 )
@@ -47,6 +49,40 @@ func TestWhatWaitsForACommitGoesToTheDisk(t *testing.T) {
 					if files, _ := m.disk.List("scratch"); len(files) > 0 { // there may be no such directory
 						w.t.Errorf("%s still has %v", m.cfg.Name, files)
 					}
+				}
+			})
+		})
+	}
+}
+
+func TestHungReadsOfWhatWaitsForACommitStopNoRegion(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for name, leads := range map[string]bool{"at the leader": true, "at another node": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 79, 3, func(c *config.Node) { c.Window, c.MemoryBytes = time.Minute, 8<<20 }, func(w *world) {
+				w.oracle.finish()
+				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(2 * time.Minute)))
+				holder, _ := w.edges[0].member.Load().Holder(leader.Role)
+				faulty := w.edges[slices.IndexFunc(w.edges, func(m *machine) bool { return (m.cfg.Name == holder.Name) == leads })]
+				var hung atomic.Int64
+				mended := make(chan struct{})
+				faulty.disk.SetFault(func(op vfs.Op, name string) error {
+					if op == vfs.OpRead && strings.HasPrefix(name, "scratch/") {
+						hung.Add(1)
+						<-mended
+					}
+					return nil
+				})
+				for range 50 {
+					w.oracle.resend(w.oracle.newSpans(1200))
+					time.Sleep(time.Second)
+				}
+				time.Sleep(100 * time.Second)
+				w.requireFresh(time.Minute)
+				close(mended)
+				if windows := w.settle(); marked(windows[1:], "") > 0 || hung.Load() == 0 {
+					w.t.Errorf("after %d hung reads: %v", hung.Load(), windows)
 				}
 			})
 		})

@@ -18,6 +18,8 @@ var ErrLost = errors.New("scratch data is lost")
 // ErrDamaged is an ErrLost for which the disk is to blame. Any other piece was given up.
 var ErrDamaged = fmt.Errorf("%w on the disk", ErrLost)
 
+var errHung = fmt.Errorf("the disk has left a read unanswered for %s", readWithin)
+
 const blockBytes = 32 << 10 // for each checksum
 
 // entry is what one Put added.
@@ -72,13 +74,34 @@ func (p Piece) Bytes() ([]byte, error) {
 	}
 	defer f.release()
 	first, end := p.from/blockBytes, (p.to+blockBytes-1)/blockBytes
-	b := make([]byte, min(end*blockBytes, e.size)-first*blockBytes)
-	n, err := f.handle.ReadAt(b, e.offset+int64(first*blockBytes))
-	if n < len(b) || !slices.Equal(checksums(b), e.sums[first:end]) {
+	b, err := f.read(e.offset+int64(first*blockBytes), min(end*blockBytes, e.size)-first*blockBytes)
+	if err != nil || !slices.Equal(checksums(b), e.sums[first:end]) {
 		f.space.failed.Store(new(time.Now()))
 		return nil, errors.Join(fmt.Errorf("%w: %s does not read as it was written", ErrDamaged, f.name), err)
 	}
 	return b[p.from-first*blockBytes:][:p.Len():p.Len()], nil
+}
+
+// read returns part of a file that the caller holds. It gives up on a disk that hangs, and does not ask it again until it has answered.
+func (f *File) read(offset int64, size int) ([]byte, error) {
+	if f.space.hung.Load() > 0 {
+		return nil, errHung
+	}
+	b, done := make([]byte, size), make(chan error, 1)
+	f.hold()
+	go func() {
+		_, err := io.ReadFull(io.NewSectionReader(f.handle, offset, int64(size)), b)
+		f.release()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return b, err
+	case <-time.After(readWithin):
+		f.space.hung.Add(1)
+		go func() { <-done; f.space.hung.Add(-1) }()
+		return nil, errHung
+	}
 }
 
 // Content is the pieces of one file, in order.

@@ -22,6 +22,8 @@ const (
 	dir = "scratch"
 	// distrustFor is how long nothing more is written to a disk that has failed, so that the work succeeds when it is done again.
 	distrustFor = 10 * time.Minute
+	// readWithin is how long a commit waits for a read, before the data counts as lost and is made again.
+	readWithin = 15 * time.Second
 )
 
 // Space is one node's scratch data. It is safe for concurrent use. A nil Space keeps everything in memory.
@@ -32,6 +34,7 @@ type Space struct {
 
 	inMemory, onDisk atomic.Int64
 	failed           atomic.Pointer[time.Time] // when data last could not be written or read back
+	hung             atomic.Int64              // reads that are past readWithin
 }
 
 // New returns a Space that keeps so many bytes in memory. It writes to the disk only while room says that there is some to spare.
@@ -56,7 +59,7 @@ func (s *Space) OnDisk() int64 { return s.onDisk.Load() }
 
 func (s *Space) canWrite(bytes int64) bool {
 	failed := s.failed.Load()
-	return s.room() > bytes && (failed == nil || time.Since(*failed) > distrustFor)
+	return s.room() > bytes && s.hung.Load() == 0 && (failed == nil || time.Since(*failed) > distrustFor)
 }
 
 // File is pieces of data that are given up together. It is safe for concurrent use.

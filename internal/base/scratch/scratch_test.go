@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tracefold/internal/base/vfs"
 )
@@ -100,6 +101,40 @@ func TestDamageIsFoundAndTheSecondTryStaysInMemory(t *testing.T) {
 		}
 		if err := New(disk, 0, roomy).Clear(); err != nil || len(disk.Files()) > 0 {
 			t.Errorf("a restart leaves %v: %v", disk.Files(), err)
+		}
+	})
+}
+
+func TestAHungReadLosesItsDataAndASlowOneDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, data := vfs.NewMem(), random(100)
+		s := New(disk, 0, roomy)
+		p := s.NewFile().Put(data)
+		synctest.Wait()
+		readsTake := func(d time.Duration) {
+			disk.SetFault(func(op vfs.Op, _ string) error {
+				if op == vfs.OpRead {
+					time.Sleep(d)
+				}
+				return nil
+			})
+		}
+		readsTake(readWithin - time.Second)
+		requireBytes(t, p, data)
+		readsTake(3 * distrustFor)
+		began := time.Now()
+		for range 2 {
+			if _, err := p.Bytes(); !errors.Is(err, ErrDamaged) || time.Since(began) != readWithin {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
+		}
+		for _, answered := range []bool{false, true} {
+			time.Sleep(2 * distrustFor)
+			f := s.NewFile()
+			f.Put(data)
+			if synctest.Wait(); (f.OnDisk() > 0) != answered {
+				t.Errorf("%d bytes were written; the disk had answered: %v", f.OnDisk(), answered)
+			}
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -22,6 +23,7 @@ import (
 const (
 	offerPath   = "/merge/offer"
 	encodePath  = "/merge/encode"
+	starvedPath = "/merge/starved"
 	mostFetches = 4 // on one node; more would only lengthen the queue that acknowledgements wait in
 	expansion   = 2 // the memory that a slot takes while it is merged, in units of its chunks
 )
@@ -83,7 +85,8 @@ type merged struct {
 	turn    chan struct{} // held while the rest is in use
 	sources []source
 	slot    *slot
-	encoded []source // under Node.mu: those of its last body
+	encoded []source    // under Node.mu: those of its last body
+	starved atomic.Bool // its last call has not got its chunks
 }
 
 // New returns a node that serves its peers, and holds as many of their chunks as its share of the budget allows.
@@ -96,6 +99,7 @@ func New(cfg model.Config, p *peer.Node, budget *memory.Budget) *Node {
 	n.working = semaphore.NewWeighted(n.workingBytes)
 	peer.HandleBytes(p, offerPath, func(ctx context.Context, j job) ([]byte, error) { return n.serve(ctx, j, nil) })
 	peer.HandleData(p, encodePath, n.serve)
+	peer.HandleJSON(p, starvedPath, n.serveStarved)
 	return n
 }
 
@@ -217,7 +221,9 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 			return out, err
 		}
 	}
+	m.starved.Store(true)
 	chunks, err := n.gather(ctx, j)
+	m.starved.Store(err != nil)
 	if errors.Is(err, shard.ErrCheckpoint) {
 		return nil, err
 	} else if err != nil {

@@ -59,7 +59,7 @@ func (a *attempt) spread(ctx context.Context, first bool, call func(ctx context.
 					} else if err != nil {
 						err = cmp.Or(context.Cause(callCtx), err)
 					}
-					a.finish(slot, err, err != nil && ctx.Err() == nil && isStrike(err, time.Since(began)))
+					a.finish(slot, err, err != nil && ctx.Err() == nil && isStrike(err, time.Since(began)) && !a.starved(ctx, err, addr, slot))
 				}
 			})
 		}

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -23,6 +24,23 @@ const (
 // isStrike reports whether a slot may be what made a call fail after so long.
 func isStrike(err error, took time.Duration) bool {
 	return took >= leastStrike && !errors.Is(err, errNoChunks)
+}
+
+// starved reports whether a call that failed with err was silent only because its owner waited for a shard's chunks.
+func (m *Merges) starved(ctx context.Context, err error, addr string, slot int) bool {
+	if !errors.Is(err, errSilent) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, leastStrike)
+	defer cancel()
+	starved, _ := peer.CallJSON[slotID, bool](ctx, m.node.peer, addr, starvedPath, slotID{m.window, slot}) // no answer is no excuse
+	return starved
+}
+
+func (n *Node) serveStarved(_ context.Context, id slotID) (bool, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.merged[id] != nil && n.merged[id].starved.Load(), nil
 }
 
 // coarser returns the model.Config.Coarser for so many strikes. One is an ordinary failure of a node.

@@ -1,12 +1,14 @@
 package merge
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
+	"tracefold/internal/node/peer"
 	"tracefold/internal/span"
 )
 
@@ -44,14 +46,31 @@ func TestASlotThatOutlastsTwoOwnersIsTriedCoarser(t *testing.T) {
 		run(t, func(r *region) {
 			share, slot := r.keyed()
 			began := time.Now()
-			r.onChunk = func(id shard.ChunkID) {
-				if id.Slot == slot && time.Since(began) < time.Duration(owners)*firstPatience {
-					time.Sleep(10 * time.Minute)
-				}
+			for _, n := range r.owners {
+				peer.HandleBytes(n.peer, offerPath, func(ctx context.Context, j job) ([]byte, error) {
+					offer, err := n.serve(ctx, j, nil)
+					if j.Slot == slot && time.Since(began) < time.Duration(owners)*firstPatience {
+						time.Sleep(10 * time.Minute)
+					}
+					return offer, err
+				})
 			}
 			r.wantFlags(share, coarser)
 		})
 	}
+}
+
+func TestAChunkThatOutlastsTwoOwnersIsNoStrike(t *testing.T) {
+	run(t, func(r *region) {
+		share, slot := r.keyed()
+		began := time.Now()
+		r.onChunk = func(id shard.ChunkID) {
+			if id.Slot == slot && time.Since(began) < 2*firstPatience {
+				time.Sleep(10 * time.Minute)
+			}
+		}
+		r.wantFlags(share, false)
+	})
 }
 
 func TestAWindowThatEndedTwoLeadersIsTriedCoarser(t *testing.T) {
