@@ -159,10 +159,11 @@ func (c *Cluster) observe(all bool, changed []Entry) {
 type view map[string]viewEntry
 
 type viewEntry struct {
-	rev    int64
-	member Member    // under knownPrefix
-	list   voterList // at votersKey
-	holder presence  // elsewhere
+	rev     int64
+	member  Member    // under knownPrefix
+	list    voterList // at votersKey
+	holder  presence  // elsewhere
+	retakes int       // how often that holder has been seen to write the key again
 }
 
 func (v view) update(changed []Entry) {
@@ -175,7 +176,11 @@ func (v view) update(changed []Entry) {
 		case e.Key == votersKey:
 			v[e.Key] = viewEntry{rev: e.Rev, list: decode[voterList](e)}
 		default:
-			v[e.Key] = viewEntry{rev: e.Rev, holder: decode[presence](e)}
+			next := viewEntry{rev: e.Rev, holder: decode[presence](e)}
+			if old := v[e.Key]; old.holder == next.holder {
+				next.retakes = old.retakes + 1
+			}
+			v[e.Key] = next
 		}
 	}
 }

@@ -7,6 +7,11 @@ import (
 	"tracefold/internal/base/clock"
 )
 
+// mostRetakes is how often a holder may begin its term again, while another node never doubts its own lease, before that
+// node takes the role. A holder with a slow network keeps its lease, but its terms are too short for any work.
+// If it is etcd that is slow, all nodes doubt alike, and the role stays.
+const mostRetakes = 2
+
 // Lead runs fn whenever this node holds role, until ctx ends. fn's context ends when
 // the role may be lost, but a paused node learns that late: only transactions
 // conditioned on fence are safe. Every run of fn has a fence of its own. If fn
@@ -16,18 +21,26 @@ func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Con
 	defer cancel()
 	key := rolePrefix + role
 	var (
-		me   presence
-		sure context.Context
-		seen viewEntry
+		me      presence
+		sure    context.Context
+		seen    viewEntry
+		excused int // the holder's retakes from before this node was last in doubt
 	)
 	free := func() bool {
+		if now := c.view[key]; sure != c.session.sure || now.holder != seen.holder || now.retakes < excused {
+			excused = now.retakes
+		}
 		me, sure, seen = c.session.presence, c.session.sure, c.view[key]
-		return sure.Err() == nil && (seen.rev == 0 || seen.holder == me)
+		return sure.Err() == nil && (seen.rev == 0 || seen.holder == me || seen.retakes-excused > mostRetakes)
 	}
 	for c.await(ctx, free) {
 		if rev, _ := c.backend.txn(ctx, []Cond{Unchanged(key, seen.rev)}, []Op{me.put(key)}); rev != 0 {
 			slog.Info("Took a role", "role", role)
 			term, end := within(ctx, sure)
+			go func() {
+				defer end()
+				c.await(term, func() bool { return c.view[key].rev > rev })
+			}()
 			fn(term, Unchanged(key, rev))
 			end()
 			c.resign(sure, key, rev)
