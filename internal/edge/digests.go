@@ -3,8 +3,10 @@ package edge
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/edge/cut"
@@ -15,8 +17,9 @@ import (
 
 var errDigestsAway = errors.New("the nodes that know whether this old request was counted are away")
 
-// mostDigestFiles is how many files a request is looked for in. More may hold it only if some clock stands still or is random.
-const mostDigestFiles = 32
+// Late requests put one end into many files, and a clock that stands still puts it into all. A request is always looked for in the
+// oldest sureDigestFiles of them, and in up to mostDigestFiles while the node looks in no more than digestFilesPerSecond of those on average.
+const sureDigestFiles, mostDigestFiles, digestFilesPerSecond = 32, 3000, 200
 
 // digests tells the resend of a request that the region counted so long ago that the fingerprints of its spans may be gone.
 // A fresh request has an end that no old file has, and so costs no read.
@@ -24,6 +27,7 @@ type digests struct {
 	store   *store.Store
 	finder  *dedup.Finder
 	holders *lru.Cache[digestSearch, []*cut.Digests]
+	further *rate.Limiter // of the files past sureDigestFiles
 }
 
 // digestSearch stands for the files that may have a tick, among the old ones up to some window.
@@ -35,7 +39,7 @@ type digestSearch struct {
 
 func newDigests(s *store.Store) digests {
 	holders, _ := lru.New[digestSearch, []*cut.Digests](1024) // fails only for a size of zero
-	return digests{s, dedup.NewFinder(), holders}
+	return digests{s, dedup.NewFinder(), holders, rate.NewLimiter(digestFilesPerSecond, 4*mostDigestFiles)}
 }
 
 // counted reports whether the region has counted a batch. It fails if only a file that is away can tell.
@@ -46,6 +50,7 @@ func (r digests) counted(ctx context.Context, snap *cut.Snapshot, b *record.Batc
 	if !ok || len(files) == 0 {
 		return false, nil
 	}
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
 	defer cancel()
 	read := func(name string, offset int64, size int) ([]byte, error) {
@@ -54,7 +59,11 @@ func (r digests) counted(ctx context.Context, snap *cut.Snapshot, b *record.Batc
 		}
 		return r.store.ReadAt(ctx, name, offset, int64(size))
 	}
-	for _, f := range files {
+	for i, f := range files {
+		// It stops in time, or a request that is in no file would be refused at every try.
+		if i >= sureDigestFiles && (time.Since(began) > lookUpWithin/2 || !r.further.Allow()) {
+			break
+		}
 		for _, d := range b.Digests() {
 			found, err := r.finder.Has(read, &f.File, dedup.SpanKey(d.End, d.Fingerprint))
 			if found {

@@ -12,12 +12,7 @@ import (
 	"tracefold/internal/span"
 )
 
-const (
-	cachedBlocks = 2048 // 40 MiB
-	// mostOld is how many files past their horizon one fingerprint is looked for in. More may
-	// hold it only if a clock stands still or is random, and each can cost a read.
-	mostOld = 32
-)
+const cachedBlocks = 2048 // 40 MiB
 
 // ErrLater is how a ReadFunc says that the file may become readable again.
 var ErrLater = errors.New("the fingerprint file cannot be read for now")
@@ -51,7 +46,9 @@ type Index struct {
 	missing     []string // see Missing
 	tracesBytes int64    // of the files' tables
 	doubts      Doubts   // of the open window
-	loaded      uint64   // keeps Warm's loads from being optimised away
+	effort      effort
+	reads       int    // so far
+	loaded      uint64 // keeps Warm's loads from being optimised away
 }
 
 // holders is the files that may hold the spans, or the profiles, of one tick.
@@ -74,7 +71,9 @@ type Doubts struct {
 // NewIndex returns an empty index that reads files through read.
 func NewIndex(read ReadFunc) *Index {
 	cache, _ := simplelru.NewLRU[*block, list](cachedBlocks, nil) // fails only for a size of zero
-	return &Index{read: read, sets: []*set{{}}, cache: cache}
+	x := &Index{sets: []*set{{}}, cache: cache}
+	x.read = func(name string, offset int64, size int) ([]byte, error) { x.reads++; return read(name, offset, size) }
+	return x
 }
 
 // Warm loads what AddTrace will look at for some traces. In one short loop the cache misses overlap.
@@ -169,17 +168,24 @@ func (x *Index) holdersOf(k Key) []*file {
 
 func (x *Index) inFiles(files []*file, trace uint64, k Key, arrival time.Duration) Verdict {
 	var unread *file
-	old := 0
-	for _, f := range files {
+	old, skipped := 0, false
+	for i := 0; i < len(files); i++ {
+		f := files[i]
 		if arrival > f.Until && f.Narrow() || f.traces != nil && f.traces.find(trace) == nil {
 			continue
 		}
 		if arrival > f.Until {
-			if old++; old > mostOld {
-				break
-			}
+			old++
+		}
+		between, reads := old > newestOld && i < len(files)-oldestOld, x.reads
+		if between && !x.effort.allows(arrival) {
+			i, skipped = len(files)-oldestOld-1, true
+			continue
 		}
 		found, err := x.has(f, k)
+		if between {
+			x.effort.add(x.reads - reads)
+		}
 		if found {
 			return Duplicate
 		}
@@ -196,7 +202,7 @@ func (x *Index) inFiles(files []*file, trace uint64, k Key, arrival time.Duratio
 	if unread != nil {
 		x.doubts.Failure = unread.broken
 	}
-	if old > mostOld {
+	if skipped {
 		x.doubts.Unchecked = x.doubts.Unchecked.add(k.tick)
 	}
 	return New

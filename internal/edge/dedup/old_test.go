@@ -79,15 +79,35 @@ func TestADayOfFilesCostsReadsOnlyForLateData(t *testing.T) {
 	}
 }
 
+func TestADuplicateIsFoundAnywhereInADayOfLateSpans(t *testing.T) {
+	const day = 24 * 60
+	x, _ := oldFiles(day, func(minute int64) []Key { return []Key{key(7, uint64(minute+1))} })
+	for minute := range uint64(day) {
+		if x.Add(key(7, minute+1), 1) != Duplicate {
+			t.Fatalf("that of minute %d is forgotten", minute)
+		}
+	}
+	if x.Add(key(7, 2*day), 1) != New || x.Seal(day).Unchecked != nil {
+		t.Error("a late span that comes once is in doubt")
+	}
+}
+
 func TestAClockThatStandsStillCostsBoundedReads(t *testing.T) {
-	x, reads := oldFiles(500, func(minute int64) []Key { return []Key{key(7, uint64(minute+1))} })
-	if x.Add(key(7, 500-mostOld+1), 1) != Duplicate || x.doubts.Unchecked != nil {
+	const files = 3 * cachedBlocks
+	x, reads := oldFiles(files, func(minute int64) []Key { return []Key{key(7, uint64(minute+1))} })
+	if x.Add(key(7, files-newestOld+1), 1) != Duplicate || x.doubts.Unchecked != nil {
 		t.Error("a recent one is forgotten")
 	}
-	if x.Add(key(7, 1000), 1) != New || *reads > 2*mostOld {
-		t.Errorf("it cost %d reads", *reads)
+	if x.Add(key(7, 2*files), 1) != New || *reads > int(mostEffort/readCost)+2*(newestOld+oldestOld) {
+		t.Errorf("the first cost %d reads", *reads)
 	}
-	if tick, ok := x.Seal(500).Unchecked.Last(0, int64(time.Hour)); !ok || tick != 7 {
+	if *reads = 0; x.Add(key(7, 2*files+1), 1) != New || x.Add(key(7, 1), 1) != Duplicate || *reads > 2*newestOld {
+		t.Errorf("the next two cost %d reads, or the oldest is forgotten", *reads)
+	}
+	if *reads = 0; x.Add(key(7, 2*files+2), 10*time.Second) != New || *reads < 900 || *reads > 1100 {
+		t.Errorf("ten seconds paid for %d reads", *reads)
+	}
+	if tick, ok := x.Seal(files).Unchecked.Last(0, int64(time.Hour)); !ok || tick != 7 {
 		t.Error("no doubt is reported")
 	}
 }
