@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/tcp"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/pki"
 )
@@ -132,7 +133,7 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 		receivedBytes.WithLabelValues(region).Add(float64(len(req.body)))
 		reply := replyOf(s.answer(ctx, region, req))
 		if reply.kind == kindOK { // the shipper paces both directions, and sees only its own retransmissions
-			more := min(max(retransmitted(raw)-told, 0), mostResends)
+			more := min(max(tcp.Retransmitted(raw)-told, 0), mostResends)
 			reply.n, told = uint64(more), told+more
 		}
 		_ = c.SetDeadline(time.Now().Add(maxPatience))

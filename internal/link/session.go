@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/base/tcp"
 	"tracefold/internal/node/pki"
 )
 
@@ -118,7 +119,7 @@ func (c *conn) roundTrip(req []byte, deadline time.Time) (frame, error) {
 
 // chargeResends counts the packets that either end has sent again.
 func (s *session) chargeResends(c *conn, reply frame) {
-	packets := max(retransmitted(c.raw)-c.resends, 0)
+	packets := max(tcp.Retransmitted(c.raw)-c.resends, 0)
 	if c.resends += packets; reply.kind == kindOK {
 		packets += int(min(reply.n, mostResends))
 	}
@@ -167,7 +168,7 @@ func (s *session) dial() (*conn, error) {
 		_ = tcp.SetLinger(0) // or the kernel would go on sending after a close, unpaced
 		_ = tcp.SetKeepAlive(false)
 	}
-	limitStall(raw)
+	tcp.LimitStall(raw, 3*period/2) // by then another node may be the shipper
 	counted.Conn = raw
 	c := &conn{tls: tls.Client(counted, s.creds.ClientTLS(pki.Identity{Role: pki.Center})), raw: raw}
 	stop := context.AfterFunc(s.ctx, func() { raw.Close() })

@@ -15,12 +15,12 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/tcp"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/pki"
@@ -31,9 +31,14 @@ import (
 
 const withdrawnPath = "/coord/withdrawn"
 
+// listenRaft accepts the streams on which this voter sends. Writes to one that was cut go on succeeding, and after
+// the cut TCP may wait as long again before it resends them. Once the stream has failed, raft uses new connections.
 func (n *node) listenRaft() (net.Listener, error) {
-	addr := peer.ListenAddr(n.own().RaftAddr, n.Listen)
-	return transport.NewTimeoutListener(addr, "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	l, err := net.Listen("tcp", peer.ListenAddr(n.own().RaftAddr, n.Listen))
+	if err != nil {
+		return nil, err
+	}
+	return tcp.Impatient(l, rafthttp.ConnWriteTimeout), nil
 }
 
 // serveRaft serves the other voters' etcd until the returned server is closed.

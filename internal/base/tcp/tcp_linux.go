@@ -1,21 +1,21 @@
-package link
+package tcp
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// limitStall has the kernel drop what a connection could not send for a period,
-// even if this process is paused and another node has become the shipper.
-func limitStall(c net.Conn) {
+// LimitStall has the kernel end a connection whose data has not been acknowledged for so long, even if this process is paused.
+func LimitStall(c net.Conn, limit time.Duration) {
 	control(c, func(fd int) {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(3*period.Milliseconds()/2))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
 	})
 }
 
-// retransmitted returns how many packets a connection has sent again.
-func retransmitted(c net.Conn) (packets int) {
+// Retransmitted returns how many packets a connection has sent again.
+func Retransmitted(c net.Conn) (packets int) {
 	control(c, func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			packets = int(info.Total_retrans)
