@@ -56,6 +56,7 @@ type server struct {
 
 	digest atomic.Pointer[digest] // the last at a multiple of compareEvery
 	stop   context.CancelFunc     // of what watches over etcd
+	slowIn atomic.Uint64          // the term, if the latest commit that it timed was slow
 
 	// For applyHook.
 	remembered etcddb.Backend // the last whose records were taken into memory
@@ -126,6 +127,7 @@ func (n *node) startServer(cfg *embed.Config) error {
 	n.mu.Unlock()
 	go n.audit(watching, s)
 	go s.handOverIfStuck(watching)
+	go n.unseatIfSlow(watching, s)
 	go func() {
 		<-e.Server.StopNotify()
 		n.failed(s, errors.New("its etcd is no longer a member")) // it was removed, or it called a member that has been replaced

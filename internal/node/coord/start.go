@@ -58,6 +58,8 @@ type node struct {
 	cluster *Cluster
 	saved   atomic.Int64 // the latest version of the list that a majority of its voters are known to have
 
+	suspected atomic.Pointer[time.Time] // see suspectLeader
+
 	// For the goroutine that starts the node, and then for beat.
 	voter          voter
 	catchUps       int
@@ -205,6 +207,7 @@ func (n *node) handle() {
 	peer.HandleJSON(n.Peer, stopWaitingPath, n.serveStopWaiting)
 	peer.HandleJSON(n.Peer, listPath, n.serveList)
 	peer.HandleJSON(n.Peer, changePath, n.serveChange)
+	peer.HandleJSON(n.Peer, trialPath, n.serveTrial)
 	peer.HandleJSON(n.Peer, votePath, n.serveVote)
 }
 

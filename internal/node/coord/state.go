@@ -101,7 +101,11 @@ type disk struct {
 
 	writing sync.Mutex
 	saved   atomic.Pointer[state] // readers never wait for a slow disk
+	took    atomic.Int64          // how long the last update did
 }
+
+// slow reports whether the disk would fail a trial.
+func (d *disk) slow() bool { return time.Duration(d.took.Load()) > quickTrial }
 
 func openDisk(dir, name string) (*disk, error) {
 	if err := vfs.OS(dir).MkdirAll("."); err != nil {
@@ -184,6 +188,7 @@ func (d *disk) update(change func(*state)) error {
 	s := d.get()
 	s.Seen = maps.Clone(s.Seen)
 	change(&s)
+	defer func(began time.Time) { d.took.Store(int64(time.Since(began))) }(time.Now())
 	if err := d.save(&s); err != nil {
 		return fmt.Errorf("saving the node's state: %w", err)
 	}

@@ -65,6 +65,7 @@ func (c *client) txn(ctx context.Context, conds []Cond, ops []Op) (int64, error)
 	}
 	key, serial, release := c.takeSlot()
 	defer release()
+	defer time.AfterFunc(slowCommit, c.node.suspectLeader).Stop()
 	applied, refused := Put(key, append(bytes.Clone(serial), 1)), Put(key, append(bytes.Clone(serial), 0))
 	inner := &pb.TxnRequest{Success: []*pb.RequestOp{request(applied)}, Failure: []*pb.RequestOp{request(refused)}}
 	for _, cond := range conds {
