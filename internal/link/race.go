@@ -12,7 +12,7 @@ import (
 )
 
 // A trickle is progress too. So a shipper whose chunks go far below the link's rate has another node race it to the same
-// center node, and then races itself to another. A racer wins only if it is several times as fast, so a link that is slow for all moves nothing.
+// center node, and then races itself to another. A racer wins only if it is much faster, so a link that is slow for all moves nothing.
 
 const (
 	// raceKey has a challenge, for as long as the shipper waits for an offer in reliefKey.
@@ -20,8 +20,8 @@ const (
 
 	// Chunks are timed over slowFor. Once all other nodes of both ends, or mostRacers of each, have lost in turn, the link is taken to be slow for all, for restFor.
 	slowFor, mostRacers, restFor = 20 * time.Second, 4, 5 * time.Minute
-	// A racer must be faster by this factor for raceFor. The shipper is slow if both together are then within the link's rate.
-	faster, raceFor = 4, 6 * time.Second
+	// A racer must be faster by this factor for raceFor, or carry enoughPercent of the link's rate. The shipper is slow if both together are then within that rate.
+	faster, enoughPercent, raceFor = 4, 60, 6 * time.Second
 	// A racer whose empty call takes over startWithin stands in the shipper's queue, and would only take bytes from it. It has three round trips.
 	startWithin = 1500 * time.Millisecond
 )
@@ -63,10 +63,11 @@ func (w *pathWatch) second(waiting, underWay bool, landed, bitsPerSecond int64) 
 		return 0
 	}
 	rate := max(landed-w.landed, minChunk) / int64(slowFor.Seconds())
-	if w.timed, w.landed = 0, landed; (faster+1)*8*rate > bitsPerSecond {
+	toWin := min(faster*rate, bitsPerSecond/8*enoughPercent/100)
+	if w.timed, w.landed = 0, landed; 8*(rate+toWin) > bitsPerSecond {
 		return 0
 	}
-	return faster * rate * int64(raceFor.Seconds())
+	return toWin * int64(raceFor.Seconds())
 }
 
 // outrun is called every second. If the path is slow, it runs the next races. It returns the node that has
