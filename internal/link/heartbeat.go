@@ -124,7 +124,7 @@ func Nodes(cluster *coord.Cluster) []Node {
 	live := cluster.Live()
 	for _, m := range cluster.Known() {
 		up := slices.ContainsFunc(live, func(l coord.Member) bool { return l.ID == m.ID })
-		nodes = append(nodes, Node{Name: m.Name, Zone: m.Zone, Up: up, Voter: m.Voter, Draining: m.Draining})
+		nodes = append(nodes, Node{Name: m.Name, Zone: m.Zone, Up: up, Voter: m.Voter, Draining: m.Draining, Leaderless: cluster.Leaderless(m.Name)})
 	}
 	for _, v := range cluster.Voters() {
 		if !slices.ContainsFunc(nodes, func(n Node) bool { return n.Name == v.Name }) {

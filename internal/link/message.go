@@ -36,11 +36,12 @@ type Status struct {
 
 // Node is one edge node in a Status.
 type Node struct {
-	Name     string `json:"name"`
-	Zone     string `json:"zone,omitempty"`
-	Up       bool   `json:"up"`
-	Voter    bool   `json:"voter,omitempty"`
-	Draining bool   `json:"draining,omitempty"`
+	Name       string `json:"name"`
+	Zone       string `json:"zone,omitempty"`
+	Up         bool   `json:"up"`
+	Voter      bool   `json:"voter,omitempty"`
+	Draining   bool   `json:"draining,omitempty"`
+	Leaderless bool   `json:"leaderless,omitempty"` // see coord.Cluster.Leaderless
 }
 
 // Parcel is a window as the center gets it.

@@ -127,6 +127,15 @@ func (c *Cluster) Voters() []Voter {
 	return slices.Clone(c.view[votersKey].list.Voters)
 }
 
+// Leaderless reports whether a voter has just said that its etcd has no leader. Its node may work on through the others, but it is no spare.
+func (c *Cluster) Leaderless(voter string) bool {
+	if c.node == nil {
+		return false
+	}
+	s := c.node.surveyed.Load()
+	return s != nil && s.any(func(r report) bool { return r.Name == voter && !r.Led })
+}
+
 // Changed returns a channel that closes at the next change of members, sessions or
 // roles. Take it before reading them.
 func (c *Cluster) Changed() <-chan struct{} {

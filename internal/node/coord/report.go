@@ -282,6 +282,7 @@ func (n *node) beat(ctx context.Context) {
 		}
 		failing = err != nil
 		last = n.survey(ctx)
+		n.surveyed.Store(new(slices.Clone(last)))
 		n.keepSettings(last)
 		if self, _ := last.find(n.Name); self.runs() {
 			n.supervise(last)

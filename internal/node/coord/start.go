@@ -59,6 +59,7 @@ type node struct {
 	saved   atomic.Int64 // the latest version of the list that a majority of its voters are known to have
 
 	suspected atomic.Pointer[time.Time] // see suspectLeader
+	surveyed  atomic.Pointer[survey]    // by the last beat
 
 	// For the goroutine that starts the node, and then for beat.
 	voter          voter

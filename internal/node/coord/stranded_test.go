@@ -71,3 +71,13 @@ func TestASilentConnectionToEtcdIsReplaced(t *testing.T) {
 	close(lost)
 	eventually(t, "etcd answers again", answers)
 }
+
+func TestAVoterThatRaftCannotReachShowsAsLeaderless(t *testing.T) {
+	g := three(t)
+	name := g.leaderFirst()[1]
+	etcd := g.server(name).etcd.Server
+	etcd.PauseSending()
+	eventually(t, "it shows", func() bool { return g.node("d").Leaderless(name) })
+	etcd.ResumeSending()
+	eventually(t, "it is a spare again", func() bool { return !g.node("d").Leaderless(name) })
+}

@@ -108,7 +108,7 @@ func printRegion(w io.Writer, st edge.Status) {
 		if n.Voter {
 			voters++
 		}
-		if n.Voter && n.Up {
+		if n.Voter && n.Up && !n.Leaderless {
 			voting = append(voting, n.Name)
 		}
 		if n.Up {
