@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 // Some of them lie on each side of a block's end.
@@ -124,5 +125,14 @@ func TestTicksKeepAllThatWereAdded(t *testing.T) {
 				t.Fatalf("%d in %v", tick, ticks)
 			}
 		}
+	}
+}
+
+func TestADuplicateIsFoundInAFloodOfLateSpans(t *testing.T) {
+	testenv.KnownBug(t, "Y30", `it counts twice`)
+	x, _ := oldFiles(100, func(minute int64) []Key { return []Key{key(7, uint64(minute+1))} })
+	x.effort.spent = mostEffort // as other late spans leave it
+	if x.Add(key(7, 50), 1) != Duplicate {
+		t.Error("it counts twice")
 	}
 }
