@@ -87,15 +87,16 @@ func (f *File) read(offset int64, size int) ([]byte, error) {
 	if f.space.hung.Load() > 0 {
 		return nil, errHung
 	}
-	b, done := make([]byte, size), make(chan error, 1)
+	b, done := make([]byte, size), make(chan struct{})
+	var err error
 	f.hold()
 	go func() {
-		_, err := io.ReadFull(io.NewSectionReader(f.handle, offset, int64(size)), b)
+		_, err = io.ReadFull(io.NewSectionReader(f.handle, offset, int64(size)), b)
 		f.release()
-		done <- err
+		close(done)
 	}()
 	select {
-	case err := <-done:
+	case <-done:
 		return b, err
 	case <-time.After(readWithin):
 		f.space.hung.Add(1)
