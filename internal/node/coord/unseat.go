@@ -148,7 +148,8 @@ func (n *node) unseatIfSlow(ctx context.Context, s *server) {
 	var g grievance
 	for began := time.Now(); clock.Sleep(ctx, trialEvery-time.Since(began)); {
 		began = time.Now()
-		if r := n.report(); !r.Serving || r.Leading {
+		if r := n.report(); !r.Serving || r.Leading || n.disk.slow() { // a slow disk gets no more work
+			s.slowIn.Store(0)
 			continue
 		}
 		term, suspect := etcd.Term(), g.slow > 0
@@ -162,7 +163,7 @@ func (n *node) unseatIfSlow(ctx context.Context, s *server) {
 		} else {
 			s.slowIn.Store(0)
 		}
-		if !g.note(term, slow, time.Now()) || n.disk.slow() {
+		if !g.note(term, slow, time.Now()) {
 			continue
 		}
 		verdicts, _ := n.tryVoters(ctx, s, true)
