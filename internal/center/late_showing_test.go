@@ -1,7 +1,9 @@
 package center_test
 
 import (
+	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -108,6 +110,36 @@ func TestARuleSeesCallsThatAreJoinedWhileTheCalleesRegionIsCutOff(t *testing.T) 
 		}
 		if want := []float64{0, 0, 0, 0, 0, 0, 7, 0, 0, 0}; !slices.Equal(failed, want) {
 			t.Errorf("the runs saw %v failed calls, not %v", failed, want)
+		}
+	})
+}
+
+// The region falls silent just after a delivery, so no heartbeat says when that showed.
+func TestARestartGivesNoRuleTheLastWindowOfAnOverdueRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, etcd := vfs.NewMem(), coord.NewMem(1)
+		s := siteOf(t, querytest.OnEtcd(t, disk, etcd, ledger.Config{}))
+		s.deliver("r1")
+		heard := time.Now()
+		if _, err := s.Ledger.Heard(t.Context(), "r1", link.Status{}); err != nil {
+			t.Fatal(err)
+		}
+		s.send(7, "depot get client 30ms failed", "auth check server 20ms failed")
+		s.deliver("r1")
+		if n := s.rule(failedCalls, 0); n != 7 {
+			t.Errorf("a rule saw %v of 7 failed calls", n)
+		}
+		time.Sleep(5 * time.Minute)
+		s.Stop()
+		s = siteOf(t, querytest.OnEtcd(t, disk, etcd, ledger.Config{}))
+		if n := s.rule(failedCalls, 0); n != 0 {
+			t.Errorf("five minutes later, a rule saw %v of them again", n)
+		}
+		if at := s.Ledger.Cached().Region("r1").Pulse.At; !at.Equal(heard) {
+			t.Errorf("the heartbeat of %v has moved to %v", heard, at)
+		}
+		if body := s.get("/tracefold/v1/regions", http.StatusOK, nil); strings.Contains(body, "sightings") {
+			t.Errorf("the API shows the ledger's own notes: %s", body)
 		}
 	})
 }

@@ -56,6 +56,13 @@ func (r *Region) showsLost(records []*Record, from, to time.Time) bool {
 	return false
 }
 
+// AddsToLost reports whether a lost window got spans when the windows in [first, end) were decided.
+func (r *Region) AddsToLost(first, end time.Time) bool {
+	isLost := func(window time.Time) bool { return recordAt(r.lost, window) != nil }
+	return r.showsLost(r.lost, first, end) || len(r.lost) > 0 &&
+		slices.ContainsFunc(r.Brought(first, end, r.lost[0].Start, r.Next), func(p Piece) bool { return slices.ContainsFunc(p.Windows(), isLost) })
+}
+
 // WithoutLost returns r with nothing in its lost windows.
 func (r *Region) WithoutLost() *Region {
 	if !r.showsLost(r.lost, time.Time{}, r.Next) {

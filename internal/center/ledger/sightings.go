@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/node/coord"
 )
 
 // A record's AppliedAt is taken before its write, which can be slow, and a join that finds nothing leaves no time at all.
@@ -51,6 +53,24 @@ func (v *View) noteSightings(before *View, now time.Time) {
 		}
 		v.sightings[r.Name] = all
 	}
+}
+
+// saveSightings brings the Pulse of each silent region up to date. A node that starts would take what came after it for new.
+func (l *Ledger) saveSightings(ctx context.Context, fence coord.Cond) (more bool, _ error) {
+	last := func(all []Sighting) []Sighting { return all[max(len(all)-1, 0):] }
+	v := l.Cached()
+	for _, r := range v.Regions {
+		own := v.sightings[r.Name]
+		if !r.silent() || slices.EqualFunc(last(r.Pulse.Sightings), last(own), Sighting.sameState) {
+			continue
+		}
+		pulse, k := *r.Pulse, key(r.Name, kindPulse, "")
+		pulse.Sightings = own
+		if _, err := l.cluster.Txn(ctx, []coord.Cond{fence, coord.Unchanged(k, r.pulseRev)}, coord.Put(k, format.WrapJSON(pulse))); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 func (r *Region) lastFiled() (last time.Time) {

@@ -34,6 +34,7 @@ type Region struct {
 	Records   []*Record // by Start; they cover the windows that have not expired
 	Conflicts []*Record // by Start; models that came for windows already decided
 
+	pulseRev            int64
 	lost                []*Record // the runs of windows that have no model
 	empty               []*Record // those that have no spans from other models either
 	seconds             []*Record // the Conflicts that count
@@ -141,7 +142,7 @@ func (d *draft) update(kind, name string, e coord.Entry) error {
 		d.hiding = hiding{}
 		return format.UnwrapJSON(e.Value, &d.hiding)
 	case kindPulse:
-		d.Pulse = new(Pulse)
+		d.Pulse, d.pulseRev = new(Pulse), e.Rev
 		return format.UnwrapJSON(e.Value, d.Pulse)
 	case kindRollup:
 		var id rollupID

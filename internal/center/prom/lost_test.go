@@ -1,10 +1,14 @@
 package prom_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tracefold/internal/center/prom"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/testenv"
 )
 
 func TestALostWindowStaysAGapWhenSpansComeLateForIt(t *testing.T) {
@@ -24,4 +28,40 @@ func TestALostWindowStaysAGapWhenSpansComeLateForIt(t *testing.T) {
 	// The late spans count, and no rate dips or jumps for them.
 	c.graph("increase("+calls+"[5m])", 7, "150 150 210")
 	c.graph("rate("+calls+"[5m])", 3, "1 - - - 1 1 1 1")
+}
+
+// ratesAfterOutage has a steady span a second, of which a sender queues those of minutes 5 to 8. It returns a rule's rates from their delivery on.
+func (c *live) ratesAfterOutage(rebuilt bool) []float64 {
+	rates := c.rule("round(sum(rate("+calls+"[5m])), 0.1)", 30, 12, false)
+	var queue []querytest.Trace
+	for m := range 16 {
+		queue = append(queue, c.calls(m, 60, "get", 0)...)
+		switch {
+		case m < 5 || m > 8:
+			c.deliverAfter(25*time.Second, "r1", c.window(m, queue))
+			queue = nil
+		case !rebuilt:
+			c.deliverAfter(25*time.Second, "r1", c.window(m))
+		case m == 5:
+			c.Rebuild("r1")
+		}
+	}
+	return rates()[5:]
+}
+
+func TestTheSpansOfLostWindowsRaiseARulesRateForOneRun(t *testing.T) {
+	withLive(t, func(c *live) {
+		if rates := c.ratesAfterOutage(true); !slices.Equal(rates, []float64{5, 1, 1, 1, 1, 1, 1}) {
+			c.t.Errorf("a steady 1/s reads as %v", rates)
+		}
+	})
+}
+
+func TestABacklogRaisesARulesLongRateForOneRunAtMost(t *testing.T) {
+	testenv.KnownBug(t, "W53", `a steady 1/s reads as \[1 1.2 `)
+	withLive(t, func(c *live) {
+		if rates := c.ratesAfterOutage(false); slices.Max(rates[1:]) != 1 {
+			c.t.Errorf("a steady 1/s reads as %v", rates)
+		}
+	})
 }

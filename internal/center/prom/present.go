@@ -136,11 +136,11 @@ func (src *source) movedBack(s *selector, r *ledger.Region) time.Duration {
 	return ledger.Ceil(src.instant, r.Length).Sub(s.filled[r])
 }
 
-// byDelivery returns the windows whose models make up a rate at the present: its range's worth, and any that a
+// byDelivery returns the stretch of windows whose models make up a rate at the present: its range's worth, and any that a
 // run one window ago cannot have seen. Their late spans count too. It reports false for any other selector.
-func (src *source) byDelivery(s *selector, r *ledger.Region) (from, to time.Time, ok bool) {
+func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok bool) {
 	if src.instant.IsZero() || s.mode == total || s.offset != 0 || s.inSubquery || s.node.Timestamp != nil || src.overdue(r, src.instant) {
-		return from, to, false
+		return st, false
 	}
 	lastRun := src.now.Add(-r.Length - slack(r))
 	seen, delivered := src.seenBy(lastRun, r).Next, src.delivered(s, r)
@@ -149,10 +149,10 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (from, to time.Time
 		seen, healed = src.seenCalls(r, lastRun)
 	}
 	if r.Epoch == 0 || !src.onTime(r) && seen.Equal(r.Next) { // it has no new windows or joins either
-		return from, to, false
+		return st, false
 	}
-	to = clock.Earlier(ledger.Ceil(src.instant, r.Length), delivered)
-	from = to.Add(-s.windows(r))
+	to := clock.Earlier(ledger.Ceil(src.instant, r.Length), delivered)
+	from := to.Add(-s.windows(r))
 	// A question about a window that has just arrived gets exactly that, unless the one before was held up.
 	missed := seen.Before(from) && (src.instant.After(delivered) || healed || delay(r, from) > delay(r, to)+slowDelivery)
 	if missed {
@@ -165,8 +165,13 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (from, to time.Time
 		}
 		src.note(&src.infos, fmt.Sprintf("%s is shown by delivery: the models of the windows from %s to %s, with their late spans",
 			r.Name, from.Format(time.RFC3339), to.Format(time.RFC3339)))
+		st = stretch{from: from, to: to, byDelivery: true, partial: true, lateBefore: from, modelsTo: to}
+		if s.readsEdges() {
+			st.modelsTo = clock.Later(to, src.joinedBy(r, to))
+		}
+		st.withLost = r.AddsToLost(clock.Earlier(seen, to.Add(-r.Length)), st.modelsTo)
 	}
-	return from, to, ok
+	return st, ok
 }
 
 // joinedBy returns the end of the region's window that was its newest when every region had delivered

@@ -30,6 +30,8 @@ type stretch struct {
 	byDelivery bool
 	// It then has the spans of windows before lateBefore as late ones, and those of its own windows from the models before modelsTo.
 	lateBefore, modelsTo time.Time
+	// withLost means that a rate has the spans of lost windows, since some are new to a rule, which must see every span.
+	withLost bool
 }
 
 // group is regions that are read as one, since they are added up and have the same stretches.
@@ -54,11 +56,8 @@ func (src *source) groups(s *selector, g *grid, regions []*ledger.Region) (group
 // stretches leaves out the slots whose window is a gap. Both ends of the rest are in rising order.
 func (src *source) stretches(s *selector, g *grid, r *ledger.Region) []stretch {
 	var all []stretch
-	if from, to, ok := src.byDelivery(s, r); ok {
-		all = []stretch{{from: from, to: to, byDelivery: true, partial: true, lateBefore: from, modelsTo: to}}
-		if s.readsEdges() {
-			all[0].modelsTo = clock.Later(to, src.joinedBy(r, to))
-		}
+	if st, ok := src.byDelivery(s, r); ok {
+		all = []stretch{st}
 	} else {
 		for slot, to := range src.ends(s, g, r) {
 			all = append(all, stretch{slot: slot, from: src.since(s, to, r), to: to})
@@ -166,8 +165,8 @@ func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, g
 		return nil, nil
 	}
 	add := func(t *track, points []query.Point) { t.points = append(t.points, points...) }
-	q.WithoutLost = s.mode == rate && !g.list[0].byDelivery // a rule must see every span
-	withdrawn := map[*track]query.Point{}                   // from the calls that earlier runs saw
+	q.WithoutLost = s.mode == rate && !g.list[0].withLost
+	withdrawn := map[*track]query.Point{} // from the calls that earlier runs saw
 	if st := g.list[0]; st.byDelivery {
 		q.ModelsFrom, q.ModelsTo = st.from, st.to
 		if err := read(time.Time{}, st.lateBefore, 0, func(t *track, late []query.Point) { late[0].Start = st.from; add(t, late) }); err != nil {

@@ -32,6 +32,6 @@ func heartbeatOf(r *ledger.Region) *ledger.Pulse {
 		return nil
 	}
 	shown := *r.Pulse
-	shown.Dropped = r.Dropped()
+	shown.Dropped, shown.Sightings = r.Dropped(), nil
 	return &shown
 }

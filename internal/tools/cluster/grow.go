@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -73,25 +74,29 @@ func Missing(dir string, nodes []config.Node) (missing []config.Node, err error)
 			missing[i] = founding(n, have)
 			continue
 		}
-		like := typical(n, group)
-		like.Voters = grown(like.Node, added)
-		missing[i] = joining(n, like)
+		missing[i] = typical(n, group)
+		missing[i].Voters = grown(missing[i], added)
 	}
 	return missing, nil
 }
 
-// typical returns the last of the nodes that would give a new one the same settings as most others would. A dead
-// node's file may be out of date, and the files do not say who is dead. So it drops each key that any of them drops.
-func typical(n config.Node, group []written) (like written) {
-	settings := func(old written) config.Node {
-		old.DropKeys = nil
-		return joining(n, old)
+// typical returns n with the settings of some nodes. A dead node's file may be out of date, and the files do not say who is dead.
+// So each setting has its most usual value, or the last of those, and n drops each key that any of them drops.
+func typical(n config.Node, nodes []written) (like config.Node) {
+	var examples []reflect.Value
+	var dropped []string
+	for _, old := range nodes {
+		examples, dropped = append(examples, reflect.ValueOf(joining(n, old))), union(dropped, old.DropKeys)
 	}
-	most, dropped := 0, []string(nil)
-	for _, old := range group {
-		alike := slices.DeleteFunc(slices.Clone(group), func(other written) bool { return !reflect.DeepEqual(settings(old), settings(other)) })
-		if dropped = union(dropped, old.DropKeys); len(alike) >= most {
-			like, most = old, len(alike)
+	settings := reflect.ValueOf(&like).Elem()
+	for i := range settings.NumField() {
+		votes, most := map[string]int{}, 0
+		for _, example := range examples {
+			text := fmt.Sprintf("%#v", example.Field(i))
+			if votes[text]++; votes[text] >= most {
+				most = votes[text]
+				settings.Field(i).Set(example.Field(i))
+			}
 		}
 	}
 	like.DropKeys = dropped
@@ -128,9 +133,9 @@ func joining(n config.Node, like written) config.Node {
 
 // founding returns a node of a new group, with what all groups share.
 func founding(n config.Node, have []written) config.Node {
+	usual := typical(n, have)
+	n.Window, n.Grace = cmp.Or(usual.Window, n.Window), cmp.Or(usual.Grace, n.Grace)
 	for _, old := range have {
-		n.Window = old.Window
-		n.Grace = old.Grace
 		n.TLS.Serve = n.TLS.Serve || old.TLS.Serve
 		n.DropKeys = union(n.DropKeys, old.DropKeys)
 		n.Dimensions = union(n.Dimensions, old.Dimensions)
