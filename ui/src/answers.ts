@@ -129,6 +129,8 @@ export interface Span {
   critical_ns: number;
   failed?: boolean;
   orphan?: boolean;
+  /** Whether it lacks a dimension's value that the page asks for. */
+  filtered?: boolean;
   message?: string;
   resource: number;
   attributes: Detail[];
@@ -316,6 +318,8 @@ export interface Finding {
   /** Whether its figures are of all spans, and not only of the page's role. */
   all_spans?: boolean;
   slowdown?: number;
+  /** Whether some of its spans count as no slower, since their models did not find it slow. */
+  at_least?: boolean;
   p99_ns?: number;
   evidence: number;
 }
@@ -349,10 +353,14 @@ export interface Profile {
 
 export interface Answers {
   changes: { changes: Change[]; judged: boolean; unknown: string[]; comparison?: Compared };
-  keys: { dimensions: { key: string; values: { value: string; spans: number }[] }[]; attributes: string[] };
+  keys: {
+    dimensions: { key: string; values: { value: string; spans: number }[] }[];
+    attributes: string[];
+    sampled: boolean;
+  };
   series: Series;
   breakdown: Rows;
-  values: Grid & Rows & { curves: Curve[]; dimension: boolean; inexact?: boolean };
+  values: Grid & Rows & { curves: Curve[]; dimension: boolean; inexact?: boolean; omitted?: number };
   trees: CallTrees;
   attributes: { failing: Finding[]; slow: Finding[]; read: number; models: number };
   profile: Profile;
@@ -364,7 +372,7 @@ export interface Answers {
     strips: Strip[];
     calls: { region: string; start: Time; end: Time; reason?: string }[];
   };
-  services: Lacks & { rows: Row[] };
+  services: Lacks & { rows: Row[] } & { earlier: string[] };
   traces: { traces: TraceSummary[]; notes: string[] };
   trace: Trace;
 }

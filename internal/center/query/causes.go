@@ -34,6 +34,8 @@ type Causes struct {
 	Slow    []values.Finding `json:"slow"`
 	Read    int              `json:"read"` // of the range's Models
 	Models  int              `json:"models"`
+	// Nested means that an operation has both requests and spans nested in them, which its values do not tell apart. Both are counted.
+	Nested bool `json:"nested"`
 	Coverage
 }
 
@@ -60,12 +62,13 @@ func (e *Engine) Causes(ctx context.Context, q CauseQuery) (*Causes, error) {
 			c.Baseline = baseline.Comparison
 		}
 	}
-	return &Causes{Failing: c.Failing(), Slow: c.Slow(), Read: c.read, Models: c.models, Coverage: c.Coverage}, nil
+	return &Causes{Failing: c.Failing(), Slow: c.Slow(), Read: c.read, Models: c.models, Nested: c.nested, Coverage: c.Coverage}, nil
 }
 
 type comparison struct {
 	*values.Comparison
 	read, models int
+	nested       bool
 	Coverage
 }
 
@@ -83,18 +86,24 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 		type attributes struct {
 			table values.Reader
 			rows  []*span.Row
-			// durations is by sums.Key without its marks. It is read only if a value is slow.
+			// durations is by sums.Key without its marks. It is read only if a value is slow, or the model is quiet.
 			durations map[sums.Key]hist.Histogram
+			nesting   map[opKey]nestedShare // if only requests are wanted
 		}
-		wanted := func(row *span.Row) bool {
+		wanted := func(a *attributes, row *span.Row) bool {
 			takes, _ := f.takesRow(row)
-			return takes && (operation == "" || row.Op.Name == operation)
+			share, known := a.nesting[opKey{row.Op.Name, row.Op.Kind}]
+			return takes && (operation == "" || row.Op.Name == operation) && (!known || share.nested != share.all)
 		}
 		read := func(i int) (a attributes, err error) {
 			err = e.each(ctx, s, chosen[i:i+1], func(m Model) error {
 				v, err := e.valuesOf(ctx, m, f.Service)
 				a.table, a.rows = v.together, v.rows
-				if err == nil && a.table != nil && len(a.table.Causes()) > 0 && slices.ContainsFunc(a.rows, func(row *span.Row) bool { return !wanted(row) }) {
+				if err == nil && a.table != nil && f.Kind == Served {
+					a.nesting, _, _, err = e.nesting(ctx, m, f, m.Keep)
+				}
+				some := slices.ContainsFunc(a.rows, func(row *span.Row) bool { return !wanted(&a, row) })
+				if err == nil && a.table != nil && (some && len(a.table.Causes()) > 0 || values.IsQuiet(a.table)) {
 					a.durations, err = e.rowDurations(ctx, m, f.Service, operation)
 				}
 				return err
@@ -103,7 +112,11 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 		}
 		err = inOrder(ctx, len(chosen), read, func(a attributes) error {
 			if a.table != nil {
-				c.Add(a.table, a.rows, &values.Selection{Wanted: wanted, Durations: func(row *span.Row, status span.Status) hist.Histogram {
+				takes := func(row *span.Row) bool { return wanted(&a, row) }
+				c.nested = c.nested || slices.ContainsFunc(a.rows, func(row *span.Row) bool {
+					return takes(row) && a.nesting[opKey{row.Op.Name, row.Op.Kind}].nested != [2]uint64{}
+				})
+				c.Add(a.table, a.rows, &values.Selection{Wanted: takes, Durations: func(row *span.Row, status span.Status) hist.Histogram {
 					return a.durations[sums.Key{Name: row.Op.Name, Dimensions: sums.RowDimensions(row), Kind: row.Op.Kind, Status: status}]
 				}})
 			}

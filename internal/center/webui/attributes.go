@@ -43,7 +43,7 @@ func (s *server) attributes(r *http.Request, f query.Filter) (any, error) {
 	ranked := func(ofRole, ofAll []values.Finding) []suspect {
 		found := []suspect{}
 		for _, f := range first(ofRole, maxFindings) {
-			found = append(found, suspect{Finding: f})
+			found = append(found, suspect{f, served.Nested})
 		}
 		for _, f := range first(ofAll, maxFindings) {
 			if !slices.ContainsFunc(ofRole, func(o values.Finding) bool { return o.Key == f.Key && o.Value == f.Value && o.Resource == f.Resource }) {
@@ -71,33 +71,6 @@ func ofServed(q query.CauseQuery) query.CauseQuery {
 	return q
 }
 
-// attributeKeys reads them from each region's last window with spans of the service, in the last step that has any.
-func (s *server) attributeKeys(ctx context.Context, f query.Filter) (keys []string, _ error) {
-	g, err := s.grid(ctx, f)
-	if err != nil {
-		return nil, err
-	}
-	last := func(s *query.Series) time.Time { return s.Points[len(s.Points)-1].Start }
-	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, Step: g.length, CountsOnly: true})
-	if err != nil || len(answer.Series) == 0 {
-		return nil, err
-	}
-	f.From = last(answer.Series[0]).Add(-g.length)
-	if answer, err = s.engine.Sums(ctx, query.SumsQuery{Filter: f, By: query.ByRegion, Step: query.PerWindow, CountsOnly: true}); err != nil {
-		return nil, err
-	}
-	for _, series := range answer.Series {
-		f.Regions, f.From, f.To = []string{series.Region}, last(series).Add(-1), last(series).Add(1)
-		counts, err := s.engine.ValueCounts(ctx, f, "", "")
-		if err != nil {
-			return nil, err
-		}
-		keys = append(keys, counts.Keys...)
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys), nil
-}
-
 // attribute is the source of an attribute's counts. Its points have no durations. See attributeRow for their labels.
 type attribute struct {
 	counts         func(_ context.Context, _ query.Filter, operation, key string) (*query.ValueCounts, error)
@@ -111,6 +84,7 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 		kinds = []string{query.KindNames[span.KindClient], query.KindNames[span.KindProducer]}
 	}
 	index := map[cellOf]int{}
+	var weighted [][2]float64 // each point's spans and errors, which are rounded only once they are added up
 	for _, q.Kind = range kinds {
 		counts, err := a.counts(ctx, q.Filter, a.operation, a.key)
 		if err != nil {
@@ -130,9 +104,11 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 				}
 				if _, ok := index[c]; !ok {
 					index[c], all = len(all), append(all, point{Labels: c.Labels, start: c.start})
+					weighted = append(weighted, [2]float64{})
 				}
-				weighted := sums.Value{Count: uint64(math.Round(n.Weighted)), Errors: uint64(math.Round(n.WeightedErrors)), Sampled: n.Weighted > float64(n.Spans)}
-				all[index[c]].add(&tally{Value: weighted, received: n.Spans, failed: n.Errors})
+				p, w := &all[index[c]], &weighted[index[c]]
+				w[0], w[1], p.received, p.failed = w[0]+n.Weighted, w[1]+n.WeightedErrors, p.received+n.Spans, p.failed+n.Errors
+				p.Value = sums.Value{Count: uint64(math.Round(w[0])), Errors: uint64(math.Round(w[1])), Sampled: p.Sampled || n.Weighted > float64(n.Spans)}
 			}
 			for value, n := range m.Values {
 				count(hasValue+value, n)

@@ -98,18 +98,22 @@ func (s *server) profile(r *http.Request, f query.Filter) (any, error) {
 		maps.Copy(versions, before.Versions)
 	}
 	stacks.ShareTitles(now.Merger, before.Merger)
-	root := &frame{Name: f.Service}
+	root, moved := &frame{Name: f.Service}, movesOf(now.Merger, before.Merger)
 	now.Stacks(func(st stacks.Stack) {
 		now.samples += st.Samples
 		root.add(st.Frames, func(f *frame) { f.Value += st.Nanos })
 	})
 	before.Stacks(func(st stacks.Stack) {
 		before.samples += st.Samples
-		root.add(st.Frames, func(f *frame) { f.Before += st.Nanos })
+		names := make([]string, len(st.Frames))
+		for i, name := range st.Frames {
+			names[i] = moved.name(name)
+		}
+		root.add(names, func(f *frame) { f.Before += st.Nanos })
 	})
 	root.prune(uint64(leastFrame * float64(root.Value)))
 	delete(versions, "")
-	all := functions(now.Merger, before.Merger, root)
+	all := functions(now.Merger, before.Merger, root, moved)
 	return flame{
 		Type: now.Type, Root: root, Functions: list(all), Hot: hottest(all, root, before, now),
 		Cores: now.cores, CoresBefore: before.cores, Versions: list(slices.Sorted(maps.Keys(versions))), Without: p.without,
@@ -117,12 +121,13 @@ func (s *server) profile(r *http.Request, f query.Filter) (any, error) {
 }
 
 // functions puts first those with the most time, and those whose time changed most.
-func functions(now, before *stacks.Merger, root *frame) []*function {
+func functions(now, before *stacks.Merger, root *frame, moved moves) []*function {
 	byName := map[string]*function{}
 	for _, f := range now.Functions() {
 		byName[f.Name] = &function{Name: f.Name, Self: share(f.Self, root.Value), Total: share(f.Total, root.Value)}
 	}
 	for _, f := range before.Functions() {
+		f.Name = moved.name(f.Name)
 		both := cmp.Or(byName[f.Name], &function{Name: f.Name})
 		byName[f.Name], both.SelfBefore, both.TotalBefore = both, share(f.Self, root.Before), share(f.Total, root.Before)
 	}

@@ -1,11 +1,15 @@
 package webui
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tracefold/internal/center/query"
+	"tracefold/internal/model/stacks"
 )
 
 // usage is a profile, with what it takes to compare it with another.
@@ -135,4 +139,49 @@ func hottest(all []*function, root *frame, before, now *usage) *function {
 	return found
 }
 
-func baseName(function string) string { return function[strings.LastIndexAny(function, "./:")+1:] }
+func baseName(function string) string {
+	if name, line := splitLine(function); line > 0 {
+		return name
+	}
+	return function[strings.LastIndexAny(function, "./:")+1:]
+}
+
+// splitLine returns a function's name without the line number that it ends in, and that number or 0.
+func splitLine(function string) (name string, line int) {
+	i := strings.LastIndexByte(function, ':')
+	if line, err := strconv.Atoi(function[i+1:]); i > 0 && err == nil {
+		return function[:i], line
+	}
+	return function, 0
+}
+
+// moves is the present names of the baseline's functions that have only moved to another line.
+type moves map[string]string
+
+func (m moves) name(former string) string { return cmp.Or(m[former], former) }
+
+// movesOf pairs a name's lines that are gone with its new ones, in order, if they are as many.
+func movesOf(now, before *stacks.Merger) moves {
+	const was, is = 1, 2
+	in := map[string]int{}
+	for side, m := range map[int]*stacks.Merger{was: before, is: now} {
+		for _, f := range m.Functions() {
+			in[f.Name] |= side
+		}
+	}
+	lines := [...]map[string][]int{was: {}, is: {}, was | is: {}}
+	for function, sides := range in {
+		if name, line := splitLine(function); line > 0 {
+			lines[sides][name] = append(lines[sides][name], line)
+		}
+	}
+	all := moves{}
+	for name, gone := range lines[was] {
+		if added := slices.Sorted(slices.Values(lines[is][name])); len(added) == len(gone) {
+			for i, line := range slices.Sorted(slices.Values(gone)) {
+				all[fmt.Sprint(name, ":", line)] = fmt.Sprint(name, ":", added[i])
+			}
+		}
+	}
+	return all
+}

@@ -36,28 +36,23 @@ type timing struct {
 type outliner struct {
 	both     *sides // if two ranges are compared
 	critical map[*query.Path]float64
-	weights  []float64
-	least    float64
+	chosen   map[*query.Path]bool
 	trees    [2]uint64
-	limit    int
+	spare    int // lines for calls that are gone
 	lines    []path
 }
 
 // outline lists about so many of now's paths. If both is set, each is beside the same one of the baseline, and those that are gone follow.
 func outline(now *query.Path, trees uint64, most int, both *sides) []path {
-	o := &outliner{both: both, critical: map[*query.Path]float64{}, trees: [2]uint64{trees}, limit: 2 * most}
+	o := &outliner{both: both, critical: map[*query.Path]float64{}, trees: [2]uint64{trees}, spare: most}
 	var before *query.Path
 	if both != nil && both.before.Trees > 0 {
 		before = both.before.Paths
 		o.trees[1] = before.Trees()
 		o.sum(before)
 	}
-	o.weights = nil
 	o.sum(now)
-	if len(o.weights) > most {
-		slices.Sort(o.weights)
-		o.least = o.weights[len(o.weights)-most]
-	}
+	o.choose(now, most)
 	tops := slices.SortedStableFunc(slices.Values(now.Children), func(a, b *query.Path) int { return cmp.Compare(o.critical[b], o.critical[a]) })
 	o.list(tops, now, before, 0, novelty{})
 	return list(o.lines)
@@ -69,15 +64,27 @@ func (o *outliner) sum(p *query.Path) float64 {
 		total += o.sum(c)
 	}
 	o.critical[p] = total
-	o.weights = append(o.weights, total)
 	return total
+}
+
+// choose picks the paths with the most critical time, and of equal ones those nearest the top. So none is without its parent.
+func (o *outliner) choose(root *query.Path, most int) {
+	all := slices.Clone(root.Children)
+	for i := 0; i < len(all); i++ {
+		all = append(all, all[i].Children...)
+	}
+	slices.SortStableFunc(all, func(a, b *query.Path) int { return cmp.Compare(o.critical[b], o.critical[a]) })
+	o.chosen = map[*query.Path]bool{}
+	for _, p := range first(all, most) {
+		o.chosen[p] = true
+	}
 }
 
 // list adds some siblings and what is below them. It returns how many it left out.
 // Below a call that the baseline lacks, parentBefore is nil, and all has that call's novelty.
 func (o *outliner) list(siblings []*query.Path, parent, parentBefore *query.Path, depth int, inherited novelty) (omitted int) {
 	for _, p := range siblings {
-		if o.critical[p] < o.least || len(o.lines) >= o.limit {
+		if !o.chosen[p] {
 			omitted++
 			continue
 		}
@@ -100,7 +107,7 @@ func (o *outliner) list(siblings []*query.Path, parent, parentBefore *query.Path
 		if parent.Child(p.Op) != nil || o.both.now.ofCall(parentBefore, p, o.both.before) != absent {
 			continue
 		}
-		if len(o.lines) >= o.limit {
+		if o.spare--; o.spare < 0 {
 			omitted++
 			continue
 		}

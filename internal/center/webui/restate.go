@@ -188,8 +188,11 @@ func (s *server) valueSamplesIn(ctx context.Context, q selection, c cause, regio
 		}
 		for _, t := range h.tracks(map[string]bool{q.Service: q.role == servedSpans}) {
 			v, err := s.readValue(ctx, q, c, t, 0)
-			if own = append(own, v.own...); err != nil {
+			if err != nil {
 				return nil, err
+			}
+			for _, one := range v.own {
+				own = append(own, sample{value: one.value, weight: one.stands})
 			}
 		}
 		return own, nil

@@ -28,6 +28,7 @@ type sample struct {
 	window        int // in the track
 	value, weight float64
 	below, above  float64 // how far from its value a percentile may truly be
+	stands        float64 // for a value, how many spans it is of, with those that were not sampled
 	bursts        float64 // how many independent requests it rests on
 }
 

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/hist"
 )
@@ -71,5 +73,22 @@ func (s *server) listServices(ctx context.Context, f query.Filter) (any, error) 
 		sum.Durations = scratch.Take(nil)
 		rows = append(rows, row{rowKey: key, stats: sum.stats()})
 	}
-	return map[string]any{"rows": rows, "without": lacking.Without, "short": lacking.Short}, nil
+	earlier, err := s.earlierServices(ctx, f)
+	earlier = slices.DeleteFunc(earlier, func(service string) bool { return parts[service] != nil })
+	return map[string]any{"rows": rows, "earlier": list(earlier), "without": lacking.Without, "short": lacking.Short}, err
+}
+
+// earlierServices returns those with spans in the day before a range. One that has stopped, or whose region is cut off, is still worth opening.
+func (s *server) earlierServices(ctx context.Context, f query.Filter) (names []string, _ error) {
+	hour := ledger.Floor(f.From, time.Hour) // the engine keeps the answer for whole hours while the range moves on
+	for _, i := range (intervals{}).and(hour.Add(-leastReach), hour).and(hour, f.From) {
+		answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: i.in(query.Filter{Regions: f.Regions, Service: f.Service}), By: query.ByService, CountsOnly: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, series := range answer.Series {
+			names = append(names, series.Service)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names))), nil
 }

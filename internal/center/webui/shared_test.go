@@ -72,6 +72,13 @@ func TestTheTableOfServicesFollowsAJoin(t *testing.T) {
 		if got := shown(); got != requests {
 			t.Errorf("after the join of minute %d, the table has %d requests of %d", minute, got, requests)
 		}
+		var charted float64
+		for _, rate := range get[charts](s, route("series", minute, minute+2, "service", "front")).Timeline.Total.Rate {
+			charted += float64(*rate) * model.Tick.Seconds()
+		}
+		if !near(charted, requests, 1e-3) {
+			t.Errorf("after the join of minute %d, the chart has %v requests of %d", minute, charted, requests)
+		}
 	}
 }
 

@@ -232,6 +232,6 @@ func (s *server) valueSample(ctx context.Context, f query.Filter, operation stri
 		n := m.Values[c.Value]
 		spans, errors, one.weight = spans+n.Weighted, errors+n.WeightedErrors, one.weight+float64(n.Spans)
 	}
-	one.value = errors / max(spans, 1)
+	one.value, one.stands = errors/max(spans, 1), spans
 	return one, nil
 }

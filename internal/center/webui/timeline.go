@@ -46,13 +46,24 @@ func (s *server) timeline(ctx context.Context, q selection, coarse grid, lines [
 	// Counts are in parts of a span, since weights and flat windows give fractions.
 	const parts = 1 << 16
 	var points []point
+	stepOf := func(in query.Interval) *step {
+		if at := int(in.Start.Sub(coarse.start) / coarse.length); at >= 0 && at < len(steps[in.Region]) {
+			return &steps[in.Region][at]
+		}
+		return nil
+	}
+	counted := map[*step]sums.Value{}
+	for _, in := range answer.Intervals {
+		sum := counted[stepOf(in)]
+		counted[stepOf(in)] = sums.Value{Count: sum.Count + in.Count, Errors: sum.Errors + in.Errors}
+	}
 	for _, in := range answer.Intervals {
 		spans, errors := float64(in.Count), float64(in.Errors)
-		// The timeline counts the spans received. Sampled ones weigh as those of their step do, the failed and the others apart.
-		if at := int(in.Start.Sub(coarse.start) / coarse.length); at >= 0 && at < len(steps[in.Region]) && steps[in.Region][at].Sampled {
-			step := &steps[in.Region][at]
-			passed := (spans - errors) * share(step.Count-step.Errors, step.received-step.failed)
-			errors *= share(step.Errors, step.failed)
+		// The timeline knows neither sampling rates, nor which spans a join found to be nested. So it only spreads a step's counts, the failed and the others apart.
+		if step := stepOf(in); step != nil {
+			all := counted[step]
+			passed := (spans - errors) * share(step.Count-step.Errors, all.Count-all.Errors)
+			errors *= share(step.Errors, all.Errors)
 			spans = passed + errors
 		}
 		t.Flat = t.Flat || in.NoDetail && in.End.Sub(in.Start) > model.Tick

@@ -20,6 +20,7 @@ import (
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/pspan"
+	"tracefold/internal/span/record"
 )
 
 const maxFound = 200
@@ -53,6 +54,23 @@ func soughtValue(r *http.Request) string {
 	return r.Form.Get("value")
 }
 
+// takeResourceKey narrows f by the attribute that a search asks for, if it is one that regeneration derives from a span's
+// service or region. It reports whether any span can then match. It returns the key if it is another.
+func takeResourceKey(f *query.Filter, r *http.Request) (other string, possible bool) {
+	switch key, value := r.Form.Get("key"), soughtValue(r); {
+	case key != "service.name" && key != "cloud.region":
+		return key, true
+	case value == "":
+		return "", true
+	case key == "service.name":
+		value = span.Shorten(value, record.MaxKeyBytes)
+		f.Service, possible = value, cmp.Or(f.Service, value) == value
+	default:
+		f.Regions, possible = []string{value}, len(f.Regions) == 0 || slices.Contains(f.Regions, value)
+	}
+	return "", possible
+}
+
 // traces searches the models.
 func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 	q, err := traceQuery(r, f)
@@ -63,8 +81,11 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 		Filter: q.Filter, Operation: q.Operation, MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Limit: q.Limit,
 		Bare: true, // the list shows no attributes
 	}
-	if key := r.Form.Get("key"); key != "" {
+	key, possible := takeResourceKey(&search.Filter, r)
+	if key != "" {
 		search.Tags = map[string]string{key: soughtValue(r)}
+	} else if !possible {
+		return map[string]any{"traces": []summary{}, "notes": []string{}}, nil
 	}
 	if shape, err := strconv.ParseUint(r.Form.Get("shape"), 16, 64); err == nil {
 		search.Match = func(t *regen.Trace) bool { return query.HasShape(t, shape) }
@@ -173,7 +194,7 @@ func valuesOf(resource pcommon.Resource, scope pcommon.InstrumentationScope, s p
 const maxIDs = 4
 
 // trace returns the first of some ids that names a trace, or else why the first does not.
-func (s *server) trace(r *http.Request, _ query.Filter) (_ any, miss error) {
+func (s *server) trace(r *http.Request, f query.Filter) (_ any, miss error) {
 	if !r.Form.Has("id") {
 		return nil, fmt.Errorf("%w: give a trace id", query.ErrInvalid)
 	}
@@ -183,7 +204,7 @@ func (s *server) trace(r *http.Request, _ query.Filter) (_ any, miss error) {
 			if miss != nil {
 				w.Notes = append(w.Notes, fmt.Sprintf("This is another id of the text that you pasted. The likeliest, %s, was not found: %v", r.Form.Get("id"), miss))
 			}
-			return w, nil
+			return w.filtered(f), nil
 		}
 		miss = cmp.Or(miss, err)
 	}

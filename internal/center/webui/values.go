@@ -63,9 +63,9 @@ func (s *server) keys(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	attributes, err := s.attributeKeys(r.Context(), f)
+	attributes, sampled, err := s.engine.ValueKeys(r.Context(), f, maxAttributeModels)
 	attributes = slices.DeleteFunc(attributes, func(key string) bool { return slices.Contains(q.ByDimensions, query.DimensionKey(key, q.ByDimensions)) })
-	return map[string]any{"dimensions": all, "attributes": list(append(attributes, inner...))}, err
+	return map[string]any{"dimensions": all, "attributes": list(append(attributes, inner...)), "sampled": sampled}, err
 }
 
 // innerDimensions returns those of q's ByDimensions that some nested spans have, and none of its requests' outer spans.
@@ -102,7 +102,8 @@ type byValue struct {
 	Curves []curve `json:"curves"` // of the first rows
 	// Dimension means that the key is one, and not only of nested spans. Only then are there durations.
 	Dimension bool `json:"dimension"`
-	Inexact   bool `json:"inexact"` // the models lack some of an attribute's counts
+	Omitted   int  `json:"omitted,omitempty"` // rows past maxValues
+	Inexact   bool `json:"inexact"`           // the models lack some of an attribute's counts
 }
 
 // notKnown is the role of spans whose value the model does not hold.
@@ -159,7 +160,7 @@ func (s *server) values(r *http.Request, f query.Filter) (any, error) {
 	slices.SortStableFunc(v.Rows, func(a, b row) int {
 		return cmp.Or(cmp.Compare(b.Harmed, a.Harmed), cmp.Compare(b.moved(), a.moved()), cmp.Compare(b.Count, a.Count))
 	})
-	v.Rows = first(v.Rows, maxValues)
+	v.Rows, v.Omitted = first(v.Rows, maxValues), max(len(v.Rows)-maxValues, 0)
 	if v.grid, err = s.grid(ctx, f); err != nil {
 		return nil, err
 	}

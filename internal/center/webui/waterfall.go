@@ -11,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/query"
 	"tracefold/internal/model/calltree"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
@@ -63,6 +64,11 @@ type bar struct {
 	Attributes []detail `json:"attributes"`
 	Events     []event  `json:"events,omitempty"`
 	Links      []string `json:"links,omitempty"` // trace ids
+	// Filtered means that it lacks a dimension's value that the page asks for.
+	Filtered bool `json:"filtered,omitempty"`
+
+	span     ptrace.Span
+	resource pcommon.Resource
 }
 
 // detail is a key and its value as text.
@@ -115,6 +121,7 @@ func newWaterfall(id span.TraceID, parts ...archive.Part) *waterfall {
 		for _, scope := range rs.ScopeSpans().All() {
 			for _, s := range scope.Spans().All() {
 				b := newBar(s)
+				b.span, b.resource = s, rs.Resource()
 				b.Service, b.Region, b.Resource, b.Scope = service, region, len(w.Resources), scope.Scope().Name()
 				bars, spans = append(bars, b), append(spans, skeleton(service, s))
 				w.Coarsened = w.Coarsened || text(s.Attributes(), regen.KeyCoarsened) == "true"
@@ -202,6 +209,18 @@ func (w *waterfall) sumUp() {
 			w.Regions = append(w.Regions, b.Region)
 		}
 	}
+}
+
+// filtered marks the spans that a filter's dimensions leave out.
+func (w *waterfall) filtered(f query.Filter) *waterfall {
+	for key, want := range f.Dimensions {
+		for i, b := range w.Spans {
+			row, _ := pspan.Row(span.NewOp(b.Service, b.Operation, span.Kind(b.span.Kind())), b.resource, b.span, nil)
+			value := cmp.Or(row.Value(key), text(b.span.Attributes(), key), text(b.resource.Attributes(), key)) // an added dimension is an attribute
+			w.Spans[i].Filtered = b.Filtered || value != want
+		}
+	}
+	return w
 }
 
 // maxBars keeps a giant trace from stopping the browser.

@@ -26,10 +26,11 @@ type Finding struct {
 	UsualErrorRate float64 `json:"usual_error_rate"`
 	// Estimated means that Share and the rates count sampled spans as all those that they stand for.
 	Estimated bool `json:"estimated,omitempty"`
-	// Only from Slow, over the models in which the value was slow: how many times
-	// as long its spans took as others of their operations, and their p99 to 5%.
+	// Only from Slow: how many times as long its spans took as others of their operations, and their p99 to 5%.
 	Slowdown float64 `json:"slowdown,omitempty"`
 	P99      int64   `json:"p99_ns,omitempty"`
+	// AtLeast means that some of its spans are in models that did not find it slow, and count as no slower than the others.
+	AtLeast bool `json:"at_least,omitempty"`
 	// Evidence orders the findings. It is minus the logarithm of the odds that chance alone did this.
 	Evidence float64 `json:"evidence"`
 }
@@ -43,7 +44,15 @@ type Comparison struct {
 	spans   float64 // weighted
 	sampled bool
 	values  map[comparedID]*compared
-	choices map[comparedID]int // about how many values each key has
+	keys    map[comparedID]*comparedKey
+	ops     map[uint64]*outcomes // weighted
+	quiet   quietModels
+}
+
+// comparedKey is all of a key's values together.
+type comparedKey struct {
+	choices                int // about how many they are
+	received, slowEvidence float64
 }
 
 type comparedID struct {
@@ -53,51 +62,55 @@ type comparedID struct {
 
 type compared struct {
 	pair *span.Pair
+	key  *comparedKey
 	// Its spans and errors, and the errors that it would have by chance, all weighted by sampling rates.
 	spans, errors, expected float64
 	// These are by whether a span failed: those received, and their part in the variance of errors if each weighed 1.
 	received, variance [2]float64
 
-	slowEvidence, slowSpans, slowOctaves float64
-	durations                            hist.Histogram
+	// ops has its weighted spans in each operation, in the order of their hashes.
+	ops   []opSpans
+	quiet []quietShare
+
+	// These are of the models that found it slow.
+	slowModels, slowEvidence, slowSpans, slowOctaves float64
+	durations                                        hist.Histogram
+}
+
+type opSpans struct {
+	op    uint64
+	spans float64
 }
 
 // NewComparison returns an empty Comparison.
 func NewComparison() *Comparison {
-	return &Comparison{values: map[comparedID]*compared{}, choices: map[comparedID]int{}}
+	return &Comparison{
+		values: map[comparedID]*compared{}, keys: map[comparedID]*comparedKey{}, ops: map[uint64]*outcomes{},
+		quiet: quietModels{cells: map[outcome][]*quietCell{}, ops: map[uint64]outcomes{}},
+	}
 }
 
 // Add adds one model's values, whose rows are given. If only is not nil, the other rows are left out.
 func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
-	ops := map[uint64]*[2]float64{} // the spans that did not fail, and that did
-	of := make([]*[2]float64, len(rows))
+	ops := map[uint64]*outcomes{}
+	of := make([]*outcomes, len(rows))
 	for i, row := range rows {
-		if only == nil || only.Wanted(row) {
-			ops[row.Op.Hash] = cmp.Or(ops[row.Op.Hash], new([2]float64))
-			of[i] = ops[row.Op.Hash]
+		if op := row.Op.Hash; only == nil || only.Wanted(row) {
+			ops[op], c.ops[op] = cmp.Or(ops[op], new(outcomes)), cmp.Or(c.ops[op], new(outcomes))
+			of[i] = ops[op]
 		}
 	}
+	takes := func(row int) bool { return row < len(of) && of[row] != nil }
+	quiet := IsQuiet(r)
+	c.quiet.models += bit(quiet)
 	r.Tally(func(row int, status span.Status, p *span.Pair, _ bool, spans float64) {
-		if p == nil && row < len(of) && of[row] != nil {
+		if p == nil && takes(row) {
 			weight := rows[row].Weight()
 			of[row][bit(status == span.StatusError)] += weight * spans
-			c.spans, c.sampled = c.spans+weight*spans, c.sampled || weight > 1
-		}
-	})
-	r.Tally(func(row int, status span.Status, p *span.Pair, resource bool, spans float64) {
-		if p == nil {
-			return
-		}
-		v := c.value(p, resource)
-		if row < len(of) && of[row] != nil {
-			rate := of[row][1] / (of[row][0] + of[row][1])
-			v.received[bit(status == span.StatusError)] += spans
-			spans *= rows[row].Weight()
-			v.spans += spans
-			v.errors += spans * float64(bit(status == span.StatusError))
-			v.expected += spans * rate
-			v.variance[0] += spans * (1 - rate) * rate * rate
-			v.variance[1] += spans * rate * (1 - rate) * (1 - rate)
+			c.ops[rows[row].Op.Hash][bit(status == span.StatusError)] += weight * spans
+			if c.spans, c.sampled = c.spans+weight*spans, c.sampled || weight > 1; quiet && spans > 0 {
+				c.quiet.addRow(rows[row], status, spans, only)
+			}
 		}
 	})
 	var slow []Cause
@@ -106,47 +119,140 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
 	} else if t, ok := r.(*Table); ok { // a model of version 2 knows slowness only for the whole service
 		slow = t.causesAmong(rows, *only)
 	}
-	for _, cause := range slow {
-		v, spans := c.value(cause.Pair, cause.Resource), 1e-6+float64(cause.Durations.Count()) // not 0, so that it has its slowdown
+	earlier := make([]float64, len(slow)) // each one's spans in the models before this
+	for i, cause := range slow {
+		earlier[i] = c.value(cause.Pair, cause.Resource).count()
+	}
+	r.Tally(func(row int, status span.Status, p *span.Pair, resource bool, spans float64) {
+		if p == nil {
+			return
+		}
+		if v := c.value(p, resource); takes(row) {
+			if v.add(rows[row], status, spans, of[row][1]/(of[row][0]+of[row][1])); quiet && spans > 0 {
+				v.quiet = c.quiet.addValue(v.quiet, rows[row], status, spans)
+			}
+		}
+	})
+	for i, cause := range slow {
+		v := c.value(cause.Pair, cause.Resource)
+		spans := v.count() - earlier[i]
 		for _, b := range cause.Durations {
 			v.durations = v.durations.Add(b.Index, b.Count)
 		}
+		v.slowModels++
 		v.slowEvidence += cause.Evidence
+		v.key.slowEvidence += cause.Evidence
 		v.slowSpans += spans
 		v.slowOctaves += spans * cause.Octaves
 	}
 }
 
+// IsQuiet reports whether a model has so few of a service's spans that Comparison.Add asks for their durations.
+func IsQuiet(r Reader) bool {
+	var all float64
+	r.Tally(func(_ int, _ span.Status, p *span.Pair, _ bool, spans float64) {
+		if p == nil {
+			all += spans
+		}
+	})
+	return all <= quietSpans
+}
+
+// add adds some of a value's spans, whose operation has an error rate in their model.
+func (v *compared) add(row *span.Row, status span.Status, spans, rate float64) {
+	v.received[bit(status == span.StatusError)] += spans
+	v.key.received += spans
+	spans *= row.Weight()
+	v.spans += spans
+	v.errors += spans * float64(bit(status == span.StatusError))
+	v.expected += spans * rate
+	v.variance[0] += spans * (1 - rate) * rate * rate
+	v.variance[1] += spans * rate * (1 - rate) * (1 - rate)
+	i, found := slices.BinarySearchFunc(v.ops, row.Op.Hash, func(o opSpans, op uint64) int { return cmp.Compare(o.op, op) })
+	if !found {
+		v.ops = slices.Insert(v.ops, i, opSpans{op: row.Op.Hash})
+	}
+	v.ops[i].spans += spans
+}
+
+// count is its spans that were received.
+func (v *compared) count() float64 { return v.received[0] + v.received[1] }
+
 func (c *Comparison) value(p *span.Pair, resource bool) *compared {
 	v := c.values[comparedID{p.Hash, resource}]
 	if v == nil {
-		v = &compared{pair: p}
+		key := comparedID{p.KeyHash, resource}
+		c.keys[key] = cmp.Or(c.keys[key], &comparedKey{})
+		v = &compared{pair: p, key: c.keys[key]}
 		c.values[comparedID{p.Hash, resource}] = v
-		c.choices[comparedID{p.KeyHash, resource}] += 1 + gatedValues*bit(p.Opaque)
+		v.key.choices += 1 + gatedValues*bit(p.Opaque)
 	}
 	return v
 }
 
 // Failing returns the values that go with errors, the likeliest cause first.
 func (c *Comparison) Failing() []Finding {
-	return c.rank(func(v *compared, f *Finding) float64 {
+	return c.rank(func(c *Comparison, v *compared, f *Finding) float64 {
 		if v.errors >= 1.1*v.expected {
 			// Certainty rests on the spans received, so the excess is in units of one failure's weight.
 			passed, failed := max((v.spans-v.errors)/max(v.received[0], 1), 1), max(v.errors/max(v.received[1], 1), 1)
 			f.Evidence = surprise((v.errors-v.expected)/failed, (passed*v.variance[0]+failed*v.variance[1])/(failed*failed), 1)
 		}
+		if between := c.quiet.failing(v.quiet); between > f.Evidence {
+			f.Evidence = between
+			return v.errors/v.spans - c.usualErrorRate(v)
+		}
 		return (v.errors - v.expected) / v.spans
 	})
 }
 
+// usualErrorRate is that of a value's operations, over all models.
+func (c *Comparison) usualErrorRate(v *compared) (rate float64) {
+	for _, o := range v.ops {
+		all := c.ops[o.op]
+		rate += o.spans / v.spans * all[1] / (all[0] + all[1])
+	}
+	return rate
+}
+
 // Slow returns the values that go with long durations, the likeliest cause first.
 func (c *Comparison) Slow() []Finding {
-	return c.rank(func(v *compared, f *Finding) float64 {
-		if v.slowEvidence > 0 {
-			f.Evidence, f.Slowdown, f.P99 = v.slowEvidence, math.Exp2(v.slowOctaves/v.slowSpans), v.durations.Quantile(0.99)
+	return c.rank(func(c *Comparison, v *compared, f *Finding) float64 {
+		slower, slowShare := v.slowOctaves/v.count(), v.slowSpans/v.count()
+		f.Evidence, f.AtLeast = v.evidenceOfSlowness(), slowShare < 0.99
+		if slowShare > 0.02 { // the slowest hundredth of all its spans is among those
+			f.P99 = v.durations.Quantile(1 - 0.01/slowShare)
 		}
-		return max(v.slowOctaves/v.slowSpans, 0.1) // a slow tail barely moves the mean
+		if octaves, between := c.quiet.slow(v.quiet); between >= leastEvidence && v.mostlyQuiet() {
+			if f.Evidence = max(f.Evidence, between); f.AtLeast {
+				slower, f.AtLeast = octaves, false
+			}
+		}
+		f.Slowdown = math.Exp2(slower)
+		return max(slower, 0.1) // a slow tail barely moves the mean
 	})
+}
+
+// evidenceOfSlowness adds up that of the models which found a value slow. If those have few of its spans, and
+// the key's other values have such bad luck too, it is only the evidence that this one has it more often.
+func (v *compared) evidenceOfSlowness() float64 {
+	others := v.key.received - v.count()
+	if v.slowEvidence == 0 || others < 1 || 3*v.slowSpans >= v.count() {
+		return v.slowEvidence
+	}
+	byLuck := (v.key.slowEvidence - v.slowEvidence) * v.count() / others / v.slowEvidence // a share of its own
+	if byLuck < 0.1 {
+		return v.slowEvidence
+	}
+	return min(v.slowEvidence, surprise((1-byLuck)*v.slowModels, byLuck*v.slowModels, 1))
+}
+
+func (v *compared) mostlyQuiet() bool {
+	var spans float64
+	for _, s := range v.quiet {
+		spans += s.spans
+	}
+	return 2*spans > v.count()
 }
 
 // Tier puts new findings before standing ones, and symptoms last.
@@ -161,7 +267,7 @@ func (f *Finding) Tier() int {
 }
 
 // rank returns the findings to which judge gives enough evidence. judge returns the size of the effect.
-func (c *Comparison) rank(judge func(*compared, *Finding) float64) []Finding {
+func (c *Comparison) rank(judge func(*Comparison, *compared, *Finding) float64) []Finding {
 	type ranked struct {
 		Finding
 		choices int
@@ -169,17 +275,17 @@ func (c *Comparison) rank(judge func(*compared, *Finding) float64) []Finding {
 	var all []ranked
 	for id, v := range c.values {
 		var f, before Finding
-		effect := judge(v, &f)
+		effect := judge(c, v, &f)
 		if f.Evidence < leastEvidence || v.spans < 0.5 || v.pair.Opaque {
 			continue
 		}
 		if c.Baseline != nil && c.Baseline.values[id] != nil {
-			f.Standing = effect < 2*judge(c.Baseline.values[id], &before) && before.Evidence >= leastEvidence/2
+			f.Standing = effect < 2*judge(c.Baseline, c.Baseline.values[id], &before) && before.Evidence >= leastEvidence/2
 		}
 		f.Key, f.Value, f.Resource, f.Symptom = v.pair.Key, Text(v.pair), id.resource, isSymptom(v.pair.Key)
 		f.Spans, f.Errors, f.Estimated = uint64(math.Round(v.received[0]+v.received[1])), uint64(math.Round(v.received[1])), c.sampled
-		f.Share, f.ErrorRate, f.UsualErrorRate = v.spans/c.spans, v.errors/v.spans, v.expected/v.spans
-		all = append(all, ranked{f, c.choices[comparedID{v.pair.KeyHash, id.resource}]})
+		f.Share, f.ErrorRate, f.UsualErrorRate = v.spans/c.spans, v.errors/v.spans, c.usualErrorRate(v)
+		all = append(all, ranked{f, v.key.choices})
 	}
 	slices.SortFunc(all, func(a, b ranked) int {
 		// Of two values that mark the same spans, the broader key is the likelier cause.

@@ -5,13 +5,23 @@ import { Await, Badge, Empty, Meter, Name, Panel } from "../parts/panel";
 import { aboutEstimates, isLatency } from "../parts/stats";
 import { caption, compared, Subject, tracesOf, type Comparison } from "../parts/subject";
 import { Table, type Column } from "../parts/table";
-import { valueFilter, type Params } from "../url";
+import { between, valueFilter, type Params } from "../url";
 
 /** Selects the spans that a finding is about. */
 export const findingFilter = (f: Finding): Params => ({ ...valueFilter(f.key, f.value), errors: f.slowdown ? "" : 1 });
 
 /** Shows one of a finding's shares, marked if it is an estimate. */
 export const weighted = (f: Finding, share: number) => (f.estimated ? "≈ " : "") + percent(share);
+
+export const slowdown = (f: Finding) => `${f.at_least ? "≥ " : ""}${f.slowdown?.toFixed(1)}×`;
+
+/** A link to the spans that a finding counts. Those of a slow value are its slow ones. */
+const examples = (c: Comparison, f: Finding) =>
+  tracesOf(c, {
+    ...findingFilter(f),
+    ...between(c.focus.from, c.focus.to),
+    min_duration: f.p99_ns ? duration(f.p99_ns / 2) : "",
+  });
 
 /** Thousands of values are tried, and the spans of a burst share many, so chance reaches this far. */
 const weak = (f: Finding) => f.evidence < 25;
@@ -95,7 +105,7 @@ function Findings({ c }: { c: Comparison }) {
                   by: (f) => f.slowdown ?? 1,
                   cell: (f) => (
                     <Meter level="bad" share={Math.log2(f.slowdown ?? 1) / 4}>
-                      {f.slowdown?.toFixed(1)}×
+                      {slowdown(f)}
                     </Meter>
                   ),
                 },
@@ -132,7 +142,7 @@ function Ranking({
           kind: "name",
           cell: (f) => (
             <span class="line">
-              <a href={tracesOf(c, findingFilter(f))}>
+              <a href={examples(c, f)}>
                 <Name service={f.key} name={`= ${valueText(f.value)}`} />
               </a>
               {f.symptom && <Badge kind="symptom" title="It restates the outcome, so it ranks last" />}

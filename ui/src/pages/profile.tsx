@@ -51,7 +51,10 @@ function Profiles({ c }: { c: Comparison }) {
           ) : (
             <>
               {(c.base ?? other) && !p.root.before && (
-                <Notice level="warn">The baseline has no profiles, so nothing is compared.</Notice>
+                <Notice level="warn">
+                  The baseline has no profiles{(other || version) && ` of version ${other || version}`}, so nothing is
+                  compared.
+                </Notice>
               )}
               <Functions profile={p} find={find} />
               <Panel
@@ -103,7 +106,13 @@ function Functions({ profile, find }: { profile: Profile; find: string }) {
       ),
     };
   return (
-    <Panel id="functions" title="Top functions" note="Shares of the whole service's time">
+    <Panel
+      id="functions"
+      title="Top functions"
+      note={
+        param("version") ? `Shares of the time of version ${param("version")}` : "Shares of the whole service's time"
+      }
+    >
       <Table
         rows={profile.functions.filter((f) => matches(f.name))}
         size={6}

@@ -3,7 +3,7 @@ import type { Curve, Row, Series } from "../answers";
 import { useApi } from "../api";
 import { age, duration, percent, period, plural, rate } from "../format";
 import { HeatMap, linesOf, palette, Plot, useTimeline, type Column, type Line } from "../parts/chart";
-import { Diagnosis } from "../parts/diagnosis";
+import { Began, Diagnosis } from "../parts/diagnosis";
 import { Await, Badge, Choice, Empty, Name, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { aboutEstimates, byHarm, Flags, lacking, statsColumns } from "../parts/stats";
@@ -17,7 +17,12 @@ export const ServicePage = () => (
 );
 
 function Summary({ c, series }: { c: Comparison; series: Series }) {
-  if (!series.total.rate.some(Boolean)) return null; // Subject says so
+  if (!series.total.rate.some(Boolean))
+    return c.change ? (
+      <section class="diagnosis">
+        <Began c={c} />
+      </section>
+    ) : null; // Subject says that there are none
   const operation = (r: Row) =>
     here({ operation: r.name, role: r.role === "inner" ? "all" : r.role, ...sameMoment(c) });
   const served = (r: Row) => r.role === "served";

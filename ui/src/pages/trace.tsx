@@ -8,9 +8,10 @@ import { Await, Badge, Name, Notice, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { aboutReal, aboutRegenerated, Origin } from "../parts/tracelist";
 import { about, go, here, link, param, params } from "../url";
+import { chosenRegions, useView, type View } from "../view";
 
 export function TracePage() {
-  const answer = useApi("trace", { id: [param("id"), ...params("or")] }, true);
+  const answer = useApi("trace", { id: [param("id"), ...params("or")], where: params("where") }, true);
   return <Await answer={answer}>{(trace) => <Waterfall trace={trace} />}</Await>;
 }
 
@@ -23,13 +24,22 @@ const detailsOf = (s: Span, trace: Trace): Detail[] => [
 ];
 
 /** Whether a span is one that the search which led here asked for. */
-function sought(trace: Trace): (s: Span) => boolean {
+function sought(trace: Trace, view: View): (s: Span) => boolean {
   const given = ["service", "operation", "key", "value", "errors", "min_duration", "max_duration"].map((name) =>
     name === "value" ? param(name) : param(name).trim(),
   );
   const [service, operation, key, value, errors, least = "", most = ""] = given;
+  const regions = chosenRegions();
+  const inRange = (s: Span) => {
+    const window = (view.regions.find((r) => r.name === s.region)?.window_ns ?? 60e9) / 1e9;
+    const start = Math.floor((seconds(trace.start) + (s.start_ns + s.duration_ns) / 1e9) / window) * window;
+    return !param("to") || (start < view.to && start + window > view.from); // a live range has moved on since the search
+  };
   return (s) =>
     given.some(Boolean) &&
+    !s.filtered &&
+    (regions.length === 0 || regions.includes(s.region)) &&
+    inRange(s) &&
     (!service || s.service === service) &&
     (!operation || s.operation === operation) &&
     (!errors || !!s.failed) &&
@@ -42,7 +52,7 @@ function Waterfall({ trace }: { trace: Trace }) {
   const [folded, setFolded] = useState(new Set<number>());
   const [search, setSearch] = useState("");
   const [least, setShown] = useState(1000);
-  const isSought = sought(trace);
+  const isSought = sought(trace, useView());
   // Zipkin gives a client's span and its server's one id.
   const withID = (id: string) => spans.filter((s) => s.id === id);
   const chosen = param("span") ? withID(param("span"))[Number(param("nth"))] : undefined;

@@ -121,6 +121,13 @@ function Difference({ ns, of, sure }: { ns: number; of: number; sure?: boolean }
   );
 }
 
+/** How many rows by change it takes to show the one with the most time. */
+function rankOfLargest(spots: Spot[]) {
+  const change = (s?: Spot) => (s ? s.now_ns - s.before_ns : 0);
+  const [largest] = spots.toSorted((a, b) => b.now_ns - a.now_ns);
+  return spots.filter((s) => change(s) >= change(largest)).length;
+}
+
 function Spots({
   id,
   title,
@@ -140,7 +147,7 @@ function Spots({
     <Panel id={id} title={title} note="Own time, per request">
       <Table
         rows={spots}
-        size={6}
+        size={Math.max(6, compare ? rankOfLargest(spots) : 0)}
         sort={compare ? "Change" : "Time"}
         columns={[
           {

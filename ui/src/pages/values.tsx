@@ -1,7 +1,7 @@
 // A service over time, by the values of one dimension or attribute.
 import type { Answers, Row } from "../answers";
 import { useApi } from "../api";
-import { duration, percent, rate, valueText } from "../format";
+import { duration, percent, plural, rate, valueText } from "../format";
 import { linesOf, palette, Plot, useTimeline, type Column } from "../parts/chart";
 import { Await, Empty, Name, Notice, Panel } from "../parts/panel";
 import { Flags, lacking, statsColumns } from "../parts/stats";
@@ -45,6 +45,11 @@ function Values({ c }: { c: Comparison }) {
                 dimensions.map((d) => d.key),
               )}
               {choices("Attributes", attributes)}
+              {keys.data?.sampled && (
+                <span class="muted">
+                  The attributes are those of a sample of the windows. A shorter range may show more.
+                </span>
+              )}
               {!key && <Empty>No dimensions that vary, and no attributes.</Empty>}
             </>
           )}
@@ -108,6 +113,11 @@ function ByValue({ c, name, v }: { c: Comparison; name: string; v: Answers["valu
       {v.inexact && (
         <Notice level="warn">
           The models do not keep every value of {name} by request, so a count may be off, and a value may be missing.
+        </Notice>
+      )}
+      {v.omitted && (
+        <Notice level="warn">
+          The table leaves out {plural(v.omitted, "value")}, which changed least and have the fewest spans.
         </Notice>
       )}
       <div class="charts halves">

@@ -4,7 +4,7 @@ import { useRef } from "preact/hooks";
 import type { CallTrees, Change, Finding, Row, Shift, Spot } from "../answers";
 import { useApi, type Answer } from "../api";
 import { clock, duration, few, percent, plural, seconds, signed, valueText } from "../format";
-import { findingFilter, isCause, leading, weighted } from "../pages/attributes";
+import { findingFilter, isCause, leading, slowdown, weighted } from "../pages/attributes";
 import { encode, here, link, param, params, type Params } from "../url";
 import { useView } from "../view";
 import { Name } from "./panel";
@@ -106,7 +106,7 @@ const Long = ({ name }: { name: string }) => (
   </b>
 );
 
-function Began({ c: { change: chosen, changes, since } }: { c: Comparison }) {
+export function Began({ c: { change: chosen, changes, since } }: { c: Comparison }) {
   const { data, error } = changes;
   const change = chosen ?? (since ? undefined : data?.changes[0]); // another baseline does not undo a change
   const others = data?.changes.filter((other) => other !== change).filter((o, i) => i < 2 || !o.end) ?? [];
@@ -198,7 +198,7 @@ function Value({ f, other, change }: { f: Finding; other?: Finding; change?: Cha
           <span>Some are slow{!!f.p99_ns && `: p99 ${duration(f.p99_ns)}`}</span>
         ) : f.slowdown ? (
           <span>
-            <b class="up">{f.slowdown.toFixed(1)}×</b> as slow as the rest
+            <b class="up">{slowdown(f)}</b> as slow as the rest
           </span>
         ) : (
           <span>
@@ -226,8 +226,10 @@ function culprit({ spots }: CallTrees) {
   const sum = (some: Spot[]) => some.reduce((ns, s) => ns + added(s), 0);
   const [top = []] = grown.map((s) => grown.filter((o) => o.service === s.service)).sort((a, b) => sum(b) - sum(a));
   if (!top[0] || sum(top) < sum(grown) / 3) return undefined;
-  const waiting = sum(top.filter((s) => s.waiting));
-  return { ...top[0], own: sum(top) - waiting, waiting };
+  // The figures are the service's own in the table of call trees, which counts what got quicker too.
+  const totals = spots.filter((s) => !s.operation && s.service === top[0]?.service);
+  const [own, waiting] = [sum(totals.filter((s) => !s.waiting)), sum(totals.filter((s) => s.waiting))];
+  return own > 0 || waiting > 0 ? { ...top[0], own, waiting } : undefined;
 }
 
 function Time({ c }: { c: Comparison }) {

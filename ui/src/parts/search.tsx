@@ -37,7 +37,10 @@ export function Search() {
   const view = useView();
   const [entered, setEntered] = useState(false);
   const { data, error } = useApi("services", open ? { from: view.from, to: view.to } : undefined);
-  const names = (data?.rows ?? []).toSorted((a, b) => b.count - a.count).map((r) => r.name);
+  const names = (data?.rows ?? [])
+    .toSorted((a, b) => b.count - a.count)
+    .map((r) => r.name)
+    .concat(data?.earlier ?? []);
   // Only a long id can be told from part of a name before the names have come.
   const ready = !!(data ?? error) || (traceIDs(text.trim())[0]?.length ?? 0) >= 16;
   const found = ready ? choices(text.trim(), names) : [];
