@@ -1,11 +1,13 @@
 # Q11: the usual error rate is that of the value's own windows
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI's routes, run by a model.
 
-**How it shows.** It read 20% for 2.4%.
+**How it showed.** It read 20% for 2.4%.
 
-**Likely cause.** Each model's rate is weighted by the value's own spans.
+**Cause.** The usual rate was that of the models in which the value came.
 
-**Tests.** `pages/usual_rate_of_own_windows` in `test/cases`.
+**Fix.** It is that of the value's operations over the whole range.
+
+**Tests.** `TestTheUsualErrorRateIsOfTheWholeRange` in `internal/center/webui`. The first to show it was `pages/usual_rate_of_own_windows` in `test/cases`.

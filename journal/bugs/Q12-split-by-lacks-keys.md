@@ -1,11 +1,15 @@
 # Q12: "Split by" offers only the last window's keys
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI's routes, run by a model.
 
-**How it shows.** A key that every failed request of the range had was missing.
+**How it showed.** A key that every failed request of the range had was missing.
 
-**Likely cause.** The list reads only each region's last window.
+**Cause.** Keys were read from each region's last window.
 
-**Tests.** `pages/split_by_lacks_keys` in `test/cases`.
+**Fix.** They are read from all models that have the service, up to 120. Past that the page says that they are of a sample.
+
+**Cost.** The route reads up to 120 models, where it read one or two for each region.
+
+**Tests.** `TestByValueOffersEveryKeyAndSaysWhatItLeavesOut` in `internal/center/webui`. The first to show it was `pages/split_by_lacks_keys` in `test/cases`.

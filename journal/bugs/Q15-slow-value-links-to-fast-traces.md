@@ -1,11 +1,13 @@
 # Q15: a slow value's link opens fast traces
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** All 20 regenerated traces took 8 to 12 ms, where the slow ones took 100.
+**How it showed.** All 20 regenerated traces took 8 to 12 ms, where the slow ones took 100.
 
-**Likely cause.** The link has no least duration, and keeps the page's range.
+**Cause.** The link had neither a least duration nor the compared range.
 
-**Tests.** None. The fault is in the page's code alone, and was found by reading it.
+**Fix.** It has the compared range, and half of the value's p99 as the least duration.
+
+**Tests.** `TestPagesSayWhatTheirFiguresAreOf` in `test`, in a browser.

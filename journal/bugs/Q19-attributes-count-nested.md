@@ -1,11 +1,13 @@
 # Q19: Attributes counts a request once for each nested server span
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI's routes, run by a model.
 
-**How it shows.** It had 200 errors of 400, where By value had 100 of 200.
+**How it showed.** It had 200 errors of 400, where By value had 100 of 200.
 
-**Likely cause.** It takes every server span as served.
+**Cause.** Every server span was taken for a request.
 
-**Tests.** `pages/attributes_count_nested` in `test/cases`.
+**Fix.** An operation whose spans are all nested is left out. If one has both kinds, the model cannot tell whose a value is, and the row is marked "all spans".
+
+**Tests.** `TestAttributesCountARequestOnce` in `internal/center/webui`. The first to show it was `pages/attributes_count_nested` in `test/cases`.

@@ -1,11 +1,13 @@
 # Q9: a value's slowdown is that of its slow windows alone
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI's routes, run by a model.
 
-**How it shows.** 40 like tenants were each called nine times as slow as the rest.
+**How it showed.** 40 like tenants were each called nine times as slow as the rest.
 
-**Likely cause.** The models in which a value was no cause never count against it.
+**Cause.** Slowdown and evidence were added up only over the models that found the value slow.
 
-**Tests.** `pages/slowdown_of_slow_windows` in `test/cases`.
+**Fix.** The slowdown is over all of the value's spans. Those in other models count as no slower, so the page marks it ≥. A value that is slow in under a third of its spans must be so more often than its key's other values are.
+
+**Tests.** `TestASlowdownIsOfAllAValuesSpans` and `TestLikeTenantsAreNotBlamed` in `internal/center/webui`. The first to show it was `pages/slowdown_of_slow_windows` in `test/cases`.

@@ -8,4 +8,6 @@
 
 **Likely cause.** Each of these routes works out its own marks, and drops some that `operations` has.
 
+**The rate chart is fixed.** It now only spreads each step's count from the sums over its 5 s. `TestTheTableOfServicesFollowsAJoin` in `internal/center/webui` checks it.
+
 **Tests.** `readers/timeline_of_folded_service`, `readers/ui_rate_counts_nested` and `readers/call_tree_says_gone` in `test/cases`.
