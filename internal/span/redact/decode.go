@@ -94,7 +94,7 @@ func (s *scanner) afterBackslashes(first char) char {
 			first.to = first.from + (n-own)*(first.to-first.from)
 			return first
 		}
-	case letter >= 0 && s.open != 0: // outside quotes it is a part of a path or a password
+	case letter >= 0 && s.open != 0 && !s.startsName(c.from): // outside quotes it is a part of a path or a password
 		c.c, c.escaped, c.percent = "\n\r\t"[letter], 1, first.percent
 	case c.c == 'u' && strings.HasPrefix(s.text[c.to:], "00") && s.punctuation(c.to+2) != 0:
 		c.c, c.to, c.escaped, c.percent = s.punctuation(c.to+2), c.to+4, uint8(bits.Len(uint(n))), first.percent
@@ -104,6 +104,24 @@ func (s *scanner) afterBackslashes(first char) char {
 	}
 	c.from = first.from
 	return c
+}
+
+// startsName reports whether a word is known only with its first letter, as in C:\token.
+func (s *scanner) startsName(at int) bool {
+	word := s.text[at:s.wordEnd(at)]
+	return mayMatter(word) && !mayMatter(word[1:])
+}
+
+// mayBeLiteral reports whether a character is a \n, \r or \t that may be a part of a password, as what follows does not look like another line.
+func (s *scanner) mayBeLiteral(c char) bool {
+	if c.escaped == 0 || !c.in("\n\r\t") {
+		return false
+	}
+	next := s.char(s.wordEnd(c.to))
+	if next.from == c.to {
+		return !next.in(spaces + quotes + "+)]}<\x00")
+	}
+	return next.c != '=' && (next.c != ':' || !s.char(next.to).in(spaces+"+"))
 }
 
 var entities = map[string]byte{"amp": '&', "quot": '"', "#34": '"', "apos": '\'', "#39": '\'', "#x27": '\'', "lt": '<', "gt": '>'}
@@ -144,7 +162,7 @@ func (s *scanner) until(at, limit int, set string, percent uint8) char {
 			continue
 		}
 		c := s.char(at)
-		if c.percent <= percent && c.in(set) {
+		if c.percent <= percent && c.in(set) && !s.mayBeLiteral(c) {
 			return c
 		}
 		at = c.to

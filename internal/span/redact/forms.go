@@ -43,7 +43,7 @@ var (
 		"masterauth":      {" +", gap, anyWord},
 		"setuser":         {" +", regexp.MustCompile(`^[^>\r\n]*[ +]>`), anyWord},
 		"migrate":         {" ", regexp.MustCompile(`^(?i) \S+ \d+ .* (?:AUTH|AUTH2 \S+) `), anyWord},
-		"oracle":          {":", regexp.MustCompile(`^(:\w+:[\w$#]+/)[^\n@]+@`), oracleLogin},
+		"oracle":          {":", regexp.MustCompile(`^(:\w+:[\w$#]+/)[^@]+@`), oracleLogin},
 		"services":        {"/", regexp.MustCompile(`^/T[A-Z\d]{2,}/B[A-Z\d]{2,}/`), pathSegment}, // Slack
 		"webhooks":        {"/", regexp.MustCompile(`^(/\d{17,20}/)[\w-]{30}`), pathSegment},      // Discord
 		"incomingwebhook": {"/", regexp.MustCompile(`^(/)[\da-f]{32}`), pathSegment},              // Teams

@@ -73,23 +73,28 @@ var texts = []string{
 	"/?withCredentials=true", "UPDATE t SET token=NULL", `{"token":"?"}`, "if token==nil", "Basic information", "Basic auth failed", "<token><id>7</id></token>",
 }
 
+func blankedAsMarked(text string) string {
+	var want strings.Builder
+	for part := range strings.SplitSeq(text, "«") {
+		if _, rest, ok := strings.Cut(part, "»"); ok {
+			part = Blank + rest
+		}
+		want.WriteString(part)
+	}
+	return want.String()
+}
+
 func TestCredentialsWithinTexts(t *testing.T) {
 	for _, text := range texts {
-		var want strings.Builder
-		for part := range strings.SplitSeq(text, "«") {
-			if _, rest, ok := strings.Cut(part, "»"); ok {
-				part = Blank + rest
-			}
-			want.WriteString(part)
-		}
+		want := blankedAsMarked(text)
 		sent := strings.NewReplacer("«", "", "»", "").Replace(text)
 		for _, before := range []string{"", strings.Repeat("long ", 20)} { // long texts take another path
-			if got := Text(before + sent); got != before+want.String() {
-				t.Errorf("%q\n became %q\n    not %q", sent, got, want.String())
+			if got := Text(before + sent); got != before+want {
+				t.Errorf("%q\n became %q\n    not %q", sent, got, want)
 			}
 		}
-		if again := Text(want.String()); again != want.String() {
-			t.Errorf("%q changed again, to %q", want.String(), again)
+		if again := Text(want); again != want {
+			t.Errorf("%q changed again, to %q", want, again)
 		}
 	}
 }

@@ -78,15 +78,14 @@ func (s *scanner) mark(c char) {
 	case '+': // a space in a form
 		return
 	case ' ', '\t':
-		if s.inTag = false; c.percent <= s.colon.percent {
-			s.colon = char{}
-		}
+		s.inTag = false
+		s.endLogin(c)
 		return
 	case '"', '\'', '`':
 		s.quote(c, afterWord)
-		s.colon = char{}
+		s.endLogin(c)
 	case '\n':
-		s.colon = char{}
+		s.endLogin(c)
 	case '<', '>', '/':
 		s.inTag = c.c == '<'
 	case '{', '[', '(':
@@ -101,6 +100,13 @@ func (s *scanner) mark(c char) {
 		s.mysqlLogin(c)
 	}
 	s.lead = c.c
+}
+
+// endLogin forgets the last colon at a space or a quote, unless that may be a part of the password after it.
+func (s *scanner) endLogin(c char) {
+	if s.colon.c != 0 && c.percent <= s.colon.percent && !s.mayBeLiteral(c) {
+		s.colon = char{}
+	}
 }
 
 // quote opens or closes a quote. Its neighbours say which where they can, since a text may have an apostrophe, or lack its start.
@@ -146,13 +152,20 @@ func (s *scanner) word(word string, from int) {
 	for i := range len(word) {
 		folded[i] = lower(word[i])
 	}
-	if p := programs[string(folded[:len(word)])]; p != nil && (s.program == nil || s.before != '/') { // and not a URL that curl is given
+	if p := programs[string(folded[:len(word)])]; p != nil && (s.program == nil || s.before != '/') && !followsChoice(s.text[:from]) { // and not a URL that curl is given
 		s.program = p
 	}
 	if k, ok := keywords[string(folded[:len(word)])]; ok {
 		s.afterKeyword(k, word)
 	}
 	s.sql = s.sql || isOneOf(word, sqlWords...) && (s.kind == Statement || word[1] < 'a' || word == "where")
+}
+
+// followsChoice reports whether a text ends with a flag that takes a product's name, as in --driver mysql. That runs no such program.
+func followsChoice(text string) bool {
+	return slices.ContainsFunc([]string{"-name", "-driver", "-db", "-database", "-type", "-engine", "-dialect", "-host"}, func(flag string) bool {
+		return text != "" && strings.HasSuffix(text[:len(text)-1], flag) && strings.HasSuffix(strings.TrimSuffix(text[:len(text)-1-len(flag)], "-"), " ")
+	})
 }
 
 var (
@@ -211,13 +224,13 @@ func (s *scanner) isParameterHere(name string, equals char) bool {
 
 func (s *scanner) inQuery() bool { return s.before == '?' || s.before == '&' || s.before == '#' }
 
+// signOfOAuth matches neither an author nor the two letters of a country's state.
+var signOfOAuth = regexp.MustCompile(`auth(?:$|[^o]|ori)|callback|oidc|redirect_uri|state(?:=|%3[Dd])(?:[^A-Z]|.[^A-Z]|..[\w-])`)
+
 func (s *scanner) isOAuth() bool {
 	if s.oauth == 0 {
-		s.oauth = -1
-		for _, sign := range [...]string{"auth", "callback", "oidc", "state=", "state%3", "redirect_uri"} {
-			if strings.Contains(s.text, sign) {
-				s.oauth = 1
-			}
+		if s.oauth = -1; signOfOAuth.MatchString(s.text) {
+			s.oauth = 1
 		}
 	}
 	return s.oauth > 0

@@ -76,41 +76,78 @@ func (s *scanner) structured(c char) bool {
 
 // valueEnd returns the end of a value without quotes. What was escaped more often than its separator is a part of it.
 func (s *scanner) valueEnd(at, limit int, stops string, percent uint8) int {
+	var own pairs
 	for limit = min(limit, len(s.text)); at < limit; {
 		if inWord[s.text[at]] {
-			at++
+			at, own.before = at+1, 0
 			continue
 		}
 		c := s.char(at)
 		switch {
-		case c.percent > percent:
+		case c.percent > percent, s.mayBeLiteral(c), stops != inBraces && own.take(s, c):
 		case s.closes(c), c.percent < percent && c.in(spaces+"&#"):
 			return at
 		case !c.in(stops):
-		case stops != inText || s.endsItem(c):
+		case stops == inBraces, stops != inText && !c.in(closers), stops == afterToken, s.endsItem(c):
 			return at
 		}
-		at = c.to
+		at, own.before = c.to, c.c
 	}
 	return limit
 }
 
+// pairs has the brackets and quotes that a value has opened itself, as in a cookie with JSON or in Digest's parameters.
+type pairs struct {
+	brackets   int
+	open, seen uint64 // see quoteBit
+	before     byte   // the last character, or 0 after a word
+}
+
+// take reports whether a character opens or closes such a pair.
+func (p *pairs) take(s *scanner, c char) bool {
+	switch bit := c.quoteBit(); {
+	case c.in("([{"):
+		p.brackets++
+	case c.in(closers) && p.brackets > 0:
+		p.brackets--
+	case c.in(quotes) && (p.open&bit != 0 || p.before != 0 && s.startsWord(c.to) || p.before == '=' && p.seen&bit != 0):
+		p.open, p.seen = p.open^bit, p.seen|bit
+	default:
+		return false
+	}
+	return true
+}
+
 // What may end a value.
 const (
-	inQuery = spaces + "&#"
-	inText  = spaces + "&;,)]}<"
+	closers  = ")]}"
+	inBraces = "}"
+	inQuery  = spaces + "&#"
+	inText   = spaces + closers + "&;,<"
 )
 
 // endsItem reports whether punctuation is followed by another item or by nothing, and so is no part of a password.
 func (s *scanner) endsItem(c char) bool {
-	end := s.wordEnd(c.to)
-	if c.in(")]}") && s.nesting == 0 {
+	if c.in(closers) && s.nesting == 0 {
 		return false
 	}
-	if end == c.to || c.in(spaces) {
-		return c.in(spaces) || s.char(end).in(inText+quotes+"/:\x00")
+	const longestRun = 4
+	for range longestRun {
+		end := s.wordEnd(c.to)
+		next := s.char(end)
+		switch {
+		case c.in(spaces):
+			return true
+		case end > c.to:
+			return c.in("&;,") && next.in("=:[") || s.text[c.to:end] == "."
+		case next.in(quotes+"\x00"), c.c == '<' && next.c == '/', c.c == ',' && next.in("([{"):
+			return true
+		case !next.in(inText + "/:"):
+			return false
+		}
+		c = next
 	}
-	return c.in("&;,") && s.char(end).in("=:[") || s.text[c.to:end] == "."
+	return true
 }
 
 // peek returns the start of a value.
@@ -164,10 +201,11 @@ func (s *scanner) afterEquals(name string, equals char) {
 	case s.sql && (spaced || c.in(":@")), isSameField(name, word), spaced && s.match(expression, c.from) >= 0:
 	case spaced && equals.from == s.at && s.char(s.wordEnd(c.from)).c == '=': // it is empty, and another name follows
 	case s.lead == ';' && c.c == '{': // as ODBC quotes
-		s.blank(c.to, s.valueEnd(c.to, len(s.text), "}", percent))
+		s.blank(c.to, s.valueEnd(c.to, len(s.text), inBraces, percent))
 	case s.lead == ';' || s.until(c.from, c.from+reach, ";=", percent).c == ';' && s.match(nextProperty, c.from) >= 0: // a connection string's value may hold nearly anything
 		s.bare(c.from, ";\r\n", percent)
 	case c.c == '[' && s.nesting > 0:
+		s.nesting++
 		s.bare(c.to, "]\r\n", percent)
 	case name[0] == '-':
 		s.bare(c.from, spaces, percent)
@@ -186,29 +224,32 @@ func isSameField(name, value string) bool {
 // Without quotes something must show that it is one, since "invalid token: expired" is a message and token:refresh a job.
 func (s *scanner) afterColon(name string, colon char) {
 	c, percent := s.afterSeparator(colon), colon.percent
-	if colon.from > s.at && s.structured(s.past(c.from, spaces)) || s.structured(c) || s.headerWords(name, c, "\r\n]}", percent) {
+	if colon.from > s.at && s.structured(s.past(c.from, spaces)) || s.structured(c) || s.headerWords(name, c, "\r\n]", percent) {
 		return
 	}
 	tight := c.from == colon.to
-	if s.before == '/' || s.before == ':' || c.c == ':' || tight && s.kind == Name { // a host, a path, an ARN or a function
+	if s.before == '/' || s.before == ':' || tight && (c.c == ':' || s.kind == Name) { // a host, a path, an ARN or a function
 		return
 	}
 	stops := inText
 	if c.c == '[' {
 		c, stops = s.char(c.to), "]\r\n"
+		s.nesting++
 	}
 	word := s.peek(c.from, stops, percent)
 	after := s.past(c.from+len(word), " ")
+	line, _, cut := strings.Cut(word, `\n`)
 	var is bool
-	switch first, _, more := strings.Cut(word, ":"); {
+	switch first, _, more := strings.Cut(line, ":"); {
 	case isOneOf(strings.TrimRight(first, "."), states...):
 	case strings.Contains(name, "-") && (name[0] < 'a' || strings.HasPrefix(name, "x-")): // a header
 		is = true
+	case s.nesting > 0 && variable.MatchString(word) && isSecretName(word):
 	case s.nesting > 0 && tight && strings.IndexByte("[{ +,", s.before) >= 0: // as Go prints a map
 		is = true
 	case s.nesting > 0 && strings.IndexByte("[{(,", s.lead) >= 0 && after.in(",)]}"):
 		is = true
-	case !tight && s.lead == '\n' && after.in("\r\n\x00") && !isPair(word): // a line of its own
+	case !tight && s.lead == '\n' && (cut || after.in("\r\n\x00")) && !isPair(line): // a line of its own
 		is = true
 	default:
 		is = !more && looksLikeKey(word) && (!tight || !joinedWords.MatchString(word))
@@ -224,8 +265,9 @@ var (
 	// schemes are those first words of an Authorization header that are also written in lower case.
 	schemes = []string{"basic", "bearer", "digest", "negotiate", "ntlm", "oauth", "apikey", "token"}
 
+	variable    = regexp.MustCompile(`^\$[a-z][A-Za-z_]*$`) // of GraphQL
 	joinedWords = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:[_.-][a-z]|[A-Z][a-z])[a-z]*|[_.-]?[vV]\d+|[_.-]\d{1,4})+$`)
-	plainWords  = regexp.MustCompile(`^[a-z]+(?:$|[\r\n"',.:]| [a-z]+(?:$|[\s"',.:]))`)
+	plainWords  = regexp.MustCompile(`^[a-z]+(?:$|[\r\n"',.:]| [a-z]+(?:$|[\s"',.:]))|^[A-Za-z]+(?: [a-z]{1,12}){2}(?:$|[\s"',.:])`)
 )
 
 func isPair(word string) bool { return strings.Contains(strings.TrimRight(word, "="), "=") }
@@ -243,19 +285,19 @@ func isSurelyKey(word string) bool {
 
 // headerWords blanks the value of a Cookie or an Authorization header, which has several words, and reports whether one starts with c.
 func (s *scanner) headerWords(name string, c char, stops string, percent uint8) bool {
+	nesting := s.nesting
 	if c.c == '[' {
-		c = s.char(c.to)
+		c, nesting = s.char(c.to), nesting+1
 	}
 	word := s.text[c.from:s.wordEnd(c.from)]
 	switch next := s.char(c.from + len(word)); {
-	case word == "":
-		return false
-	case endingAt(name, "cookie") >= 0 && next.c == '=':
-	case endingAt(name, "authorization") < 0 || !next.in(" +=") || isOneOf(word, states...):
+	case endingAt(name, "cookie") >= 0 && c.c != '=' && (next.c == '=' || s.until(c.from, c.from+reach, spaces+quotes+"&,:=", percent).c == '='):
+	case word == "" || endingAt(name, "authorization") < 0 || !next.in(" +=") || isOneOf(word, states...):
 		return false
 	case !isOneOf(word, schemes...) && s.match(plainWords, c.from) >= 0:
 		return false
 	}
+	s.nesting = nesting
 	s.bare(c.from, stops, percent)
 	return true
 }
@@ -280,11 +322,14 @@ func (s *scanner) element(c char) {
 	for end.escaped > c.escaped {
 		end = s.until(end.to, len(s.text), "<", c.percent)
 	}
-	if next := s.char(end.to); next.c == '/' && s.endsSecretElement(next.to) { // and no route such as /reset/<token>
+	for limit := end.from + reach; end.c != 0 && s.char(end.to).c != '/' && !s.isSecretTag(end.to); { // a "<" that should have been escaped
+		end = s.until(end.to, limit, "<", c.percent)
+	}
+	if next := s.char(end.to); end.c != 0 && next.c == '/' && s.isSecretTag(next.to) { // and no route such as /reset/<token>
 		s.blank(c.to, end.from)
 	}
 }
 
-func (s *scanner) endsSecretElement(at int) bool {
-	return isSecretName(s.text[at:s.until(at, at+reach, "<>", deepest).from])
+func (s *scanner) isSecretTag(at int) bool {
+	return isSecretName(s.text[at:s.until(at, at+reach, spaces+"<>", deepest).from])
 }
