@@ -13,8 +13,12 @@ import (
 type char struct {
 	from, to int
 	c        byte
-	percent  uint8 // how many times it was escaped for a URL
-	escaped  uint8 // and for JSON or XML
+	layers   // as one field, since the compiler copies a struct of more than four through memory
+}
+
+type layers struct {
+	percent uint8 // how many times a character was escaped for a URL
+	escaped uint8 // and for JSON or XML
 }
 
 func (c char) in(set string) bool { return strings.IndexByte(set, c.c) >= 0 }

@@ -68,7 +68,7 @@ func init() {
 		words = append(words, word)
 	}
 	for _, start := range formStarts {
-		notable[hashOf(start)] = true
+		notable[hashOf(start)], startsForm[hashOf(start)] = true, true
 	}
 	for _, word := range words {
 		notable[hashOf(word[len(word)-3:])] = true
@@ -94,8 +94,8 @@ func mayMatter(word string) bool {
 // formStarts start the credentials that need no name.
 var formStarts = append([]string{"eyJ", "bot"}, tokenPrefixes...)
 
-// notable has a mark for the first three letters of each of those, and for the last three of each known word.
-var notable [1 << 15]bool
+// startsForm has a mark for the first three letters of each of those, and notable also for the last three of each known word.
+var startsForm, notable [1 << 15]bool
 
 // mayHaveCredential spares most texts the scanner. It passes those that have a word that may lead to one, the start of a token, or an "@".
 func mayHaveCredential(text string) bool {
@@ -113,7 +113,7 @@ func mayLead(text string, end int) bool {
 	before, after := text[:end], text[end:]
 	switch {
 	case end < 3 || *markOf(before) == 0 || after != "" && inWord[after[0]]:
-		return slices.ContainsFunc(formStarts, func(start string) bool { return strings.HasPrefix(text[max(end-3, 0):], start) })
+		return end >= 3 && startsForm[hashOf(before[end-3:])] && slices.ContainsFunc(formStarts, func(start string) bool { return strings.HasPrefix(text[end-3:], start) })
 	case !mayMatter(before) || hasEnding(before, sqlWords):
 		return false
 	}

@@ -140,7 +140,7 @@ func (s *scanner) endsItem(c char) bool {
 			return true
 		case end > c.to:
 			return c.in("&;,") && next.in("=:[") || s.text[c.to:end] == "."
-		case next.in(quotes+"\x00"), c.c == '<' && next.c == '/', c.c == ',' && next.in("([{"):
+		case next.in(quotes + "\x00"), c.c == '<' && next.c == '/', c.c == ',' && next.in("([{"):
 			return true
 		case !next.in(inText + "/:"):
 			return false
