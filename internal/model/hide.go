@@ -115,12 +115,16 @@ func (m *Model) MayHave(key string) (has bool, err error) {
 	return false, nil
 }
 
-// SeriesWithout returns a profile's series without its version, if that may come from a dropped label. at is when it was stored.
+// SeriesWithout returns a profile's series without its version, if that may come from a dropped label, and else without any credential in it. at is when it was stored.
 func SeriesWithout(dropped span.Dropped, at time.Time, s *stacks.Series) *stacks.Series {
-	if s.Version == "" || !dropped.Hides(span.DimVersion, at) && !dropped.Before(at, stacks.GivesVersion) {
+	version := redact.Value("version", s.Version)
+	if s.Version != "" && (dropped.Hides(span.DimVersion, at) || dropped.Before(at, stacks.GivesVersion)) {
+		version = stacks.DroppedVersion
+	}
+	if version == s.Version {
 		return s
 	}
 	without := *s
-	without.Version = stacks.DroppedVersion
+	without.Version = version
 	return &without
 }

@@ -2,8 +2,10 @@ package intake
 
 import (
 	"bytes"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"testing"
 
 	"tracefold/internal/span"
@@ -54,13 +56,40 @@ func TestProfilesThatDifferOnlyInACredentialLoseItAndStayApart(t *testing.T) {
 	}
 }
 
-func TestAResentProfileGoesToTheShardThatHasItsFormerFingerprint(t *testing.T) {
-	testenv.KnownBug(t, "X10", `the resend goes to partition`)
-	const service = "token:refresh_v2"
+func pushedAs(t *testing.T, service string) record.Profile {
 	sink := newMemorySink()
 	start(t, Config{}, sink).post(pushPath, typeConnect, pushRequest(service, sample("1", cpuProfile(1e9))))
 	_, profiles := sink.drain()
-	if got, want := profiles[0].Partition(), (record.Profile{Service: former.Text(service)}).Partition(); got != want {
-		t.Errorf("the resend goes to partition %d, and c298602d counted it in %d", got, want)
+	return profiles[0]
+}
+
+func TestAResentProfileGoesToTheShardThatHasItsFormerFingerprint(t *testing.T) {
+	for _, service := range []string{"token:refresh_v2", "a?b=%3Fsig%3Dc"} {
+		if got, want := pushedAs(t, service).Partition(), (record.Profile{Service: former.Text(service)}).Partition(); got != want {
+			t.Errorf("the resend goes to partition %d, and c298602d counted it in %d", got, want)
+		}
+	}
+}
+
+func TestAResentProfileHasTheDigestThatItHadUnderItsFormerService(t *testing.T) {
+	resend, old := pushedAs(t, "token:refresh_v2"), pushedAs(t, "token:REDACTED")
+	want, _ := record.ProfileBatch(record.Profile{Service: old.Service, Identity: old.Former[0], End: old.End, Body: old.Body}).Digest()
+	if got := record.ProfileBatch(resend).Digests(); !slices.Contains(got, want) {
+		t.Errorf("its digests are %v, and c298602d stored %v", got, want)
+	}
+}
+
+func TestAResentProfileGoesToTheShardOfAReleaseThatBlankedNothing(t *testing.T) {
+	testenv.KnownBug(t, "X13", `the resend goes to partition`)
+	const service = "a?token=b"
+	if got, want := pushedAs(t, service).Partition(), (record.Profile{Service: service}).Partition(); got != want {
+		t.Errorf("the resend goes to partition %d, and 732badbd counted it in %d", got, want)
+	}
+}
+
+func TestALabelKeepsItsCommas(t *testing.T) {
+	_, got, err := parseName(`a{version=1.4,canary, host="b, c",,zone=d,}`)
+	if err != nil || !maps.Equal(got, map[string]string{"version": "1.4,canary", "host": "b, c", "zone": "d"}) {
+		t.Errorf("the labels are %q, with the error %v", got, err)
 	}
 }

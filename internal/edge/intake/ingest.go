@@ -24,6 +24,7 @@ import (
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
 	"tracefold/internal/span/redact"
+	"tracefold/internal/span/redact/former"
 )
 
 // ingestDecoder reads the query of a request to Pyroscope's /ingest.
@@ -90,12 +91,13 @@ func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	} else if units != "" && units != "samples" {
 		u.meta.Type = units
 	}
-	withService := func(blank blanker) map[string]string {
+	withService := func(labels map[string]string, blank blanker) map[string]string {
 		kept := blanked(labels, blank)
 		kept["service_name"] = cmp.Or(kept["service_name"], kept["service.name"], blank("service_name", app))
 		return kept
 	}
-	u.meta.Labels = withService(redact.Value)
+	cut := blanked(labels, cutAtComma)
+	u.meta.Labels, u.formerLabels = withService(labels, redact.Value), withService(cut, former.Value)
 	if text := query.Get("sampleRate"); text != "" {
 		hertz, err := strconv.ParseFloat(text, 64)
 		switch {
@@ -109,8 +111,8 @@ func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	if u.from, err = parseTime(query, "from"); err == nil {
 		u.until, err = parseTime(query, "until")
 	}
-	u.scopes = scopes(func(blank blanker) uint64 {
-		return xxh3.HashStringSeed(fmt.Sprintln(blank("service_name", name), u.from, u.until), hashLabels(withService(blank)))
+	u.scopes = scopes(labels, cut, func(labels map[string]string, blank blanker) uint64 {
+		return xxh3.HashStringSeed(fmt.Sprintln(blank("service_name", name), u.from, u.until), hashLabels(withService(labels, blank)))
 	})
 	return u, err
 }
@@ -123,17 +125,33 @@ func parseName(name string) (app string, labels map[string]string, err error) {
 		return "", nil, malformed.errorf("name is %.100q: write it as name=app{key=value,...}", name)
 	}
 	labels = map[string]string{}
-	for label := range strings.SplitSeq(list, ",") {
+	var key string
+	from, at := 0, 0 // of the last value, if any, and of the piece
+	for piece := range strings.SplitSeq(list, ",") {
 		// SDKs do not escape commas, so a piece with no "=" is the rest of a value.
-		if key, value, ok := strings.Cut(label, "="); ok {
-			key = strings.TrimSpace(key)
-			labels[key] = strings.Trim(value, ` "`)
+		if before, _, ok := strings.Cut(piece, "="); ok {
+			key, from = strings.TrimSpace(before), at+len(before)+1
 		}
+		if from > 0 && strings.TrimSpace(piece) != "" {
+			labels[key] = list[from : at+len(piece)]
+		}
+		at += len(piece) + 1
 		if len(labels) > MaxLabels {
 			return "", nil, tooLarge.errorf("name has over %d labels", MaxLabels)
 		}
 	}
+	for key, value := range labels {
+		labels[key] = strings.Trim(value, aroundValue)
+	}
 	return strings.TrimSpace(app), labels, nil
+}
+
+const aroundValue = ` "`
+
+// cutAtComma returns what releases up to c298602d kept of a label's value.
+func cutAtComma(_, value string) string {
+	value, _, _ = strings.Cut(value, ",")
+	return strings.Trim(value, aroundValue)
 }
 
 // parseTime reads a Unix time, whose unit shows in its number of digits. An absent one

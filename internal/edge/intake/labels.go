@@ -3,12 +3,10 @@ package intake
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/span/redact"
 	"tracefold/internal/span/redact/former"
 )
 
@@ -23,19 +21,12 @@ func blanked(labels map[string]string, blank blanker) map[string]string {
 	return kept
 }
 
-// scopes returns upload.scopes, given a function that hashes what came with the profile.
-// c298602d hashed it blanked, and all other releases as it was sent.
-func scopes(hash func(blanker) uint64) []uint64 {
-	sentBlank := false
-	sent := hash(func(_, text string) string {
-		sentBlank = sentBlank || strings.Contains(text, redact.Blank)
-		return text
-	})
-	list := slices.Compact([]uint64{sent, hash(former.Value)})
-	if sentBlank { // it must not pass for the former self of a profile that has a credential there
-		list = slices.Insert(list, 0, ^sent)
-	}
-	return list
+func asSent(_, text string) string { return text }
+
+// scopes returns upload.scopes, given the labels as they are read today and as earlier releases read them. c298602d hashed them blanked.
+// Today's hash is a complement, so that no profile can pass for the former self of another.
+func scopes(labels, formerly map[string]string, hash func(map[string]string, blanker) uint64) []uint64 {
+	return slices.Compact([]uint64{^hash(labels, asSent), hash(formerly, asSent), hash(formerly, former.Value)})
 }
 
 // hashLabels does not depend on the order in which they were sent.

@@ -40,6 +40,8 @@ type upload struct {
 	data    []byte // may be gzipped
 	compact compactor
 	meta    stacks.Meta
+	// formerLabels is meta.Labels as c298602d had them.
+	formerLabels map[string]string
 	// scopes has a hash of the labels, and of the times that came with the profile; and then any others that earlier releases made of them.
 	scopes []uint64
 	id     []byte // the push id, if there is one
@@ -88,7 +90,7 @@ func (g *gathered) add(u upload) error {
 	case err != nil:
 		return malformed.errorf("%v", err)
 	}
-	end := cmp.Or(u.until, c.End, u.from)
+	end, whole := cmp.Or(u.until, c.End, u.from), data
 	if len(u.id) > 0 {
 		data = u.id
 	} else if end == 0 {
@@ -97,6 +99,12 @@ func (g *gathered) add(u upload) error {
 	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body}
 	for _, scope := range u.scopes[1:] {
 		p.Former = append(p.Former, xxh3.HashSeed(data, scope))
+	}
+	if !u.meta.StoresAlike(u.formerLabels) {
+		u.meta.Labels, u.meta.Spent = u.formerLabels, nil // the same work has just been within the limits
+		if was, err := u.compact(whole, u.meta.Without(g.dropKeys)); err == nil {
+			p.Route, p.Was = xxh3.HashString(was.Service), &record.Profile{Service: was.Service, Body: was.Body}
+		}
 	}
 	g.profiles = append(g.profiles, p)
 	return nil

@@ -15,6 +15,7 @@ import (
 	"tracefold/internal/span/otlpfile"
 	"tracefold/internal/span/record"
 	"tracefold/internal/span/redact"
+	"tracefold/internal/span/redact/former"
 )
 
 // pushedProfiles decodes a push.v1.PushRequest:
@@ -138,7 +139,8 @@ func (g *gathered) addSeries(series []byte) error {
 	}
 	u := upload{compact: stacks.Compact, meta: stacks.Meta{Labels: blanked(labels, redact.Value)}}
 	u.meta.Type = u.meta.Labels["__name__"]
-	u.scopes = scopes(func(blank blanker) uint64 { return hashLabels(blanked(labels, blank)) })
+	u.formerLabels = blanked(labels, former.Value)
+	u.scopes = scopes(labels, labels, func(labels map[string]string, blank blanker) uint64 { return hashLabels(blanked(labels, blank)) })
 	u.other = slices.Contains(stacks.OtherTypes, u.meta.Type)
 	return eachField(series, 2, func(sample []byte) (err error) {
 		if u.data, u.id, err = twoFields(sample); err != nil {

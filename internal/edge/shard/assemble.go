@@ -106,6 +106,7 @@ type arrivals struct {
 type heldProfile struct {
 	identity  uint64
 	former    []uint64
+	route     uint64
 	end, sent int64 // as it counts, and as it came
 	since     int64 // the earliest that it can have been acknowledged
 	arrived   int64
@@ -140,7 +141,7 @@ func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldP
 	return d.Runs(slice, func(dict *record.Dict, runs []record.Run) {
 		a.addRuns(origin{dict, a.around(d.Arrived()), a.stretch, d.Arrived()}, runs)
 	}, func(identity uint64, end int64, body []byte) {
-		p, came := heldProfile{identity: identity, former: d.Former(), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, body: body}, a.around(d.Arrived())
+		p, came := heldProfile{identity: identity, former: d.Former(), route: d.Route(), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, body: body}, a.around(d.Arrived())
 		if p.arrived = came.arrival(); came.badClock(end) { // or no time at all
 			p.end = came.now
 		}
@@ -206,7 +207,7 @@ func (a *assembler) passProfile(p heldProfile) {
 			a.out.profile(p.body, p.end)
 			return
 		}
-		a.setAside(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, End: p.sent, Body: slices.Clone(p.body)})
+		a.setAside(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, Route: p.route, End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
 	}
 }

@@ -33,18 +33,23 @@ func (s *frameSink) Append(_ context.Context, _ *intake.Ticket, b *record.Batch)
 	return nil
 }
 
-// withCredentials returns the frames of a span without ids and a profile for each secret, in each of three forms:
-// one that c298602d blanked and today's rules do not, one that only those do, and one that both do.
-func withCredentials(t *testing.T, secrets ...string) []byte {
+// newFrameSink also returns a function that sends a request to it.
+func newFrameSink(t *testing.T) (*frameSink, func(path string, body []byte)) {
 	sink := &frameSink{Encoder: record.NewEncoder()}
 	handler := intake.New(intake.Config{}, sink).Handler()
-	post := func(path string, body []byte) {
+	return sink, func(path string, body []byte) {
 		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, bytes.NewReader(body))
 		r.Header.Set("Content-Type", "application/x-protobuf")
 		if handler.ServeHTTP(w, r); w.Code != http.StatusOK {
 			t.Fatal(w.Body)
 		}
 	}
+}
+
+// withCredentials returns the frames of a span without ids and a profile for each secret, in each of three forms:
+// one that c298602d blanked and today's rules do not, one that only those do, and one that both do.
+func withCredentials(t *testing.T, secrets ...string) []byte {
+	sink, post := newFrameSink(t)
 	for _, secret := range secrets {
 		for _, text := range []string{"token:refresh_v2 " + secret, "/a?b=%3Fsig%3D" + secret, "/pay?token=" + secret} {
 			td := ptrace.NewTraces()
@@ -99,6 +104,23 @@ func TestWhatHasACredentialAndIsResentAcrossAnUpgradeCountsOnce(t *testing.T) {
 			if first, last := countsOf(t, pause, resend, old), countsOf(t, pause, old, resend); first != [2]int{3, 3} || last != first {
 				t.Errorf("%s, %d s apart: of 3 spans and 3 profiles, %v count if the resend is read first, and else %v", release, pause, first, last)
 			}
+		}
+	}
+}
+
+// ofHosts returns the frames of equal profiles from some hosts.
+func ofHosts(t *testing.T, hosts ...string) []byte {
+	sink, post := newFrameSink(t)
+	for _, host := range hosts {
+		post(fmt.Sprint("/ingest?until=", epoch/second+1, "&name=", url.QueryEscape("a{host="+host+"}")), []byte("main;a 1\n"))
+	}
+	return sink.frames
+}
+
+func TestProfilesThatDifferOnlyAfterACommaCountApartAndOnce(t *testing.T) {
+	for _, hosts := range [][]string{{"b,1", "b,2", "b"}, {"b", "b,1", "b,2"}} {
+		if got := countsOf(t, 100, ofHosts(t, hosts...), ofHosts(t, hosts...))[1]; got != 3 {
+			t.Errorf("%q: %d profiles count", hosts, got)
 		}
 	}
 }

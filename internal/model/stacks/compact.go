@@ -56,6 +56,16 @@ type Meta struct {
 	Spent *Spent
 }
 
+func (m Meta) service() string {
+	return cmp.Or(m.Labels["service_name"], m.Labels["service.name"], UnknownService)
+}
+
+// StoresAlike reports whether other labels give the same service and version.
+func (m Meta) StoresAlike(labels map[string]string) bool {
+	other := Meta{Labels: labels}
+	return m.service() == other.service() && m.version() == other.version()
+}
+
 func (m Meta) spent() *Spent {
 	if m.Spent == nil {
 		return new(Spent)
@@ -86,8 +96,7 @@ type record struct {
 }
 
 func (r *record) begin(meta Meta) {
-	l := meta.Labels
-	r.service = span.Shorten(cmp.Or(l["service_name"], l["service.name"], UnknownService), span.MaxKeyBytes)
+	r.service = span.Shorten(meta.service(), span.MaxKeyBytes)
 	r.version = span.Shorten(meta.version(), span.MaxDimensionBytes)
 	r.body = codec.AppendBytes(r.body[:0], r.service)
 }

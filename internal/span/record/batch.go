@@ -58,11 +58,22 @@ type Batch struct {
 
 // Profile is one profile to store.
 type Profile struct {
-	Service  string // picks the partition
+	Service  string
 	Identity uint64 // equal for a profile and its duplicates
 	End      int64  // Unix nanoseconds
 	Body     []byte
 	Former   []uint64 // the other identities that earlier releases gave it
+	// Was has the Service and the Body that c298602d gave it, if those differ. It is not stored.
+	Was *Profile
+	// Route gives the partition, and 0 stands for the hash of Service. A resend must go where its former identity is.
+	Route uint64
+}
+
+func (p Profile) route() uint64 {
+	if p.Route != 0 {
+		return p.Route
+	}
+	return xxh3.HashString(p.Service)
 }
 
 // Identities returns the identity, and then the former ones.
@@ -231,7 +242,9 @@ func (b *Batch) Size() int {
 		n += len(p.request)
 	}
 	for _, p := range b.profiles {
-		n += len(p.Body)
+		if n += len(p.Body); p.Was != nil {
+			n += len(p.Was.Body)
+		}
 	}
 	return n
 }

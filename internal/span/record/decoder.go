@@ -30,6 +30,7 @@ type Decoder struct {
 
 	arrived int64    // of the block that is being read
 	former  []uint64 // of the profile
+	route   uint64
 }
 
 // NewDecoder returns a decoder that holds no definitions.
@@ -46,6 +47,9 @@ func (d *Decoder) Arrived() int64 { return d.arrived }
 
 // Former is, during a call of a ProfileFunc, the Profile.Former of what that call is given.
 func (d *Decoder) Former() []uint64 { return d.former }
+
+// Route is the same for Profile.Route.
+func (d *Decoder) Route() uint64 { return d.route }
 
 // block is one run of frames in a slice.
 type block struct {
@@ -114,6 +118,7 @@ func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error 
 
 func (d *Decoder) eachProfile(sections [][]byte, onProfile ProfileFunc) error {
 	return eachBody(sections, func(key, body []byte) {
+		d.route = load(key)
 		for d.former = nil; len(body) >= formerIdentityBytes+8 && load(body) == formerIdentityMark; body = body[formerIdentityBytes:] {
 			d.former = append(d.former, load(body[8:]))
 		}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -66,12 +67,12 @@ func (b *Batch) digestSpans() {
 // digestProfiles also returns the digest that they had in c298602d, if that is another. Its identity is the last of each.
 func digestProfiles(profiles []Profile) (d, former Digest) {
 	for _, p := range profiles {
-		body := xxh3.Hash128(p.Body).Bytes()
-		hash := func(identity uint64) xxh3.Uint128 {
-			return xxh3.Hash128(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], identity), uint64(p.End)), p.Service...))
+		hash := func(as *Profile, identity uint64) xxh3.Uint128 {
+			body := xxh3.Hash128(as.Body).Bytes()
+			return xxh3.Hash128(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], identity), uint64(p.End)), as.Service...))
 		}
-		d.add(hash(p.Identity), p.End)
-		former.add(hash(p.Identities()[len(p.Former)]), p.End)
+		d.add(hash(&p, p.Identity), p.End)
+		former.add(hash(cmp.Or(p.Was, &p), p.Identities()[len(p.Former)]), p.End)
 	}
 	if former == d {
 		return d, Digest{}

@@ -8,7 +8,7 @@ import (
 )
 
 func TestADigestReachesOneShard(t *testing.T) {
-	spans, profiles := must(NewParser(nil).Traces(benchRequests(workload.Reference, 1)[0])), ProfileBatch(Profile{"s", 1, 2, []byte("body"), nil})
+	spans, profiles := must(NewParser(nil).Traces(benchRequests(workload.Reference, 1)[0])), ProfileBatch(Profile{Service: "s", Identity: 1, End: 2, Body: []byte("body")})
 	for _, b := range []*Batch{spans, profiles} {
 		want, _ := b.Digest()
 		frames := must(Split(framesOf(NewEncoder().Append(nil, b, true))))

@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
 )
@@ -149,7 +147,7 @@ func appendProfiles(dst []byte, profiles []Profile) []byte {
 	dst = append(dst, 0, 0, 0, 0)
 	start := len(dst)
 	for _, p := range profiles {
-		dst = binary.LittleEndian.AppendUint64(dst, xxh3.HashString(p.Service))
+		dst = binary.LittleEndian.AppendUint64(dst, p.route())
 		dst = binary.LittleEndian.AppendUint64(dst, p.Identity)
 		dst = binary.AppendUvarint(dst, uint64(formerIdentityBytes*len(p.Former)+8+len(p.Body)))
 		for _, identity := range p.Former {

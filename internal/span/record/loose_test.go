@@ -34,7 +34,7 @@ func TestALooseFrameGivesTheSameSpansWithNoDictionary(t *testing.T) {
 		return spans, profiles
 	}
 	want, _ := read(func(id span.TraceID, s *span.Span) { loose.AddSpan(id, s) }, frames...)
-	loose.AddProfile(Profile{"a", 1, 10, []byte("one"), nil})
+	loose.AddProfile(Profile{Service: "a", Identity: 1, End: 10, Body: []byte("one")})
 	got, profiles := read(func(span.TraceID, *span.Span) {}, loose.Frame(0))
 	if len(want) < 200 || !reflect.DeepEqual(got, want) || !reflect.DeepEqual(profiles, []string{"one"}) || loose.Size() != 0 {
 		t.Errorf("%d spans came back as %d others, and the profile as %q", len(want), len(got), profiles)

@@ -3,8 +3,6 @@ package record
 import (
 	"encoding/binary"
 
-	"github.com/zeebo/xxh3"
-
 	"tracefold/internal/span"
 )
 
@@ -83,5 +81,5 @@ func (b *Batch) SampleProfiles() (list []Profile) {
 
 // Partition returns the partition that the profile is in.
 func (p Profile) Partition() int {
-	return partitionOf(binary.LittleEndian.AppendUint64(nil, xxh3.HashString(p.Service)))
+	return partitionOf(binary.LittleEndian.AppendUint64(nil, p.route()))
 }

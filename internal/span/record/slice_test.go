@@ -186,7 +186,7 @@ func TestOldDictionariesAreForgotten(t *testing.T) {
 }
 
 func TestAServicesProfilesGoToOnePartition(t *testing.T) {
-	frame := NewEncoder().Append(nil, ProfileBatch(Profile{"a", 1, 10, []byte("one"), nil}, Profile{"a", 1 << 63, 0, nil, nil}, Profile{"b", 3, -1, []byte("three"), nil}), true)
+	frame := NewEncoder().Append(nil, ProfileBatch(Profile{Service: "a", Identity: 1, End: 10, Body: []byte("one")}, Profile{Service: "a", Identity: 1 << 63, End: 0, Body: nil}, Profile{Service: "b", Identity: 3, End: -1, Body: []byte("three")}), true)
 	split := must(Split(framesOf(frame)))
 	got := map[string]bool{}
 	for p := range Partitions {
@@ -257,7 +257,7 @@ func FuzzFrame(f *testing.F) {
 	for _, frame := range [][]byte{
 		w.write(true).frame, w.write(true).frame, oldFrame,
 		w.encoder.Append(nil, must(NewParser(nil).Traces(marshal(everything()))), true),
-		w.encoder.Append(nil, ProfileBatch(Profile{"a", 1, 10, []byte("one"), nil}), true),
+		w.encoder.Append(nil, ProfileBatch(Profile{Service: "a", Identity: 1, End: 10, Body: []byte("one")}), true),
 	} {
 		// Split does not read records, so a damaged frame may fail later. An intact one must not.
 		slice := must(Split(framesOf(frame))).Append(nil, AllPartitions(), nil)
