@@ -9,7 +9,7 @@ A decoded copy would need memory for each layer, and a map back to the text that
 That number also says where a value ends: `%26` ends one that follows `%3D`, and is a part of one that follows `=`. No encoder escapes letters, so words need no decoding.
 
 **A wrong guess.** The first version took every quote to open or close one. A comparison with the old rules on altered texts showed that an apostrophe in a message then hid a credential after it.
-A quote's neighbours now say which it does (`TestAStrayQuoteOrWordHidesNoCredential`). Within quotes `\n` is still read as a line's end, even if it was a part of a password.
+A quote's neighbours now say which it does (`TestAStrayQuoteOrWordHidesNoCredential`). [X11](bugs/X11-punctuation-ends-a-credential.md) has what else that comparison showed.
 
 ## What is kept of the old rules
 
@@ -31,3 +31,6 @@ These are the parser's nanoseconds for a span, in three alternating runs of `Ben
 
 A text that has no known word, no start of a token and no `@` is spared the scanner. Without that test, a payload of ordinary words took 5 ns a byte, against about 1 before.
 The fat workload's payloads do have known words, and are scanned whole. The worst of 32 texts that repeat one mark for a megabyte is read at 4.6 MB/s, and was at 7.6. The first version read one at 0.7 MB/s, as it decoded every byte that it looked ahead at.
+
+A profile of the fat workload later showed two wastes. The first test compared all prefixes of tokens wherever a known word's ending occurred, and a character had five fields, so the compiler copied it through memory.
+In single runs side by side on the busy machine, removing the first gave 16,651 ns for 24,589, and removing both 15,895 for 20,585. So the second's gain is within the noise. The rest is the scan itself.

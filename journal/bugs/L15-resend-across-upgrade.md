@@ -12,6 +12,6 @@
 
 **Cost.** Frames and slices are version 5. The old rules stay, for this alone. A request that has a span without ids is walked once more, which was not timed.
 
-**Left over.** A profile's partition goes by its service. So one whose service's own name is now blanked differently is another service's, and counts again.
+**Left over.** [X10](X10-resend-under-a-blanked-service.md), which is fixed, and [X13](X13-resend-from-before-blanking.md).
 
 **Tests.** `TestWhatHasACredentialAndIsResentAcrossAnUpgradeCountsOnce` in `internal/edge/shard` reads frames that 732badbd and c298602d wrote. Also `restore/resend_across_upgrade` in `test/cases`.
