@@ -58,6 +58,7 @@ func newCenter(env node.Env) *center {
 	c := &center{Env: env, offered: make(chan struct{}), clock: newSharedClock(env)}
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
 		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now,
+		MemoryBytes: int64(cfg.MemoryBytes) / 2,
 	})
 	if reach := ledger.Reach(len(cfg.Regions), cfg.Window); max(cfg.RetainSums, cfg.RetainModels) > reach {
 		slog.Warn("History ends sooner than retain_sums or retain_models asks, as the center holds only so many windows", "after", reach, "regions", len(cfg.Regions))

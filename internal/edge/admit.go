@@ -97,7 +97,10 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 }
 
 // Encode prepares a batch for Append.
-func (e *Edge) Encode(b *record.Batch) error { return e.encoder.Encode(b) }
+func (e *Edge) Encode(b *record.Batch) error {
+	noteBackfill(b, time.Unix(0, e.view.Current().Now()))
+	return e.encoder.Encode(b)
+}
 
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) error {

@@ -9,16 +9,16 @@ import (
 	"tracefold/internal/span/record"
 )
 
-// A model's cost, here and at the center, grows with its cells: the distinct pairs of an operation and a window.
+// A model's cost, here and at the center, grows with its cells: the distinct pairs of a row and a window.
 // Spans whose ends are scattered over a day could make 1,440 times the usual number, so each model takes only so many.
 const (
 	// backfillAge is how late a span must be to count as backfill.
 	backfillAge = 15 * time.Minute
 	// backfillCells is how many cells of backfill the whole region always takes for one model.
 	backfillCells = 250_000
-	// backfillWindows is how many windows of each operation a node takes in any case, so that a queue that is sent in order drains.
+	// backfillWindows is how many windows of each row a node takes in any case, so that a queue that is sent in order drains.
 	backfillWindows = 8
-	// backfillOps is how many operations that holds for. Names with ids in them would have no end.
+	// backfillOps is how many rows that holds for. Names with ids in them would have no end.
 	backfillOps = 1 << 16
 )
 
@@ -29,14 +29,17 @@ type backfill struct {
 	mu     sync.Mutex
 	window int64 // for whose model the cells count
 	cells  map[[2]uint64]bool
-	ops    map[uint64]bool
+	rows   map[uint64]bool
 }
+
+// noteBackfill works out what admit needs of a batch, while that still has its request.
+func noteBackfill(b *record.Batch, now time.Time) { b.HashRows(now.Add(-backfillAge)) }
 
 // admit counts a batch's cells, unless it has new ones and the node's share is used up.
 func (f *backfill) admit(b *record.Batch, now time.Time, window time.Duration, nodes int) error {
 	var late [][2]uint64
-	for op, end := range b.EndingBetween(now.Add(-span.MaxLate), now.Add(-backfillAge)) {
-		late = append(late, [2]uint64{op, uint64(end / int64(window))})
+	for row, end := range b.EndingBetween(now.Add(-span.MaxLate), now.Add(-backfillAge)) {
+		late = append(late, [2]uint64{row, uint64(end / int64(window))})
 	}
 	if late == nil {
 		return nil
@@ -44,15 +47,15 @@ func (f *backfill) admit(b *record.Batch, now time.Time, window time.Duration, n
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if current := now.UnixNano() / int64(window); current != f.window {
-		f.window, f.cells, f.ops = current, map[[2]uint64]bool{}, map[uint64]bool{}
+		f.window, f.cells, f.rows = current, map[[2]uint64]bool{}, map[uint64]bool{}
 	}
 	share := backfillCells / max(nodes, 1)
-	full := len(f.cells) >= max(share, backfillWindows*min(len(f.ops), backfillOps))
+	full := len(f.cells) >= max(share, backfillWindows*min(len(f.rows), backfillOps))
 	for _, cell := range late {
 		if full && !f.cells[cell] {
 			return errBackfill
 		}
-		f.cells[cell], f.ops[cell[0]] = true, true
+		f.cells[cell], f.rows[cell[0]] = true, true
 	}
 	return nil
 }

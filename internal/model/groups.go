@@ -40,6 +40,10 @@ type unpacker struct {
 	decoders   reuse.Pool[chunkDecoder]
 }
 
+// mostPacked is how many of a chunk's groups may wait for the guide. Groups that are alike take so few bytes that a chunk
+// can have millions. One that has more adds them to the guide as it goes, so it is decoded only once those before it are in.
+const mostPacked = 1 << 14
+
 // unpack decodes chunks on all cores, calls visit with each, and returns what finishes the guide.
 // visit must range over all of the groups, each of which is valid until the next.
 func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (guide func() ([]byte, error), _ error) {
@@ -49,6 +53,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 	if err != nil {
 		return nil, err
 	}
+	w := guideWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
 	pack := func(number int) (*packedChunk, error) {
 		data, err := u.load(g.chunks[number].blob) // which may wait for the link, so not in a turn
 		if err != nil {
@@ -59,6 +64,10 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		background.InTurn(func() {
 			visit(number, func(yield func(*unpacked) bool) {
 				err = u.decode(g.chunks[number], data, func(each *unpacked) {
+					if len(packed.groups) == mostPacked {
+						w.add(packed)
+						packed.reset(compress, g.HasTimelines())
+					}
 					packed.add(each, places)
 					yield(each)
 				})
@@ -69,9 +78,11 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 	var ahead []func() (*packedChunk, error)
 	var decoders sync.WaitGroup
 	defer decoders.Wait() // so that none reads the file after an error
-	w := guideWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
 	for next := 0; next < len(g.chunks) || len(ahead) > 0; ahead = ahead[1:] {
 		for ; next < len(g.chunks) && len(ahead) < 2*min(background.Cores(), 8); next++ {
+			if g.chunks[next].groups > mostPacked && len(ahead) > 0 {
+				break
+			}
 			number, done := next, make(chan error, 1)
 			var packed *packedChunk
 			ahead = append(ahead, func() (*packedChunk, error) { err := <-done; return packed, err })
@@ -84,15 +95,16 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		w.add(packed)
 		packedChunks.Put(packed)
 	}
+	links := u.links // so that the outlines are not kept
 	return func() ([]byte, error) {
 		profiles, err := g.largeProfiles()
 		if err != nil || g.old {
-			return w.finish(u.links, profiles), err
+			return w.finish(links, profiles), err
 		}
 		if w.arrangements, err = places.arrange(); err != nil {
 			return nil, err
 		}
-		return w.finish(u.links, profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
+		return w.finish(links, profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
 	}, nil
 }
 

@@ -161,25 +161,31 @@ type found struct {
 	bins []uint32
 }
 
-// runs returns a service's notes, in the memory of buf, and appends to runs each stretch of them that compare equal.
-func (x *noteIndex) runs(s *Service, buf []found, runs [][]found, compare func(a, b found) int) ([]found, [][]found) {
-	first := x.starts[s.FirstRow]
-	buf = reuse.Resize(buf, int(x.starts[s.EndRow]-first))
-	for i, at := range x.places[first:x.starts[s.EndRow]] { // a loop of its own, so that the cache misses overlap
-		log := &x.logs[at.log]
-		n := &log.notes[at.note]
-		buf[i] = found{*n, log.bins[n.from:n.to]}
-	}
+// runs calls fn with each stretch of a row's notes that compare equal, for all of a service's rows in order.
+// A stretch is in the memory of buf, and is valid only during the call.
+func (x *noteIndex) runs(s *Service, buf *[]found, compare func(a, b found) int, fn func([]found)) {
+	const atOnce = 4096
+	var first, end uint32 // of the places whose notes buf has
 	for row := s.FirstRow; row < s.EndRow; row++ {
-		notes := buf[x.starts[row]-first : x.starts[row+1]-first]
+		if x.starts[row+1] > end {
+			first = x.starts[row]
+			end = max(x.starts[row+1], min(first+atOnce, x.starts[s.EndRow]))
+			*buf = reuse.Resize(*buf, int(end-first))
+			for i, at := range x.places[first:end] { // a loop of its own, so that the cache misses overlap
+				log := &x.logs[at.log]
+				n := &log.notes[at.note]
+				(*buf)[i] = found{*n, log.bins[n.from:n.to]}
+			}
+		}
+		notes := (*buf)[x.starts[row]-first : x.starts[row+1]-first]
 		slices.SortFunc(notes, compare)
 		for from, to := 0, 1; to <= len(notes); to++ {
 			if to == len(notes) || compare(notes[from], notes[to]) != 0 {
-				runs, from = append(runs, notes[from:to]), to
+				fn(notes[from:to])
+				from = to
 			}
 		}
 	}
-	return buf, runs
 }
 
 func compareKeys(a, b flat.Key) int {

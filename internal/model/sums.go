@@ -40,6 +40,17 @@ type Tally struct {
 	sums, edges noteIndex
 }
 
+// TallyBytes estimates the memory that it takes to make the model's Tally and guide, and to add them up. It reads only the index.
+// The file's size says little: a row that is alike in many windows takes bits for each there, and hundreds of bytes here.
+func (m *Model) TallyBytes() int64 {
+	const perByte, perCell = 16, 512
+	var cells int64
+	for _, w := range m.summary.Windows {
+		cells += int64(min(w.Spans, uint64(m.rows)))
+	}
+	return perByte*m.bare + perCell*max(cells, int64(m.groups))
+}
+
 // Tally decodes every group once.
 func (m *Model) Tally() (*Tally, error) {
 	g, err := m.graph()
@@ -83,17 +94,18 @@ func (m *Model) Tally() (*Tally, error) {
 // Adder adds up the services of a Tally, one at a time. Several may work side by side.
 type Adder struct {
 	*Tally
-	notes, edgeNotes []found
-	runs             [][]found
-	dense            hist.Dense
-	buckets          reuse.Slab[hist.Bucket]
-	scratch          hist.Histogram
+	notes   []found
+	kept    reuse.Slab[found] // the notes of calling spans, for Parts
+	dense   hist.Dense
+	buckets reuse.Slab[hist.Bucket]
+	scratch hist.Histogram
 }
 
-// Add calls sum with each of a service's sums, in order of window, row's number, status and nesting. Then it calls edge with
+// Add calls sum with each of a service's sums, in order of row's number, window, status and nesting. Then it calls edge with
 // each edge from the service's rows, and each to them that is from no row. Either may be nil. Durations are valid until the next Add.
 func (a *Adder) Add(s *Service, sum func(Sum), edge func(Edge)) {
 	a.buckets.Reset()
+	a.kept.Reset()
 	if sum != nil {
 		a.addSums(s, sum)
 	}
@@ -109,33 +121,34 @@ func (a *Adder) addSums(s *Service, fn func(Sum)) {
 		}
 		return int(bit(x.nested)) - int(bit(y.nested))
 	}
-	a.notes, a.runs = a.sums.runs(s, a.notes, a.runs[:0], compare)
-	slices.SortFunc(a.runs, func(x, y []found) int { return compare(x[0], y[0]) })
-	for _, run := range a.runs {
+	a.sums.runs(s, &a.notes, compare, func(run []found) {
 		key := run[0].own
 		row := a.rows[key.Row]
+		if row.Op.Kind.Calls() {
+			run = a.kept.Clone(run)
+		}
 		sum := Sum{
 			Window: a.Start(key.Window), Op: row.Op, Row: row, Status: key.Status, Nested: run[0].nested, notes: run,
 			Coarsened: s.SumsCoarsened(key.Row) || guessed(run), CallsCoarsened: a.coarsened(key), MayBeLow: s.MayBeLow(key.Row),
 		}
 		sum.Count, sum.Durations, sum.Error = a.total(run)
 		fn(sum)
-	}
+	})
 }
 
 func (a *Adder) addEdges(s *Service, fn func(Edge)) {
-	a.edgeNotes, a.runs = a.edges.runs(s, a.edgeNotes, a.runs[:0], func(x, y found) int {
+	compare := func(x, y found) int {
 		if x.caller != y.caller {
 			return compareKeys(x.caller, y.caller)
 		}
 		return cmp.Or(compareKeys(x.own, y.own), int(bit(x.failed))-int(bit(y.failed)), int(bit(x.orphan))-int(bit(y.orphan)))
-	})
-	for _, run := range a.runs {
+	}
+	a.edges.runs(s, &a.notes, compare, func(run []found) {
 		from, to := run[0].caller, run[0].own
 		e := Edge{From: a.end(from), To: a.end(to), Failed: run[0].failed, Orphan: run[0].orphan, Coarsened: a.coarsened(from) || a.coarsened(to) || guessed(run)}
 		e.Count, e.Durations, e.Error = a.total(run)
 		fn(e)
-	}
+	})
 }
 
 func guessed(notes []found) bool {

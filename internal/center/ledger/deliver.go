@@ -204,6 +204,11 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	if summed {
 		d, ok := a.Prepared.(*digest)
 		if !ok || d.after != r.Hash || len(before) > 0 {
+			release, cancelled := l.workspace.take(ctx, m)
+			if cancelled != nil {
+				return cancelled
+			}
+			defer release()         // once the guide and the sums are stored
 			l.summing <- struct{}{} // behind the models that came first
 			d, err = l.digest(ctx, r, before, m, rec.Start)
 			<-l.summing
@@ -274,6 +279,11 @@ func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read
 	if err != nil || m.Summary().Window != e.Length {
 		return nil
 	}
+	release, ok := l.workspace.takeEarly(m)
+	if !ok {
+		return nil
+	}
+	defer release()
 	d, err := l.digest(ctx, r, nil, m, e.Start.UTC())
 	if err != nil {
 		return nil

@@ -35,6 +35,9 @@ type Config struct {
 	// Limits is asked before each expiry. Nothing expires while it fails, or if it is nil.
 	Limits func(context.Context) (Limits, error)
 
+	// MemoryBytes is for the models that are being summed; 4 GiB.
+	MemoryBytes int64
+
 	// PassUnreadable has a model that cannot be decoded stored, and its window shown as lost, so that its region
 	// can go on. It is off, since a mended build could apply the model. Turn it on if the region's spool will
 	// fill before there is one. See journal/commit-check.md.
@@ -57,6 +60,7 @@ type Ledger struct {
 	// summing has a slot for each model that is being decoded. One keeps about three cores busy.
 	// Those that are still crossing a link have slots of their own, as a link can be slow.
 	summing, crossing chan struct{}
+	workspace         workspace
 
 	asking chan struct{}              // held while asks is used
 	asks   *lru.Cache[string, []byte] // by the key of their record
@@ -69,6 +73,7 @@ func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 	slots := max(background.Cores()/2, 2)
 	l := &Ledger{cfg: cfg, cluster: cluster, files: files, summing: make(chan struct{}, slots), crossing: make(chan struct{}, slots)}
 	l.asking, l.asks = make(chan struct{}, 1), lru.New[string, []byte](askCacheBytes)
+	l.workspace = newWorkspace(cfg.MemoryBytes)
 	l.learning.turn = make(chan struct{}, 1)
 	empty := emptyView(cfg)
 	empty.rev = -1

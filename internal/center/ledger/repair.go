@@ -134,6 +134,11 @@ func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Reco
 	if err != nil {
 		return err
 	}
+	release, err := l.workspace.take(ctx, m)
+	if err != nil {
+		return err
+	}
+	defer release()
 	var file sums.File
 	background.Do(func() {
 		err = model.Guard(func() (err error) {

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -49,6 +50,7 @@ type adder struct {
 	targets   map[[3]string]targets // by region, with byOrigin, service, and what the file implies
 	last      share
 	lastTally *tally
+	row       sums.Row
 	rows      sums.Adder
 	waiting   int64 // bytes of the blocks that rows keeps
 	short     map[stepOf]*shortfall
@@ -78,21 +80,16 @@ func (a *adder) addAll(ctx context.Context, scopes []scope, pieces [][]ledger.Pi
 	// Each reader takes a run of one service's blocks. Many services' blocks are too large to read ahead.
 	const run = 8
 	if runs := slices.Collect(slices.Chunk(all, run)); a.Service != "" && len(scopes) > 1 {
-		if err := inOrder(ctx, len(runs), func(i int) ([]block, error) { return a.read(ctx, runs[i]) }, a.addBlocks); err != nil {
+		if err := inOrder(ctx, len(runs), func(i int) (func() error, error) { return a.readAhead(ctx, runs[i]) }, func(add func() error) error { return add() }); err != nil {
 			return nil, err
 		}
-		return a.finish()
-	}
-	for i := range all {
-		blocks, err := a.read(ctx, all[i:i+1])
-		if err = cmp.Or(err, a.addBlocks(blocks)); err != nil {
-			return nil, err
-		}
+	} else if err := a.read(ctx, all, a.addBlock); err != nil {
+		return nil, err
 	}
 	return a.finish()
 }
 
-// block is one service's rows in a piece.
+// block is one service's rows in a piece, or a part of them.
 type block struct {
 	*sums.Index
 	heldBy
@@ -100,25 +97,44 @@ type block struct {
 	rows    []byte
 }
 
-func (a *adder) read(ctx context.Context, pieces []heldBy) (blocks []block, err error) {
+func (a *adder) read(ctx context.Context, pieces []heldBy, fn func(block) error) (err error) {
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		s := &scanner{Engine: a.engine, region: pieces[i].region, table: a.Table, service: a.Service, match: a.MatchService}
 		err = s.blocks(ctx, pieces[i].piece, func(x *sums.Index, service string, rows []byte) error {
-			blocks = append(blocks, block{x, pieces[i], service, rows})
-			return nil
+			return fn(block{x, pieces[i], service, rows})
 		})
 	}
-	return blocks, err
+	return err
 }
 
-func (a *adder) addBlocks(blocks []block) error {
-	var row sums.Row
-	for _, b := range blocks {
-		if err := b.Scan(b.rows, &row, b.piece.Keep, a.open(b.region, b.service, b.Implied())); err != nil {
-			return err
+var errFarAhead = errors.New("too many rows to read ahead")
+
+// readAhead reads some pieces, and returns what adds them. If they are too large to hold, that reads them again.
+func (a *adder) readAhead(ctx context.Context, pieces []heldBy) (add func() error, _ error) {
+	var blocks []block
+	var held int64
+	err := a.read(ctx, pieces, func(b block) error {
+		if blocks, held = append(blocks, b), held+int64(len(b.rows)); held > a.engine.limits.MemoryBytes/16 {
+			return errFarAhead
 		}
-		a.waiting += int64(len(b.rows))
+		return nil
+	})
+	if errors.Is(err, errFarAhead) {
+		return func() error { return a.read(ctx, pieces, a.addBlock) }, nil
 	}
+	return func() (err error) {
+		for i := 0; i < len(blocks) && err == nil; i++ {
+			err = a.addBlock(blocks[i])
+		}
+		return err
+	}, err
+}
+
+func (a *adder) addBlock(b block) error {
+	if err := b.Scan(b.rows, &a.row, b.piece.Keep, a.open(b.region, b.service, b.Implied())); err != nil {
+		return err
+	}
+	a.waiting += int64(len(b.rows))
 	err := a.usage.take(a.grown)
 	a.grown = 0
 	if err == nil && a.waiting > a.engine.limits.MemoryBytes/64 {

@@ -76,12 +76,14 @@ func (a *adder) noteFolds(ctx context.Context, pieces []heldBy) error {
 			err = s.blocks(ctx, h.piece, func(x *sums.Index, _ string, rows []byte) error { return a.noteServices(h, x, rows) })
 		}
 		if s.service, s.match = a.Service, a.MatchService; err == nil && byName {
-			err = s.blocks(ctx, h.piece, func(_ *sums.Index, service string, gaveUp []byte) error {
+			err = s.blocks(ctx, h.piece, func(x *sums.Index, service string, gaveUp []byte) error {
 				if !sums.FoldsNames(gaveUp) {
 					return nil
 				}
 				s := &scanner{Engine: a.engine, region: h.region, table: a.Table, service: service}
-				return s.blocks(ctx, h.piece, func(x *sums.Index, _ string, rows []byte) error { return a.noteNames(h, x, service, rows) })
+				return a.noteNames(h, x, service, func(fn func([]byte) error) error {
+					return s.blocks(ctx, h.piece, func(_ *sums.Index, _ string, rows []byte) error { return fn(rows) })
+				})
 			})
 		}
 		if err == nil && a.calls() {
@@ -151,7 +153,7 @@ func (a *adder) noteServices(h heldBy, x *sums.Index, rows []byte) error {
 	return err
 }
 
-func (a *adder) noteNames(h heldBy, x *sums.Index, service string, rows []byte) error {
+func (a *adder) noteNames(h heldBy, x *sums.Index, service string, rows sums.Parts) error {
 	f, err := x.Folds(rows, h.piece.Keep)
 	if a.By&ByService == 0 {
 		service = ""

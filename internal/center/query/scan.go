@@ -32,7 +32,7 @@ func (s *scanner) scan(ctx context.Context, p *ledger.Piece, open func(service s
 	})
 }
 
-// blocks calls fn with the rows of each chosen service of a piece.
+// blocks calls fn with the rows of each chosen service of a piece. Those of a large block come in several sums.Parts.
 func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.Index, service string, rows []byte) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -49,15 +49,21 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 		}
 	}
 	for _, i := range chosen {
-		rows, err := rowsOf(ctx, p.Sums, x, x.Offset(s.table, i), x.Offset(s.table, i+1))
-		shown := []sums.Block{{Service: x.Service(i), Rows: rows}}
-		if err == nil && mayShowDropped {
-			shown, err = x.Without(s.table, shown[0], dropped)
-			shown = slices.DeleteFunc(shown, func(b sums.Block) bool { return !s.takes(b.Service) })
+		parts, err := rowsOf(ctx, p.Sums, x, x.Offset(s.table, i), x.Offset(s.table, i+1))
+		if err != nil {
+			return err
 		}
-		for j := 0; j < len(shown) && err == nil; j++ {
-			err = fn(x, shown[j].Service, shown[j].Rows)
-		}
+		err = parts(func(rows []byte) error {
+			shown, err := []sums.Block{{Service: x.Service(i), Rows: rows}}, ctx.Err()
+			if err == nil && mayShowDropped {
+				shown, err = x.Without(s.table, shown[0], dropped)
+				shown = slices.DeleteFunc(shown, func(b sums.Block) bool { return !s.takes(b.Service) })
+			}
+			for j := 0; j < len(shown) && err == nil; j++ {
+				err = fn(x, shown[j].Service, shown[j].Rows)
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -102,16 +108,19 @@ func (s *scanner) takes(service string) bool {
 }
 
 // rowsFunc returns the rows of the block at [from, to) of a file.
-type rowsFunc = func(ctx context.Context, f ledger.File, x *sums.Index, from, to int64) ([]byte, error)
+type rowsFunc = func(ctx context.Context, f ledger.File, x *sums.Index, from, to int64) (sums.Parts, error)
 
-func (s *scanner) oneByOne(ctx context.Context, f ledger.File, x *sums.Index, from, to int64) ([]byte, error) {
-	return cached(ctx, s.sums, part{f.Name, from, to - from}, func() ([]byte, int64, error) {
+func (s *scanner) oneByOne(ctx context.Context, f ledger.File, x *sums.Index, from, to int64) (sums.Parts, error) {
+	return cached(ctx, s.sums, part{f.Name, from, to - from}, func() (sums.Parts, int64, error) {
 		block, err := s.read(ctx, s.region, f, from, to-from)
 		if err != nil {
 			return nil, 0, err
 		}
-		rows, err := x.Unpack(s.table, slices.Clone(block)) // the store's buffer may be far larger
-		return rows, int64(cap(rows)), err
+		if block = slices.Clone(block); sums.HasParts(s.table, block) { // the store's buffer may be far larger
+			return x.Parts(s.table, block), int64(cap(block) + x.Bytes()), nil
+		}
+		rows, err := x.Unpack(s.table, block)
+		return func(fn func([]byte) error) error { return fn(rows) }, int64(cap(rows)), err
 	})
 }
 
@@ -120,7 +129,7 @@ func (s *scanner) oneByOne(ctx context.Context, f ledger.File, x *sums.Index, fr
 func (s *scanner) together(ctx context.Context, f ledger.File, x *sums.Index) (rowsFunc, error) {
 	start := x.Offset(s.table, 0)
 	table, err := s.read(ctx, s.region, f, start, x.Offset(s.table, x.Len())-start)
-	return func(_ context.Context, _ ledger.File, _ *sums.Index, from, to int64) ([]byte, error) {
-		return x.Unpack(s.table, table[from-start:to-start])
+	return func(_ context.Context, _ ledger.File, _ *sums.Index, from, to int64) (sums.Parts, error) {
+		return x.Parts(s.table, table[from-start:to-start]), nil
 	}, err
 }

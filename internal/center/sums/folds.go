@@ -32,18 +32,19 @@ func FoldsNames(gaveUp []byte) bool {
 }
 
 // Folds reads a service's rows in Operations or Rows, of which FoldsNames is true. It returns the catches of the windows to keep.
-func (x *Index) Folds(rows []byte, keep func(window time.Time) bool) (Folds, error) {
-	f, low := Folds{Own: map[string]bool{}}, []string(nil)
-	err := x.Scan(rows, new(Row), func(time.Time) bool { return true }, func(r *Row) {
+func (x *Index) Folds(parts Parts, keep func(window time.Time) bool) (Folds, error) {
+	f, low := Folds{Own: map[string]bool{}}, map[string]bool{}
+	note := func(r *Row) {
 		name, v := string(r.Name), r.Value(false)
 		if f.Own[name] = true; v.MayBeLow {
-			low = append(low, name)
+			low[name] = true
 		}
 		if v.Coarsened && (name == names.OtherOperations || strings.Contains(name, "{id}")) && keep(r.Window) {
 			f.Catches = append(f.Catches, Catch{r.Key(), r.Window})
 		}
-	})
-	for _, name := range low {
+	}
+	err := parts(func(rows []byte) error { return x.Scan(rows, new(Row), func(time.Time) bool { return true }, note) })
+	for name := range low {
 		delete(f.Own, name)
 	}
 	return f, err
@@ -91,9 +92,7 @@ func shortfallOf(sources []Source, indexes []*Index, service string) (s shortfal
 		rows, err := sources[i].rows(x, GaveUp, service)
 		if err == nil && FoldsNames(rows) {
 			var f Folds
-			if rows, err = sources[i].rows(x, Operations, service); err == nil {
-				f, err = x.Folds(rows, sources[i].Keep)
-			}
+			f, err = x.Folds(sources[i].parts(x, Operations, service), sources[i].Keep)
 			s.folds = append(s.folds, f)
 		}
 		if err != nil {

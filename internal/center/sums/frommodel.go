@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -21,6 +22,9 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 	}
 	return finish(), guide, nil
 }
+
+// largeTally is the memory past which a model is summed one step at a time, so that the steps' needs do not add up.
+const largeTally = 384 << 20
 
 // Begin is FromModel but for a quick last step, which alone reads the flags in the model's Summary.
 // It reads the file from the start, so it can work while that comes.
@@ -47,10 +51,17 @@ func begin(m *model.Model, region string, start time.Time, known *Known, joined 
 		places[s.Name] = placesOf(rows)
 	}
 	var open, callees, callers []byte
-	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
+	services, finishGuide := tally.Services, tally.Guide // the rest of the tally is let go once it is added up
+	steps := []func() error{func() error {
 		open, callees, callers = w.addTally(tally, places, oldPeers, region, known, joined)
-		return errors.Join(w.addTimelines(m, tally.Services), w.addSuspects(tally.Services))
-	})
+		tally = nil
+		return errors.Join(w.addTimelines(m, services), w.addSuspects(services))
+	}, func() (err error) { guide, err = finishGuide(); return err }}
+	if m.TallyBytes() < largeTally {
+		err = background.All(steps...)
+	} else if err = background.All(steps[0]); err == nil {
+		err = background.All(steps[1])
+	}
 	var marks Marks
 	if !m.NamesLostKeys() {
 		marks = Unknown
@@ -105,6 +116,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		slices.SortStableFunc(all, func(a, b callRow) int { return a.window.Compare(b.window) })
 		for _, r := range all {
 			w.addCall(r)
+			w.spill(Calls, &w.rowsOf(r.caller)[Calls])
 		}
 		w.pack(Calls, Callers)
 		return nil
@@ -128,10 +140,10 @@ type serviceAdder struct {
 	open          decks
 	spans, failed uint64
 
-	// Of the service and window at hand.
-	window time.Time
-	rows   [tables][]byte
-	groups [tables]group
+	// Of the service at hand.
+	op           *span.Op       // whose rows are being added
+	rows, blocks [tables][]byte // see spill
+	groups       [tables]group
 	scratch
 }
 
@@ -144,19 +156,20 @@ func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 	rows, _ := s.Rows() // Begin has read them
 	a.next(rows)
 	a.adder.Add(s, func(s model.Sum) { a.adder.SplitRoots(&s, a.addSpans); a.addSum(&s) }, a.addEdge)
-	a.flush()
 	for _, t := range spanTables {
-		blocks[t], a.rows[t] = blockOf(t, a.rows[t]), a.rows[t][:0]
+		a.flush(t)
+		blocks[t], a.blocks[t], a.rows[t] = endBlock(t, a.blocks[t], a.rows[t]), nil, a.rows[t][:0]
 	}
 	a.count(&a.adder, a.open)
 	blocks[Deployments] = a.appendDeployments(nil, s.Name, &a.scratch)
 	return a.calls.rows(&a.scratch)
 }
 
+// addSpans gets all windows of a row together, so a name takes room once in a compressed block, however many windows it has.
 func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
-	if !s.Window.Equal(a.window) {
-		a.flush()
-		a.window = s.Window
+	if s.Op != a.op {
+		a.flush(Operations)
+		a.op = s.Op
 	}
 	sampling := dimensionsOf(s.Row, span.DimSampling)
 	v := valueOf(sampling, s.Count, s.Status == span.StatusError)
@@ -171,11 +184,12 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 	if roots {
 		keys[0].Marks, keys[1].Marks = keys[0].Marks|Root, keys[1].Marks|Root
 	}
-	a.rows[Rows] = appendRow(a.rows[Rows], a.window.Sub(a.base), keys[0], &v)
-	a.groups[Operations].add(keys[1], &v)
+	window := s.Window.Sub(a.base)
+	a.write(Rows, windowKey{window, keys[0]}, &v)
+	a.groups[Operations].add(windowKey{window, keys[1]}, &v, &a.scratch)
 	v.MayBeLow = false // folding keeps a service's totals exact
-	a.groups[Totals].add(keys[2], &v)
-	a.groups[Brief].add(keys[3], &v)
+	a.groups[Totals].add(windowKey{window, keys[2]}, &v, &a.scratch)
+	a.groups[Brief].add(windowKey{window, keys[3]}, &v, &a.scratch)
 }
 
 // rowKey returns the key in the table Rows of a row's spans that are not nested.
@@ -199,17 +213,19 @@ func spanKeys(row Key, sampling Dimensions, nested bool) [len(spanTables)]Key {
 	return [...]Key{row, operation, total, {Dimensions: brief, Kind: row.Brief(), Marks: row.Marks & Refused}}
 }
 
-// flush writes the window's groups, and empties them.
-func (a *serviceAdder) flush() {
-	for _, t := range spanTables {
-		g := &a.groups[t]
-		slices.SortFunc(g.piles, func(x, y keyedPile) int { return compareKeys(x.Key, y.Key) })
-		for i := range g.piles {
-			a.rows[t] = appendRow(a.rows[t], a.window.Sub(a.base), g.piles[i].Key, g.piles[i].sum(&a.scratch))
-		}
-		g.piles = g.piles[:0]
-		clear(g.places)
+// flush writes a table's group, and empties it.
+func (a *serviceAdder) flush(t Table) {
+	g := &a.groups[t]
+	slices.SortFunc(g.piles, func(x, y keyedPile) int { return cmp.Or(cmp.Compare(x.window, y.window), compareKeys(x.Key, y.Key)) })
+	for i := range g.piles {
+		a.write(t, g.piles[i].windowKey, g.piles[i].sum(&a.scratch))
+		delete(g.places, g.piles[i].windowKey) // clear would cost by the most that it ever had
 	}
+	g.piles = g.piles[:0]
+}
+
+func (a *serviceAdder) write(t Table, k windowKey, v *Value) {
+	a.blocks[t], a.rows[t] = spill(t, a.blocks[t], appendRow(a.rows[t], k.window, k.Key, v))
 }
 
 func unknown(row *span.Row) Marks {
@@ -228,27 +244,36 @@ func valueOf(sampling Dimensions, count uint64, failed bool) Value {
 	return v
 }
 
-// group adds up the values of one table, service and window.
+// group adds up the values of one table and service.
 type group struct {
 	piles  []keyedPile
-	places map[Key]int
+	places map[windowKey]int
+}
+
+type windowKey struct {
+	window time.Duration // from the base
+	Key
 }
 
 type keyedPile struct {
-	Key
+	windowKey
 	pile
 }
 
-func (g *group) add(k Key, v *Value) {
+func (g *group) add(k windowKey, v *Value, s *scratch) {
 	at, ok := g.places[k]
 	if !ok {
 		if at = len(g.piles); g.places == nil {
-			g.places = map[Key]int{}
+			g.places = map[windowKey]int{}
 		}
 		g.places[k], g.piles = at, reuse.Resize(g.piles, at+1)
 		g.piles[at] = keyedPile{k, pile{parts: g.piles[at].parts[:0]}}
 	}
-	g.piles[at].add(v)
+	const mostParts = 1024
+	p := &g.piles[at]
+	if p.add(v); len(p.parts) == mostParts {
+		p.parts = append(p.parts[:0], slices.Clone(p.sum(s).Durations))
+	}
 }
 
 // pile is some values. Their histograms wait, to be added up all at once.

@@ -13,14 +13,13 @@ func OpenWindows(data []byte, indexBytes int) (windows []time.Time, _ error) {
 	}
 	unseen := func(window time.Time) bool { return !slices.ContainsFunc(windows, window.Equal) }
 	for i := range x.Len() {
-		rows, err := Unpack(data[x.Offset(Calls, i):x.Offset(Calls, i+1)])
-		if err == nil {
-			err = x.Scan(rows, new(Row), unseen, func(r *Row) {
+		err := x.Parts(Calls, data[x.Offset(Calls, i):x.Offset(Calls, i+1)])(func(rows []byte) error {
+			return x.Scan(rows, new(Row), unseen, func(r *Row) {
 				if (r.Marks&Open != 0 || r.Kind == ToHost) && unseen(r.Window) {
 					windows = append(windows, r.Window)
 				}
 			})
-		}
+		})
 		if err != nil {
 			return nil, err
 		}

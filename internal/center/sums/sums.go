@@ -383,13 +383,7 @@ func (x *Index) Scan(rows []byte, r *Row, keep func(window time.Time) bool, fn f
 			last, r.Window = window, x.base.Add(time.Duration(window)*time.Millisecond)
 			kept = keep(r.Window)
 		}
-		from := len(rows) - in.Len()
-		r.Name, r.Kind, r.Status, r.Marks, r.dimensions = in.Bytes(), span.Kind(in.Byte()), span.Status(in.Byte()), Unknown, nil
-		if !x.old {
-			r.Marks, r.dimensions = Marks(in.Byte()), in.Bytes()
-		}
-		r.key = rows[from : len(rows)-in.Len()]
-		r.encoded = in.Bytes()
+		x.readRow(in, rows, r)
 		if in.Err() != nil {
 			return in.Err()
 		}
@@ -398,4 +392,15 @@ func (x *Index) Scan(rows []byte, r *Row, keep func(window time.Time) bool, fn f
 		}
 	}
 	return r.err
+}
+
+// readRow reads what follows a row's window. in is a reader of rows.
+func (x *Index) readRow(in *codec.Reader, rows []byte, r *Row) {
+	from := len(rows) - in.Len()
+	r.Name, r.Kind, r.Status, r.Marks, r.dimensions = in.Bytes(), span.Kind(in.Byte()), span.Status(in.Byte()), Unknown, nil
+	if !x.old {
+		r.Marks, r.dimensions = Marks(in.Byte()), in.Bytes()
+	}
+	r.key = rows[from : len(rows)-in.Len()]
+	r.encoded = in.Bytes()
 }

@@ -23,10 +23,9 @@ func (w *writer) copy(f File, x *Index, keep func(window time.Time) bool) error 
 	row := new(Row)
 	for t := range tables {
 		for i := range x.Len() {
-			rows, err := x.Unpack(t, f.Data[x.Offset(t, i):x.Offset(t, i+1)])
-			if err == nil {
-				err = x.Scan(rows, row, keep, func(r *Row) { w.add(t, x.Service(i), r.Window, r.Key(), r.Value(true)) })
-			}
+			err := f.parts(x, t, x.Service(i))(func(rows []byte) error {
+				return x.Scan(rows, row, keep, func(r *Row) { w.add(t, x.Service(i), r.Window, r.Key(), r.Value(true)) })
+			})
 			if err != nil {
 				return err
 			}

@@ -35,12 +35,13 @@ type writer struct {
 
 	base       time.Time
 	services   map[string]*[tables][]byte
-	dimensions map[string]bool // see Index
-	packed     [tables]bool    // those that hold blocks already, in place of rows
+	dimensions map[string]bool    // see Index
+	packed     [tables]bool       // those that hold blocks already, in place of rows
+	spilled    map[*[]byte][]byte // the beginnings of large blocks, by their place in services
 }
 
 func newWriter(base time.Time) *writer {
-	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}, dimensions: map[string]bool{}}
+	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}, dimensions: map[string]bool{}, spilled: map[*[]byte][]byte{}}
 }
 
 func (w *writer) rowsOf(service string) *[tables][]byte {
@@ -55,12 +56,19 @@ func (w *writer) rowsOf(service string) *[tables][]byte {
 func (w *writer) add(t Table, service string, window time.Time, k Key, v *Value) {
 	rows := w.rowsOf(service)
 	rows[t] = appendRow(rows[t], window.Sub(w.base), k, v)
+	w.spill(t, &rows[t])
+}
+
+func (w *writer) spill(t Table, rows *[]byte) {
+	if len(*rows) >= partBytes {
+		w.spilled[rows], *rows = spill(t, w.spilled[rows], *rows)
+	}
 }
 
 // blockOf returns a table's rows as they are stored.
 func blockOf(t Table, rows []byte) []byte {
 	switch {
-	case len(rows) > compressFrom && (t == Operations || t == Rows || t == Calls || t == Callers || t == Deployments || t == Timeline):
+	case len(rows) > compressFrom && compresses(t):
 		return compressor.EncodeAll(rows, append(make([]byte, 0, len(rows)*2/3), blockZstd))
 	case len(rows) > 0:
 		return slices.Concat([]byte{blockPlain}, rows)
@@ -73,7 +81,10 @@ func (w *writer) pack(some ...Table) {
 	all := slices.Collect(maps.Values(w.services))
 	for _, t := range some {
 		if !w.packed[t] {
-			_ = background.Each(len(all), func(_, i int) error { all[i][t] = blockOf(t, all[i][t]); return nil })
+			_ = background.Each(len(all), func(_, i int) error {
+				all[i][t] = endBlock(t, w.spilled[&all[i][t]], all[i][t])
+				return nil
+			})
 		}
 		w.packed[t] = true
 	}
@@ -159,6 +170,17 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 func addUp(sources []Source, indexes []*Index, t Table, service string, adder *Adder) (_ map[Key]*Value, err error) {
 	defer adder.Reset()
 	byKey, byImplied, g, row := map[Key]*Sum{}, map[Key]map[string]*Sum{}, map[Key]*Value{}, new(Row)
+	waiting := 0 // bytes of the rows that adder keeps
+	settle := func() (err error) {
+		for k, sum := range byKey {
+			if g[k], err = adder.Finish(sum); err != nil {
+				return err
+			}
+		}
+		adder.Reset()
+		waiting = 0
+		return nil
+	}
 	for i, x := range indexes {
 		var implied Key
 		switch t {
@@ -171,11 +193,7 @@ func addUp(sources []Source, indexes []*Index, t Table, service string, adder *A
 			byImplied[implied] = map[string]*Sum{}
 		}
 		byID := byImplied[implied]
-		rows, err := sources[i].rows(x, t, service)
-		if err != nil {
-			return nil, err
-		}
-		err = x.Scan(rows, row, sources[i].Keep, func(r *Row) {
+		add := func(r *Row) {
 			sum := byID[string(r.ID())]
 			if sum == nil {
 				k := r.Key()
@@ -184,17 +202,28 @@ func addUp(sources []Source, indexes []*Index, t Table, service string, adder *A
 				byKey[k], byID[string(r.ID())] = sum, sum
 			}
 			adder.Add(sum, r, true)
+		}
+		err := sources[i].parts(x, t, service)(func(rows []byte) error {
+			err := x.Scan(rows, row, sources[i].Keep, add)
+			if waiting += len(rows); err == nil && waiting > 4*partBytes {
+				return settle()
+			}
+			return err
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	for k, sum := range byKey {
-		if g[k], err = adder.Finish(sum); err != nil {
-			return nil, err
-		}
+	return g, settle()
+}
+
+// parts is rows for a table whose blocks may be large.
+func (f File) parts(x *Index, t Table, service string) Parts {
+	i, ok := x.Find(service)
+	if !ok {
+		return x.Parts(t, nil)
 	}
-	return g, nil
+	return x.Parts(t, f.Data[x.Offset(t, i):x.Offset(t, i+1)])
 }
 
 func (f File) index() (*Index, error) {

@@ -36,6 +36,7 @@ type Batch struct {
 	scopes   []scopeOf
 	spans    []parsedSpan
 	names    []text   // of the spans
+	rows     []uint64 // by span, the hash of its dimensions; see HashRows
 	attrs    []text   // of each resource, and then of its spans
 	pooled   *[]text  // where attrs came from
 	dropped  []extent // the fields that hold dropped keys
@@ -199,7 +200,7 @@ func (b *Batch) Service() uint64 {
 	return 0
 }
 
-// EndingBetween yields the operation's hash and the end of each span that ends in a range.
+// EndingBetween yields the row's hash and the end of each span that ends in a range. Without HashRows, an operation has one row.
 func (b *Batch) EndingBetween(from, to time.Time) iter.Seq2[uint64, int64] {
 	return func(yield func(uint64, int64) bool) {
 		first, length := uint64(from.UnixNano()), uint64(to.Sub(from))
@@ -208,7 +209,7 @@ func (b *Batch) EndingBetween(from, to time.Time) iter.Seq2[uint64, int64] {
 		}
 		for _, g := range b.groups {
 			for i := g.spans.from; i < g.spans.to; i++ {
-				if end := b.spans[i].end; end-first < length && !yield(b.opHash(&g, i), int64(end)) {
+				if end := b.spans[i].end; end-first < length && !yield(b.rowHash(&g, i), int64(end)) {
 					return
 				}
 			}
@@ -227,6 +228,13 @@ func (b *Batch) attrsOfService(at int) int {
 
 func (g *group) differs(other group) bool { return g.serviceHash != other.serviceHash }
 
+func (b *Batch) rowHash(g *group, i uint32) uint64 {
+	if b.rows == nil {
+		return b.opHash(g, i)
+	}
+	return b.opHash(g, i) + b.rows[i]
+}
+
 func (b *Batch) opHash(g *group, i uint32) uint64 {
 	return combine(g.serviceHash+uint64(b.spans[i].kind), b.names[i].hash)
 }
@@ -237,7 +245,7 @@ func (b *Batch) Profiles() []Profile { return b.profiles }
 // Size is the memory that the batch holds besides the request, or its copy.
 func (b *Batch) Size() int {
 	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.traces) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked) + cap(b.runs) + sizeOf(b.uses[kindPair])
-	n += sizeOf(b.kept) + cap(b.formerPrints)
+	n += sizeOf(b.kept) + sizeOf(b.rows) + cap(b.formerPrints)
 	for _, p := range b.pieces {
 		n += len(p.request)
 	}

@@ -56,13 +56,16 @@ func (b *Batch) role(a *attr) role { return b.roles[xxh3.Hash(b.key(a))] }
 
 func (r role) onRows() bool { return r.source != 0 || r.bits != 0 }
 
+func (r role) use() span.Use {
+	if r.bits != 0 {
+		return span.UseAlways
+	}
+	return r.source.Use()
+}
+
 // facts returns the bits of a word that follow from the role.
 func (r role) facts() word {
-	use := r.source.Use()
-	if r.bits != 0 {
-		use = span.UseAlways
-	}
-	return word(use)<<useShift | isConstant*word(one(r.constant))
+	return word(r.use())<<useShift | isConstant*word(one(r.constant))
 }
 
 // needsWhole reports whether a must be kept as it is, if a row needs it.

@@ -1,0 +1,61 @@
+package edge
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/span/record"
+)
+
+// Y1: one operation has 100 values of an attribute in each late window. They count only if they make rows.
+func TestBackfillIsPacedByRows(t *testing.T) {
+	const nodes, values, byRows, unpaced = backfillCells / 1000, 100, 10, 30
+	now := time.Unix(1_800_000_000, 0)
+	for _, c := range []struct {
+		key, value string
+		routed     bool
+		want       int
+	}{
+		{"http.route", "/api/%x", false, byRows},
+		{"service.version", "1.%d", false, byRows},
+		{"user.id", "%d", false, unpaced},
+		{"url.path", "/users/%d", false, unpaced},
+		{"url.path", "/users/%c", true, unpaced},
+		{"network.peer.port", "%d", false, unpaced},
+	} {
+		var f backfill
+		taken := 0
+		for refused := false; !refused && taken < unpaced; {
+			all := ptrace.NewTraces()
+			spans := all.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
+			for i := range values {
+				s := spans.AppendEmpty()
+				s.SetName("GET")
+				s.SetKind(ptrace.SpanKindServer)
+				s.SetTraceID([16]byte{1, byte(i)})
+				s.SetSpanID([8]byte{1})
+				s.SetEndTimestamp(pcommon.NewTimestampFromTime(now.Add(-time.Duration(20+taken) * time.Minute)))
+				if s.Attributes().PutStr(c.key, fmt.Sprintf(c.value, 20_000+i)); c.routed {
+					s.Attributes().PutStr("http.route", "/users/{name}")
+				}
+			}
+			request, _ := new(ptrace.ProtoMarshaler).MarshalTraces(all)
+			b, err := record.NewParser(nil).Traces(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			noteBackfill(b, now)
+			if refused = f.admit(b, now, time.Minute, nodes) != nil; !refused {
+				taken++
+			}
+			b.Release()
+		}
+		if taken != c.want {
+			t.Errorf("%+v: a model took %d windows", c, taken)
+		}
+	}
+}
