@@ -8,7 +8,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/span/exact/exacttest"
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 )
 
 // Y1: one operation has 100 values of an attribute in each late window. They count only if they make rows.
@@ -58,4 +60,21 @@ func TestBackfillIsPacedByRows(t *testing.T) {
 			t.Errorf("%+v: a model took %d windows", c, taken)
 		}
 	}
+}
+
+func TestRecentLateWindowsAreBounded(t *testing.T) {
+	testenv.KnownBug(t, "Y20", `a model took 89 late windows`)
+	const window, windows = 10 * time.Second, 89
+	var f backfill
+	now := time.Unix(1_800_000_000, 0)
+	for w := range windows {
+		b, err := record.NewParser(nil).Traces(exacttest.Request("shop", exacttest.Span{ID: 1, Name: "op", End: now.Add(-time.Duration(w+1) * window)}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if f.admit(b, now, window, backfillCells) != nil { // so many nodes that each has room for one cell
+			return
+		}
+	}
+	t.Errorf("a model took %d late windows of every row", windows)
 }

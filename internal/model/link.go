@@ -1,6 +1,8 @@
 package model
 
 import (
+	"cmp"
+	"math"
 	"sync"
 
 	"tracefold/internal/base/background"
@@ -48,6 +50,9 @@ func (l *Link) Fit(budget Budget, build func(Budget) ([]byte, error)) ([]byte, e
 			}
 		}
 	}
+	if file, err = budget.hold(file, build); err != nil {
+		return nil, err
+	}
 	l.mu.Lock()
 	l.base = file
 	go func() { // only the next model waits for this
@@ -62,6 +67,23 @@ func (l *Link) Fit(budget Budget, build func(Budget) ([]byte, error)) ([]byte, e
 		}
 	}()
 	return file, nil
+}
+
+// hold builds a model again, with ever less room, while its attributes take it past the budget. A plan prices them by the values
+// that it keeps, which is far too little if the bytes go to saying which keys each span has. Less Room never costs names or precision.
+func (b Budget) hold(file []byte, build func(Budget) ([]byte, error)) (_ []byte, err error) {
+	room, link := cmp.Or(b.Room, math.MaxInt64), cmp.Or(b.Hard+b.Hard/4, math.MaxInt64/2) // a small miss is not worth a build
+	for try := 0; err == nil && int64(len(file)) > min(room, link) && b.Room != 1; try++ {
+		size, limit := int64(len(file)), min(room, link+int64(nameBytes(file)))
+		m, unread := OpenAt(size, inMemory(file).read)
+		if unread != nil || size <= limit || int64(m.summary.Bytes["attributes"]) < size/2 { // the commit's check reports a bad file
+			break
+		}
+		step := float64(limit) / float64(size) * (0.8 - 0.3*float64(try))
+		b.Room = max(int64(step*float64(min(cmp.Or(b.Room, limit), limit))), 1)
+		file, err = build(b)
+	}
+	return file, err
 }
 
 // nameBytes returns the bytes of a file's names and symbols.

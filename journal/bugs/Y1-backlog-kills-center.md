@@ -10,7 +10,7 @@
 330 MB for a service's rows before they were compressed, 163 MB for a sorted copy of its notes, 222 MB for two copies of the guide, and 105 MB for outlines that were no longer needed.
 
 **Fix.** Edges pace by rows. The center adds up one row at a time, compresses rows as they come, adds a large chunk to the guide as it decodes it, and sums a large model one step at a time.
-Models wait for a share of `memory_bytes`, by an estimate from their index, and one that needs more goes alone. The same model, as c298602d made it, now takes 465 MB.
+Models wait for a share of `memory_bytes`, by an estimate from their index, and one that needs more goes alone. The same model, as c298602d made it, now takes 465 MB. That still grows with the model, which is Y20.
 
 **Cost.** A backlog of 40,000 endpoints now drains at 8 windows for each model. A model that is estimated at over a quarter of `memory_bytes` is no longer summed while it crosses the link.
 

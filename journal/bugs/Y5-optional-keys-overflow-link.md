@@ -1,11 +1,17 @@
 # Y5: optional keys make every model overflow the link
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of limits and budgets, run by a model.
 
-**How it shows.** Coarsened models still took three times the whole link. With the link cut, the spool passed its bound.
+**How it showed.** Coarsened models still took three times the whole link. With the link cut, the spool passed its bound.
 
-**Likely cause.** Nothing compares a model's real size with its budget.
+**Cause.** A plan prices attributes by the values that it keeps. With optional keys, most bytes say which keys each span has, and trimming values leaves those. Nothing compared the result with the budget.
 
-**Tests.** `limits/optional_keys_overflow_link` in `test/cases`.
+**Fix.** `Link.Fit` measures the model. While it is mostly attributes, and past the spool's room or a quarter past the link's budget, it is built again with less room, down to no attributes at all.
+
+**Cost.** Such a model is built up to four more times. Other services may be coarsened with it, which is Y21.
+
+**What we did not try.** Pricing each key's presence by its entropy would overprice keys that come together, as most do.
+
+**Tests.** `TestOptionalKeysKeepTheBudget`, and `limits/optional_keys_overflow_link` in `test/cases`.
