@@ -111,6 +111,8 @@ type Budget struct {
 	NoTraits bool
 
 	cached float64 // the share of names and symbols that Soft and Hard do not count; see Link
+	// measured is what the attributes of some services took in an earlier build, by their hash. No rung that keeps any is priced lower.
+	measured map[uint64]uint64
 }
 
 // LinkBudget is a quarter and a half of what a link carries in a window. At half, a backlog always drains.

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/span"
 )
 
 // Link fits a region's successive models to what they take on the link, where Diff leaves
@@ -69,8 +70,9 @@ func (l *Link) Fit(budget Budget, build func(Budget) ([]byte, error)) ([]byte, e
 	return file, nil
 }
 
-// hold builds a model again, with ever less room, while its attributes take it past the budget. A plan prices them by the values
-// that it keeps, which is far too little if the bytes go to saying which keys each span has. Less Room never costs names or precision.
+// hold builds a model again while its attributes take it past the budget. A plan prices them by the values
+// that it keeps, which is far too little if the bytes go to saying which keys each span has.
+// So it first charges the large services what they took, and then leaves ever less Room.
 func (b Budget) hold(file []byte, build func(Budget) ([]byte, error)) (_ []byte, err error) {
 	room, link := cmp.Or(b.Room, math.MaxInt64), cmp.Or(b.Hard+b.Hard/4, math.MaxInt64/2) // a small miss is not worth a build
 	for try := 0; err == nil && int64(len(file)) > min(room, link) && b.Room != 1; try++ {
@@ -79,11 +81,28 @@ func (b Budget) hold(file []byte, build func(Budget) ([]byte, error)) (_ []byte,
 		if unread != nil || size <= limit || int64(m.summary.Bytes["attributes"]) < size/2 { // the commit's check reports a bad file
 			break
 		}
+		if try == 0 {
+			if b.measured = m.attributesOver(limit / 4); len(b.measured) > 0 {
+				file, err = build(b)
+				continue
+			}
+		}
 		step := float64(limit) / float64(size) * (0.8 - 0.3*float64(try))
 		b.Room = max(int64(step*float64(min(cmp.Or(b.Room, limit), limit))), 1)
 		file, err = build(b)
 	}
 	return file, err
+}
+
+// attributesOver returns the bytes of each service's attributes that take more than so many, by its hash.
+func (m *Model) attributesOver(least int64) map[uint64]uint64 {
+	sizes := map[uint64]uint64{}
+	for s, err := range m.services("") {
+		if err == nil && s.attrBlob.size > least {
+			sizes[span.NewOp(s.Name, "", 0).ServiceHash] = uint64(s.attrBlob.size)
+		}
+	}
+	return sizes
 }
 
 // nameBytes returns the bytes of a file's names and symbols.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tracefold/internal/span"
-	"tracefold/internal/testenv"
 )
 
 // optionalKeys returns spans that each have 20 of 200 keys, so that trimming their values saves far less than a plan expects.
@@ -45,7 +44,6 @@ func TestOptionalKeysKeepTheBudget(t *testing.T) {
 }
 
 func TestOptionalKeysCostOnlyTheirService(t *testing.T) {
-	testenv.KnownBug(t, "Y21", `the other service gave up`)
 	f, random := optionalKeys(10_000), rand.New(rand.NewPCG(3, 4))
 	for i := range 20_000 {
 		op := span.NewOp("shop", fmt.Sprintf("GET %c%c", 'g'+i%10, 'g'+i/10%10), span.KindServer)

@@ -134,7 +134,10 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 		}
 	}
 	p := &plan{services: map[uint64]*decision{}}
-	for _, o := range all {
+	for service, o := range all {
+		for rung := range lastAttrs {
+			o.attrs[rung] = max(o.attrs[rung], budget.measured[service])
+		}
 		p.weight.Add(o.stacks.Weight)
 	}
 	var bids bids

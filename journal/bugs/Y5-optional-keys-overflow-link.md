@@ -8,10 +8,10 @@
 
 **Cause.** A plan prices attributes by the values that it keeps. With optional keys, most bytes say which keys each span has, and trimming values leaves those. Nothing compared the result with the budget.
 
-**Fix.** `Link.Fit` measures the model. While it is mostly attributes, and past the spool's room or a quarter past the link's budget, it is built again with less room, down to no attributes at all.
+**Fix.** `Link.Fit` measures the model. While it is mostly attributes, and past the spool's room or a quarter past the link's budget, it is built again: first with the large services charged what they really took, and then with less room.
 
-**Cost.** Such a model is built up to four more times. Other services may be coarsened with it, which is Y21.
+**Cost.** Such a model is built up to four more times. The service loses all attributes, and with them its trees, as the ladder has no step between.
 
-**What we did not try.** Pricing each key's presence by its entropy would overprice keys that come together, as most do.
+**What failed.** Less room alone also coarsened a service that fitted. We did not try to mend the estimate: pricing each key's presence by its entropy would overprice keys that come together, as most do.
 
-**Tests.** `TestOptionalKeysKeepTheBudget`, and `limits/optional_keys_overflow_link` in `test/cases`.
+**Tests.** `TestOptionalKeysKeepTheBudget`, `TestOptionalKeysCostOnlyTheirService`, and `limits/optional_keys_overflow_link` in `test/cases`.
