@@ -117,7 +117,7 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 		refusal = e.admission.pace.admit(snap.Last(), b.Spans()+len(b.Profiles()))
 	}
 	if refusal != nil && !e.resends.known(ctx, snap, b) {
-		e.Refused()
+		e.refusedFor(refusal)
 		return refusal
 	}
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()

@@ -97,9 +97,10 @@ func New(env node.Env) *Edge {
 	})
 	leader.ServeReports(env.Peer, func() leader.Report {
 		refused, uncut := e.countRefusals(0)
+		cause, _ := e.refusals.cause.Load().(string)
 		return leader.Report{
 			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(), BadPaths: e.paths.Bad(),
-			Testimony: e.witness.Testify(), Center: e.shipper.CenterClock(), Refused: refused, Uncut: uncut, Load: e.meter.load(),
+			Testimony: e.witness.Testify(), Center: e.shipper.CenterClock(), Refused: refused, Uncut: uncut, Cause: cause, Load: e.meter.load(),
 			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.pace.taken(),
 		}
 	})

@@ -1,6 +1,10 @@
 package edge
 
-import "sync"
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+)
 
 // refusals counts the requests that a node has pushed back.
 type refusals struct {
@@ -9,6 +13,8 @@ type refusals struct {
 	// all, as it was before any refusal under the cut numbered last, and under the one before it.
 	last   uint64
 	before [2]int64
+
+	cause atomic.Value // of the latest, as a string; see leader.Report
 }
 
 // count adds n, given the last cut that the node has heard of. It returns all so far, and those that no cut is sure to
@@ -24,7 +30,20 @@ func (r *refusals) count(n int64, cut uint64) (all, uncut int64) {
 }
 
 // Refused counts a request that was pushed back, which marks the window.
-func (e *Edge) Refused() { e.countRefusals(1) }
+func (e *Edge) Refused() { e.refusedFor(nil) }
+
+// refusedFor is Refused, and keeps the cause if the mark would otherwise blame the node's memory or disk.
+func (e *Edge) refusedFor(err error) {
+	cause := ""
+	switch {
+	case errors.Is(err, errBackfill):
+		cause = "a backfill of spans that are over 15 minutes late was paced"
+	case errors.Is(err, errDigestsAway):
+		cause = "the nodes that know whether an old request was counted were away"
+	}
+	e.refusals.cause.Store(cause)
+	e.countRefusals(1)
+}
 
 func (e *Edge) countRefusals(n int64) (all, uncut int64) {
 	return e.refusals.count(n, e.view.Current().Seq())

@@ -55,6 +55,7 @@ type Cut struct {
 	// Slow has the nodes, by name, that may add only some percent of that, as their shards need the cores.
 	Slow    map[string]int64 `json:"slow,omitempty"`
 	Refused int64            `json:"refused,omitempty"` // requests, since the cut before
+	Cause   string           `json:"cause,omitempty"`   // of the last of those, if its node gave one
 	Load    Load             `json:"load,omitzero"`     // of the node that is nearest its limit
 	Pace    Pace             `json:"pace,omitzero"`
 	// Crowded is how many bytes of old fingerprints should go, to leave room on the disks.

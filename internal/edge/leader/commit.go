@@ -179,7 +179,7 @@ func (c *commit) markPushback() {
 		part, whole := answering.Overlap(cut.Period{From: c.window, To: c.state.Next}), answering.Overlap(answering)
 		// A cut comes just past each window's end, so a sliver of one does not count.
 		if (k.Pushback != "" || k.Refused > 0) && part > min(cut.Every, whole)/3 {
-			refusing, why = refusing+part, cmp.Or(why, k.Refusal())
+			refusing, why = refusing+part, cmp.Or(why, k.Refusal(), k.Cause)
 			refused += int64(math.Round(float64(k.Refused) * float64(part) / float64(whole)))
 		}
 	}

@@ -31,6 +31,9 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 		Seq: last.Seq + 1, Since: last.Time, Time: regionTime(now, last.Time, elapsed), Accepting: last.Accepting,
 		Pushback: obs.pushback, Refused: refused, Load: obs.load, Crowded: store.Capacity(obs.lack, obs.live),
 	}
+	if refused > 0 {
+		c.Cause = obs.cause
+	}
 	c.Limit, c.Slow = nodeLimits(snap, obs.limits, obs.live)
 	c.Ahead = time.Duration(c.Time - now)
 	recordEvidence(c, last, obs.stored, steady)

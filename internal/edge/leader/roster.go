@@ -34,8 +34,9 @@ type Report struct {
 	Testimony
 	Heard   uint64   `json:"heard"` // the last cut that it knows of
 	Cores   int      `json:"cores"`
-	Refused int64    `json:"refused"` // requests pushed back since it started
-	Uncut   int64    `json:"uncut"`   // the latest of those, which may be in no cut
+	Refused int64    `json:"refused"`         // requests pushed back since it started
+	Uncut   int64    `json:"uncut"`           // the latest of those, which may be in no cut
+	Cause   string   `json:"cause,omitempty"` // of the last, unless that was its memory, its disk, or one that a cut gives
 	Load    cut.Load `json:"load,omitzero"`
 	Room    int64    `json:"room"`  // the bytes that its disk takes before it pushes back
 	Disk    int64    `json:"disk"`  // those, and the bytes that it holds
@@ -60,6 +61,7 @@ type roster struct {
 	nodes   map[string]*node       // by session
 	starts  map[string][]time.Time // by name: when its latest sessions were first seen
 	refused int64                  // requests, in this term
+	cause   string                 // of the last of those
 	taken   int64                  // spans and profiles, likewise
 }
 
@@ -87,6 +89,7 @@ type census struct {
 	lack           int64            // the most room that a node lacks, of a third of its disk
 	disk           int64            // the median
 	refused, taken int64            // in this term
+	cause          string           // of the last refusal
 	usable         []string         // the sessions that may keep their partitions
 	silent         int              // how many live nodes have long not answered
 	apart          bool             // the leader itself is set apart
@@ -115,11 +118,15 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			if report.Center != 0 {
 				c.center = report.Center - int64(time.Since(at))
 			}
+			before := r.refused
 			if n.answered {
 				r.refused += max(report.Refused-n.report.Refused, 0)
 				r.taken += max(report.Taken-n.report.Taken, 0)
 			} else { // another leader has counted the rest
 				r.refused += report.Uncut
+			}
+			if r.refused > before {
+				r.cause = report.Cause
 			}
 			if n.stalls++; report.Stalled < stalledAfter {
 				n.stalls = 0
@@ -169,7 +176,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	if slices.Sort(disks); len(disks) > 0 {
 		c.disk = disks[len(disks)/2]
 	}
-	c.refused, c.taken = r.refused, r.taken
+	c.refused, c.taken, c.cause = r.refused, r.taken, r.cause
 	return c
 }
 
