@@ -55,7 +55,7 @@ func newStage(t *testing.T) *stage {
 			api.WriteJSON(w, http.StatusOK, map[string][]string{"traces": {}, "notes": {}})
 		case r.URL.Path == "/ui/api/trace" && strings.Contains(r.FormValue("id"), "feed"):
 			s.recalls.Add(1)
-			api.WriteJSON(w, http.StatusNotFound, api.Failure{Error: "asked for " + strings.Join(r.Form["id"], " then ")})
+			api.WriteJSON(w, http.StatusNotFound, api.Failure{Error: "asked for " + strings.ReplaceAll(r.FormValue("id"), ",", " then ")})
 		default:
 			mux.ServeHTTP(w, r)
 		}

@@ -10,4 +10,6 @@
 
 **The rate chart is fixed.** It now only spreads each step's count from the sums over its 5 s. `TestTheTableOfServicesFollowsAJoin` in `internal/center/webui` checks it.
 
+**Call trees are fixed.** Having read every model no longer proves that a call is gone, if one range has clearly more calls that only a join connects. The page then names the late callee. `TestALateCalleeIsNotGone` in `internal/center/webui` checks it.
+
 **Tests.** `readers/timeline_of_folded_service`, `readers/ui_rate_counts_nested` and `readers/call_tree_says_gone` in `test/cases`.

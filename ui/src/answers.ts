@@ -299,6 +299,8 @@ export interface CallTrees {
   gone: number;
   /** The regions that were read, if not all were. */
   only?: string[];
+  /** The callees that the trees of one range lack more often, since their spans came late. */
+  late?: string[];
   without: string[];
 }
 

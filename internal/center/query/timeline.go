@@ -117,20 +117,14 @@ func (s *selection) nestedByJoins(ctx context.Context, sc scope) ([]ledger.Range
 	if s.Kind != Served {
 		return nil, nil
 	}
-	own, windows := map[string]bool{}, map[time.Time]bool{}
-	for _, p := range sc.Pieces(sc.from, sc.to, PerWindow) {
-		own[p.Sums.Name] = true
-	}
+	windows := map[time.Time]bool{}
 	scanner := &scanner{Engine: s.engine, region: sc.Name, table: sums.Brief, service: s.Service}
 	note := func(r *sums.Row) {
 		if r.Kind == span.KindServer {
 			windows[r.Window] = true
 		}
 	}
-	for _, p := range sc.JoinedPieces(sc.from, sc.to, PerWindow) {
-		if own[p.Sums.Name] {
-			continue
-		}
+	for _, p := range sc.joinsAlone() {
 		if err := scanner.scan(ctx, &p, func(string) func(*sums.Row) { return note }); err != nil {
 			return nil, err
 		}

@@ -30,6 +30,8 @@ type side struct {
 	// spans returns the exact counts of a service's operations or, for sums.Calls, of its callees.
 	spans func(service string, table sums.Table) map[string]sums.Value
 	err   error // the first that spans met
+	// cut means that the two sides' trees differ by calls that came late, so that what either lacks proves nothing.
+	cut bool
 }
 
 func (s *server) sideOf(ctx context.Context, f query.Filter, sample *query.Shapes) *side {
@@ -87,7 +89,7 @@ func (s *side) ofShape(shape query.Counted, other *side) absence {
 		seen[part] = true
 		return slices.ContainsFunc(part.Children, func(c query.Child) bool { return lacksPart(part.Op, c.Shape) })
 	}
-	return provenIf(s.whole() || lacksPart(nil, shape.Shape))
+	return provenIf(s.whole() && !s.cut || lacksPart(nil, shape.Shape))
 }
 
 // ofCall judges a path of the other side which this one's sample lacks, though it has the path's parent.
@@ -97,7 +99,7 @@ func (s *side) ofCall(parent, call *query.Path, other *side) absence {
 	if call.Received < leastCalls || !s.expected(call.Received, other) {
 		return present
 	}
-	return provenIf(s.whole() || s.neverCalled(parent.Op, call.Op))
+	return provenIf(s.whole() && !s.cut || s.neverCalled(parent.Op, call.Op))
 }
 
 func provenIf(proven bool) absence {
@@ -115,6 +117,36 @@ func (s *side) neverCalled(parent, op *span.Op) bool {
 
 // sides is the call trees of a range and of its baseline. Without a baseline, before has no trees.
 type sides struct{ now, before *side }
+
+// findCuts returns the callees that the trees of one side lack clearly more often than the other's, since their spans came in later models.
+func (s *server) findCuts(ctx context.Context, both sides, now, before query.Filter) (callees []string, _ error) {
+	calls, callers := map[query.ServiceCall]bool{}, map[string]bool{}
+	for todo := slices.Concat(both.now.Paths.Children, both.before.Paths.Children); len(todo) > 0; todo = append(todo[1:], todo[0].Children...) {
+		for _, c := range todo[0].Children {
+			if caller := todo[0].Op.Service; c.Op.Service != caller {
+				calls[query.ServiceCall{Caller: caller, Callee: c.Op.Service}], callers[caller] = true, true
+			}
+		}
+	}
+	if len(calls) == 0 || both.now.Trees == 0 || both.before.Trees == 0 || !both.now.whole() && !both.before.whole() {
+		return nil, nil
+	}
+	joined, err := inEach(ctx, []query.Filter{now, before}, func(ctx context.Context, f query.Filter) (map[query.ServiceCall]uint64, error) {
+		return s.engine.JoinedCalls(ctx, f, func(caller string) bool { return callers[caller] })
+	})
+	if err != nil {
+		return nil, err
+	}
+	perTree := func(n uint64, one *side) *tally {
+		return pathTally(&query.Path{Count: n, Received: n}, one.Trees*uint64(one.Models)/uint64(max(one.Read, 1)))
+	}
+	for call := range calls {
+		if is, was := perTree(joined[0][call], both.now), perTree(joined[1][call], both.before); tableSigmas.busier(was, is) || tableSigmas.busier(is, was) {
+			callees, both.now.cut, both.before.cut = append(callees, call.Callee), true, true
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(callees))), nil
+}
 
 // mixDiffers reports whether the samples differ in which calls they have or how often, by more than chance.
 func (s sides) mixDiffers() bool {

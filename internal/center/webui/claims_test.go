@@ -393,6 +393,9 @@ func TestACallToAnotherRegionHasBothEnds(t *testing.T) {
 	if rows := get[table](s, route("breakdown", 0, 4, "service", "back", "by", "caller", "region", "r2")).Rows; len(rows) != 1 || rows[0].From != "r1" {
 		t.Errorf("the callers are %+v", rows)
 	}
+	if rows := callees(route("breakdown", 0, 8, "service", "front", "by", "callee", "region", "r1")); len(rows) != 1 || rows[0].Rate == nil || !rows[0].Short {
+		t.Errorf("with half of the calls delivered, the callees are %+v", rows)
+	}
 	// The callee's region is cut off, which says nothing of the calls.
 	if rows := callees(against("breakdown", 4, 8, "service", "front", "by", "callee", "region", "r1")); len(rows) != 1 || rows[0].Rate != nil || len(rows[0].Shifts) > 0 {
 		t.Errorf("during a cut, the callees are %+v", rows)
@@ -409,10 +412,10 @@ func TestADimensionFiltersEveryAnswer(t *testing.T) {
 	})
 	for method, rate := range map[string]float64{"GET": 8, "HEAD": 2} {
 		path := func(name string) string {
-			return route(name, 0, 12, "service", "shop", "by", "operation", "where", span.DimMethod+"="+method)
+			return route(name, 0, 12, "service", "shop", "where", span.DimMethod+"="+method)
 		}
 		got := []float64{
-			*get[table](s, path("services")).Rows[0].Rate, *get[table](s, path("breakdown")).Total.Rate,
+			*get[table](s, path("services")).Rows[0].Rate, *get[table](s, path("breakdown")+"&by=operation").Total.Rate,
 			float64(*get[charts](s, path("series")).Total.Rate[3]), float64(get[trees](s, path("trees")).Now.Trees) / 720,
 		}
 		if changes := get[changesAnswer](s, path("changes")).Changes; !slices.Equal(got, []float64{rate, rate, rate, rate}) || (len(changes) > 0) != (method == "HEAD") {

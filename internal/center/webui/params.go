@@ -4,10 +4,29 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"tracefold/internal/center/query"
 )
+
+// pageParameters is what a page is about, besides its range, regions and service. It sends them to each of its routes.
+const pageParameters = "where kind operation role base_from base_to "
+
+// checked returns h, which refuses an unknown role, and a range that has only its end.
+func checked(h handler) handler {
+	return func(r *http.Request, f query.Filter) (any, error) {
+		if !slices.Contains([]string{"", servedSpans, madeSpans, allSpans}, r.Form.Get("role")) {
+			return nil, fmt.Errorf("%w: role must be served, made or all", query.ErrInvalid)
+		}
+		for _, name := range []string{"base", "focus"} {
+			if r.Form.Has(name+"_to") && !r.Form.Has(name+"_from") {
+				return nil, fmt.Errorf("%w: %s_to needs %[2]s_from", query.ErrInvalid, name)
+			}
+		}
+		return h(r, f)
+	}
+}
 
 // bounded refuses an open range: pages always have both ends.
 func bounded(f query.Filter) error {
@@ -49,11 +68,8 @@ func otherRange(r *http.Request, f query.Filter, name string) (*query.Filter, er
 // parseSelection reads which of a service's spans a page is about.
 func parseSelection(r *http.Request, f query.Filter) (selection, error) {
 	q := selection{Filter: f, operation: r.Form.Get("operation"), role: cmp.Or(r.Form.Get("role"), allSpans)}
-	switch {
-	case f.Service == "":
+	if f.Service == "" {
 		return q, fmt.Errorf("%w: name a service", query.ErrInvalid)
-	case q.role != servedSpans && q.role != madeSpans && q.role != allSpans:
-		return q, fmt.Errorf("%w: role must be served, made or all", query.ErrInvalid)
 	}
 	return q, nil
 }

@@ -53,16 +53,7 @@ func TestTheTableOfServicesFollowsAJoin(t *testing.T) {
 			outer = append(outer, querytest.Trace{ID: trace.ID, Spans: trace.Spans[:1]})
 			inner = append(inner, querytest.Trace{ID: trace.ID, Spans: trace.Spans[1:]})
 		}
-		for i, traces := range [][]querytest.Trace{inner, outer} {
-			for _, trace := range traces {
-				f.AddTrace(trace.ID, trace.Spans)
-			}
-			file, err := model.Finish(model.Config{}, model.Budget{}, f.Seal())
-			if f = f.Next(); err != nil {
-				t.Fatal(err)
-			}
-			s.Deliver("r1", spool.Window{Start: at(minute + i), Model: file})
-		}
+		f = s.seal(s.seal(f, minute, inner), minute+1, outer)
 		shown := func() uint64 { return get[table](s, route("services", minute, minute+2)).Rows[0].Count }
 		s.await(func() bool {
 			shown()

@@ -89,6 +89,8 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 	}
 	if shape, err := strconv.ParseUint(r.Form.Get("shape"), 16, 64); err == nil {
 		search.Match = func(t *regen.Trace) bool { return query.HasShape(t, shape) }
+	} else if r.Form.Get("shape") != "" {
+		return nil, fmt.Errorf("%w: a shape is up to 16 hex digits", query.ErrInvalid)
 	}
 	answer, err := s.engine.Search(r.Context(), search)
 	if err != nil {
@@ -198,11 +200,12 @@ func (s *server) trace(r *http.Request, f query.Filter) (_ any, miss error) {
 	if !r.Form.Has("id") {
 		return nil, fmt.Errorf("%w: give a trace id", query.ErrInvalid)
 	}
-	for _, id := range first(r.Form["id"], maxIDs) {
+	ids := strings.Split(r.Form.Get("id"), ",")
+	for _, id := range first(ids, maxIDs) {
 		w, err := s.waterfall(r.Context(), id)
 		if err == nil {
 			if miss != nil {
-				w.Notes = append(w.Notes, fmt.Sprintf("This is another id of the text that you pasted. The likeliest, %s, was not found: %v", r.Form.Get("id"), miss))
+				w.Notes = append(w.Notes, fmt.Sprintf("This is another id of the text that you pasted. The likeliest, %s, was not found: %v", ids[0], miss))
 			}
 			return w.filtered(f), nil
 		}

@@ -34,6 +34,7 @@ type trees struct {
 	// Only is the regions that were read, if there are too many to read all. Without is as in pairing.
 	Only    []string `json:"only,omitempty"`
 	Without []string `json:"without"`
+	Late    []string `json:"late,omitempty"` // see findCuts
 }
 
 // census says what the figures rest on.
@@ -105,7 +106,11 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		key += version
+		joins, err := s.engine.Version(r.Context(), *f)
+		if err != nil {
+			return nil, err
+		}
+		key += version + joins
 	}
 	return shared(r.Context(), s.engine, s.callTrees, fmt.Sprint("trees ", key, p.base == nil), func() (*trees, error) {
 		t := &trees{Without: p.without}
@@ -146,6 +151,9 @@ func (s *server) compareTrees(ctx context.Context, t *trees, q query.ShapeQuery,
 		}
 	}
 	if t.Now = censusOf(both.now.Shapes); base != nil {
+		if t.Late, err = s.findCuts(ctx, both, q.Filter, was.Filter); err != nil {
+			return err
+		}
 		t.Before = new(censusOf(both.before.Shapes))
 	}
 	t.Spots, t.Paths = spots(both), outline(both.now.Paths, both.now.Paths.Trees(), maxPaths, &both)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 var truthSeeds = flag.Uint64("truth.seeds", 1, "how many draws TestChangesAreTheTruthOfTheirRegionsAndTime makes")
@@ -232,6 +233,7 @@ func (how load) check(t *testing.T, random *rand.Rand) {
 }
 
 func TestChangesAreTheTruthOfTheirRegionsAndTime(t *testing.T) {
+	testenv.Long(t)
 	for seed := range *truthSeeds {
 		for i, how := range []load{{errorShare, 150, false}, {errorShare, 50, false}, {errorShare, 80, true}, {"p", 60, false}, {traffic, 150, true}} {
 			t.Run(fmt.Sprint(seed, how), func(t *testing.T) {

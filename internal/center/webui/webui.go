@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -58,12 +59,18 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 		engine: e, archive: a, overviews: semaphore.NewWeighted(4), summaries: semaphore.NewWeighted(16),
 		callTrees: semaphore.NewWeighted(callTreesAtOnce), onsets: semaphore.NewWeighted(8),
 	}
-	for name, route := range map[string]handler{
-		"status": s.status, "windows": s.windows, "services": s.services, "changes": s.changes,
-		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,
-		"keys": s.keys, "values": s.values, "traces": s.traces, "real": s.realTraces, "trace": s.trace,
+	const search = "errors min_duration max_duration key value empty limit "
+	for name, route := range map[string]struct {
+		answer     handler
+		parameters string // besides pageParameters
+	}{
+		"status": {s.status, ""}, "windows": {s.windows, ""}, "services": {s.services, ""}, "changes": {s.changes, "compare since around"},
+		"series": {s.series, ""}, "breakdown": {s.breakdown, "by"}, "trees": {s.trees, ""}, "attributes": {s.attributes, ""},
+		"profile": {s.profile, "version base_version type"}, "keys": {s.keys, ""}, "values": {s.values, "focus_from focus_to key"},
+		"traces": {s.traces, search + "shape"}, "real": {s.realTraces, search + "refused"}, "trace": {s.trace, "id"},
 	} {
-		handle("ui/api/"+name, api.Answering(e, api.JSON(route).OwnKeys(e)))
+		h := api.JSON(checked(route.answer)).OwnKeys(e).Only(strings.Fields(pageParameters + route.parameters)...)
+		handle("ui/api/"+name, api.Answering(e, h))
 	}
 }
 

@@ -52,7 +52,7 @@ func TestEmptyAnswersHaveListsNotNulls(t *testing.T) {
 	s := newSite(t)
 	for range 2 { // with no region, and then with one that lacks the service
 		for _, name := range append([]string{"status", "windows", "services", "changes", "traces"}, serviceRoutes...) {
-			for key, v := range get[map[string]any](s, route(name, 0, 10, "service", "absent", "by", "operation")) {
+			for key, v := range get[map[string]any](s, route(name, 0, 10, "service", "absent", "by", map[string]string{"breakdown": "operation"}[name])) {
 				if v == nil && key != "hot" && key != "before" {
 					t.Errorf("%s of %s is null", key, name)
 				}
@@ -76,7 +76,7 @@ func TestBadParametersAreNamed(t *testing.T) {
 		route("traces", 0, 1, "limit", 5000):                              "limit",
 	}
 	for _, name := range serviceRoutes {
-		cases[route(name, 0, 1, "by", "region")] = "name a service"
+		cases[route(name, 0, 1, "by", map[string]string{"breakdown": "region"}[name])] = "name a service"
 	}
 	for path, want := range cases {
 		if w := s.request(path); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), want) {

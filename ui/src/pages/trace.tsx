@@ -11,7 +11,7 @@ import { about, go, here, link, param, params } from "../url";
 import { chosenRegions, useView, type View } from "../view";
 
 export function TracePage() {
-  const answer = useApi("trace", { id: [param("id"), ...params("or")], where: params("where") }, true);
+  const answer = useApi("trace", { id: [param("id"), ...params("or")].join(), where: params("where") }, true);
   return <Await answer={answer}>{(trace) => <Waterfall trace={trace} />}</Await>;
 }
 

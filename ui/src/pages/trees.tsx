@@ -34,6 +34,12 @@ function Trees({ c }: { c: Comparison }) {
             {t.before && !before && (
               <Notice level="warn">The baseline has no call trees, so nothing is compared.</Notice>
             )}
+            {t.late && (
+              <Notice level="warn">
+                In one of the two ranges, spans of {few(t.late)} came after their callers'. Those trees lack them, and
+                count their time as waiting.
+              </Notice>
+            )}
             {param("role") === "made" && (
               <Notice level="info">
                 These trees begin at any of the service's spans, not only at the calls that it makes.
