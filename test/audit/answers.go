@@ -166,7 +166,10 @@ func (j *judge) checkMarks(p, next Poll, a Answer) {
 		if gap && !covers(a.Gaps, start) || amiss && !a.marks(start) {
 			j.fail(GapsShown, "%s: %v does not show what is amiss with %v; gaps %v, marks %v", p.Center, a, before, a.Gaps, a.Incomplete)
 		}
-		allGaps = allGaps && a.lacks(start)
+		// The list counts only spans, so a lost window with none may still have profiles, or calls that were joined.
+		empty := before.State == "lost" && after.State == "lost" && before.Spans+after.Spans == 0 &&
+			!slices.Contains([]string{profileView, totalsView, edgesView}, a.View)
+		allGaps = allGaps && (a.lacks(start) || empty)
 	}
 	if allGaps && len(a.Rows) > 0 {
 		j.fail(GapsShown, "%s: %v draws %+v in a gap", p.Center, a, a.Rows)

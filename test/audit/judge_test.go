@@ -281,6 +281,25 @@ func TestDoctoredRecalls(t *testing.T) {
 	})
 }
 
+func TestALostWindowHasOnlySpansThatItsListHas(t *testing.T) {
+	lostWith := func(anySpans bool) func(*Record) {
+		return func(r *Record) {
+			r.MayLose = true
+			for _, p := range r.Polls {
+				if p.Windows[0].State = "lost"; !anySpans {
+					p.Windows[0].Spans = 0
+				}
+				for i, view := range views {
+					if p.Answers[i].Gaps = []Run{{Start: second(0), End: second(60), State: "lost"}}; view == promView {
+						p.Answers[i].Rows = nil
+					}
+				}
+			}
+		}
+	}
+	judgeEach(t, map[string]damage{"listed with spans": {"", lostWith(true)}, "listed as empty": {GapsShown, lostWith(false)}})
+}
+
 func judgeEach(t *testing.T, damages map[string]damage) {
 	for name, c := range damages {
 		t.Run(name, func(t *testing.T) {
