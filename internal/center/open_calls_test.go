@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tracefold/internal/model"
+	"tracefold/internal/testenv"
 )
 
 // "post" is down, and "bank" answers at the same address, in the same window, or both did before.
@@ -201,5 +202,20 @@ func TestSumsThatAreMadeAgainKeepTheirJoinedCalls(t *testing.T) {
 			s.t.Fatal(err)
 		}
 		s.requireTruth(window, happened)
+	})
+}
+
+// With shared ids, a request whose spans in bank were lost shows ledger's server under shop's client.
+func TestAServiceBehindACalleeDoesNotTakeItsAddress(t *testing.T) {
+	testenv.KnownBug(t, "W34", `got \["shop 10.0.0.7 10"\]`)
+	const get, book = "shop GET client 30ms server.address=10.0.0.7", "ledger book server 5ms"
+	withSite(t, func(s *site) {
+		s.send(100, get, "bank charge server 20ms", "bank POST client 9ms", book)
+		s.deliver("r1")
+		s.send(1, get, book)
+		s.deliver("r1")
+		s.send(10, get+" failed")
+		s.deliver("r1")
+		s.promQL(callsFailed+" > 0", "shop bank 10")
 	})
 }

@@ -259,9 +259,9 @@ func (l *layers) judgeQuery(i int32) {
 	}
 }
 
-// judgeBeside finds an SDK's span that names nothing, and did not pass its context to the request that it made.
+// judgeBeside finds the span of a language model's SDK that names no peer, and did not pass its context to the request that it made.
 func (l *layers) judgeBeside(i int32) {
-	if len(l.children(i)) == 0 && l.hasNext(i, func(j int32) bool {
+	if cmp.Or(l.attr(i, "gen_ai.operation.name"), l.attr(i, "gen_ai.system")) != nil && len(l.children(i)) == 0 && l.hasNext(i, func(j int32) bool {
 		other := l.at(j)
 		return other.Kind == span.KindClient && other.Target == call.Request && other.To != "" && l.fills(j, i)
 	}) {

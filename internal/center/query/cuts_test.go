@@ -89,6 +89,7 @@ func (how drawing) draw(t *testing.T) (windows [3][]spool.Window, truth tallies)
 		s.rootCall()
 		end(1)
 	}
+	s.gatewayHistory(func() { end(0) })
 	cfg := model.Config{CrossRegion: true, Withhold: true}
 	for region := range windows {
 		for minute, f := 0, model.NewFitter(cfg); minute < minutes; minute, f = minute+1, f.Next() {

@@ -116,8 +116,6 @@ func (ts tallies) count(d *drawn) {
 	case d.hasAnswer(func(*drawn) bool { return true }):
 	case peer == "":
 		ts.one(d.failed(), "call", d.region, service, sums.CalleeNotSeen, sums.ToHost)
-	case d.failed() && strings.HasSuffix(peer, ".internal"): // where one service has answered
-		ts.one(true, "call", d.region, service, strings.TrimSuffix(peer, ".internal"), sums.ToService)
 	case strings.Contains(peer, "."):
 		ts.one(d.failed(), "call", d.region, service, peer, sums.ToHost)
 	default:

@@ -81,6 +81,19 @@ func (s *story) history(end func()) {
 	}
 }
 
+// gatewayHistory has two more services answer at each address, so that no failed call to it counts for one.
+func (s *story) gatewayHistory(end func()) {
+	for n := range storyServices * storyServices {
+		caller, host := fmt.Sprint("s", n/storyServices), []string{span.DimPeer, fmt.Sprint("s", n%storyServices, ".internal")}
+		for _, callee := range []string{"blue", "green"} {
+			for _, attrs := range [][]string{host, append(host, span.DimMethod, "GET")} {
+				s.span(s.span(nil, caller, span.KindClient, attrs...), callee, span.KindServer)
+				end()
+			}
+		}
+	}
+}
+
 // sharedHistory has each region see each service share its client's id.
 func (s *story) sharedHistory(end func()) {
 	for n := range 3 * (storyServices - 1) {

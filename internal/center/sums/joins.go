@@ -108,7 +108,7 @@ func (j *Joins) add(c correction, undo Marks) {
 		j.addSpan(e, false, less, &v)
 		j.addSpan(e, true, undo, &v)
 	case closed:
-		if c.other != nil && undo == 0 {
+		if c.other != nil && c.other.Span.Kind.Serves() && undo == 0 {
 			j.answers.add(wayOf(e.node, &e.Span, e.operation, e.procedure), c.other.node)
 		}
 		moves := c.other == nil || e.target != c.other.node
