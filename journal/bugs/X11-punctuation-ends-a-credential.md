@@ -12,6 +12,6 @@
 
 **Cost.** Where a sentence follows an escaped line end, its first word is blanked with the credential. A `Cookie:` or `Authorization:` without quotes in braces loses the rest of its line, as in c298602d.
 
-**What still differs.** A value ends at its syntax's own separator even if the whole text was escaped, where c298602d did not see the separator. Some values that start with punctuation, as in `token::a`, are read as code.
+**What is left.** [X15](X15-credentials-that-look-like-code.md).
 
 **Tests.** `TestWhatTheFormerRulesBlankedIsStillBlanked` compares both sets of rules. It and `TestPunctuationInACredentialCostsNothingAroundIt` are in `internal/span/redact`.

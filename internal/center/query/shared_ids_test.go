@@ -99,7 +99,9 @@ func TestAClientWhoseServerLooksLikeAnyRootStillCounts(t *testing.T) {
 	windows := fitTimed(t, 2, timed{0, 1, 1, ending(1, 1, 0, "front", span.KindServer)}, timed{0, 1, 1, client}, timed{1, 0, 2, ending(0, 1, 0, "back", span.KindServer)},
 		timed{1, 1, 1, ending(1, 2, 0, "back", span.KindServer)})
 	synctest.Test(t, func(t *testing.T) {
-		if calls, _ := graphOf(t, newAsking(t).play(windows, 0, 2), 2, ""); calls != "front>back:1" {
+		a := newAsking(t)
+		a.play(windows, 0, 1) // so that the center knows the service
+		if calls, _ := graphOf(t, a.play(windows, 1, 2), 2, ""); calls != "front>back:1" {
 			t.Errorf("%q", calls)
 		}
 	})

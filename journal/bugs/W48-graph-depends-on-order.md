@@ -1,0 +1,14 @@
+# W48: the service graph depends on which region delivers first
+
+**Status:** open.
+
+**Found by** tracing a test that failed about once in 1,000 runs, `TestAClientWhoseServerLooksLikeAnyRootStillCounts`.
+
+**How it shows.** A call that no span answers counts for a host, and not for the service of that name, if its window is summed before any of that service's. It stays so.
+
+**Cause.** Sums store whether a peer is a service, by what the center knows at that moment. The fix is to store the name, and to decide when the graph is read.
+
+**A wrong guess.** We first thought that the test failed when the center knew the service too early. Delivering its first minute apart then passed 300 times, and printing the failed answers showed the opposite.
+That test is about shared ids, so it now delivers its two minutes in order.
+
+**Tests.** `TestTheGraphDoesNotDependOnWhichRegionDeliversFirst` in `internal/center`.
