@@ -39,7 +39,7 @@ func (e Env) serveMembers() {
 		return struct{}{}, e.Cluster.Forget(ctx, name)
 	})
 	peer.HandleJSON(e.Peer, leftPath, func(ctx context.Context, name string) (int, error) {
-		return e.dependents(ctx, name, func(m coord.Member) bool { return m.Session != "" && !m.Draining })
+		return e.dependents(ctx, name, func(m coord.Member) bool { return m.Session != "" && !m.Draining }, safeCopies)
 	})
 	peer.HandleJSON(e.Peer, readmitPath, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, e.Cluster.Readmit(ctx, name)
@@ -66,7 +66,7 @@ func (e Env) forget(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	files, err := e.dependents(ctx, name, func(coord.Member) bool { return true })
+	files, err := e.dependents(ctx, name, func(coord.Member) bool { return true }, 1)
 	if err != nil {
 		return err
 	}
@@ -77,12 +77,18 @@ func (e Env) forget(ctx context.Context, name string) error {
 	return e.Cluster.Forget(ctx, name, unchanged...)
 }
 
-// dependents counts the files that a member holds, and that have too few holders among the others that stay.
-func (e Env) dependents(ctx context.Context, name string, stays func(coord.Member) bool) (files int, _ error) {
+// safeCopies is how many holders a file needs to outlast the loss of a disk.
+const safeCopies = 2
+
+// dependents counts the files that a member holds, and that have too few holders among the others that stay:
+// too few to be read, or fewer than copies although enough members stay.
+func (e Env) dependents(ctx context.Context, name string, stays func(coord.Member) bool, copies int) (files int, _ error) {
 	members, err := e.Cluster.Members(ctx)
 	if err != nil {
 		return 0, err
 	}
+	staying := slices.DeleteFunc(slices.Clone(members), func(m coord.Member) bool { return m.Name == name || !stays(m) })
+	copies = min(copies, len(staying))
 	holdings, err := e.holdings(ctx)
 	for _, h := range holdings {
 		held, others := false, 0
@@ -95,7 +101,7 @@ func (e Env) dependents(ctx context.Context, name string, stays func(coord.Membe
 				others++
 			}
 		}
-		if held && others < h.Needs {
+		if held && h.Needs > 0 && others < max(h.Needs, copies) {
 			files++
 		}
 	}
@@ -139,7 +145,7 @@ func (r Remote) Drain(ctx context.Context, name string, draining bool) error {
 	return err
 }
 
-// Left returns how many files could not be read without a member, from the live nodes that are not draining.
+// Left returns how many of a member's files are not yet safe on the live nodes that are not draining.
 func (r Remote) Left(ctx context.Context, name string) (int, error) {
 	return peer.CallJSON[string, int](ctx, r.Peer, r.addr, leftPath, name)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"testing"
@@ -12,22 +13,29 @@ import (
 	"tracefold/internal/node/peer"
 )
 
+// newGroup returns a function that starts a member of a new group.
+func newGroup(t *testing.T) func(name string, disk vfs.FS) (running Env, stop func()) {
+	etcd, network := coord.NewMem(1), peer.NewMem()
+	return func(name string, disk vfs.FS) (Env, func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		env := Env{FS: disk, Peer: peer.New(network.Host(name), nil), Cluster: etcd.Join(ctx, coord.Member{Name: name})}
+		if err := env.Peer.Start(ctx, name); err != nil {
+			t.Error(err)
+		}
+		started := make(chan Env)
+		go func() { _ = env.Serve(func(_ context.Context, e Env) error { started <- e; return nil }) }()
+		return <-started, func() { cancel(); time.Sleep(10 * time.Second) }
+	}
+}
+
 func TestANodeIsForgottenOnlyOnceAnotherHasItsData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, etcd, network := t.Context(), coord.NewMem(1), peer.NewMem()
+		ctx, start := t.Context(), newGroup(t)
 		check := func(err error) {
 			t.Helper()
 			if err != nil {
 				t.Fatal(err)
 			}
-		}
-		start := func(name string, disk vfs.FS) (running Env, stop func()) {
-			ctx, cancel := context.WithCancel(ctx)
-			env := Env{FS: disk, Peer: peer.New(network.Host(name), nil), Cluster: etcd.Join(ctx, coord.Member{Name: name})}
-			check(env.Peer.Start(ctx, name))
-			started := make(chan Env)
-			go func() { _ = env.Serve(func(_ context.Context, e Env) error { started <- e; return nil }) }()
-			return <-started, func() { cancel(); time.Sleep(10 * time.Second) }
 		}
 		oldDisk := vfs.NewMem()
 		old, stop := start("old", oldDisk)
@@ -56,5 +64,38 @@ func TestANodeIsForgottenOnlyOnceAnotherHasItsData(t *testing.T) {
 		check(remote.Forget(ctx, "old"))
 		_, err = next.Store.Get(ctx, "file")
 		check(err)
+	})
+}
+
+func TestADrainedNodeMayGoOnlyOnceTheRestCanLoseADisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, start := t.Context(), newGroup(t)
+		old, stopOld := start("old", vfs.NewMem())
+		_, stopOther := start("other", vfs.NewMem())
+		ref, err := old.Store.Stage(ctx, "file", []byte("history"))
+		if err == nil {
+			_, err = old.Cluster.Txn(ctx, nil, ref.Op())
+		}
+		time.Sleep(time.Minute)
+
+		next, _ := start("new", vfs.NewMem())
+		remote := Remote{Peer: next.Peer, addr: "new"}
+		if err := cmp.Or(err, remote.Drain(ctx, "old", true)); err != nil {
+			t.Fatal(err)
+		}
+		for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+			left, err := remote.Left(ctx, "old")
+			if err != nil || time.Since(began) > time.Minute {
+				t.Fatalf("%d files are left to copy: %v", left, err)
+			}
+			if left == 0 {
+				break
+			}
+		}
+		go stopOld()
+		stopOther()
+		if _, err := next.Store.Get(ctx, "file"); err != nil {
+			t.Fatal(err)
+		}
 	})
 }

@@ -62,3 +62,27 @@ func TestTwoDrainingNodesOfThreeStillCoverAFault(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainMovesClosedSegments(t *testing.T) {
+	for _, nodes := range []int{4, 7} {
+		simulate(t, nodes, Options{}, func(r *region) {
+			r.oracle.setKeep(time.Hour)
+			s, holders := closedSegment(r)
+			r.setDraining(true, holders...)
+			time.Sleep(20 * time.Second)
+			for _, rec := range r.records() {
+				if want := copies + min(copies, nodes-copies); rec.id() == s.ID && len(rec.Holders) != want {
+					r.Errorf("its holders are %v, want %d", rec.Holders, want)
+				}
+			}
+			for _, m := range holders {
+				m.destroy()
+			}
+			for _, m := range holders {
+				m.start() // with a new identity, so the old one is gone as if forgotten
+			}
+			r.setDraining(false, holders...)
+			r.drain()
+		})
+	}
+}

@@ -66,13 +66,15 @@ func (k *Keeper) orphaned(t *tracked) bool {
 }
 
 // needsRepair reports whether a closed segment has a bad copy, is beyond help,
-// or is short of a copy that some node could take.
+// or is short of a copy that some node could take. A draining holder is about to go, so its copy is replaced.
 func (k *Keeper) needsRepair(t *tracked) bool {
-	good, awaited, briefly := 0, 0, 0
+	good, leaving, awaited, briefly := 0, 0, 0, 0
 	for _, id := range t.Holders {
 		switch n := k.node(id); {
 		case k.reachable(n, t) && n.Copies[t.id].Intact < t.Length:
 			return true
+		case k.reachable(n, t) && n.Draining:
+			leaving++
 		case k.reachable(n, t):
 			good++
 		case !k.gone(n, t):
@@ -82,7 +84,7 @@ func (k *Keeper) needsRepair(t *tracked) bool {
 			}
 		}
 	}
-	if good == 0 {
+	if good+leaving == 0 {
 		return (awaited == 0 || len(k.strays(t)) > 0) && t.Length > 0
 	}
 	return t.Abandoned || good+briefly < copies && len(k.candidates(t)) > 0
@@ -242,6 +244,11 @@ func (m *mend) having(length int64) []coord.Member {
 	return slices.DeleteFunc(slices.Clone(m.present), func(h coord.Member) bool { return m.copies[h.ID].Intact < length })
 }
 
+// counted returns how many copies of that length count as made. That of a draining holder only helps to close the segment.
+func (m *mend) counted(length int64) int {
+	return count(m.having(length), func(h coord.Member) bool { return !h.Draining || !m.Closed })
+}
+
 // fenceAll fences the record and then the holders. Those that fail to answer
 // are no longer present.
 func (m *mend) fenceAll(ctx context.Context) error {
@@ -294,7 +301,7 @@ func (m *mend) spread(ctx context.Context, length int64, enough int) error {
 	holders := slices.Clone(m.present)
 	slices.SortStableFunc(holders, func(a, b coord.Member) int { return cmp.Compare(m.copies[b.ID].Intact, m.copies[a.ID].Intact) })
 	for _, h := range holders {
-		if m.copies[h.ID].Intact < length && len(m.having(length)) < enough {
+		if m.copies[h.ID].Intact < length && m.counted(length) < enough {
 			failures = errors.Join(failures, m.fill(ctx, h, length))
 		}
 	}
@@ -309,7 +316,7 @@ func (m *mend) spread(ctx context.Context, length int64, enough int) error {
 		return 0
 	}
 	for _, h := range place(good, m.others, len(good)+copies, drainingLast)[len(good):] {
-		if len(m.having(length)) >= enough {
+		if m.counted(length) >= enough {
 			break
 		}
 		failures = errors.Join(failures, m.fill(ctx, h, length))
