@@ -69,10 +69,10 @@ func TestHistoryExpiresOnlyForNodesThatWereGivenUp(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if time.Sleep(45 * time.Minute); windowsWithModels(t, kv) != before {
+			if time.Sleep(55 * time.Minute); windowsWithModels(t, kv) != before {
 				t.Errorf("%d dead: history expired before the hour was up", dead)
 			}
-			if time.Sleep(20 * time.Minute); windowsWithModels(t, kv) < before != expires {
+			if time.Sleep(10 * time.Minute); windowsWithModels(t, kv) < before != expires {
 				t.Errorf("%d dead: %d of %d models are left", dead, windowsWithModels(t, kv), before)
 			}
 		})
