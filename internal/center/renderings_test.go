@@ -148,6 +148,12 @@ var renderings = map[string]rendering{
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank")
 		e.spans[2].Parent = unsent.ID
 	}},
+	"a lost client beside another call": {draw: func(e *event) {
+		e.call(e.request(), 10, false, "GET client"+httpTo+"bank", "bank")
+		e.called("(caller not seen)>bank", e.failed)
+		e.served("bank", e.failed)
+		e.span(unsent, 16, 30, e.failed, "bank serve server")
+	}},
 	"a traced proxy": {draw: func(e *event) {
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "proxy")
 		e.arrived("proxy", "bank", e.failed, e.took-2, e.took-4)

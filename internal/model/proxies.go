@@ -30,6 +30,14 @@ func (f *Fitter) openClients(spans []span.Skeleton) map[string][]openClient {
 			open[service] = append(open[service], openClient{place: i, top: top})
 		}
 	}
+	for i, p := range f.linker.Parent { // a service that answers directly has no proxy, so a missing parent of its is a lost client
+		if p >= 0 && spans[i].Kind == span.KindServer && f.layers.span(&spans[p]).Names(f.layers.span(&spans[i])) {
+			service := f.layers.span(&spans[i]).Service
+			if clients := open[service]; len(clients) > 0 && spans[clients[0].place].Service == spans[p].Service {
+				delete(open, service)
+			}
+		}
+	}
 	for _, clients := range open {
 		slices.SortStableFunc(clients, func(a, b openClient) int { return cmp.Compare(spans[a.place].Start, spans[b.place].Start) })
 	}

@@ -11,6 +11,10 @@
 **Fix.** A shard that has both puts the fragment's foster anchor on the client that names its service and ran nearest to it (`model/proxies.go`). The center joins them, and undoes that if the proxy's spans come after all.
 A client that failed must have been running when the server began, so a browser's request does not hide a call that never arrived.
 
+**Wrong at first.** A server whose client span was lost was paired with a sibling client, whose own server was only late. `TestOneDamagedNode` caught that.
+The shard now proposes nothing if the trace has a direct call to that service, and the center undoes a pair once a key shows another answer.
+If one call loses its client and another its server, the two that are left cannot be told from one call through a proxy. So the load's record now has the true caller of a span whose client was lost, which `check` allows and does not require.
+
 **Considered.** Linking the two in the shard could not be undone. Netting the two kinds of row in a query would bring [G27](G27-open-call-beside-a-miss.md) back.
 
 **What is left.** [W30](W30-silent-proxy-across-a-cut.md).

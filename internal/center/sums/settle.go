@@ -118,6 +118,7 @@ func settle(ends []*end) map[correction]bool {
 		slices.SortStableFunc(f.below, func(a, b *end) int { return cmp.Compare(a.Under, b.Under) })
 		s.findParent(f)
 	}
+	s.foster(all)
 	// Where two layers answer one client, the outer one must be first to close its call.
 	slices.SortStableFunc(all, func(a, b *fragment) int { return cmp.Compare(a.layer(), b.layer()) })
 	for _, f := range all {
@@ -153,9 +154,22 @@ func (s *settling) findParent(f *fragment) {
 			}
 		}
 	}
-	if f.parent == nil && f.top != nil && f.top.Span.Kind == span.KindServer {
+}
+
+// foster gives each server that has no parent the client which its shard proposed, unless a key shows that another span answered that.
+func (s *settling) foster(all []*fragment) {
+	answered := map[openCall]bool{}
+	for _, f := range all {
+		if f.parent != nil && f.named.Span.Kind.Serves() && f.parent.Span.Names(&f.named.Span) {
+			answered[openCall{f.parent.id(), f.parent.Place}] = true
+		}
+	}
+	for _, f := range all {
+		if f.parent != nil || f.top == nil || f.top.Span.Kind != span.KindServer {
+			continue
+		}
 		for _, a := range s.callers[f.top.key] {
-			if a.Role == model.Foster && a.party == f.top.party && a.check.Agrees(f.top.check) && a.Span.Names(&f.top.Span) {
+			if a.Role == model.Foster && a.party == f.top.party && a.check.Agrees(f.top.check) && a.Span.Names(&f.top.Span) && !answered[openCall{a.id(), a.Place}] {
 				f.parent = a
 			}
 		}

@@ -218,7 +218,7 @@ func (e *expected) addSpan(s *sent.Span, a answer) {
 	if !a.acknowledged {
 		return
 	}
-	if call != nil {
+	if call != nil && s.Caller.Lag != sent.Never {
 		e.requireCall(call, s, a)
 	}
 	// A span more than half the grace late goes into a later window's model.

@@ -177,6 +177,9 @@ func (e *encoder) batch(b *workload.Batch, others []string) (*request, error) {
 		row.Environment, row.Version, row.HTTPStatus = b.Row(i)
 		if service, region, lag := b.Caller(i); service != "" {
 			spans[i].Caller = sent.Caller{Service: service, Region: others[region], Lag: int64(lag)}
+			if lag == workload.LostCaller {
+				spans[i].Caller.Lag = sent.Never
+			}
 		}
 	}
 	e.raw = e.otlp.Append(e.raw[:0], b)

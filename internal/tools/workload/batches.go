@@ -50,8 +50,11 @@ func (b *Batch) Row(i int) (environment, version, httpStatus string) {
 	return h.environment, h.version, httpStatus
 }
 
+// LostCaller is the lag of a parent whose span is never sent.
+const LostCaller = 127
+
 // Caller returns the service of the i-th span's parent, or "" unless that is another
-// service and its span is sent. lag is about how many seconds later the parent is ready.
+// service. lag is about how many seconds later the parent is ready.
 func (b *Batch) Caller(i int) (service string, region, lag int) {
 	e := &b.events[i]
 	if e.caller == 0 {

@@ -48,7 +48,7 @@ type event struct {
 	timedOut   bool
 	slow       bool // it ran in its operation's second mode
 	remote     bool // its parent is in another process
-	// These describe its parent, if that is of another service and is sent.
+	// These describe its parent, if that is of another service.
 	caller       uint16 // the service's index + 1
 	callerRegion uint8
 	callerLag    int8 // whole seconds from ready to the parent's
@@ -312,9 +312,12 @@ func (m *simulator) observe() {
 	}
 	for _, call := range m.calls {
 		client, server := &m.events[call[0]], &m.events[call[1]]
-		if s := m.ops[client.op].service; client.id != 0 && s.name != m.ops[server.op].service.name {
+		if s := m.ops[client.op].service; s.name != m.ops[server.op].service.name {
 			server.caller, server.callerRegion = uint16(s.index+1), client.region
-			server.callerLag = int8(min(max((client.ready-server.ready)/1e9, math.MinInt8), math.MaxInt8))
+			server.callerLag = int8(min(max((client.ready-server.ready)/1e9, math.MinInt8), LostCaller-1))
+			if client.id == 0 {
+				server.callerLag = LostCaller
+			}
 		}
 	}
 	if m.cfg.Variant == Messy {

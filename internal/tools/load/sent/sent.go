@@ -63,7 +63,10 @@ type Span struct {
 // Row is a span's values of three of its dimensions, each empty if it has none.
 type Row struct{ Environment, Version, HTTPStatus string }
 
-// Caller is a span's parent. It is zero unless the parent is of another service, and was to be sent too.
+// Never is the Lag of a caller whose span is lost. Its call happened, so it may count, but need not.
+const Never = 1 << 30
+
+// Caller is a span's parent. It is zero unless the parent is of another service.
 type Caller struct {
 	Service string
 	Region  string // empty for the span's own
