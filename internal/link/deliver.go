@@ -112,9 +112,14 @@ func (s *session) ship() {
 func (s *session) skipTo(tip string) error {
 	items := s.spool.Oldest(2 * maxBatch)
 	i := slices.IndexFunc(items, func(it *spool.Item) bool { return it.Hash() == tip })
-	// Only a delivery shows whether the center took a model before it was withdrawn.
-	if i < 0 || slices.ContainsFunc(items[:i+1], func(it *spool.Item) bool { return it.Replaces != "" }) {
+	if i < 0 {
 		return nil
+	}
+	// A hash vouches only for its own chain. And only a delivery shows what the center has of a model that was withdrawn or taken over.
+	for k, it := range items[:i+1] {
+		if it.Replaces != "" || !it.Queued.IsZero() || k > 0 && it.Prev != items[k-1].Hash() {
+			return nil
+		}
 	}
 	if items[i].Place().After(s.queue.cursor) {
 		s.queue.cursor = items[i].Place()

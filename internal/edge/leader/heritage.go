@@ -17,30 +17,33 @@ type heritage struct {
 	whole   []*receipt   // those whose fingerprints are all there
 	state   cut.State
 	aside   []coord.Op // go with state
+	// partial says that nodes may yet bring more fingerprints. So state neither vouches for the commits nor gives up on any,
+	// and whole is empty: the receipts stay nameless, to be judged again.
+	partial bool
 }
 
-// inherit works out the heritage of some receipts, which are in order.
-func (m *remains) inherit(receipts []*receipt) *heritage {
+// inherit works out the heritage of some receipts, which are in order. It is partial only if the leader is patient.
+func (m *remains) inherit(receipts []*receipt, patient bool) *heritage {
 	h := &heritage{remains: m, state: *m.snap.State}
 	named := map[string]bool{}
 	for _, f := range m.snap.Fingerprints {
 		named[f.Receipt] = true
 	}
 	absent := func(f cut.FingerprintFile) bool { return m.files[f.Name].Name == "" }
-	var other unlisted
+	var other, missing unlisted
 	var records []cut.Fingerprints
 	sealers := map[string]int64{}
 	for _, r := range receipts {
 		other.join(r.Other)
 		joinSealers(sealers, r.Sealers)
 		if slices.ContainsFunc(r.Previous, func(name string) bool { return m.receipts[name] == nil && !named[name] }) {
-			other.join(r.Earlier)
+			missing.join(r.Earlier)
 		}
 		switch {
 		case named[r.Record.Receipt]:
 			h.whole = append(h.whole, r)
 		case slices.ContainsFunc(r.Record.Files, absent):
-			other.join(unlistedOf(m.schedule, &r.Record))
+			missing.join(unlistedOf(m.schedule, &r.Record))
 		default:
 			h.whole, records = append(h.whole, r), append(records, r.Record)
 		}
@@ -49,14 +52,20 @@ func (m *remains) inherit(receipts []*receipt) *heritage {
 		return h
 	}
 	st, latest := &h.state, receipts[len(receipts)-1]
-	if other.Reach > st.Forgotten {
+	h.file(records, latest.Record.Window)
+	h.fileDigests(latest.Record.Window)
+	// To give up on fingerprints is to give up on the segments that come with them. That is worth it only for data which the others cover.
+	covered := len(latest.Aside) > 0 || slices.ContainsFunc(m.snap.Cuts, hasRecovered) && oldestUncommitted(m.snap) >= missing.Sealed
+	if h.partial = patient && missing != (unlisted{}) && !covered; h.partial {
+		h.whole = nil
+		return h
+	}
+	if other.join(missing); other.Reach > st.Forgotten {
 		st.ForgottenFrom = cmp.Or(st.ForgottenGood().From, other.Reach-int64(cut.LongestMemory+span.MaxLate))
 		st.Forgotten = other.Reach
 	}
 	joinSealers(sealers, st.Inherited.Sealers)
 	st.Inherited = cut.Inherited{Since: max(st.Inherited.Since, other.Sealed), Sealers: sealers}
-	h.file(records, latest.Record.Window)
-	h.fileDigests(latest.Record.Window)
 	for _, f := range latest.Aside {
 		if o, there := m.files[f.Name]; there {
 			st.Aside, h.aside = append(slices.Clip(st.Aside), f), append(h.aside, o.Op())

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -161,6 +162,9 @@ func (m *remains) spent(settled bool) (list []store.Orphan) {
 		}
 	}
 	for name, o := range m.files {
+		if r := m.receipts[name]; r != nil && cmp.Or(m.records[idOf(&r.Record)], new(cut.Fingerprints)).Receipt == name {
+			continue // its fingerprints were taken over, and it has yet to get its name
+		}
 		if settled && len(wanted) == 0 && !strings.HasPrefix(name, spool.FilePrefix) {
 			list = append(list, o)
 		}

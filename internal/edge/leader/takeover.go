@@ -23,14 +23,18 @@ const (
 	searchEvery = 10 * time.Second
 	// takeOverTime is how long after its start a node keeps the files that the leader may yet take over.
 	takeOverTime = 10 * time.Minute
+	// awaitMissing is how long a new leader expects nodes to bring the fingerprints that are missing. It commits meanwhile.
+	awaitMissing = takeOverTime / 2
 )
 
 // recovered returns the cuts of snap that have a segment whose record was lost.
 // The region's first cut counts as one, since a region that has lost all of etcd's data may have no segments.
 func recovered(snap *cut.Snapshot) []*cut.Cut {
-	return slices.DeleteFunc(slices.Clone(snap.Cuts), func(c *cut.Cut) bool {
-		return c.Seq != 1 && !slices.ContainsFunc(c.Ranges, func(r cut.Range) bool { return r.Recovered })
-	})
+	return slices.DeleteFunc(slices.Clone(snap.Cuts), func(c *cut.Cut) bool { return c.Seq != 1 && !hasRecovered(c) })
+}
+
+func hasRecovered(c *cut.Cut) bool {
+	return slices.ContainsFunc(c.Ranges, func(r cut.Range) bool { return r.Recovered })
 }
 
 // replayed returns the State's Replayed with the recovered segments of snap, and whether that is more than the shards know of.
@@ -104,7 +108,9 @@ func (l *leader) adoptRemains(ctx context.Context, snap *cut.Snapshot) (changed 
 		if err := l.completeCommits(ctx, m, receipts); err != nil {
 			return false, err
 		}
-		h = m.inherit(receipts)
+		if h = m.inherit(receipts, time.Since(l.began) < awaitMissing); h.partial {
+			l.found.Store(true)
+		}
 		if ok, err := coord.Split(ctx, l.Cluster, conds, h.records); !ok {
 			return false, cmp.Or(err, errOutdated)
 		}
@@ -112,7 +118,7 @@ func (l *leader) adoptRemains(ctx context.Context, snap *cut.Snapshot) (changed 
 			return false, err
 		}
 	}
-	if h.state.Replayed, changed = replayed(l.Schedule, snap); !changed && len(h.whole) == 0 {
+	if h.state.Replayed, changed = replayed(l.Schedule, snap); !changed && len(h.whole)+len(h.records) == 0 {
 		return false, nil
 	}
 	reissue(&h.state, func(cut.Tenure) bool { return true })
