@@ -14,8 +14,10 @@ import (
 const (
 	// backfillAge is how late a span must be to count as backfill.
 	backfillAge = 15 * time.Minute
-	// backfillCells is how many cells of backfill the whole region always takes for one model.
+	// backfillCells is how many cells of backfill one node takes for a model, and how many of operations all nodes share.
 	backfillCells = 250_000
+	// backfillRowCells is how many cells of rows all nodes share. It is more, as a cell counts at each node that gets spans of it.
+	backfillRowCells = 3 * backfillCells
 	// backfillWindows is how many windows of each row a node takes in any case, so that a queue that is sent in order drains.
 	backfillWindows = 8
 	// backfillOps is how many rows that holds for. Names with ids in them would have no end.
@@ -26,10 +28,27 @@ var errBackfill = errors.New("this window's model is full of spans that are over
 
 // backfill paces very late spans on one node. It never refuses a request that has none.
 type backfill struct {
-	mu     sync.Mutex
-	window int64 // for whose model the cells count
+	mu        sync.Mutex
+	window    int64 // for whose model the cells count
+	ops, rows cellSet
+}
+
+// cellSet is the cells of either operations or rows.
+type cellSet struct {
 	cells  map[[2]uint64]bool
-	rows   map[uint64]bool
+	hashes map[uint64]bool
+}
+
+func newCellSet() cellSet { return cellSet{map[[2]uint64]bool{}, map[uint64]bool{}} }
+
+func (s cellSet) has(hash, window uint64) bool { return s.cells[[2]uint64{hash, window}] }
+
+func (s cellSet) add(hash, window uint64) {
+	s.cells[[2]uint64{hash, window}], s.hashes[hash] = true, true
+}
+
+func (s cellSet) fills(share int) bool {
+	return len(s.cells) >= max(share, backfillWindows*min(len(s.hashes), backfillOps))
 }
 
 // noteBackfill works out what admit needs of a batch, while that still has its request.
@@ -37,9 +56,10 @@ func noteBackfill(b *record.Batch, now time.Time) { b.HashRows(now.Add(-backfill
 
 // admit counts a batch's cells, unless it has new ones and the node's share is used up.
 func (f *backfill) admit(b *record.Batch, now time.Time, window time.Duration, nodes int) error {
-	var late [][2]uint64
-	for row, end := range b.EndingBetween(now.Add(-span.MaxLate), now.Add(-backfillAge)) {
-		late = append(late, [2]uint64{row, uint64(end / int64(window))})
+	type cell struct{ op, row, window uint64 }
+	var late []cell
+	for hashes, end := range b.EndingBetween(now.Add(-span.MaxLate), now.Add(-backfillAge)) {
+		late = append(late, cell{hashes[0], hashes[1], uint64(end / int64(window))})
 	}
 	if late == nil {
 		return nil
@@ -47,15 +67,16 @@ func (f *backfill) admit(b *record.Batch, now time.Time, window time.Duration, n
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if current := now.UnixNano() / int64(window); current != f.window {
-		f.window, f.cells, f.rows = current, map[[2]uint64]bool{}, map[uint64]bool{}
+		f.window, f.ops, f.rows = current, newCellSet(), newCellSet()
 	}
-	share := backfillCells / max(nodes, 1)
-	full := len(f.cells) >= max(share, backfillWindows*min(len(f.rows), backfillOps))
-	for _, cell := range late {
-		if full && !f.cells[cell] {
+	nodes = max(nodes, 1)
+	opsFull, rowsFull := f.ops.fills(backfillCells/nodes), f.rows.fills(min(backfillCells, backfillRowCells/nodes))
+	for _, c := range late {
+		if opsFull && !f.ops.has(c.op, c.window) || rowsFull && !f.rows.has(c.row, c.window) {
 			return errBackfill
 		}
-		f.cells[cell], f.rows[cell[0]] = true, true
+		f.ops.add(c.op, c.window)
+		f.rows.add(c.row, c.window)
 	}
 	return nil
 }

@@ -13,10 +13,43 @@ import (
 	"tracefold/internal/testenv"
 )
 
+// windowsTaken returns how many late windows a node takes for one model, if one operation has so many values of a key in each.
+func windowsTaken(t *testing.T, nodes, most, values int, key, value string, routed bool) int {
+	t.Helper()
+	now := time.Unix(1_800_000_000, 0)
+	var f backfill
+	taken := 0
+	for refused := false; !refused && taken < most; {
+		all := ptrace.NewTraces()
+		spans := all.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
+		for i := range values {
+			s := spans.AppendEmpty()
+			s.SetName("GET")
+			s.SetKind(ptrace.SpanKindServer)
+			s.SetTraceID([16]byte{1, byte(i)})
+			s.SetSpanID([8]byte{1})
+			s.SetEndTimestamp(pcommon.NewTimestampFromTime(now.Add(-time.Duration(20+taken) * time.Minute)))
+			if s.Attributes().PutStr(key, fmt.Sprintf(value, 20_000+i)); routed {
+				s.Attributes().PutStr("http.route", "/users/{name}")
+			}
+		}
+		request, _ := new(ptrace.ProtoMarshaler).MarshalTraces(all)
+		b, err := record.NewParser(nil).Traces(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		noteBackfill(b, now)
+		if refused = f.admit(b, now, time.Minute, nodes) != nil; !refused {
+			taken++
+		}
+		b.Release()
+	}
+	return taken
+}
+
 // Y1: one operation has 100 values of an attribute in each late window. They count only if they make rows.
 func TestBackfillIsPacedByRows(t *testing.T) {
-	const nodes, values, byRows, unpaced = backfillCells / 1000, 100, 10, 30
-	now := time.Unix(1_800_000_000, 0)
+	const nodes, values, byRows, unpaced = backfillRowCells / 1000, 100, 10, 30
 	for _, c := range []struct {
 		key, value string
 		routed     bool
@@ -29,37 +62,26 @@ func TestBackfillIsPacedByRows(t *testing.T) {
 		{"url.path", "/users/%c", true, unpaced},
 		{"network.peer.port", "%d", false, unpaced},
 	} {
-		var f backfill
-		taken := 0
-		for refused := false; !refused && taken < unpaced; {
-			all := ptrace.NewTraces()
-			spans := all.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
-			for i := range values {
-				s := spans.AppendEmpty()
-				s.SetName("GET")
-				s.SetKind(ptrace.SpanKindServer)
-				s.SetTraceID([16]byte{1, byte(i)})
-				s.SetSpanID([8]byte{1})
-				s.SetEndTimestamp(pcommon.NewTimestampFromTime(now.Add(-time.Duration(20+taken) * time.Minute)))
-				if s.Attributes().PutStr(c.key, fmt.Sprintf(c.value, 20_000+i)); c.routed {
-					s.Attributes().PutStr("http.route", "/users/{name}")
-				}
-			}
-			request, _ := new(ptrace.ProtoMarshaler).MarshalTraces(all)
-			b, err := record.NewParser(nil).Traces(request)
-			if err != nil {
-				t.Fatal(err)
-			}
-			noteBackfill(b, now)
-			if refused = f.admit(b, now, time.Minute, nodes) != nil; !refused {
-				taken++
-			}
-			b.Release()
-		}
-		if taken != c.want {
+		if taken := windowsTaken(t, nodes, unpaced, values, c.key, c.value, c.routed); taken != c.want {
 			t.Errorf("%+v: a model took %d windows", c, taken)
 		}
 	}
+}
+
+// requireModestBacklog has a node get spans of all the 90,000 cells of a backlog, as each does if senders spread their requests.
+func requireModestBacklog(t *testing.T, nodes int) {
+	const routes, windows = 2000, 45
+	if taken := windowsTaken(t, nodes, windows, routes, "http.route", "/api/%x", false); taken != windows {
+		t.Errorf("it was paced after %d windows", taken)
+	}
+}
+
+// Y21.
+func TestAModestBacklogIsNotPaced(t *testing.T) { requireModestBacklog(t, 3) }
+
+func TestAModestBacklogIsNotPacedInALargeRegion(t *testing.T) {
+	testenv.KnownBug(t, "Y22", `it was paced after`)
+	requireModestBacklog(t, 30)
 }
 
 func TestRecentLateWindowsAreBounded(t *testing.T) {

@@ -200,16 +200,16 @@ func (b *Batch) Service() uint64 {
 	return 0
 }
 
-// EndingBetween yields the row's hash and the end of each span that ends in a range. Without HashRows, an operation has one row.
-func (b *Batch) EndingBetween(from, to time.Time) iter.Seq2[uint64, int64] {
-	return func(yield func(uint64, int64) bool) {
+// EndingBetween yields the hashes of the operation and the row, and the end, of each span that ends in a range. Without HashRows, an operation has one row.
+func (b *Batch) EndingBetween(from, to time.Time) iter.Seq2[[2]uint64, int64] {
+	return func(yield func([2]uint64, int64) bool) {
 		first, length := uint64(from.UnixNano()), uint64(to.Sub(from))
 		if b.earliest >= uint64(to.UnixNano()) {
 			return
 		}
 		for _, g := range b.groups {
 			for i := g.spans.from; i < g.spans.to; i++ {
-				if end := b.spans[i].end; end-first < length && !yield(b.rowHash(&g, i), int64(end)) {
+				if end := b.spans[i].end; end-first < length && !yield([2]uint64{b.opHash(&g, i), b.rowHash(&g, i)}, int64(end)) {
 					return
 				}
 			}
