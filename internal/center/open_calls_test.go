@@ -219,3 +219,38 @@ func TestAServiceBehindACalleeDoesNotTakeItsAddress(t *testing.T) {
 		s.promQL(callsFailed+" > 0", "shop bank 10")
 	})
 }
+
+// The rows of c298602d do not say that a consumer span only receives.
+func TestAServiceWithOnlyReceiveSpansKeepsItsMessagesAcrossAnUpgrade(t *testing.T) {
+	const old = "mail poll consumer 5ms messaging.destination.name=orders"
+	withSite(t, func(s *site) {
+		for _, n := range []int{0, 5, 10} {
+			s.send(10-n, old)
+			s.send(n, old+" messaging.operation=receive")
+			s.deliver("r1")
+		}
+		s.promQL(`sum(increase(traces_service_graph_request_total{server="mail"}[3m]))`, "30")
+	})
+}
+
+func TestADeadCalleeKeepsANamespaceThatIsNotThatOfKubernetes(t *testing.T) {
+	const client = "shop GET client 30ms server.address=bank.prod.svc"
+	for _, region := range []string{"r1", "r2"} {
+		withSite(t, func(s *site) {
+			s.send(10, client, "bank GET server 20ms service.namespace=money @"+region)
+			s.deliver("r1", "r2")
+			s.send(10, client+" failed")
+			s.deliver("r1", "r2")
+			s.promQL(`sum(increase(traces_service_graph_request_failed_total{server_service_namespace="money"}[1m]))`, "10")
+		})
+	}
+}
+
+func TestACallUnderAQueryHasItsCallersLatency(t *testing.T) {
+	testenv.KnownBug(t, "W64", `client_seconds_count`)
+	withSite(t, func(s *site) {
+		s.send(10, "shop SELECT client 90ms"+postgres, "shop GET client 9ms"+httpTo+"auth", "auth serve server 5ms")
+		s.deliver("r1")
+		s.promQL(`sum(increase(traces_service_graph_request_client_seconds_count{server="auth"}[1m]))`, "10")
+	})
+}

@@ -100,27 +100,66 @@ func twoServerSpans(inner string) rendering {
 	}}
 }
 
+// failsOverHTTP is an RPC whose errors come in responses with the status 200.
+func failsOverHTTP(outer, inner string) func(*event) {
+	return func(e *event) {
+		wraps(outer, inner)(e)
+		e.spans[2].Status = span.StatusUnset
+	}
+}
+
+// underAQuery is a call to another service that has a query's context.
+func underAQuery(from, queryEnds int) rendering {
+	return rendering{draw: func(e *event) {
+		e.called("shop>app@pg", e.failed)
+		e.call(e.span(e.request(), 10, queryEnds, e.failed, "shop SELECT client"+postgres), from, false, "GET client"+httpTo+"auth", "auth")
+		delete(e.server, "shop>auth") // its latency is left to TestACallUnderAQueryHasItsCallersLatency
+	}}
+}
+
+// behindAGateway is a call to bank, and one through the same gateway to something that sends no spans.
+func behindAGateway(toBank, toOther string) rendering {
+	return rendering{before: answers(toBank, "bank"), draw: func(e *event) {
+		e.call(e.request(), 10, false, toBank, "bank")
+		e.called("shop>gateway", e.failed)
+		e.span(e.spans[0], 200, 210+e.took, e.failed, "shop "+toOther)
+	}}
+}
+
 // bugs marks the open bug that shows, by the name of a cutting, or "" for all.
 type bugs map[string]func(*testing.T)
 
 func whenCut(bug func(*testing.T)) bugs { return bugs{"by process": bug, "by span": bug} }
 
+func whenApart(bug func(*testing.T)) bugs {
+	return bugs{"by region": bug, "by process": bug, "by span": bug}
+}
+
 func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not seen\)>bank`) }
 func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
 func dealtLatency(t *testing.T)      { testenv.KnownBug(t, "W32", `has a p99 of`) }
 func mixedProcesses(t *testing.T)    { testenv.KnownBug(t, "F18+", `got map\[orders>mail:\{60 0`) }
+func blamedAtAGateway(t *testing.T)  { testenv.KnownBug(t, "W60", `got map\[shop>bank:\{60 60`) }
+func wrapperCounts(t *testing.T)     { testenv.KnownBug(t, "W61", `edges\s+got`) }
+func queueIsCutShort(t *testing.T)   { testenv.KnownBug(t, "W62", `app:orders>mail`) }
+func failureOfAReceive(t *testing.T) { testenv.KnownBug(t, "W63", `got map\[orders>mail:\{60 0`) }
 
 var renderings = map[string]rendering{
-	"HTTP":                  {draw: answers("GET client"+httpTo+"bank", "bank")},
-	"RPC at an address":     {draw: answers("Bank/Pay client"+grpcTo+"10.0.0.7", "bank")},
-	"a client with no peer": {draw: answers("GET client", "bank")},
-	"RPC over HTTP":         {draw: wraps("Bank/Pay client"+grpcTo+"bank", "POST client"+httpTo+"bank")},
-	"an SDK over HTTP":      {draw: wraps("pay client peer.service=bank", "POST client"+httpTo+"pay.example")},
-	"a balancer over HTTP":  {draw: wraps("GET client"+httpTo+"bank", "GET client"+httpTo+"10.0.0.7")},
-	"a longer name below":   {draw: wraps("GET client"+httpTo+"bank", "GET client"+httpTo+"bank.prod.svc")},
-	"an alias below":        {draw: wraps("Bank/Pay client"+grpcTo+"bank", "POST client"+httpTo+"pay.example"), bugs: bugs{"by span": apartInOneProcess}},
-	"HTTP retries":          retries("pay client"+httpTo+"bank", "GET client"+httpTo+"bank"),
-	"Thrift retries":        retries("pay client rpc.method=Pay server.address=bank", "Bank/Pay client rpc.method=Pay server.address=bank"),
+	"HTTP":                                 {draw: answers("GET client"+httpTo+"bank", "bank")},
+	"RPC at an address":                    {draw: answers("Bank/Pay client"+grpcTo+"10.0.0.7", "bank")},
+	"a client with no peer":                {draw: answers("GET client", "bank")},
+	"RPC over HTTP":                        {draw: wraps("Bank/Pay client"+grpcTo+"bank", "POST client"+httpTo+"bank")},
+	"an SDK over HTTP":                     {draw: wraps("pay client peer.service=bank", "POST client"+httpTo+"pay.example")},
+	"a balancer over HTTP":                 {draw: wraps("GET client"+httpTo+"bank", "GET client"+httpTo+"10.0.0.7")},
+	"a longer name below":                  {draw: wraps("GET client"+httpTo+"bank", "GET client"+httpTo+"bank.prod.svc")},
+	"an alias below":                       {draw: wraps("Bank/Pay client"+grpcTo+"bank", "POST client"+httpTo+"pay.example"), bugs: bugs{"by span": apartInOneProcess}},
+	"an RPC that fails over a longer name": {draw: failsOverHTTP("Bank/Pay client rpc.grpc.status_code=14 peer.service=bank", "POST client"+httpTo+"bank.prod.svc")},
+	"an RPC with no peer that fails":       {draw: failsOverHTTP("Bank/Pay client rpc.grpc.status_code=13", "POST client"+httpTo+"bank"), bugs: bugs{"by span": apartInOneProcess}},
+	"a slow wrapper over an alias": {bugs: whenApart(wrapperCounts), draw: func(e *event) {
+		e.call(e.span(e.request(), 9, 30+e.took, e.failed, "shop pay client"+httpTo+"bank"), 10, e.failed, "GET client"+httpTo+"pay.example", "bank")
+	}},
+	"HTTP retries":   retries("pay client"+httpTo+"bank", "GET client"+httpTo+"bank"),
+	"Thrift retries": retries("pay client rpc.method=Pay server.address=bank", "Bank/Pay client rpc.method=Pay server.address=bank"),
 
 	"a token for a dead callee":              fetchesAToken("Bank/Pay client" + grpcTo + "bank"),
 	"a token for a call with no status code": fetchesAToken("pay client peer.service=bank"),
@@ -142,6 +181,11 @@ var renderings = map[string]rendering{
 	"a gateway that fails for an outside host": {before: answers("GET client"+httpTo+"gateway", "bank"), draw: func(e *event) {
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"gateway", "bank")
 		e.refused(e.spans[0], 200, "GET client http.response.status_code=502"+httpTo+"gateway", "gateway")
+	}},
+	"a gateway to an untraced procedure":            behindAGateway("Bank/Pay client"+grpcTo+"gateway", "Old/Get client"+grpcTo+"gateway"),
+	"a gateway that times out for an untraced host": behindAGateway("GET client"+httpTo+"gateway", "GET client"+httpTo+"gateway"),
+	"a quiet gateway": {bugs: bugs{"": blamedAtAGateway}, before: answers("GET client"+httpTo+"gateway", "bank"), draw: func(e *event) {
+		e.refused(e.request(), 10, "GET client"+httpTo+"gateway", "gateway")
 	}},
 
 	"a silent proxy": {bugs: bugs{"by region": apartBehindAProxy, "by process": apartBehindAProxy, "by span": apartBehindAProxy}, draw: func(e *event) {
@@ -165,7 +209,17 @@ var renderings = map[string]rendering{
 		e.served("bank", e.failed)
 		e.span(unsent, 300, 320, e.failed, "bank serve server")
 	}},
+	"a browser's request beside an answered call": {draw: func(e *event) {
+		e.call(e.request(), 10, false, "GET client"+httpTo+"bank", "bank")
+		e.called("(caller not seen)>bank", e.failed)
+		e.served("bank", e.failed)
+		e.withRoot = e.span(unsent, 300, 320, e.failed, "bank page server")
+	}},
 
+	"nested servers whose clocks differ": {draw: func(e *event) {
+		e.served("bank", e.failed)
+		e.span(e.span(nil, 0, 10, e.failed, "bank ingress server service.instance.id=a"), 51, 59, e.failed, "bank serve server service.instance.id=b")
+	}},
 	"nested server spans": {draw: func(e *event) {
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank")
 		e.span(e.span(e.spans[2], 15, 16, false, "bank middleware internal"), 17, 16+e.took, e.failed, "bank route server")
@@ -232,11 +286,22 @@ var renderings = map[string]rendering{
 
 	"a database that sends spans": {draw: answers("SELECT client"+postgres, "vtgate")},
 	"HTTP with a key of db":       {draw: answers("GET client db.shard=a"+httpTo+"bank", "bank")},
+	"a query over HTTP to a database that sends spans": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.call(e.span(e.request(), 10, 20+e.took, e.failed, "shop SELECT client"+postgres), 10, e.failed, "POST client"+httpTo+"pg", "vtgate")
+	}},
 	"a mapper over its driver": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
 		e.called("shop>app@pg", e.failed)
 		mapper := e.span(e.request(), 10, 90, e.failed, "shop find client"+postgres+scope+"orm")
 		e.span(e.span(mapper, 11, 89, e.failed, "shop execute internal"), 12, 88, e.failed, "shop SELECT client"+postgres+scope+"driver")
 	}},
+	"a mapper whose driver traces its pool": {draw: func(e *event) {
+		e.called("shop>app@pg", e.failed)
+		mapper := e.span(e.request(), 10, 90, e.failed, "shop find client"+postgres+scope+"orm")
+		e.span(mapper, 11, 12, false, "shop connect client"+postgres+scope+"driver")
+		e.span(mapper, 13, 89, e.failed, "shop SELECT client db.statement=SELECT"+postgres+scope+"driver")
+	}},
+	"a token for a query":          underAQuery(11, 300),
+	"a call in a query's callback": underAQuery(25, 20),
 	"a query in another's callback": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
 		e.called("shop>app@pg", false)
 		e.called("shop>app@pg", e.failed)
@@ -252,6 +317,22 @@ var renderings = map[string]rendering{
 	"polls by the new conventions": polls("client", ".type"),
 	"polls by the old conventions": polls("consumer", ""),
 	"only receive spans":           {draw: func(e *event) { e.message(nil, 0, e.failed, "mail poll consumer"+onOrders+"=receive") }},
+	"messages that fail before they are processed": {draw: func(e *event) {
+		const receive = "mail poll consumer messaging.message.id=m" + onOrders + "=receive"
+		if e.failed {
+			e.message(nil, 0, true, receive)
+		} else {
+			e.message(e.span(nil, 0, 100, false, receive), 1, false, "mail process consumer"+onOrders+"=process")
+		}
+	}},
+	"messages that fail after they are processed": {bugs: bugs{"": failureOfAReceive}, draw: func(e *event) {
+		e.span(e.message(nil, 0, e.failed, "mail poll consumer"+onOrders+"=receive"), 1, 9, false, "mail process consumer"+onOrders+"=process")
+	}},
+	"a queue with two colons": {bugs: bugs{"": queueIsCutShort}, draw: func(e *event) {
+		e.called("app:orders:paid>mail", e.failed)
+		e.served("mail", e.failed)
+		e.span(nil, 0, 9, e.failed, "mail process consumer messaging.system=rabbitmq messaging.rabbitmq.destination.routing_key=app:orders:paid messaging.destination.name=app:orders:paid")
+	}},
 	"a consumer under its producer": {draw: func(e *event) {
 		e.called("shop>mail", e.failed)
 		e.served("mail", e.failed)

@@ -33,6 +33,8 @@ type event struct {
 	start  time.Time
 	spans  []*span.Span
 	noID   bool // the trace has none
+
+	withRoot *span.Span // is fitted where the first span's process is, whatever its service
 }
 
 // truth is what happened, by "caller>callee" or by the service that served it.
@@ -147,7 +149,11 @@ func (s *site) play(r rendering, cut func(process, own place) place) *truth {
 		}
 		processes, parts := map[string]place{}, map[place][]span.Span{}
 		for _, sp := range e.spans {
-			process := sp.Op.Service + "/" + sp.Row.Value(span.DimNamespace)
+			like := sp
+			if sp == e.withRoot {
+				like = e.spans[0]
+			}
+			process := like.Op.Service + "/" + like.Row.Value(span.DimNamespace)
 			if _, ok := processes[process]; !ok {
 				processes[process] = place{random.IntN(2), random.IntN(3)}
 			}

@@ -93,7 +93,7 @@ func (l *layers) find(i int32, value string) { l.findings = append(l.findings, f
 
 func (l *layers) judge() {
 	l.counts = reuse.Zeroed(l.counts, len(l.spans)+1)
-	var siblings, nameless, named bool
+	var siblings, nameless, named, queries bool
 	for i := range int32(len(l.spans)) {
 		switch s, own := &l.spans[i], l.at(i); {
 		case s.Kind == span.KindServer:
@@ -106,6 +106,7 @@ func (l *layers) judge() {
 			l.judgeRequest(i)
 		case s.Kind != span.KindClient:
 		case own.Target == call.Database:
+			queries = true
 			l.judgeQuery(i)
 		case own.Target == call.Host && l.attr(i, "rpc.method") != nil:
 			l.find(i, call.Apart)
@@ -122,6 +123,9 @@ func (l *layers) judge() {
 		} else if nameless && named && own.Kind == span.KindClient && own.Target == call.None {
 			l.judgeBeside(i)
 		}
+	}
+	if queries {
+		l.judgeCarried()
 	}
 	if siblings {
 		l.judgeSiblings()
@@ -205,7 +209,7 @@ func (l *layers) judgeRequest(i int32) {
 	switch {
 	case ofTopic && l.at(outer).Target == call.Receives:
 		l.find(outer, call.Again)
-	case !later:
+	case !later, in.Kind == span.KindServer && l.compareProcesses(i, outer) != 0: // no context leaks to another process, and its clock may differ
 	case in.Kind == span.KindServer || in.Op == out.Op || ofTopic && l.at(i).To != l.at(outer).To:
 		l.find(i, call.Apart)
 	case ofTopic && !failed(out): // a poll that names no operation
@@ -237,15 +241,59 @@ func (l *layers) judgeTransport(i int32) {
 		return
 	}
 	const moment = 2e6
-	if in, out := &l.spans[i], &l.spans[outer]; l.fills(i, outer) && out.End-in.End <= max(moment, out.Duration()/100) {
+	in, out := &l.spans[i], &l.spans[outer]
+	responded := !slices.Contains(unsentStatuses, l.batch.Row(out.Row).Value(span.DimRPCStatus)) // HTTP carries an RPC's error as a success
+	if (l.fills(i, outer) || responded && l.takesMost(i, outer)) && out.End-in.End <= max(moment, out.Duration()/100) {
 		l.find(outer, call.Again)
 	}
 }
 
+// unsentStatuses are those that an RPC can have though it never left its process.
+var unsentStatuses = []string{"", "UNAVAILABLE", "UNAUTHENTICATED", "CANCELLED", "CANCELED", "DEADLINE_EXCEEDED"}
+
 // fills reports whether one span took most of another's time, and came to the same.
 func (l *layers) fills(inner, outer int32) bool {
-	in, out := &l.spans[inner], &l.spans[outer]
-	return l.within(inner, outer) && failed(in) == failed(out) && 2*in.Duration() > out.Duration()
+	return l.takesMost(inner, outer) && failed(&l.spans[inner]) == failed(&l.spans[outer])
+}
+
+func (l *layers) takesMost(inner, outer int32) bool {
+	return l.within(inner, outer) && 2*l.spans[inner].Duration() > l.spans[outer].Duration()
+}
+
+// judgeCarried finds the queries that have other clients under them, all of which are their transport.
+func (l *layers) judgeCarried() {
+	carried := map[int32]bool{}
+	for i := range int32(len(l.spans)) {
+		if l.spans[i].Kind != span.KindClient || l.at(i).Stores() {
+			continue
+		}
+		query := l.above(i)
+		for n := 0; n < layerReach && query >= 0 && l.at(query).Target == call.Database; n, query = n+1, l.above(query) {
+			soFar, seen := carried[query]
+			carried[query] = (soFar || !seen) && l.carries(i, query)
+		}
+	}
+	for query := int32(0); len(carried) > 0 && int(query) < len(l.spans); query++ {
+		if carried[query] {
+			l.find(query, call.Carried)
+		}
+	}
+}
+
+// carries reports whether a client under a query goes to the query's database.
+func (l *layers) carries(client, query int32) bool {
+	to, peer := l.at(client).To, l.batch.Row(l.spans[query].Row).Value(span.DimPeer)
+	unnamed := peer == "" || to == ""
+	return !unnamed && span.OnePeer(peer, to) || l.takesMost(client, query) && (unnamed || span.MayBeOnePeer(peer, to))
+}
+
+// severalUnder reports whether a mapper's span has several queries under it. Beside one with a statement, the others only connect or fetch.
+func (l *layers) severalUnder(mapper int32) bool {
+	children, statements := l.children(mapper), 0
+	for _, i := range children[:min(len(children), layerReach)] {
+		statements += int(bit(cmp.Or(l.attr(i, "db.query.text"), l.attr(i, "db.statement")) != nil))
+	}
+	return len(children) > 1 && statements != 1
 }
 
 // judgeQuery finds a callback's query, and a mapper's span above its driver's. The center sees by itself a mapper directly above one query.
@@ -254,7 +302,7 @@ func (l *layers) judgeQuery(i int32) {
 	case outer < 0 || l.at(outer).Target != call.Database || l.at(outer).To != l.at(i).To:
 	case l.after(i, outer):
 		l.find(i, call.Apart)
-	case l.within(i, outer) && l.twoLibraries(i, outer) && (outer != l.parents[i] || len(l.children(outer)) > 1):
+	case l.within(i, outer) && l.twoLibraries(i, outer) && (outer != l.parents[i] || l.severalUnder(outer)):
 		l.find(outer, call.Again)
 	}
 }
@@ -281,7 +329,10 @@ func (l *layers) judgeReceive(i int32) {
 			return l.at(j).Kind == span.KindConsumer && l.at(j).Target == call.Topic && l.at(j).To == l.at(i).To
 		}):
 		l.find(i, call.Empty)
-	case count != nil || l.attr(i, "messaging.message.id") != nil:
+	case count == nil && l.attr(i, "messaging.message.id") == nil:
+	case l.spans[i].Kind == span.KindConsumer && failed(&l.spans[i]) && (l.above(i) < 0 || l.spans[l.above(i)].Kind != span.KindConsumer):
+		l.find(i, call.Apart)
+	default:
 		l.find(i, call.Full)
 	}
 }

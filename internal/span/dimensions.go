@@ -427,7 +427,12 @@ func peerName(host string) string {
 // MayBeOnePeer reports whether two values of DimPeer may mean the same: a name and an address, or a short name and its longer form.
 func MayBeOnePeer(a, b string) bool {
 	named := func(peer string) bool { return !isAddress(peer) && !strings.Contains(peer, ":") }
-	return named(a) != named(b) || strings.HasPrefix(a+".", b+".") || strings.HasPrefix(b+".", a+".") || strings.HasPrefix(a, b+":") || strings.HasPrefix(b, a+":")
+	return named(a) != named(b) || OnePeer(a, b)
+}
+
+// OnePeer reports whether two values of DimPeer are equal, or one only adds a domain or a port.
+func OnePeer(a, b string) bool {
+	return strings.HasPrefix(a+".", b+".") || strings.HasPrefix(b+".", a+".") || strings.HasPrefix(a, b+":") || strings.HasPrefix(b, a+":")
 }
 
 func isAddress(host string) bool {

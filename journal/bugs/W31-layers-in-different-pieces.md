@@ -10,6 +10,8 @@
 |---|---|
 | A call and its transport, with unrelated names for their peer | Two calls. c298602d had one |
 | An SDK's span and the request beside it; a mapper's and its driver's, with a span between | Two calls |
+| A failed RPC that names no peer, and its request with the status 200 | Two calls. c298602d had one |
+| A query and its HTTP request, if the database sends spans | Two calls |
 | A query and its callback's; a mapper's span and its several queries | One call |
 | Two sibling server spans of one request | Two requests |
 | A `receive` of the kind consumer that has a parent, and its message | Two requests. c298602d had one, also for a batch |

@@ -61,9 +61,9 @@ func (w way) key(to node, s *scratch) Key {
 // answers is the services that answered each way. In a Known, it says when they last did.
 type answers map[way]map[node]time.Time
 
-// add notes an answer, unless the peer has the service's name.
+// add notes an answer, unless the peer has the service's name, and no other namespace.
 func (as answers) add(from way, to node) {
-	if service, _ := call.ServiceAt(from.peer); service == to.name {
+	if service, namespace := call.ServiceAt(from.peer); service == to.name && (namespace == "" || cmp.Or(to.where.Value(span.DimNamespace), namespace) == namespace) {
 		return
 	}
 	for _, w := range from.forms() {
@@ -88,26 +88,35 @@ func (as answers) each(fn func(way, node)) {
 // answerer returns the one service that a row of failed calls was meant for, if that is known.
 func (g *graph) answerer(from way, row *span.Row) (node, bool) {
 	for _, w := range from.forms() {
-		earlier := g.known.answerers(w)
-		all := slices.AppendSeq(slices.Collect(maps.Keys(earlier)), maps.Keys(g.answers[w]))
-		if len(all) == 0 {
+		isNew := len(g.known.answerers(w)) == 0
+		if isNew && len(g.answers[w]) == 0 {
 			continue
 		}
-		for to, seen := range earlier {
-			if len(g.answers[w]) == 0 {
-				g.recall(w.key(to, new(scratch)), seen)
-			}
+		// Where other calls succeed, the peer may be a gateway that fails for something else. Then it
+		// would respond, or be new to the center, or have an operation that no span answers, or spans for only some of its good calls.
+		signs := isNew || row.Value(span.DimHTTPStatus) != "" || from.operation != "" || g.untraced[w.peer] && len(g.answers[w]) > 0
+		if w.operation == "" && g.succeeds[w.peer] && signs {
+			break
 		}
-		// Where other calls succeed, the peer may be a gateway that fails for something else. It would respond, or be new to the center.
-		mayBeGateway := w.operation == "" && (len(earlier) == 0 || row.Value(span.DimHTTPStatus) != "") && g.succeeds[w.peer]
-		switch one := all[0]; {
-		case mayBeGateway, slices.ContainsFunc(all, func(to node) bool { return to.name != one.name }):
-			return node{}, false
-		case slices.ContainsFunc(all, func(to node) bool { return to != one }):
-			return node{name: one.name, unknown: Unknown}, true
-		default:
-			return one, true
-		}
+		return g.soleAnswerer(w)
 	}
 	return node{}, false
+}
+
+// soleAnswerer returns the service that has answered a way, if that is one.
+func (g *graph) soleAnswerer(w way) (node, bool) {
+	earlier := g.known.answerers(w)
+	all := slices.AppendSeq(slices.Collect(maps.Keys(earlier)), maps.Keys(g.answers[w]))
+	for to, seen := range earlier {
+		if len(g.answers[w]) == 0 {
+			g.recall(w.key(to, new(scratch)), seen)
+		}
+	}
+	switch {
+	case len(all) == 0, slices.ContainsFunc(all, func(to node) bool { return to.name != all[0].name }):
+		return node{}, false
+	case slices.ContainsFunc(all, func(to node) bool { return to != all[0] }):
+		return node{name: all[0].name, unknown: Unknown}, true
+	}
+	return all[0], true
 }

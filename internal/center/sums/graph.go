@@ -184,6 +184,7 @@ type graph struct {
 	consumes  map[string][]*span.Row // by topic, a row of consumer spans for each deployment
 	answers   answers
 	succeeds  map[string]bool // the peers of calls that did not fail
+	untraced  map[string]bool // and of those, the ones with open calls
 	receives  []*span.Row
 	recalled  map[Key]bool // see recall
 	senders   []sender
@@ -216,7 +217,7 @@ type callee struct {
 func newGraph() *graph {
 	return &graph{
 		coarsened: map[*span.Row]float64{}, consumes: map[string][]*span.Row{}, senderOf: map[model.End]int{},
-		answers: answers{}, succeeds: map[string]bool{}, recalled: map[Key]bool{}, calls: calls{}, rows: map[*span.Row]*rowNode{},
+		answers: answers{}, succeeds: map[string]bool{}, untraced: map[string]bool{}, recalled: map[Key]bool{}, calls: calls{}, rows: map[*span.Row]*rowNode{},
 	}
 }
 
@@ -225,6 +226,7 @@ func (g *graph) next(rows []*span.Row) {
 	g.senders, g.receives = g.senders[:0], g.receives[:0]
 	clear(g.answers)
 	clear(g.succeeds)
+	clear(g.untraced)
 	clear(g.recalled)
 	clear(g.consumes)
 	clear(g.senderOf)
@@ -267,6 +269,9 @@ func (g *graph) addEdge(e model.Edge) {
 		s := &g.senders[i]
 		if e.To.Row != nil {
 			g.answers.add(wayOfRow(from, s.Row), to.node)
+		}
+		if e.To.Row == nil && s.Status != span.StatusError {
+			g.untraced[s.Row.Value(span.DimPeer)] = true
 		}
 		// Edges come in order of row, so those to one node mostly come together.
 		if n := len(s.callees); n > 0 && *s.callees[n-1].node == to.node {

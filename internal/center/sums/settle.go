@@ -219,7 +219,7 @@ func (s *settling) making(anchor *end) making {
 	}
 	m := making{}.With(lead, &lead.Span, anchor.Failed)
 	if m.Between = !anchor.Span.Kind.Calls(); !m.Between {
-		m.Nearest = anchor
+		m.Nearest, m.Stores = anchor, anchor.Span.Stores()
 	}
 	return m
 }

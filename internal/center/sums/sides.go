@@ -100,7 +100,7 @@ func (s *side) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(s.Under))
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
 	dst = codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
-	return binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.procedure)), uint64(s.Ticks))
+	return binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.procedure, s.Span.Carried)), uint64(s.Ticks))
 }
 
 // readOldSide reads as much of a side as a list of version 2 has.
@@ -122,7 +122,7 @@ func readSide(in *codec.Reader) *side {
 	s.operation, s.Span.Namespace = string(in.Bytes()), s.where.Value(span.DimNamespace)
 	if in.Len() > 0 { // since version 4
 		flags := in.Byte()
-		s.Span.Apart, s.procedure, s.Ticks = flags&1 != 0, flags&2 != 0, uint32(in.Uvarint())
+		s.Span.Apart, s.procedure, s.Span.Carried, s.Ticks = flags&1 != 0, flags&2 != 0, flags&4 != 0, uint32(in.Uvarint())
 	}
 	return s
 }

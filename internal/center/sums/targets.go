@@ -30,6 +30,11 @@ func (g *graph) target(row *span.Row, caller node, failed bool) node {
 			g.recallService(name)
 		}
 		to := nearest(name, namespace, append(earlier, places...), caller)
+		if to.unknown != 0 && namespace != "" {
+			if answered, ok := g.soleAnswerer(way{caller, peer, ""}); ok && answered.name == name {
+				to = answered
+			}
+		}
 		if own := caller.where.Value(span.DimNamespace); name == caller.name && (own == "" || cmp.Or(to.where.Value(span.DimNamespace), own) == own) {
 			return node{}
 		}
@@ -101,10 +106,11 @@ func (g *graph) addConsumer(row *span.Row) {
 
 // ownConsumers reports whether the processes that have a row of receive spans also have consumer spans for its topic. Then a
 // receive span with none under it is an empty poll, or its consumer is elsewhere, as under the producer.
+// Up to release c298602d, rows did not say that a consumer span only receives. Such a span must not be taken for its own consumer.
 func (g *graph) ownConsumers(row *span.Row) bool {
 	topic := g.topic(row)
 	alike := func(other *span.Row) bool {
-		return !slices.ContainsFunc(deployment, func(key string) bool {
+		return other.Op.Hash != row.Op.Hash && !slices.ContainsFunc(deployment, func(key string) bool {
 			a, b := row.Value(key), other.Value(key)
 			return a != b && (a != "" || !row.Unknown) && (b != "" || !other.Unknown)
 		})
@@ -114,7 +120,7 @@ func (g *graph) ownConsumers(row *span.Row) bool {
 			return true
 		}
 	}
-	return g.known.consumes(consumer{g.region, row.Op.Service, topic, dimensionsOf(row, deployment...), false})
+	return row.Op.Kind != span.KindConsumer && g.known.consumes(consumer{g.region, row.Op.Service, topic, dimensionsOf(row, deployment...), false})
 }
 
 // hasConsumers is ownConsumers, but takes a new version to be like one that has had both kinds of span, unless its span says that it brought a message.
@@ -125,5 +131,5 @@ func (g *graph) hasConsumers(row *span.Row) bool {
 
 // onlyPolls reports whether a row of consumer spans receives messages that other consumer spans process.
 func (g *graph) onlyPolls(row *span.Row) bool {
-	return row.Op.Kind == span.KindConsumer && row.Value(span.DimMessaging) == "receive" && g.hasConsumers(row)
+	return row.Op.Kind == span.KindConsumer && row.Value(span.DimMessaging) == "receive" && row.Value(span.DimNested) != call.Apart && g.hasConsumers(row)
 }

@@ -33,15 +33,18 @@ type Span struct {
 	Kind               span.Kind
 	Target             Target
 	To                 string // its name
-	Apart              bool   // see the finding of that name
+	Apart, Carried     bool   // see the findings of those names
 }
 
 // The findings of a shard, which are the values of span.DimNested. They are stored.
 const (
 	// Again is a span whose call or request other spans count.
 	Again = "true"
-	// Apart is a server, consumer or query that began after the one above it had ended, or a client that calls a procedure.
+	// Apart is a server, consumer or query that began after the one above it had ended, or a client that calls a procedure,
+	// or a consumer span that failed on the message that it received.
 	Apart = "apart"
+	// Carried is a query under which each request goes to its database, and none fetches a token or runs in a callback.
+	Carried = "carried"
 	// Empty is a receive span that brought no message, or none that lacks a consumer span beside it.
 	Empty = "empty"
 	// Full is a receive span that says that it brought a message.
@@ -70,6 +73,8 @@ func Of(row *span.Row) Span {
 		s.Apart = true
 	case finding == Apart:
 		s.Target = Request
+	case finding == Carried:
+		s.Carried = true
 	case finding != Again:
 	case s.Kind == span.KindServer:
 		s.Target = Repeats
@@ -152,6 +157,7 @@ type Making[T any] struct {
 	// The nearest client or producer span, whose status and duration are those of the caller's side.
 	Nearest T
 	Failed  bool
+	Stores  bool // it deals with a database or a topic
 	Between bool // this span is not that one
 }
 
@@ -175,7 +181,8 @@ func (m Making[T]) AnsweredBy(child *Span, failed bool) bool {
 	case lead == nil || m.Has(child):
 		return false
 	case lead.Target == Database:
-		return Crosses(lead, child) && (child.Kind == span.KindServer || child.Service == lead.To)
+		own := lead.Carried || !m.Between && m.Stores
+		return Crosses(lead, child) && (child.Kind == span.KindServer && own || child.Service == lead.To)
 	case lead.Target == Receives:
 		return child.Kind == span.KindConsumer && child.To == lead.To && !Crosses(lead, child)
 	case lead.Stores():
@@ -188,7 +195,7 @@ func (m Making[T]) AnsweredBy(child *Span, failed bool) bool {
 // carriedBy reports whether a call that is made under this one is its transport or one of its tries, and no side call, as for a token.
 func (m Making[T]) carriedBy(child *Span, failed bool) bool {
 	switch lead := m.Span; {
-	case lead.Target == None, child.To == lead.To:
+	case lead.Target == None, child.To == lead.To, !child.Stores() && span.OnePeer(lead.To, child.To):
 		return true
 	case m.leadFailed && !failed:
 		return false
@@ -208,9 +215,9 @@ func (m Making[T]) With(name T, child *Span, failed bool) Making[T] {
 	case !child.Kind.Calls():
 		return Making[T]{}
 	case m.Has(child):
-		return Making[T]{m.Lead, m.Span, m.leadFailed, name, failed, false}
+		return Making[T]{m.Lead, m.Span, m.leadFailed, name, failed, child.Stores(), false}
 	}
-	return Making[T]{name, child, failed, name, failed, false}
+	return Making[T]{name, child, failed, name, failed, child.Stores(), false}
 }
 
 // Caller returns the span from which a parent's child in another service is called.

@@ -1,0 +1,11 @@
+# W63: a receive span's failure is lost if a consumer span is under it
+
+**Status:** open.
+
+**Found by** an independent test of the service graph's fixes against c298602d, run by a model.
+
+**How it shows.** A library makes a `receive` span of the kind consumer around each message, and the handler's span is under it. If only the outer span fails, the graph and the requests served show no failure. c298602d did, and drew the message from its producer, not its topic. Span counts are right.
+
+**Cause.** Since the fix of [W3](W3-requests-vanish-as-nested.md), the outer span is taken for the poll of a batch.
+
+**Tests.** Expected to fail: "messages that fail after they are processed" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.
