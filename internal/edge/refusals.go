@@ -39,7 +39,7 @@ func (e *Edge) refusedFor(err error) {
 	case errors.Is(err, errBackfill):
 		cause = "a backfill of spans that are over 15 minutes late was paced"
 	case errors.Is(err, errDigestsAway):
-		cause = "the nodes that know whether an old request was counted were away"
+		cause = "the nodes that know whether an old request was counted could not be reached"
 	}
 	e.refusals.cause.Store(cause)
 	e.countRefusals(1)
