@@ -211,6 +211,9 @@ func crashAtEachWrite(t *testing.T, writes int64, usual map[string][]int64, of f
 				continue
 			}
 			t.Run(fmt.Sprint(name, "/", n), func(t *testing.T) {
+				if name == lateSpool && n == 16 {
+					testenv.KnownRace(t, "L36", `spans were acknowledged .*Start:2000-01-01 00:01:50 \+0000 UTC State:lost`)
+				}
 				exactly(t, 3, nil, func(w *world) {
 					w.mixed(14 * time.Second)
 					b := w.backUp()

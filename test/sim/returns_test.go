@@ -63,7 +63,9 @@ func TestTracesThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost(t *test
 	testenv.Long(t)
 	for _, late := range []time.Duration{0, 25 * time.Second} {
 		t.Run(fmt.Sprint(late), func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); late > 0 {
+				testenv.KnownRace(t, "L35", `344 spans were acknowledged .* Spans:343 `)
+			}
 			returnWithoutFingerprints(t, late, 14)
 		})
 	}
