@@ -71,3 +71,18 @@ func TestPagesSayWhatTheirFiguresAreOf(t *testing.T) {
 		t.Errorf("%d spans with another method are highlighted", n)
 	}
 }
+
+func TestPagesOpenEachOfTwoTroublesThatBeganTogether(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, 0, played, func(m float64) []flow {
+		return []flow{{Service: "cart", Operation: "GET /", PerSecond: 5, Takes: time.Millisecond, Failing: after(m, 10, 0.8, 0)}}
+	})
+	s.Play("r2", s.start, 0, played, func(m float64) []flow {
+		return []flow{{Service: "cart", Operation: "GET /", PerSecond: 5, Takes: after(m, 10, 9*time.Millisecond, time.Millisecond)}}
+	})
+	for page, link := range map[string]string{"?region=r1,r2": "#changes tbody tr:nth-child(2) a", "service?service=cart": "#card-when a"} {
+		s.visit(page)
+		s.click(link, "")
+		s.sees("#card-when > span", s.clock(10), "in r2")
+	}
+}

@@ -74,6 +74,22 @@ func TestLikeTenantsAreNotBlamed(t *testing.T) {
 	}
 }
 
+func TestTenantsThatAreSlowTogetherAreEachBlamed(t *testing.T) {
+	const minutes = 26
+	for tenants, culprits := range map[int]int{4: 2, 10: 3} {
+		s := newSite(t)
+		s.playWindows(minutes, func(minute int) (flows []flow) {
+			for id := range tenants {
+				flows = append(flows, slowTenant(id, 40, id < culprits && 12 <= minute && minute < 18))
+			}
+			return flows
+		})
+		if _, slow := s.suspects(minutes); len(slow) != culprits {
+			t.Errorf("%d of %d tenants are slow, and these are blamed: %+v", culprits, tenants, slow)
+		}
+	}
+}
+
 func TestAQuietServicesCulpritIsFound(t *testing.T) {
 	s, random := newSite(t), rand.New(rand.NewPCG(1, 1))
 	s.playWindows(40, func(int) (flows []flow) {

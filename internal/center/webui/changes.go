@@ -106,6 +106,8 @@ func (s *server) verdict(ctx context.Context, q selection) (*verdict, error) {
 	if err == nil && q.Service == "" {
 		err = s.rankCulpritsFirst(ctx, found)
 		found = distinct(found, (*change).standsFor)
+		listed := first(repeatsLast(found), maxChanges)
+		found = slices.DeleteFunc(found, func(c *change) bool { return !slices.Contains(listed, c) })
 	}
 	// The history before a range says nothing of a region that delivered none of the range itself.
 	v, asked := &verdict{Changes: first(found, maxChanges), Unknown: []string{}}, rangeOf(q.Filter)
@@ -129,7 +131,7 @@ func (s *server) finish(ctx context.Context, all []delivery, q selection, found 
 	}
 	slices.SortFunc(found, compareChanges)
 	if q.Service == "" { // only one of a service's incidents is listed: its foremost, unless that is due to another service
-		found = distinct(found, func(a, b *change) bool {
+		found = distinct(repeatsLast(found), func(a, b *change) bool {
 			return a.standsFor(b) && a.clear && a.Start.Before(q.To) && (b.Cause == cause{} || !b.End.IsZero())
 		})
 	}
@@ -169,6 +171,16 @@ func joined(all []*change) []*change {
 		}
 		return same
 	})
+}
+
+// repeatsLast puts each service's first change before any service's second, so that a list which is cut has as many services as it can.
+func repeatsLast(all []*change) []*change {
+	nth, counts := map[*change]int{}, map[string]int{}
+	for _, c := range all {
+		counts[c.Service]++
+		nth[c] = counts[c.Service]
+	}
+	return slices.SortedStableFunc(slices.Values(all), func(a, b *change) int { return nth[a] - nth[b] })
 }
 
 // covers reports whether a change names every region that another does.

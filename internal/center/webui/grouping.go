@@ -25,6 +25,7 @@ func changesOf(who subject, tracks []*track, ofValues []finding, until time.Time
 		found = withoutNewInstrumentation(found)
 	}
 	slices.SortStableFunc(found, func(a, b finding) int { return cmp.Compare(b.harm, a.harm) })
+	leads := map[*change]finding{}
 	for rest := found; len(rest) > 0; {
 		lead := rest[0]
 		c := &change{Service: who.service, Operation: who.operation, Served: who.served, harm: lead.harm}
@@ -44,9 +45,49 @@ func changesOf(who subject, tracks []*track, ofValues []finding, until time.Time
 		others := slices.DeleteFunc(slices.Clone(found), func(f finding) bool { return f.tentative() || slices.ContainsFunc(group, f.is) })
 		c.describe(group, others, sums)
 		c.locate(group, others, tracks, until)
-		changes = append(changes, c)
+		changes, leads[c] = append(changes, c), lead
 	}
-	return changes
+	return withoutGrowth(changes, leads, tracks, until)
+}
+
+// withoutGrowth makes one change of trouble that grows steadily, which each region and percentile first shows at another time.
+func withoutGrowth(changes []*change, leads map[*change]finding, tracks []*track, until time.Time) (kept []*change) {
+	plain := func(c *change) bool { return c.Cause == cause{} && !c.tentative && len(c.Regions) > 0 }
+	lasts := func(c *change) bool { return c.End.IsZero() || !c.End.Before(until) }
+	slices.SortStableFunc(changes, func(a, b *change) int { return a.Start.Compare(b.Start) })
+	for _, c := range changes {
+		i := slices.IndexFunc(kept, func(earlier *change) bool {
+			adds := slices.ContainsFunc(c.Shifts, func(s shift) bool { return !slices.ContainsFunc(earlier.Shifts, s.isLike) })
+			endsAlike := lasts(c) == lasts(earlier) && (lasts(c) || c.End.Sub(earlier.End).Abs() <= c.window)
+			return plain(c) && plain(earlier) && endsAlike && c.isLike(earlier) && !adds &&
+				!slices.ContainsFunc(tracks, func(t *track) bool {
+					return slices.Contains(c.Regions, t.region) && !t.onlyGrew(leads[c].measure, leads[earlier].track, earlier, c)
+				})
+		})
+		if i < 0 {
+			kept = append(kept, c)
+			continue
+		}
+		whole := kept[i]
+		whole.Regions, whole.apart = union(whole.Regions, c.Regions), except(whole.apart, c.Regions)
+		whole.harm, whole.rate = max(whole.harm, c.harm), max(whole.rate, c.rate)
+	}
+	return kept
+}
+
+// onlyGrew reports whether a track has a good part of an earlier change, whose worst track is given, and no step where a later one begins.
+func (t *track) onlyGrew(m *measure, worst *track, earlier, later *change) bool {
+	parts := func(t *track) (usual, level, run samples) {
+		all := m.samples(t)
+		at := func(when time.Time) int { return all.from(t.index(when)) }
+		return all[:at(earlier.Start)], all[at(earlier.Start):at(later.Start)], all[at(later.Start):at(later.seen)]
+	}
+	usual, level, run := parts(t)
+	if len(usual) == 0 || len(level) == 0 || len(run) == 0 || m.worsens(level, run, t.window.Seconds()) {
+		return false
+	}
+	worstUsual, worstLevel, _ := parts(worst)
+	return slices.Contains(earlier.Regions, t.region) || rise(usual, level) > max(rise(worstUsual, worstLevel), 0)/3
 }
 
 // withoutNewInstrumentation is for spans that are not requests. A release may add or drop some of those,

@@ -53,6 +53,7 @@ type Comparison struct {
 type comparedKey struct {
 	choices                int // about how many they are
 	received, slowEvidence float64
+	everSlow               float64 // the spans received of the values that some model found slow
 }
 
 type comparedID struct {
@@ -139,7 +140,9 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
 		for _, b := range cause.Durations {
 			v.durations = v.durations.Add(b.Index, b.Count)
 		}
-		v.slowModels++
+		if v.slowModels++; v.slowModels == 1 {
+			v.key.everSlow += v.count()
+		}
 		v.slowEvidence += cause.Evidence
 		v.key.slowEvidence += cause.Evidence
 		v.slowSpans += spans
@@ -161,7 +164,9 @@ func IsQuiet(r Reader) bool {
 // add adds some of a value's spans, whose operation has an error rate in their model.
 func (v *compared) add(row *span.Row, status span.Status, spans, rate float64) {
 	v.received[bit(status == span.StatusError)] += spans
-	v.key.received += spans
+	if v.key.received += spans; v.slowModels > 0 {
+		v.key.everSlow += spans
+	}
 	spans *= row.Weight()
 	v.spans += spans
 	v.errors += spans * float64(bit(status == span.StatusError))
@@ -241,7 +246,9 @@ func (v *compared) evidenceOfSlowness() float64 {
 		return v.slowEvidence
 	}
 	byLuck := (v.key.slowEvidence - v.slowEvidence) * v.count() / others / v.slowEvidence // a share of its own
-	if byLuck < 0.1 {
+	// Luck does not strike a few values again and again, and spare most. Those are slow together.
+	spared := v.key.received - v.key.everSlow
+	if byLuck < 0.1 || v.slowModels >= 3 && 2*spared > others {
 		return v.slowEvidence
 	}
 	return min(v.slowEvidence, surprise((1-byLuck)*v.slowModels, byLuck*v.slowModels, 1))

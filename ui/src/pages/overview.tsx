@@ -4,7 +4,7 @@ import { age, bits, bytes, clock, few, period, plural, seconds } from "../format
 import { BadClock, Coverage, Legend, useWindows, WindowStrip } from "../parts/coverage";
 import { Await, Badge, Empty, Meter, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
-import { Flags, lacking, statsColumns, What, When, Where } from "../parts/stats";
+import { Flags, lacking, statsColumns, tellApart, What, When, Where } from "../parts/stats";
 import { Table } from "../parts/table";
 import { Dimensions } from "../parts/where";
 import { about, go, here, link, param } from "../url";
@@ -127,7 +127,7 @@ function Health({ region }: { region: Region }) {
 /** A service's page opens on its foremost change, unless the link names another. */
 function linkToChange(c: Change, all: Change[]) {
   const foremost = all.find((o) => o.service === c.service) === c;
-  return link("service", { ...about(c.service), ...(!foremost && { around: seconds(c.start) }) });
+  return link("service", { ...about(c.service), ...(!foremost && { around: seconds(c.start), ...tellApart(c, all) }) });
 }
 
 function Changes() {

@@ -8,7 +8,7 @@ import { findingFilter, isCause, leading, slowdown, weighted } from "../pages/at
 import { encode, here, link, param, params, type Params } from "../url";
 import { useView } from "../view";
 import { Name } from "./panel";
-import { byHarm, isLatency, Shifts, What, When, Where } from "./stats";
+import { byHarm, isLatency, Shifts, tellApart, What, When, Where } from "./stats";
 import { caption, compared, sameMoment, tracesOf, within, type Comparison } from "./subject";
 import { Origin } from "./tracelist";
 
@@ -135,7 +135,10 @@ export function Began({ c: { change: chosen, changes, since } }: { c: Comparison
         </>
       )}
       {others.map((other) => (
-        <a class="cut" href={here({ since: seconds(other.start), around: "", vs: "" })}>
+        <a
+          class="cut"
+          href={here({ since: seconds(other.start), around: "", vs: "", ...tellApart(other, data?.changes ?? []) })}
+        >
           Also <When change={other} /> in <Where change={other} />: <What change={other} />
         </a>
       ))}

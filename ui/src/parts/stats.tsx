@@ -39,6 +39,11 @@ export function Shifts({ shifts, after: words }: { shifts: Shift[]; after?: (mea
   );
 }
 
+/** A link names a change by its start. If another of its service has that start too, it takes the change's regions as well. */
+export const tellApart = (c: Change, all: Change[]) =>
+  c.regions.length > 0 &&
+  all.some((o) => o !== c && o.service === c.service && o.start === c.start) && { region: c.regions.join() };
+
 export function What({ change: c }: { change: Change }) {
   const scope = (measure: Measure) => {
     const regional = c.regional.includes(measure);
