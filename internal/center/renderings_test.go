@@ -143,6 +143,7 @@ func blamedAtAGateway(t *testing.T)  { testenv.KnownBug(t, "W60", `got map\[shop
 func wrapperCounts(t *testing.T)     { testenv.KnownBug(t, "W61", `edges\s+got`) }
 func queueIsCutShort(t *testing.T)   { testenv.KnownBug(t, "W62", `app:orders>mail`) }
 func failureOfAReceive(t *testing.T) { testenv.KnownBug(t, "W63", `got map\[orders>mail:\{60 0`) }
+func pairsTwoCalls(t *testing.T)     { testenv.KnownBug(t, "W66", `got map\[shop>bank:\{60 `) }
 
 var renderings = map[string]rendering{
 	"HTTP":                                 {draw: answers("GET client"+httpTo+"bank", "bank")},
@@ -197,6 +198,13 @@ var renderings = map[string]rendering{
 		e.called("(caller not seen)>bank", e.failed)
 		e.served("bank", e.failed)
 		e.span(unsent, 16, 30, e.failed, "bank serve server")
+	}},
+	"a lost server, and another call's lost client": {bugs: bugs{"": pairsTwoCalls}, draw: func(e *event) {
+		e.called("shop>bank", false)
+		e.span(e.request(), 10, 20+e.took, false, "shop GET client"+httpTo+"bank")
+		e.called("(caller not seen)>bank", e.failed)
+		e.served("bank", e.failed)
+		e.span(unsent, 300, 300+e.took, e.failed, "bank serve server")
 	}},
 	"a traced proxy": {draw: func(e *event) {
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "proxy")
