@@ -65,6 +65,7 @@ type Fitter struct {
 	memory    *stitch.Memory
 	novel     novelty
 	sharers   sharers
+	direct    directPaths
 	refs      []byte // scratch
 	stretches stretches
 	timelines *timelines
@@ -128,7 +129,7 @@ func NewFitter(cfg Config) *Fitter {
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
-	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 3 / 8}, traitRoom: room{limit: cfg.MemoryBytes / 4},
+	return &Fitter{cfg: cfg, direct: directPaths{}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 3 / 8}, traitRoom: room{limit: cfg.MemoryBytes / 4},
 		names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
 		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
@@ -138,7 +139,7 @@ func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *value
 func (f *Fitter) Next() *Fitter {
 	f.traits.Next()
 	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next(), f.traits)
-	next.novel.before, next.sharers = f.novel.now, f.sharers
+	next.novel.before, next.sharers, next.direct = f.novel.now, f.sharers, f.direct.next()
 	next.own, next.sent = f.own, f.sent[:0]
 	next.timer.cutoff = f.timer.slowness.cutoff(2 * f.timer.spans) // or it would log all times until it had its part
 	if next.names.Epoch == f.names.Epoch && f.serial < math.MaxUint16 {
@@ -303,6 +304,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	f.values.Add(f.batch, trace, spans, f.nodes)
 	f.traits.Learn(f.batch, spans, f.linker.Order)
 	wanted, claims := f.memory.Wanted(trace), f.recall(trace, spans)
+	f.noteDirect(spans)
 	fosters := f.fosters(trace, spans, claims)
 	for rest := f.linker.Order; len(rest) > 0; {
 		top := rest[0]

@@ -5,12 +5,45 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
 
 // A proxy may make a span id and send no span. No key then ties its client to its server, but their trace, names and times do.
 // The proxy's spans may also just be late, so the shard only proposes the client, and the center takes it while the parent is missing.
+
+// directPaths has the callers and addresses whose calls have lately been answered with no proxy between, and for how many
+// more windows that is believed. An open client of theirs has only lost its server, so it takes no other that has lost its client.
+type directPaths map[uint64]uint8
+
+const directWindows, maxDirectPaths = 10, 1 << 15
+
+func (d directPaths) next() directPaths {
+	next := make(directPaths, len(d))
+	for path, windows := range d {
+		if windows > 1 {
+			next[path] = windows - 1
+		}
+	}
+	return next
+}
+
+func (f *Fitter) pathOf(client *span.Skeleton) uint64 {
+	return xxh3.HashStringSeed(f.layers.span(client).To, client.Service)
+}
+
+// noteDirect learns from the trace at hand.
+func (f *Fitter) noteDirect(spans []span.Skeleton) {
+	for i, p := range f.linker.Parent {
+		if p >= 0 && spans[i].Kind == span.KindServer && f.layers.span(&spans[p]).Names(f.layers.span(&spans[i])) {
+			if path := f.pathOf(&spans[p]); len(f.direct) < maxDirectPaths || f.direct[path] > 0 {
+				f.direct[path] = directWindows
+			}
+		}
+	}
+}
 
 // openClient is one that nothing in its piece answers, and the top of that piece.
 type openClient struct {
@@ -25,17 +58,9 @@ func (f *Fitter) openClients(spans []span.Skeleton) map[string][]openClient {
 		if f.linker.Parent[i] < 0 {
 			top = i
 		}
-		if s := f.layers.span(&spans[i]); s.Kind == span.KindClient && s.To != "" && !s.Stores() && f.unanswered(spans, i) {
+		if s := f.layers.span(&spans[i]); s.Kind == span.KindClient && s.To != "" && !s.Stores() && f.direct[f.pathOf(&spans[i])] == 0 && f.unanswered(spans, i) {
 			service, _ := call.ServiceAt(s.To)
 			open[service] = append(open[service], openClient{place: i, top: top})
-		}
-	}
-	for i, p := range f.linker.Parent { // a service that answers directly has no proxy, so a missing parent of its is a lost client
-		if p >= 0 && spans[i].Kind == span.KindServer && f.layers.span(&spans[p]).Names(f.layers.span(&spans[i])) {
-			service := f.layers.span(&spans[i]).Service
-			if clients := open[service]; len(clients) > 0 && spans[clients[0].place].Service == spans[p].Service {
-				delete(open, service)
-			}
 		}
 	}
 	for _, clients := range open {

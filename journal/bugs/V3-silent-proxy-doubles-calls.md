@@ -17,6 +17,9 @@ If one call loses its client and another its server, the two that are left canno
 
 **Considered.** Linking the two in the shard could not be undone. Netting the two kinds of row in a query would bring [G27](G27-open-call-beside-a-miss.md) back.
 
+**What failed.** Two lost spans in one trace look just like a proxy: one call's server, and another's client. When a load stops abruptly, that gave a server to the wrong caller in 3 of 4 runs.
+The trace alone cannot tell, but its neighbours can. So a shard remembers for ten windows which callers and addresses were answered directly, and proposes none of their clients (`TestTwoLostSpansAreNotTakenForAProxyWhereCallsGoDirectly`).
+
 **What is left.** [W30](W30-silent-proxy-across-a-cut.md).
 
 **Tests.** `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center` and `TestACallWhoseMiddleIsMissingCountsOnce`; `ledger/silent_proxy_doubles_calls` and `remainders/proxy_doubles_graph` in `test/cases`.

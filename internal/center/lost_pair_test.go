@@ -1,0 +1,32 @@
+package center_test
+
+import (
+	"net/http"
+	"testing"
+)
+
+// In one trace, bank's span for shop's call is lost, and so is the client span of another caller of bank.
+func TestTwoLostSpansAreNotTakenForAProxyWhereCallsGoDirectly(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(3, "shop get client 30ms peer.service=bank", "bank serve server 20ms")
+		s.send(1, "shop get client 30ms peer.service=bank", "other get client 25ms @lost", "bank serve server 20ms")
+		s.deliver("r1")
+		s.deliver("r1")
+		var answer struct {
+			Edges []struct {
+				Caller       string
+				Calls, Count int
+			}
+		}
+		body := s.get("/tracefold/v1/edges?from=0", http.StatusOK, &answer)
+		calls := 0
+		for _, e := range answer.Edges {
+			if calls += e.Calls; e.Caller == "shop" && e.Count != 3 {
+				t.Errorf("3 of shop's calls have their server's span: %s", body)
+			}
+		}
+		if calls != 5 {
+			t.Errorf("5 calls count as %d: %s", calls, body)
+		}
+	})
+}
