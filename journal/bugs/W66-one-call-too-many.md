@@ -6,6 +6,7 @@
 
 **How it shows.** One of 1,083 edges had 34 calls in a window where at most 33 were sent, with no mark. The load leaves out 0.5% of its spans.
 
-**Cause.** It was not traced. The test first failed in this way with the fix of [V3](V3-silent-proxy-doubles-calls.md). Our guess is that a server whose client was lost is paired with another service's unanswered client, as `callerAmong` needs no overlap in time.
+**Cause.** A server whose client was lost is paired with another call's client whose server was lost, since that looks like the proxy of [V3](V3-silent-proxy-doubles-calls.md).
+A shard now rules that out for callers and addresses that it has lately seen answered directly. It still happens for a call that the shard has not seen in ten windows, or since its start.
 
-**Tests.** `TestOneDamagedNode` is not marked. Expected to fail, for the guessed cause: "a lost server, and another call's lost client" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.
+**Tests.** Expected to fail: "a lost server, and another call's lost client" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.
