@@ -49,7 +49,7 @@ func windowsTaken(t *testing.T, nodes, most, values int, key, value string, rout
 
 // Y1: one operation has 100 values of an attribute in each late window. They count only if they make rows.
 func TestBackfillIsPacedByRows(t *testing.T) {
-	const nodes, values, byRows, unpaced = backfillRowCells / 1000, 100, 10, 30
+	const nodes, values, byRows, unpaced = 750, 100, 10, 30
 	for _, c := range []struct {
 		key, value string
 		routed     bool

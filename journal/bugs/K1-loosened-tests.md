@@ -141,5 +141,15 @@ The same model was asked whether any system could fix these.
 | A segment that is older than the fingerprints reach (A7) | None could count it exactly. The file is kept and the windows are marked |
 | A segment whose node returns after `declare-lost` (A7) | **It could be fixed** while the fingerprints reach, as for a longer copy. The operator has given it up, and the windows are marked |
 
+**Weaker since c298602d,** as models that wrote none of these changes judged them.
+
+| Check | What it lets pass |
+|---|---|
+| `check`'s bound on calls | It is now the true count, since a server whose client was lost may be paired (V3). Each lost client can hide one call too many |
+| The audit's check of gaps | Profiles, totals and edges may show in a lost window that lists no spans (V5) |
+| The marks of L35 and L36 | Another loss in the same run of those two subtests |
+| `TestCallsAddUpToRequests` and the story of `center/query` | Their workloads avoid the rule of V2 |
+| `TestAClockThatStandsStillCostsBoundedReads` | A first look-up may take 8,080 reads, and not 64 (L40) |
+
 **Tests.** None is expected to fail. T1 is a limit in `docs/promises.md`: 36% of a workload's regenerated spans have a pair of values that never came together, where the gate allows 0.5%.
 `TestNoSearchVouchesForValuesThatNeverCameTogether` in `internal/model/values` checks that no search returns a span for such a pair.

@@ -11,6 +11,6 @@
 **Fix.** [One scanner](../one-scanner-for-credentials.md) has tables of such keywords, programs and prefixes. OAuth's `code` goes if it is long, or if the text has another sign of OAuth, so that a coupon's code stays.
 Public bug reports of instrumentations also named Telegram's token in a path, which was added.
 
-**Not done.** Blanking every captured header that is not known to be harmless would merge tenants that a header names.
+**Not done.** Blanking every captured header that is not known to be harmless would merge tenants that a header names. A secret under an unknown name looks like any text, which is a stated limit.
 
 **Tests.** `TestNoCredentialSurvivesInAnyNameSyntaxOrEncoding` and `TestAKeySaysWhereACredentialEnds` in `internal/span/redact`, and `suspected/well_known_secrets` in `test/cases`.

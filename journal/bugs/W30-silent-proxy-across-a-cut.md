@@ -5,7 +5,7 @@
 **Found by** the test that was written for [V3](V3-silent-proxy-doubles-calls.md).
 
 **How it shows.** A proxy makes a span id and sends no span. The client and the server are in different regions, or a shard fits one before the other comes. The call counts from its client, and again from `(caller not seen)`, with no mark.
-So it does for ten windows after that caller last reached that address directly.
+So it does for ten windows after that caller last reached that address directly. With 2% of direct calls on one path, 1,428 calls counted as 2,828. Weighing the two kinds against each other is untried.
 
 **Cause.** Only a shard that has both spans can pair them. The center finds ends by the key of a span, and the server has only the proxy's.
 

@@ -5,6 +5,7 @@
 **Found by** tracing a test that failed about once in 1,000 runs, `TestAClientWhoseServerLooksLikeAnyRootStillCounts`.
 
 **How it shows.** A call that no span answers counts for a host, and not for the service of that name, if its window is summed before any of that service's. It stays so.
+What the fixes of W8 and W9 left has the same cause: a call in sums that are made again is named anew, and a restart forgets a service that no stored window names.
 
 **Cause.** Sums store whether a peer is a service, by what the center knows at that moment. The fix is to store the name, and to decide when the graph is read.
 

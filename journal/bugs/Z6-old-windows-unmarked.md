@@ -4,7 +4,7 @@
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** They can have invented calls (N8), trees that never were (F9), mixed tenants (H2), mixed samples (H20) and missing calls (G27, G37).
+**How it shows.** They can have invented calls (N8), trees that never were (F9), mixed tenants (H2), mixed samples (H20), missing calls (G27, G37) and searches that deny a pod (W26).
 
 **Likely cause.** No answer says which release made a window.
 
