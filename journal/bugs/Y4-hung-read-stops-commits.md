@@ -16,5 +16,7 @@ A silent owner is asked whether it was waiting for chunks, and if so its slot is
 
 **What was not done.** Reporting the disk's oldest call as a stall would take 40 s, would shun every node if all disks paused, and would shun a node for one hung read of a file that no commit needs.
 
+**A test that failed by chance.** Its first version chose the faulty node beforehand. Once, that node read nothing from `scratch/`, so no fault happened. The fault now goes to the first node that reads.
+
 **Tests.** `TestHungReadsOfWhatWaitsForACommitStopNoRegion` in `test/sim`, `TestAHungReadLosesItsDataAndASlowOneDoesNot` in `internal/base/scratch`, and `TestAChunkThatOutlastsTwoOwnersIsNoStrike` in `internal/edge/merge`.
 `TestASlotThatOutlastsTwoOwnersIsTriedCoarser` had used a late chunk to stand for a slow merge, and now delays the owner itself. Also `region/hung_scratch_read` in `test/cases`.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -64,22 +63,29 @@ func TestHungReadsOfWhatWaitsForACommitStopNoRegion(t *testing.T) {
 				w.oracle.finish()
 				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(2 * time.Minute)))
 				holder, _ := w.edges[0].member.Load().Holder(leader.Role)
-				faulty := w.edges[slices.IndexFunc(w.edges, func(m *machine) bool { return (m.cfg.Name == holder.Name) == leads })]
+				// Placement decides which nodes have data on their disks. So the first of the right kind to read any gets the fault.
+				var faulty atomic.Pointer[machine]
 				var hung atomic.Int64
 				mended := make(chan struct{})
-				faulty.disk.SetFault(func(op vfs.Op, name string) error {
-					if op == vfs.OpRead && strings.HasPrefix(name, "scratch/") {
-						hung.Add(1)
-						<-mended
-					}
-					return nil
-				})
-				for range 50 {
-					w.oracle.resend(w.oracle.newSpans(1200))
-					time.Sleep(time.Second)
+				for _, m := range w.edges {
+					m.disk.SetFault(func(op vfs.Op, name string) error {
+						if op == vfs.OpRead && strings.HasPrefix(name, "scratch/") && (m.cfg.Name == holder.Name) == leads {
+							if faulty.CompareAndSwap(nil, m); faulty.Load() == m {
+								hung.Add(1)
+								<-mended
+							}
+						}
+						return nil
+					})
 				}
-				time.Sleep(100 * time.Second)
-				w.requireFresh(time.Minute)
+				for round := 0; round < 3 && hung.Load() == 0; round++ {
+					for range 50 {
+						w.oracle.resend(w.oracle.newSpans(1200))
+						time.Sleep(time.Second)
+					}
+					time.Sleep(100 * time.Second)
+					w.requireFresh(time.Minute)
+				}
 				close(mended)
 				if windows := w.settle(); marked(windows[1:], "") > 0 || hung.Load() == 0 {
 					w.t.Errorf("after %d hung reads: %v", hung.Load(), windows)
