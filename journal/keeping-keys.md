@@ -35,7 +35,7 @@ Past any of these, the calls are marked. If the keys came but the model was gone
 
 - Keys have 15% of an edge's disk of their own. They may add what the models leave of theirs.
 - During a region's own cut, keys can make it push back before its models would. Before, they gave way.
-- During another's long cut, a region's link carries all its keys. By arithmetic that is about 150 MB a minute at the full rate, and its models leave 115 of the link. What does not fit piles up, and then pushes back.
+- During another's long cut, a region's link carries all its keys. By arithmetic that is about 150 MB a minute at the full rate, and its models leave 115 of the link. What does not fit piled up, and then pushed back. It is now [thinned](thinning-keys.md).
 - With a `retain_models` under 15 minutes, the center's disk holds more than it shows.
 
 ## On real processes

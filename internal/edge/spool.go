@@ -27,8 +27,11 @@ func (e *Edge) spoolDefault() int64 {
 	return store.Capacity(e.budget.spool, e.env.Cluster.Size()) + e.spool.KeyBytes()
 }
 
-// keyBytes is the size of one copy of all keys, in reserves and in spooled models.
-func (e *Edge) keyBytes() int64 { return e.spool.ReserveBytes() + e.spool.KeyBytes() }
+// keyBytes is the size of one copy of the keys that never give way, in reserves and in spooled models.
+func (e *Edge) keyBytes() int64 {
+	firm, _ := e.spool.FirmBytes()
+	return firm + e.spool.KeyBytes()
+}
 
 // unsealed returns how many windows that are not committed may hold data: those from
 // the next to the last in which data came, or may yet come before push-back takes hold.
@@ -70,8 +73,8 @@ func (e *Edge) windowsLeft() (int64, bool) {
 	if e.env.Config.SpoolBytes == 0 { // the default bound grows by the keys
 		fills = max(fills*(1-float64(e.spool.KeyBytes())/float64(used+1)), 1)
 	}
-	withKeys := e.modelsLeave() + e.reserveRoom() - e.keyBytes()
-	return max(min(int64(float64(room)/fills), withKeys/perWindow), 0), true
+	firm, perReserve := e.spool.FirmBytes()
+	return max(min(int64(float64(room)/fills), (e.reserveLimit()-firm)/(perWindow+perReserve)), 0), true
 }
 
 // spoolFull says why the spool has no room, or returns "". A lone window is on
@@ -98,7 +101,10 @@ func (e *Edge) modelBudget() model.Budget {
 // reserveRoom is what the reserves of keys may take before the shipper passes them on.
 func (e *Edge) reserveRoom() int64 { return store.Capacity(e.budget.keys, e.env.Cluster.Size()) }
 
-// keysOverflow returns what the keys take past their own room, as a share of what the models leave of theirs.
+// reserveLimit is what they may take at most: that room and what the models leave of theirs.
+func (e *Edge) reserveLimit() int64 { return e.reserveRoom() + e.modelsLeave() - e.spool.KeyBytes() }
+
+// keysOverflow returns what the keys that never give way take past their own room, as a share of what the models leave of theirs.
 func (e *Edge) keysOverflow() float64 {
 	return float64(max(e.keyBytes()-e.reserveRoom(), 0)) / float64(max(e.modelsLeave(), 1))
 }

@@ -30,6 +30,7 @@ type answerer struct {
 	largest  int                                // a reserve that is kept
 	term     context.Context
 	needed   atomic.Pointer[time.Time] // of the last Round, if any
+	answered atomic.Pointer[time.Time] // the region's own time in the Cursor of the last Reply, if any
 }
 
 func newAnswerer(term context.Context, sp *spool.Spool, cacheBytes int) *answerer {
@@ -40,7 +41,7 @@ func newAnswerer(term context.Context, sp *spool.Spool, cacheBytes int) *answere
 func (a *answerer) run(lane *Lane) {
 	ctx := lane.s.ctx
 	for pause := time.Second; ctx.Err() == nil; {
-		if err := a.round(ctx, lane); err == nil {
+		if err := a.round(ctx, lane); err == nil || errors.Is(err, spool.ErrChanged) {
 			pause = time.Second
 		} else if ctx.Err() == nil {
 			slog.Warn("cannot answer the center's asks for keys yet", "err", err)
@@ -60,20 +61,21 @@ func (a *answerer) round(ctx context.Context, lane *Lane) error {
 		return err
 	}
 	a.needed.Store(&r.Needed)
-	kept, err := a.spool.Reserves(ctx)
+	if r.To != nil {
+		if err := a.reply(lane, r); err != nil {
+			return err
+		}
+		a.answered.Store(new(r.To[r.Region]))
+	}
+	return a.spool.Release(ctx, time.Time{}, r.Release)
+}
+
+func (a *answerer) reply(lane *Lane, r *Round) error {
+	asks, err := a.fetch(lane, r)
 	if err != nil {
 		return err
 	}
-	if r.To != nil {
-		if err := a.reply(lane, r, kept); err != nil {
-			return err
-		}
-	}
-	return a.spool.Release(ctx, kept, r.Release)
-}
-
-func (a *answerer) reply(lane *Lane, r *Round, kept []spool.Reserve) error {
-	asks, err := a.fetch(lane, r)
+	kept, err := a.spool.Reserves(lane.s.ctx)
 	if err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func (a *answerer) reply(lane *Lane, r *Round, kept []spool.Reserve) error {
 			return err
 		}
 		// That an older reserve has nothing goes without saying.
-		if len(asked) > 0 && (len(answer.Anchors) > 0 || answer.ModelHash == "" || !window.Before(r.From[r.Region])) {
+		if len(asked) > 0 && (len(answer.Anchors) > 0 || answer.ModelHash == "" || answer.Lacking || !window.Before(r.From[r.Region])) {
 			reply.Answers = append(reply.Answers, answer)
 		}
 	}
@@ -112,6 +114,7 @@ func (a *answerer) search(stored spool.Reserve, asks [][]byte, answer *Answer) (
 		}
 	}
 	if err == nil {
+		answer.Lacking = reserve.Lacking()
 		answer.Anchors, err = reserve.Answer(asks...)
 	}
 	if Useless(err) {

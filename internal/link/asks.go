@@ -31,7 +31,7 @@ type Round struct {
 	Reserves []time.Time            // the windows of those that are in reach
 	Asks     map[string][]time.Time // likewise, by region
 	Release  time.Time              // no round will need the reserves of earlier windows
-	Needed   time.Time              // and those before this are not worth the link, if the region lacks room for them
+	Needed   time.Time              // and those before this are thinned before they are passed on, if the region lacks room for them
 }
 
 // Asked returns the asks that the round puts to the reserve of a window of that length.
@@ -58,6 +58,7 @@ type Reply struct {
 type Answer struct {
 	Window    time.Time
 	ModelHash string       // of the reserve's model; empty if the reserve is gone
+	Lacking   bool         `json:",omitempty"` // the reserve was thinned, and may have had more
 	Anchors   []stitch.End `json:"-"`
 }
 

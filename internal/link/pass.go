@@ -1,55 +1,72 @@
 package link
 
 import (
+	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/model/stitch"
 )
 
 // While one region is cut off, the others keep their reserves for its asks. One that runs out of room passes
-// its oldest to the center, which then answers for it. If it cannot, they pile up until intake pushes back.
+// its oldest to the center, which then answers for it. If it cannot, or not fast enough, they are thinned; see thin.go.
 
-// keepWithin frees reserves while they take more than their room, until the lane's session ends.
-func (a *answerer) keepWithin(lane *Lane, room func() int64) {
-	for pause := time.Second; clock.Sleep(lane.s.ctx, pause); {
-		if a.spool.ReserveBytes() <= room() {
+// keepWithin takes steps while the reserves take more than some bytes, until ctx ends. A step reports whether it did anything.
+func (a *answerer) keepWithin(ctx context.Context, bytes func() int64, failure string, step func(kept []spool.Reserve) (bool, error)) {
+	steps := func() error {
+		for {
+			kept, err := a.spool.Reserves(ctx)
+			if err != nil || spool.BytesOf(kept) <= max(bytes(), 0) {
+				return err
+			}
+			if did, err := step(kept); (!did || err != nil) && !errors.Is(err, spool.ErrChanged) {
+				return err
+			}
+		}
+	}
+	for pause := time.Second; clock.Sleep(ctx, pause); {
+		if a.spool.ReserveBytes() <= bytes() {
 			continue
 		}
-		if err := a.free(lane, room()); err == nil {
+		if err := steps(); err == nil {
 			pause = time.Second
-		} else if lane.s.ctx.Err() == nil {
-			slog.Warn("cannot pass keys to the center yet", "err", err)
+		} else if ctx.Err() == nil {
+			slog.Warn(failure, "err", err)
 			pause = min(2*pause, 16*time.Second)
 		}
 	}
 }
 
-// free deletes the oldest reserves that are past the room, each once the center has it or does without it.
-func (a *answerer) free(lane *Lane, room int64) error {
-	kept, err := a.spool.Reserves(lane.s.ctx)
-	for _, r := range kept {
-		room -= r.Bytes
-	}
-	for i := 0; err == nil && room < 0; i++ {
-		r, needed := kept[i], a.needed.Load()
+// passOn passes reserves to the center while they take more than their room, until the lane's session ends.
+func (a *answerer) passOn(lane *Lane, room func() int64) {
+	ctx := lane.s.ctx
+	a.keepWithin(ctx, room, "cannot pass keys to the center yet", func(kept []spool.Reserve) (bool, error) {
+		needed := a.needed.Load()
 		if needed == nil {
-			return nil
+			return false, nil
 		}
-		if !r.Start.Before(*needed) {
-			// The center keeps a reserve with its model, so that goes first.
-			if waiting, _, err := a.spool.Find(lane.s.ctx, r.Start); err != nil || waiting != nil {
-				return err
-			}
-			if err := a.pass(lane, r); err != nil {
-				return err
-			}
+		if i := slices.IndexFunc(kept, short(stitch.Thinnest)); i >= 0 && kept[i].Start.Before(*needed) {
+			return true, a.thin(ctx, kept[i], stitch.Thinnest)
 		}
-		room, err = room+r.Bytes, a.spool.Release(lane.s.ctx, kept[i:i+1], r.Start.Add(1))
-	}
-	return err
+		oldest := kept[0]
+		// The center keeps a reserve with its model, so that goes first.
+		if waiting, _, err := a.spool.Find(ctx, oldest.Start); err != nil || waiting != nil {
+			return false, err
+		}
+		if err := a.pass(lane, oldest); err != nil {
+			return false, err
+		}
+		return true, a.release(ctx, oldest)
+	})
+}
+
+func (a *answerer) release(ctx context.Context, r spool.Reserve) error {
+	return a.spool.Release(ctx, r.Start, r.Start.Add(1))
 }
 
 func (a *answerer) pass(lane *Lane, r spool.Reserve) error {

@@ -64,6 +64,8 @@ type Config struct {
 	CacheBytes int
 	// ReserveRoom, if set, is the bytes that those may take before the oldest are passed to the center.
 	ReserveRoom func() int64
+	// ReserveLimit, if set, is the bytes past which keys are given up.
+	ReserveLimit func() int64
 
 	// OpenWindow, if set, returns Status.OpenWindow.
 	OpenWindow func() time.Time
@@ -206,6 +208,11 @@ func (t *term) awaitLease(ctx context.Context) error {
 
 // run holds one session after another. Regions start at different centers.
 func (t *term) run(ctx context.Context) {
+	var thinning sync.WaitGroup
+	defer thinning.Wait()
+	if t.cfg.ReserveLimit != nil {
+		thinning.Go(func() { t.answerer.giveWay(t.cfg.ReserveLimit) })
+	}
 	next := int(xxh3.HashString(t.creds.Identity().Region) % uint64(len(t.cfg.Centers)))
 	for ctx.Err() == nil {
 		s := t.reach(ctx, next)
@@ -269,7 +276,7 @@ func (s *session) serve() error {
 		tasks.Go(func() { s.answerer.run(lane) })
 	}
 	if s.cfg.ReserveRoom != nil {
-		tasks.Go(func() { s.answerer.keepWithin(lane, s.cfg.ReserveRoom) })
+		tasks.Go(func() { s.answerer.passOn(lane, s.cfg.ReserveRoom) })
 	}
 	if s.cfg.Lane != nil {
 		tasks.Go(func() { s.cfg.Lane(s.ctx, lane) })

@@ -46,7 +46,8 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 		if s.ID != 0 && !f.nameless && (f.keys[i] || wanted || perhaps || spare || seeks) && (!f.linker.Shadowed[i] || f.keys[i] && caller(s)) {
 			key := stitch.KeyOf(trace, s.ID)
 			waited := wanted && (all || f.memory.Wanted(uint64(key)))
-			kept := f.keys[i] || waited || seeks || perhaps && (perhapsAll || f.memory.MayBeWanted(uint64(key)))
+			sought := waited || seeks || perhaps && (perhapsAll || f.memory.MayBeWanted(uint64(key)))
+			kept := f.keys[i] || sought
 			if !waited && !seeks && f.cfg.Withhold {
 				key |= stitch.Withheld
 			}
@@ -55,6 +56,9 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 			}
 			// A claim needs no reserve, and serves as well once the call is answered.
 			r.Anchored = waited || exposed || f.keys[i] && (s.Kind != span.KindClient || f.unanswered(spans, i))
+			if spare && !sought && !r.Anchored && !f.mayBeAskedFor(spans, i) {
+				key |= stitch.Yielding
+			}
 			stamp := stitch.AnchorStamp(s.Kind, s.End)
 			if key >= stitch.Withheld && r.Anchored && s.Kind == span.KindClient && !f.queries(s) && f.unanswered(spans, i) {
 				stamp = stamp.Lasting(r.Bucket)
@@ -81,6 +85,16 @@ func (f *Fitter) keyed(spans []span.Skeleton, i int32) bool {
 		return true
 	}
 	return p >= 0 && f.keys[p] && spans[p].Service == s.Service
+}
+
+// mayBeAskedFor reports whether a span that looks complete shows a reason for another region to want its key.
+// A call whose callee failed may have been tried again there, and a server that no span called may share the id of a client there.
+func (f *Fitter) mayBeAskedFor(spans []span.Skeleton, i int32) bool {
+	s, p := &spans[i], f.linker.Parent[i]
+	if f.keys[i] {
+		return slices.ContainsFunc(f.linker.Children(i), func(c int32) bool { return spans[c].Status == span.StatusError })
+	}
+	return s.Kind == span.KindServer && mayShare(s) && (p < 0 || !f.keys[p])
 }
 
 // queries reports whether a span calls a database. Few of those send spans, so its key is only a spare one.

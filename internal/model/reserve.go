@@ -13,13 +13,15 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-var reserveFormat = codec.Format{Name: "reserve of keys", Magic: "TFRK", Version: 2, Oldest: 1}
+var reserveFormat = codec.Format{Name: "reserve of keys", Magic: "TFRK", Version: 3, Oldest: 1}
 
 const (
 	prefixBytes = stitch.PrefixBits / 8
 	tagBits     = 16
 	middleBits  = stitch.KeyBits - stitch.PrefixBits - tagBits // of a key, between its prefix and its tag
 	reservePage = 4096                                         // anchors
+	stepBits    = 2                                            // of a stitch.Thinning
+	stepsInByte = 8 / stepBits
 )
 
 // An anchor's first number has, from the lowest bit: whether a piece and tag follow, the middle of its key,
@@ -39,6 +41,8 @@ type withheld struct {
 	index           []byte // a reference to each page that is finished
 	from            int    // where the last page starts
 	last            stitch.End
+	steps           int // where the byte is that says at which step the last anchors go
+	staying         int // how many go at none
 }
 
 func (w *withheld) reset() {
@@ -48,7 +52,13 @@ func (w *withheld) reset() {
 func (w *withheld) len() int { return len(w.prefixes) / prefixBytes }
 
 // add adds an anchor whose piece is not before the last one's.
-func (w *withheld) add(a stitch.End) {
+func (w *withheld) add(a stitch.End, goneAt stitch.Thinning) {
+	place := w.len() % stepsInByte
+	if place == 0 {
+		w.steps, w.pages = len(w.pages), append(w.pages, 0)
+	}
+	w.pages[w.steps] |= byte(goneAt) << (stepBits * place)
+	w.staying += int(bit(goneAt == stitch.Unthinned))
 	w.prefixes = binary.LittleEndian.AppendUint64(w.prefixes, a.Key.Prefix())[:len(w.prefixes)+prefixBytes]
 	moved, long := a.Piece != w.last.Piece || a.Key.Tag() != w.last.Key.Tag() || byte(a.Check) != byte(w.last.Check), a.Stamp >= lowStamp
 	b := binary.AppendUvarint(w.pages, uint64(bit(moved))|uint64(a.Key>>tagBits)%(1<<middleBits)<<middleAt|
@@ -76,7 +86,7 @@ func (w *withheld) endPage() {
 // parts returns what reserveWriter.add reads.
 func (w *withheld) parts() [][]byte {
 	w.endPage()
-	return slices.Concat(sized(w.prefixes), sized(w.pages), sized(w.index))
+	return slices.Concat(sized(w.prefixes), sized(w.pages), sized(w.index), [][]byte{binary.AppendUvarint(nil, uint64(w.staying))})
 }
 
 // reserveWriter joins the slots' parts of a Reserve, and copies none of them.
@@ -84,6 +94,8 @@ type reserveWriter struct {
 	prefixes, pages scratch.Content
 	prefixSum       uint32
 	index           []byte
+	staying         uint64
+	lacking         bool // see Reserve
 }
 
 // add reads a part whose pieces are numbered from first. What is left of r is the end of from.
@@ -94,17 +106,22 @@ func (w *reserveWriter) add(r *codec.Reader, from scratch.Piece, first uint32) {
 	}
 	prefixes, prefixesAt := next()
 	_, pagesAt := next()
-	if index := r.Bytes(); len(prefixes) >= prefixBytes {
+	index := r.Bytes()
+	if w.staying += r.Uvarint(); len(prefixes) >= prefixBytes {
 		w.prefixes, w.pages, w.prefixSum = append(w.prefixes, prefixesAt), append(w.pages, pagesAt), codec.ExtendChecksum(w.prefixSum, prefixes)
 		w.index = append(binary.AppendUvarint(binary.AppendUvarint(w.index, uint64(first)), uint64(len(prefixes)/prefixBytes)), index...)
 	}
 }
 
 func (w *reserveWriter) file() ReserveFile {
-	if w.index == nil {
+	if w.index == nil && !w.lacking {
 		return ReserveFile{}
 	}
-	index := append(binary.LittleEndian.AppendUint32(binary.AppendUvarint(nil, uint64(w.prefixes.Len())), w.prefixSum), w.index...)
+	index := binary.AppendUvarint(nil, uint64(w.prefixes.Len()))
+	if w.prefixes.Len() > 0 {
+		index = binary.LittleEndian.AppendUint32(index, w.prefixSum)
+	}
+	index = append(append(binary.AppendUvarint(index, w.staying), bit(w.lacking)), w.index...)
 	return ReserveFile{append(header(reserveFormat, index), index...), slices.Concat(w.prefixes, w.pages)}
 }
 
@@ -133,7 +150,9 @@ type Reserve struct {
 	file
 	prefixes []byte
 	pages    []anchorPage
-	checked  bool // its anchors have checks
+	version  byte
+	staying  int64 // how many of its anchors no thinning takes out
+	lacking  bool  // thinning has taken some out
 }
 
 type anchorPage struct {
@@ -145,26 +164,34 @@ type anchorPage struct {
 // OpenReserve reads the prefixes in a file of that size.
 func OpenReserve(size int64, read func(offset, n int64) ([]byte, error)) (*Reserve, error) {
 	r := &Reserve{file: file{size, read}}
+	prefixes, err := r.readIndex()
+	if err == nil {
+		r.prefixes, err = r.load(prefixes)
+	}
+	return r, err
+}
+
+func (r *Reserve) readIndex() (prefixes blob, _ error) {
 	index, at, version, err := r.index(reserveFormat, 0)
 	if err != nil {
-		return nil, fmt.Errorf("open a reserve: %w", err)
+		return prefixes, fmt.Errorf("open a reserve: %w", err)
 	}
-	in := &cursor{codec.NewReader(index), at, size}
-	r.checked = version > 1
-	if r.prefixes, err = r.load(in.blob()); err != nil {
-		return nil, err
+	in := &cursor{codec.NewReader(index), at, r.size}
+	prefixes = in.blob()
+	if r.version, r.staying = version, prefixes.size/prefixBytes; version >= 3 {
+		r.staying, r.lacking = int64(min(in.Uvarint(), uint64(r.staying))), in.Byte() != 0
 	}
 	from := 0
 	for in.Len() > 0 {
 		first := uint32(in.Uvarint())
-		for end := from + int(min(in.Uvarint(), uint64(size))); from < end && in.Err() == nil; from = min(from+reservePage, end) {
+		for end := from + int(min(in.Uvarint(), uint64(r.size))); from < end && in.Err() == nil; from = min(from+reservePage, end) {
 			r.pages = append(r.pages, anchorPage{in.blob(), from, min(from+reservePage, end), first})
 		}
 	}
-	if from*prefixBytes != len(r.prefixes) {
+	if int64(from)*prefixBytes != prefixes.size {
 		in.Fail("a reserve whose pages do not match its keys")
 	}
-	return r, in.Err()
+	return prefixes, in.Err()
 }
 
 // Bytes is the memory that the reserve holds.
@@ -245,22 +272,36 @@ func (r *Reserve) Answer(asks ...[]byte) (anchors []stitch.End, _ error) {
 		if len(hits) == 0 || hits[0] >= p.to {
 			continue
 		}
-		page, err := r.load(p.blob)
-		if err != nil {
-			return nil, err
-		}
-		in, a := codec.NewReader(page), stitch.End{Piece: p.firstPiece}
-		for at := p.from; len(hits) > 0 && hits[0] < p.to; at++ {
-			if a = r.readAnchor(in, a, r.prefix(at)); at == hits[0] {
+		err := r.readPage(p, func(at int, a stitch.End, _ stitch.Thinning) bool {
+			if at == hits[0] {
 				anchors, hits = append(anchors, a), hits[1:]
 			}
-		}
-		if in.Err() != nil {
-			return nil, in.Err()
+			return len(hits) > 0 && hits[0] < p.to
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	stitch.SortByKey(anchors)
 	return anchors, nil
+}
+
+// readPage calls more with each anchor of a page and its number, until that returns false.
+func (r *Reserve) readPage(p anchorPage, more func(at int, a stitch.End, goneAt stitch.Thinning) bool) error {
+	page, err := r.load(p.blob)
+	if err != nil {
+		return err
+	}
+	in, a, steps := codec.NewReader(page), stitch.End{Piece: p.firstPiece}, byte(0)
+	for at := p.from; at < p.to; at++ {
+		if steps >>= stepBits; r.version >= 3 && (at-p.from)%stepsInByte == 0 {
+			steps = in.Byte()
+		}
+		if a = r.readAnchor(in, a, r.prefix(at)); !more(at, a, stitch.Thinning(steps%(1<<stepBits))) {
+			break
+		}
+	}
+	return in.Err()
 }
 
 // readAnchor reads what withheld.add wrote in a page.
@@ -274,7 +315,7 @@ func (r *Reserve) readAnchor(in *codec.Reader, last stitch.End, prefix uint64) s
 	if v>>longAt&1 == 1 {
 		a.Stamp += stitch.ReadStamp(in) * lowStamp
 	}
-	if r.checked {
+	if r.version >= 2 {
 		if a.Check = stitch.Check(in.Byte())<<8 | stitch.Check(in.Byte())<<16; v&1 == 1 {
 			last.Check = stitch.Check(in.Byte())
 		}

@@ -34,7 +34,7 @@ func encodeReserve(anchors []stitch.End) []byte {
 		first := part[0].Piece
 		for _, a := range part {
 			a.Piece -= first
-			w.add(a)
+			w.add(a, stitch.Thinning(a.Node%3))
 		}
 		encoded := slices.Concat(w.parts()...)
 		file.add(codec.NewReader(encoded), scratch.Of(encoded), first)
@@ -83,6 +83,33 @@ func TestAReserveAnswersWhatIsAsked(t *testing.T) {
 		if _, _, err := Exchange(damaged, ask); err == nil {
 			t.Errorf("a change to byte %d went unnoticed", at)
 		}
+	}
+}
+
+func TestAThinnedReserveAnswersWithWhatStays(t *testing.T) {
+	all := randomAnchors(3*reservePage + 5)
+	file := encodeReserve(all)
+	foretold := ReserveFile{Head: file}.ThinnestBytes()
+	ask, wanted := askFor(all, 1)
+	for step := stitch.NoSpares; step <= stitch.Thinnest; step++ {
+		r, err := OpenReserve(int64(len(file)), inMemory(file).read)
+		if err != nil || r.Lacking() != (step > stitch.NoSpares) {
+			t.Fatalf("before step %d it says that it lacks keys: %v, %v", step, r.Lacking(), err)
+		}
+		if file, err = r.Thin(step); err != nil {
+			t.Fatal(err)
+		}
+		answered, _, err := Exchange(file, ask)
+		if err != nil {
+			t.Fatal(err)
+		}
+		wanted = slices.DeleteFunc(wanted, func(a stitch.End) bool { return stitch.Thinning(a.Node%3) == step })
+		if got, err := answered.All(); err != nil || !slices.Equal(got, wanted) {
+			t.Errorf("step %d leaves %d anchors, not %d: %v", step, len(got), len(wanted), err)
+		}
+	}
+	if size := int64(len(file)); foretold < size*3/4 || foretold > size {
+		t.Errorf("%d bytes are left, and %d were foretold", size, foretold)
 	}
 }
 

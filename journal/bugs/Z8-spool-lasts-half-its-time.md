@@ -1,11 +1,15 @@
 # Z8: the spool lasts about half of its stated time
 
-**Status:** open. It was also reported as V23 and M5.
+**Status:** fixed. It was also reported as V23 and M5.
 
 **Found by** a model's reading of the code and the documents.
 
 **How it shows.** By arithmetic, the reference load fills it in 8 to 16 minutes, and not 20 to 40.
 
-**Likely cause.** Keys fill their own room, and then the spool's.
+**Cause.** Keys filled their own room and then the spool's, and all of them counted towards push-back.
 
-**Tests.** None. It needs the reference load for a quarter of an hour, and has not been run.
+**Fix.** That of [Z7](Z7-cut-region-stops-healthy-one.md). The shipper thins reserves with or without a center. What is left of the reference load's keys is 17 MB a minute, so the models fill their room first.
+
+**Cost.** Before, the region refused spans so as to keep every key. Now it takes the spans, and may leave the calls that Z7 names unjoined and marked.
+
+**Tests.** `TestSpareKeysDoNotShortenTheSpool` in `test/sim`, which pushed back after 13 minutes without thinning. The reference load itself was not run for that long.

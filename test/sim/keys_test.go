@@ -37,7 +37,7 @@ func pushBackKeys(t *testing.T, flags uint32, centerDisk config.Bytes) {
 		pushback := func() string { return w.edges[0].edge.Load().Status().Pushback }
 		var foretold []time.Time // when status says that the spool will be full
 		for minute := 0; minute < 60 && pushback() == ""; minute++ {
-			if left := w.edges[0].edge.Load().Status().SpoolSeconds; minute > 2 && flags == 0 {
+			if left := w.edges[0].edge.Load().Status().SpoolSeconds; minute > 2 {
 				foretold = append(foretold, time.Now().Add(time.Duration(*left)*time.Second))
 			}
 			var spans []*sentSpan
@@ -65,5 +65,27 @@ func pushBackKeys(t *testing.T, flags uint32, centerDisk config.Bytes) {
 			w.t.Errorf("the region still pushes back: %s", pushback())
 		}
 		w.oracle.checkNow()
+	})
+}
+
+// The keys of spans that call nothing fill the disks' share in under 15 minutes, while the spool has room for hours.
+func TestSpareKeysDoNotShortenTheSpool(t *testing.T) {
+	simulate(t, 70, 3, func(c *config.Node) { c.Window, c.DiskBytes = time.Minute, 1<<20 }, func(w *world) {
+		w.oracle.finish()
+		time.Sleep(3 * time.Minute)
+		w.cutLink()
+		for minute := range 25 {
+			var spans []*sentSpan
+			for n := range 1500 {
+				spans = append(spans, spanAt(minute<<16+n, time.Now()))
+			}
+			w.oracle.add(spans...)
+			time.Sleep(time.Minute)
+			if why := w.edges[0].edge.Load().Status().Pushback; why != "" {
+				w.t.Errorf("after %d minutes the region pushes back: %s", minute, why)
+				break
+			}
+		}
+		w.center.heal()
 	})
 }

@@ -207,7 +207,7 @@ func (l *Ledger) Reply(ctx context.Context, region string, reply *link.Reply) er
 	}
 }
 
-// takeAnswer stores what is new in an answer. If the reserve or its model is gone, it returns the windows that may lack calls for that.
+// takeAnswer stores what is new in an answer. If keys or their model are gone, it returns the windows that may lack calls for that.
 func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Reply, a link.Answer) (missed, error) {
 	for {
 		v, err := l.View(ctx)
@@ -221,16 +221,21 @@ func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Repl
 				return nil, err
 			}
 		}
+		var thinned missed
+		if a.Lacking {
+			thinned = r.missedKeys(askers, a.Window, someKeysGone)
+		}
 		switch {
 		case a.ModelHash == "" || rec != nil && (!rec.Withheld || rec.ModelHash != a.ModelHash):
-			return r.missedKeys(askers, a.Window), nil
+			return r.missedKeys(askers, a.Window, keysGone), nil
 		case len(a.Anchors) == 0:
-			return nil, nil
+			return thinned, nil
 		case rec == nil || rec.joinModel().Name == "":
-			return l.missedAnchors(ctx, r, rec, askers, a.Anchors)
+			more, err := l.missedAnchors(ctx, r, rec, askers, a.Anchors)
+			return append(thinned, more...), err
 		}
 		if done, err := l.takeAnchors(ctx, r, rec, a.Anchors); done || err != nil {
-			return nil, err
+			return thinned, err
 		}
 	}
 }

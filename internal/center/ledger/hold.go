@@ -42,7 +42,7 @@ func (v *View) heldFrom(r *Region) time.Time {
 	return clock.Earlier(v.awaited(r), unjoined).Add(-r.reach())
 }
 
-// needed returns the first of r's windows whose reserve is worth sending to the center, if r has no room for it.
+// needed returns the first of r's windows whose reserve is worth sending to the center whole, if r has no room for it.
 func (v *View) needed(r *Region) time.Time {
 	first := v.awaited(r).Add(-stitch.Near - r.Length)
 	for _, rec := range within(r.Records, first, r.Horizon.Models) {
@@ -113,6 +113,7 @@ func (l *Ledger) answerFor(ctx context.Context, rec *Record, askers []asker, a *
 	background.Do(func() {
 		var reserve *model.Reserve
 		if reserve, err = model.OpenReserve(rec.Reserve.Bytes, l.reader(ctx, rec.Reserve)); err == nil {
+			a.Lacking = reserve.Lacking()
 			a.Anchors, err = reserve.Answer(asks...)
 		}
 	})

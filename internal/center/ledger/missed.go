@@ -14,11 +14,12 @@ import (
 
 // Why a fragment's parent could not be looked up.
 const (
-	keysGone    = "it no longer had their keys"
-	oldKeysGone = "it no longer had keys that old"
-	windowsGone = "its earlier windows had expired"
-	modelGone   = "the center no longer had the model of their callers"
-	answersGone = "the center lost their keys"
+	keysGone     = "it no longer had their keys"
+	someKeysGone = "it had given up some keys for room"
+	oldKeysGone  = "it no longer had keys that old"
+	windowsGone  = "its earlier windows had expired"
+	modelGone    = "the center no longer had the model of their callers"
+	answersGone  = "the center lost their keys"
 )
 
 // missed is runs of windows, each of the callees' region, that may lack calls from one region for good.
@@ -59,6 +60,9 @@ func onlyTrailing(m Range) bool {
 	return strings.HasSuffix(m.Reason, oldKeysGone) || strings.HasSuffix(m.Reason, windowsGone)
 }
 
+// onlyOrphans reports whether a missed run matters only where there are orphans of any kind.
+func onlyOrphans(m Range) bool { return strings.HasSuffix(m.Reason, someKeysGone) }
+
 // fromCaller returns a missed run's reason as the callers' region gives it.
 func fromCaller(m Range) string {
 	_, why, _ := strings.Cut(m.Reason, " may be missing, as ")
@@ -68,10 +72,10 @@ func fromCaller(m Range) string {
 	return "calls to " + m.Region + " may be missing, as " + why
 }
 
-// missedKeys returns the windows of some askers, whose asks have met no reserve for r's window.
-func (r *Region) missedKeys(askers []asker, window time.Time) (ms missed) {
+// missedKeys returns the windows of some askers, whose asks have not met all keys of r's window. near is the reason for those that are near it.
+func (r *Region) missedKeys(askers []asker, window time.Time, near string) (ms missed) {
 	for _, by := range askers {
-		why := keysGone
+		why := near
 		if by.Start.Sub(window).Abs() > stitch.Near+r.Length {
 			why = oldKeysGone
 		}

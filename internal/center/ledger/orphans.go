@@ -142,6 +142,8 @@ func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range)
 		for _, m := range other.asked.Missed {
 			if m.Region == r.Name && onlyTrailing(m) {
 				mark(trailing, m)
+			} else if m.Region == r.Name && onlyOrphans(m) {
+				mark(all, m)
 			}
 		}
 	}

@@ -60,7 +60,7 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 	var causes []Range
 	for _, other := range v.Regions {
 		for _, m := range other.asked.Missed {
-			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) || onlyTrailing(m) {
+			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) || onlyTrailing(m) || onlyOrphans(m) {
 				continue
 			}
 			if m.Region == r.Name {

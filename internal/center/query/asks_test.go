@@ -32,6 +32,10 @@ func newAsking(t *testing.T) *asking { return newAskingWithin(t, ledger.Limits{}
 
 // newAskingWithin gives the center limits, and each region so many bytes for its keys, unless room is nil.
 func newAskingWithin(t *testing.T, limits ledger.Limits, room func() int64) *asking {
+	return newAskingWith(t, limits, link.Config{ReserveRoom: room})
+}
+
+func newAskingWith(t *testing.T, limits ledger.Limits, cfg link.Config) *asking {
 	center := querytest.Within(limits)
 	center.Regions = []string{"r0", "r1", "r2"}
 	w, a := linktest.NewWorld(t), &asking{T: t}
@@ -47,7 +51,7 @@ func newAskingWithin(t *testing.T, limits ledger.Limits, room func() int64) *ask
 		n.Tasks.Go(func() { l.Run(n.Ctx) })
 		n.Tasks.Go(func() { _ = server.Serve(n.Ctx, listener) })
 	})
-	cfg := link.Config{BitsPerSecond: 200e6, Answer: true, ReserveRoom: room} // so that each model is one upload
+	cfg.BitsPerSecond, cfg.Answer = 200e6, true // so that each model is one upload
 	for _, name := range a.center.Names {
 		cfg.Centers = append(cfg.Centers, name+":link")
 	}

@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/stitch"
@@ -34,6 +35,7 @@ func TestCallsWhoseEndsAreFarApart(t *testing.T) {
 		spans  []timed
 		lose   bool  // r1 loses spans of minute 5
 		room   int64 // for keys from minute 10 on, if it is short
+		limit  int64 // likewise, and none can be passed on
 		calls  string
 		marked []int
 		reason string
@@ -71,8 +73,11 @@ func TestCallsWhoseEndsAreFarApart(t *testing.T) {
 			calls: "?>back:1", marked: []int{1}, reason: "a shard that restarted",
 		},
 		"old keys that had no room mark only the trailing": {
-			spans: []timed{caller(1, 1, 1, producer), callee(1, 13, 13, consumer), callee(2, 11, 11, server)},
-			room:  1, calls: "?>back:2", marked: []int{13}, reason: "keys that old",
+			spans: []timed{caller(1, 1, 1, producer), callee(1, 13, 13, consumer), callee(2, 11, 11, server), caller(3, 9, 9, client)},
+			limit: 1, calls: "?>back:2", marked: []int{13}, reason: "keys that old",
+		},
+		"old keys that the link has room for": {
+			spans: []timed{caller(1, 1, 1, producer), callee(1, 13, 13, consumer)}, room: 1, calls: "front>back:1",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -81,11 +86,13 @@ func TestCallsWhoseEndsAreFarApart(t *testing.T) {
 				windows[1][5].Notes = []spool.Note{{Reason: "acknowledged data may have been lost", From: at(5), To: at(6)}}
 			}
 			synctest.Test(t, func(t *testing.T) {
-				var room atomic.Int64
+				var room, limit atomic.Int64
 				room.Store(math.MaxInt64)
-				a := newAskingWithin(t, ledger.Limits{}, room.Load)
+				limit.Store(math.MaxInt64)
+				a := newAskingWith(t, ledger.Limits{}, link.Config{ReserveRoom: room.Load, ReserveLimit: limit.Load})
 				a.play(windows, 0, 10)
 				room.Store(cmp.Or(c.room, math.MaxInt64))
+				limit.Store(cmp.Or(c.limit, math.MaxInt64))
 				time.Sleep(time.Minute)
 				if calls, marked := graphOf(t, a.play(windows, 10, minutes), minutes, c.reason); calls != c.calls || !slices.Equal(marked, c.marked) {
 					t.Errorf("%q, marked in %v", calls, marked)

@@ -1,14 +1,20 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/model"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -21,6 +27,9 @@ type Reserve struct {
 	ModelHash string
 	File      string
 	Bytes     int64
+	Thinning  stitch.Thinning `json:",omitempty"`
+	Yielding  int64           `json:",omitempty"` // about how many of the Bytes more thinning would free
+	rev       int64           // of its entry
 }
 
 func (r Reserve) key() string { return fmt.Sprintf("%s%020d", reservePrefix, r.Start.UnixNano()) }
@@ -34,6 +43,7 @@ func (s *Spool) Reserves(ctx context.Context) ([]Reserve, error) {
 	entries, err := s.kv.List(ctx, reservePrefix)
 	list := make([]Reserve, len(entries))
 	for i := 0; i < len(list) && err == nil; i++ {
+		list[i].rev = entries[i].Rev
 		err = format.UnwrapJSON(entries[i].Value, &list[i])
 	}
 	return list, err
@@ -41,42 +51,84 @@ func (s *Spool) Reserves(ctx context.Context) ([]Reserve, error) {
 
 // stageReserve returns the operations that keep a window's reserve.
 func (s *Spool) stageReserve(ctx context.Context, e Entry, w Window) ([]coord.Op, error) {
-	keys := append(scratch.Content{scratch.Of(w.Reserve)}, w.MoreReserve...)
-	r := Reserve{e.Start, e.ModelHash, fmt.Sprintf("reserve/%s-%d-%s", s.region, e.Start.Unix(), rand.Text()), keys.Len()}
+	return s.stageKeys(ctx, Reserve{Start: e.Start, ModelHash: e.ModelHash}, model.ReserveFile{Head: w.Reserve, Rest: w.MoreReserve})
+}
+
+// stageKeys returns the operations that give a reserve its file.
+func (s *Spool) stageKeys(ctx context.Context, r Reserve, file model.ReserveFile) ([]coord.Op, error) {
+	keys := append(scratch.Content{scratch.Of(file.Head)}, file.Rest...)
+	r.File, r.Bytes = fmt.Sprintf("reserve/%s-%d-%s", s.region, r.Start.Unix(), rand.Text()), keys.Len()
+	r.Yielding = r.Bytes - file.ThinnestBytes()
 	if r.Bytes > store.MaxSize { // the center learns of that when it asks
-		slog.Warn("A window's keys are too many to store, so its calls to other regions will not be joined", "window", e.Start, "bytes", r.Bytes)
+		slog.Warn("A window's keys are too many to store, so its calls to other regions will not be joined", "window", r.Start, "bytes", r.Bytes)
 		return nil, nil
 	}
 	ref, err := s.files.StageContent(ctx, r.File, keys, nil)
 	if err != nil {
-		return nil, fmt.Errorf("store the keys of window %s: %w", e.Start, err)
+		return nil, fmt.Errorf("store the keys of window %s: %w", r.Start, err)
 	}
 	return []coord.Op{ref.Op(), coord.Put(r.key(), format.WrapJSON(r))}, nil
 }
 
-// followReserves keeps ReserveBytes current, until ctx ends.
+// followReserves keeps the list of reserves current, until ctx ends.
 func (s *Spool) followReserves(ctx context.Context) {
-	sizes := map[string]int64{}
+	byKey := map[string]Reserve{}
 	s.kv.Watch(ctx, reservePrefix, func(all bool, changed []coord.Entry) {
 		if all {
-			clear(sizes)
+			clear(byKey)
 		}
 		for _, e := range changed {
 			var r Reserve
-			if delete(sizes, e.Key); format.UnwrapJSON(e.Value, &r) == nil {
-				sizes[e.Key] = r.Bytes
+			if delete(byKey, e.Key); format.UnwrapJSON(e.Value, &r) == nil {
+				byKey[e.Key] = r
 			}
 		}
-		var total int64
-		for _, n := range sizes {
-			total += n
-		}
-		s.reserved.Store(total)
+		reserves := slices.SortedFunc(maps.Values(byKey), func(a, b Reserve) int { return a.Start.Compare(b.Start) })
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.reserves = reserves
 	})
 }
 
+// BytesOf returns the size of one copy of some reserves.
+func BytesOf(reserves []Reserve) (bytes int64) {
+	for _, r := range reserves {
+		bytes += r.Bytes
+	}
+	return bytes
+}
+
 // ReserveBytes returns the size of one copy of all reserves, as Run last saw them.
-func (s *Spool) ReserveBytes() int64 { return s.reserved.Load() }
+func (s *Spool) ReserveBytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return BytesOf(s.reserves)
+}
+
+// FirmBytes returns how much of that the region never gives up for room, and the newest reserve's part in it.
+// That is what thinning leaves of the reserves from stitch.Near before the first window that the center lacks, so no other region bears on it.
+func (s *Spool) FirmBytes() (all, newest int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first := s.confirmed.Add(s.window)
+	if len(s.items) > 0 {
+		first = s.items[0].Place()
+	} else if n := len(s.reserves); n > 0 {
+		first = clock.Later(first, s.reserves[n-1].Start.Add(s.window))
+	}
+	for _, r := range s.reserves {
+		if s.Near(r, first) {
+			newest = r.Bytes - r.Yielding
+			all += newest
+		}
+	}
+	return all, newest
+}
+
+// Near reports whether a reserve is within stitch.Near of the windows from a time on.
+func (s *Spool) Near(r Reserve, from time.Time) bool {
+	return !r.Start.Before(from.Add(-stitch.Near - s.window))
+}
 
 // KeyBytes returns how much of Usage is the keys in the models.
 func (s *Spool) KeyBytes() int64 {
@@ -96,22 +148,71 @@ func keyBytes(file []byte) (int64, error) {
 
 // ReadReserve returns a reserve's file.
 func (s *Spool) ReadReserve(ctx context.Context, r Reserve) ([]byte, error) {
-	return s.files.Get(ctx, r.File)
+	b, err := s.files.Get(ctx, r.File)
+	return b, s.unlessReplaced(ctx, r, err)
 }
 
 // OpenReserve opens a reserve, which reads under ctx.
 func (s *Spool) OpenReserve(ctx context.Context, r Reserve) (*model.Reserve, error) {
-	return model.OpenReserve(r.Bytes, func(offset, n int64) ([]byte, error) { return s.files.ReadAt(ctx, r.File, offset, n) })
+	return model.OpenReserve(r.Bytes, func(offset, n int64) ([]byte, error) {
+		b, err := s.files.ReadAt(ctx, r.File, offset, n)
+		return b, s.unlessReplaced(ctx, r, err)
+	})
 }
 
-// Release deletes those of some reserves whose windows start before a time.
-func (s *Spool) Release(ctx context.Context, kept []Reserve, before time.Time) error {
-	var pieces [][]coord.Op
-	for _, r := range kept {
-		if r.Start.Before(before) {
-			pieces = append(pieces, r.deletion())
+// unlessReplaced returns the error of reading a reserve's file, or ErrChanged if that is no longer its file.
+func (s *Spool) unlessReplaced(ctx context.Context, r Reserve, failure error) error {
+	if failure == nil {
+		return nil
+	}
+	kept, err := s.Reserves(ctx)
+	if err != nil || !slices.ContainsFunc(kept, func(now Reserve) bool { return now.File == r.File }) {
+		return cmp.Or(err, ErrChanged)
+	}
+	return failure
+}
+
+// Thinned records that a reserve has taken a step. file replaces its own, unless it is nil.
+func (s *Spool) Thinned(ctx context.Context, r Reserve, step stitch.Thinning, file []byte) (err error) {
+	r.Thinning = step
+	ops := []coord.Op{coord.Put(r.key(), format.WrapJSON(r))}
+	if file != nil {
+		if ops, err = s.stageKeys(ctx, r, model.ReserveFile{Head: file}); err != nil {
+			return err
+		}
+		ops = append(ops, store.DeleteOp(r.File))
+	}
+	return s.changeReserves(ctx, []Reserve{r}, ops)
+}
+
+// changeReserves commits some operations, or returns ErrChanged if any of the reserves has changed since it was listed.
+func (s *Spool) changeReserves(ctx context.Context, reserves []Reserve, ops []coord.Op) error {
+	var conds []coord.Cond
+	for _, r := range reserves {
+		conds = append(conds, coord.Unchanged(r.key(), r.rev))
+	}
+	if ok, err := s.kv.Txn(ctx, conds, ops...); !ok {
+		return cmp.Or(err, ErrChanged)
+	}
+	return nil
+}
+
+// Release deletes the reserves of the windows that start in [from, to).
+func (s *Spool) Release(ctx context.Context, from, to time.Time) error {
+	for {
+		due, err := s.Reserves(ctx)
+		due = slices.DeleteFunc(due, func(r Reserve) bool { return r.Start.Before(from) || !r.Start.Before(to) })
+		for some := range slices.Chunk(due, coord.BatchOps/2) {
+			var ops []coord.Op
+			for _, r := range some {
+				ops = append(ops, r.deletion()...)
+			}
+			if err == nil {
+				err = s.changeReserves(ctx, some, ops)
+			}
+		}
+		if !errors.Is(err, ErrChanged) {
+			return err
 		}
 	}
-	_, err := coord.Split(ctx, s.kv, nil, pieces)
-	return err
 }

@@ -12,7 +12,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -102,10 +101,9 @@ type Spool struct {
 	sealer  string
 	started time.Time
 
-	reserved atomic.Int64 // see ReserveBytes
-
 	mu        sync.Mutex
-	items     []*Item // by Place
+	items     []*Item   // by Place
+	reserves  []Reserve // by Start
 	bytes     int64
 	keyBytes  int64
 	confirmed time.Time

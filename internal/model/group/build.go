@@ -93,7 +93,7 @@ type Options struct {
 	// Links takes the cut edges of traces up to MaxTag, with pieces numbered from FirstPiece.
 	// Withhold takes the anchors among them that are stitch.Withheld, without that mark.
 	Links      *stitch.Links
-	Withhold   func(stitch.End)
+	Withhold   func(a stitch.End, goneAt stitch.Thinning)
 	MaxTag     stitch.Tag
 	FirstPiece uint32
 	MaxBytes   int64 // of memory for paths, shapes and cells, unless 0

@@ -79,8 +79,9 @@ func (b *Builder) link(m *member, piece uint32, o *Options) {
 		switch a.Piece = piece; {
 		case a.Key.Tag() > o.MaxTag:
 		case a.Key >= stitch.Withheld:
+			goneAt := a.Key.GoneAt()
 			a.Key %= stitch.Withheld
-			o.Withhold(a)
+			o.Withhold(a, goneAt)
 		default:
 			o.Links.Anchors = append(o.Links.Anchors, a)
 		}

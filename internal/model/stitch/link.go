@@ -33,8 +33,32 @@ type Key uint64
 // Withheld marks the Key of an anchor that no fragment is known to want, until its piece is counted.
 const Withheld Key = 1 << KeyBits
 
+// Yielding marks a Withheld key that a region gives up before it would refuse data for lack of room.
+const Yielding = 2 * Withheld
+
 // Spare marks a Withheld key whose span is no known caller, so that nothing is flagged if it is lost.
-const Spare = 2 * Withheld
+const Spare = 2 * Yielding
+
+// Thinning says which Yielding keys a reserve does without.
+type Thinning uint8
+
+// The steps of thinning.
+const (
+	Unthinned Thinning = iota
+	NoSpares           // the Spare ones
+	Thinnest           // all: those of calls that were answered in their own piece too
+)
+
+// GoneAt returns the step that takes a marked key out of its reserve, or Unthinned if none does.
+func (k Key) GoneAt() Thinning {
+	switch {
+	case k&Yielding == 0:
+		return Unthinned
+	case k&Spare != 0:
+		return NoSpares
+	}
+	return Thinnest
+}
 
 // KeyOf returns the key of a span, given the hash of its trace's id.
 func KeyOf(trace, id uint64) Key {

@@ -1,0 +1,53 @@
+package link
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model/stitch"
+)
+
+// A busy region makes keys faster than its link could carry them, and few of them are ever asked for. So when
+// the disks can hold no more, the least likely ones go, and no span is refused for their sake. The center marks what may lack them.
+
+// giveWay keeps the reserves within a limit, with or without a center, until the term ends.
+func (a *answerer) giveWay(limit func() int64) {
+	a.keepWithin(a.term, limit, "cannot make room for keys yet", func(kept []spool.Reserve) (bool, error) {
+		newest := kept[len(kept)-1].Start
+		recent := slices.IndexFunc(kept, func(r spool.Reserve) bool { return a.spool.Near(r, newest) })
+		for _, some := range [][]spool.Reserve{kept[:recent], kept[recent:]} { // regions that are in touch still ask for the recent ones
+			for step := stitch.NoSpares; step <= stitch.Thinnest; step++ {
+				if i := slices.IndexFunc(some, short(step)); i >= 0 {
+					return true, a.thin(a.term, some[i], step)
+				}
+			}
+		}
+		if answered := a.answered.Load(); answered == nil || a.spool.Near(kept[0], *answered) {
+			return false, nil
+		}
+		slog.Warn("Neither the disks nor the link have room for a window's keys, so its calls to regions that are behind will not be joined", "window", kept[0].Start)
+		return true, a.release(a.term, kept[0])
+	})
+}
+
+// short returns whether a reserve has yet to take a step.
+func short(step stitch.Thinning) func(spool.Reserve) bool {
+	return func(r spool.Reserve) bool { return r.Thinning < step }
+}
+
+func (a *answerer) thin(ctx context.Context, r spool.Reserve, step stitch.Thinning) error {
+	var file []byte
+	if r.Yielding > 0 {
+		reserve, err := a.spool.OpenReserve(ctx, r)
+		if err == nil {
+			background.Do(func() { file, err = reserve.Thin(step) })
+		}
+		if err != nil && !Useless(err) {
+			return err
+		}
+	}
+	return a.spool.Thinned(ctx, r, step, file)
+}
