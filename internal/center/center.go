@@ -60,8 +60,8 @@ func newCenter(env node.Env) *center {
 		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now,
 		MemoryBytes: int64(cfg.MemoryBytes) / 2,
 	})
-	if reach := ledger.Reach(len(cfg.Regions), cfg.Window); max(cfg.RetainSums, cfg.RetainModels) > reach {
-		slog.Warn("History ends sooner than retain_sums or retain_models asks, as the center holds only so many windows", "after", reach, "regions", len(cfg.Regions))
+	if reach := ledger.Reach(len(cfg.Regions), cfg.Window); cfg.RetainModels > reach {
+		slog.Warn("Models expire sooner than retain_models asks, as the center holds only so many", "after", reach, "regions", len(cfg.Regions))
 	}
 	c.engine = query.New(c.ledger, env.Store, query.Limits{MemoryBytes: int64(cfg.MemoryBytes) / 4, CacheBytes: int64(cfg.MemoryBytes) / 4})
 	c.link = link.NewServer(env.Peer.Credentials(), c.ledger)

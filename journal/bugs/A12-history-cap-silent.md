@@ -1,17 +1,23 @@
-# A12: a `retain_sums` past the cap on records is accepted
+# A12: history ended at 15 days with 12 regions, whatever `retain_sums` said
 
-**Status:** partly fixed: it is no longer silent.
+**Status:** fixed.
 
 **Found by** a model's reading of the documents and the tests.
 
-**How it shows.** A center of 12 regions accepts 30 days. The ledger holds 262,144 windows, so older ones show as expired.
+**How it showed.** A center of 12 regions accepted 30 days. The ledger held 262,144 windows, so older ones showed as expired.
 
-**Cause.** Each window has a record in etcd and in every node's memory, and `ledgerBytes` bounds them.
+**Cause.** Each window had a record in etcd and in every node's memory, `ledgerBytes` bounded those, and only records named files.
 
-**Fix.** The center says at its start how far its history can reach.
+**Fix.** Past that bound the keeper [merges the oldest records](../merged-records.md), and their files. Every window keeps its counts and its marks.
 
-**Tried, and undone.** Refusing such a setting at start. 2416ff7's own message suggests `8760h`, and a long age is how one says "as long as there is room", so released configurations stopped starting. The tests of frozen data failed at once.
+**Cost.** The records may take twice the memory: 256 MiB for single windows, and as much for merged ones. By arithmetic, that holds about 14 months of 12 regions, and less if few windows' sums fit into one file of 256 MiB.
+A center with more windows than the bound rewrites their sums once or twice. A short query of such old windows reads a service's rows of up to 1,440 windows.
+As in a roll-up, a name that one of the merged models folded away is flagged in each of those windows that folded any such name. A file that loses every copy takes all its windows with it.
 
-**What is left.** History past the cap needs roll-ups that outlive their windows' records.
+**What is left.** [L60](L60-salvage-misses-calls-at-merged-records.md).
 
-**Tests.** Expected to fail: `TestHistoryThatTheRecordsCannotHoldIsRefused` in `internal/center/ledger`.
+**Tried, and undone.** Refusing such a setting at start. 2416ff7's own message suggests `8760h`, and a long age is how one says "as long as there is room", so released configurations stopped starting.
+
+**What went wrong first.** The mark for callers that came too late was worked out from each model's own start, and vanished with the merge. The comparison with a center that merges nothing found that.
+
+**Tests.** `TestHistoryOutlivesTheRecordsOfItsWindows` and the rest of `merge_test.go` in `internal/center/ledger`, and `merge_test.go` in `internal/center/sums`.

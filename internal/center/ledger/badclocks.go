@@ -22,16 +22,13 @@ type BadClock struct {
 // A model does not say which of its windows took that data, so all of them count.
 func (r *Region) BadClocks(from, to time.Time, service string) []BadClock {
 	found := map[string]BadClock{}
-	for _, rec := range r.Records {
-		if len(rec.BadClocks) == 0 {
-			continue
-		}
+	note := func(rec *Record) bool {
 		var start, end time.Time
 		for share := range r.shares(rec, from, to) {
 			start, end = cmp.Or(start, share.Window), share.Window.Add(rec.Length)
 		}
 		if end.IsZero() {
-			continue
+			return true
 		}
 		add := func(name string) {
 			before := found[name]
@@ -45,6 +42,12 @@ func (r *Region) BadClocks(from, to time.Time, service string) []BadClock {
 		// The names are in order, so only those after the last can have been left out.
 		if len(rec.BadClocks) == maxBadClocks && (service == "" || service > rec.BadClocks[maxBadClocks-1]) {
 			add("")
+		}
+		return true
+	}
+	for _, rec := range r.Records {
+		if len(rec.BadClocks) > 0 {
+			rec.each(from, to)(note)
 		}
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b BadClock) int { return cmp.Compare(a.Service, b.Service) })

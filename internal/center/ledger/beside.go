@@ -22,7 +22,7 @@ const (
 	parentsKind = "parents"
 )
 
-var labelledKinds = []string{modelKind, sumsKind, anchorsKind, answersKind, reserveKind, parentsKind}
+var labelledKinds = []string{modelKind, sumsKind, anchorsKind, answersKind, reserveKind, parentsKind, mergedKind, mergedJoinsKind}
 
 // stageBeside stores such a file of rec. Its label has the Anchors and the LastAnswer that go with it.
 func (l *Ledger) stageBeside(ctx context.Context, kind, region string, rec *Record, data []byte) (File, coord.Op, error) {

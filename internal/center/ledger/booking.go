@@ -26,8 +26,12 @@ type booking struct {
 // add books an arrival with a few operations of bounded size, whatever its entry holds.
 func (b *booking) add(a *arrival) {
 	b.notes = map[string]notes{}
-	b.book(a)
-	b.noteLacks(a)
+	if b.ops = append(b.ops, a.files...); a.merged != nil && !a.conflict {
+		b.bookMerged(a)
+	} else {
+		b.book(a)
+		b.noteLacks(a)
+	}
 	for name, ns := range b.notes {
 		b.put(kindNotes, name, ns)
 	}
@@ -35,7 +39,6 @@ func (b *booking) add(a *arrival) {
 
 func (b *booking) book(a *arrival) {
 	rec := a.record
-	b.ops = append(b.ops, a.files...)
 	if a.conflict {
 		b.bookSecond(a)
 		return
@@ -180,17 +183,21 @@ func reachNote(reason string, rec *Record, oldest, newest time.Time) spool.Note 
 
 func (b *booking) note(name string, n spool.Note) {
 	n.ID, n.Reason = "", fmt.Sprintf("%.500s", n.Reason)
-	ns := b.notes[name]
+	b.notes[name] = b.notes[name].with(n, maxNotes)
+}
+
+// with adds a note. Past so many, the oldest are joined.
+func (ns notes) with(n spool.Note, most int) notes {
 	touching := func(old spool.Note) bool {
 		return old.Reason == n.Reason && !old.From.After(n.To) && !n.From.After(old.To)
 	}
 	if i := slices.IndexFunc(ns, touching); i >= 0 {
 		ns[i] = joined(ns[i], n)
-	} else if ns = append(ns, n); len(ns) > maxNotes {
+	} else if ns = append(ns, n); len(ns) > most {
 		ns[1] = joined(ns[0], ns[1])
 		ns = ns[1:]
 	}
-	b.notes[name] = ns
+	return ns
 }
 
 func joined(a, b spool.Note) spool.Note {

@@ -76,10 +76,11 @@ func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parc
 // arrival is a parcel that is not a repeat.
 type arrival struct {
 	link.Parcel
-	conflict  bool      // its window was decided without it
-	counts    bool      // all the same: see second.go
-	confirmed time.Time // see label
-	record    *Record   // once it is staged
+	conflict  bool         // its window was decided without it
+	counts    bool         // all the same: see second.go
+	confirmed time.Time    // see label
+	record    *Record      // once it is staged
+	merged    *mergedState // if it is a merged record that was salvaged
 	files     []coord.Op
 	staged    []store.Ref // those of files that are new
 }
@@ -175,8 +176,8 @@ func (r *Region) settled(p link.Parcel) bool {
 	hash := p.Hash()
 	rec := r.Record(p.Start)
 	turnedUp := rec != nil && rec.Lost != "" && p.Model != nil
-	return rec != nil && rec.Hash == hash && !overtaken(p, rec) && !turnedUp || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
-		slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.Hash == hash })
+	return rec.isOf(hash, p.Start) && !overtaken(p, rec) && !turnedUp || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
+		slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.isOf(hash, p.Start) })
 }
 
 // overtaken reports whether a model was applied after all, by another build, while its region withdrew it.

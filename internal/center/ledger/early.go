@@ -2,14 +2,11 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
-	"tracefold/internal/node/store"
 )
 
 // A model may have early spans, which end in windows after its own. It expires with its own window all the
@@ -28,23 +25,11 @@ func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Ti
 	var staged []coord.Op // c gets none if it fails
 	kept := Record{name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Fresh: rec.Fresh, With: rec.With, Trimmed: true}
 	kept.Sealer, kept.Stamps, kept.ReplaysFrom = rec.Sealer, rec.Stamps, rec.ReplaysFrom
-	var later []model.WindowSummary
-	for share := range rec.Shares(first, rec.lastUse()) {
-		w := model.WindowSummary{Start: share.Window, Spans: share.Spans}
-		if share.Coarsened {
-			w.Coarsened = make([]model.Coarsened, 1)
+	if later := summaries(slices.Collect(rec.Shares(first, rec.lastUse()))); len(later) > 0 {
+		file, err := l.readSums(ctx, c.region, rec.Sums)
+		if err == nil {
+			file, err = sums.From(file, first)
 		}
-		later = append(later, w)
-	}
-	if len(later) > 0 {
-		data, err := l.files.Get(ctx, rec.Sums.Name)
-		if errors.Is(err, store.ErrLost) {
-			return nil, errors.Join(err, l.Repair(ctx, c.region, rec.Sums.Name))
-		} else if err != nil {
-			return nil, err
-		}
-		f := rec.Sums
-		file, err := sums.From(sums.File{Data: data, IndexBytes: f.IndexBytes, Callees: f.Callees, Callers: f.Callers, Decks: f.Decks}, first)
 		if err != nil {
 			return nil, err
 		}

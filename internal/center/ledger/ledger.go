@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,11 +39,16 @@ type Config struct {
 	// MemoryBytes is for the models that are being summed; 4 GiB.
 	MemoryBytes int64
 
+	// RecordBytes bounds the records of single windows, and again all others; ledgerBytes.
+	RecordBytes int64
+
 	// PassUnreadable has a model that cannot be decoded stored, and its window shown as lost, so that its region
 	// can go on. It is off, since a mended build could apply the model. Turn it on if the region's spool will
 	// fill before there is one. See journal/commit-check.md.
 	PassUnreadable bool
 }
+
+func (c Config) recordBytes() int64 { return cmp.Or(c.RecordBytes, ledgerBytes) }
 
 func (c Config) now() time.Time {
 	if c.Now == nil {

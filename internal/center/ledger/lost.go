@@ -17,8 +17,10 @@ func (r *Region) findLost() {
 	records := slices.DeleteFunc(slices.Clone(r.Records), func(rec *Record) bool { return rec.Lost == "" })
 	found := map[*Record][]time.Time{}
 	for _, second := range r.seconds {
-		rec := recordAt(records, second.Start)
-		found[rec] = append(found[rec], second.Start)
+		for start := range second.starts {
+			rec := recordAt(records, start)
+			found[rec] = append(found[rec], start)
+		}
 	}
 	r.lost = withoutWindows(records, found)
 	r.empty = withoutWindows(r.lost, r.sharesIn(r.lost))
@@ -105,7 +107,7 @@ func (r *Region) lostWindow(w *Window, rec *Record) {
 	_, w.End = rec.windowAt(w.Start)
 	w.State, w.Reason, w.Epoch = Lost, rec.Lost, rec.Epoch
 	for _, second := range r.seconds {
-		if !second.Start.Before(w.Start) && second.Start.Before(w.End) { // it turned up after all
+		if !second.End.Add(-second.Length).Before(w.Start) && second.Start.Before(w.End) { // it turned up after all
 			w.State, w.Reason, w.AppliedAt, w.SumsOnly = Applied, "", &second.AppliedAt, w.Start.Before(r.Horizon.Models)
 		}
 	}

@@ -154,12 +154,20 @@ func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range)
 // lateCallers returns the times around a range for which r brought spans that were out of reach of their callees' models.
 func (r *Region) lateCallers(from, to time.Time) (late []Range) {
 	for _, rec := range r.Records[firstAfter(r.Records, from):] {
-		if !rec.Withheld && rec.Sums.Callers == 0 {
-			continue
-		}
-		for share := range rec.Shares(from.Add(-r.Length), clock.Earlier(to.Add(r.Length), rec.Start.Add(-stitch.Reach))) {
+		for share := range rec.lateCallers(from.Add(-r.Length), to.Add(r.Length)) {
 			late = append(late, missedRun(r.Name, "", share.Window.Add(-r.Length), share.Window.Add(2*r.Length), callersTooLate))
 		}
 	}
 	return late
+}
+
+// lateCallers yields the record's shares in a range that may have such spans.
+func (r *Record) lateCallers(from, to time.Time) iter.Seq[Share] {
+	switch {
+	case r.Merged != nil && r.Merged.LateCallers != nil:
+		return r.Merged.LateCallers.Shares(from, to)
+	case r.Withheld || r.Sums.Callers > 0:
+		return r.Shares(from, clock.Earlier(to, r.Start.Add(-stitch.Reach)))
+	}
+	return func(func(Share) bool) {}
 }

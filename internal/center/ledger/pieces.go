@@ -59,6 +59,9 @@ func (r *Region) Brought(first, end, from, to time.Time) (pieces []Piece) {
 		}
 	}
 	for _, rec := range r.Records[firstAfter(r.Records, first):firstAfter(r.Records, clock.Later(first, end))] {
+		if rec.Merged != nil { // it no longer tells its models apart
+			continue
+		}
 		if add(rec); rec.Joins != nil {
 			add(rec.Joins)
 		}
@@ -91,7 +94,7 @@ func (r *Region) NextAt(t time.Time) time.Time {
 // horizon returns the time before which the sums, or the models, have expired.
 func (r *Region) horizon(models bool) time.Time {
 	if models {
-		return clock.Later(r.Horizon.Sums, r.Horizon.Models)
+		return clock.Later(r.Horizon.Sums, clock.Later(r.Horizon.Models, r.mergedTo()))
 	}
 	return r.Horizon.Sums
 }
@@ -123,7 +126,7 @@ func (r *Region) around(rollups []*Rollup, from, to, joinsBefore time.Time) []Pi
 		add(rec, rec.delivered())
 		for _, joins := range [...]*Record{rec.Joins, rec.Ahead} {
 			if joins != nil && rec.End.Before(joinsBefore) {
-				add(joins, rec.End)
+				add(joins, rec.joinsSettled())
 			}
 		}
 	}

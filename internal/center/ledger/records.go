@@ -77,6 +77,9 @@ type Head struct {
 	// Lacking says which windows may show dropped keys. It is nil before version 5.
 	Lacking *lacking `json:",omitempty"`
 
+	// Salvaged ends with the last merged record that was salvaged. It begins where joins that were lost with etcd's data may have added.
+	Salvaged Period `json:",omitzero"`
+
 	// Unread is that of the last entry. It is nil if that was of version 1.
 	Unread   *time.Time      `json:",omitempty"`
 	Recounts []spool.Recount `json:",omitempty"` // that entries to come may not know of
@@ -115,7 +118,7 @@ type File struct {
 
 func (f File) stored() int64 { return f.Bytes + f.LabelBytes }
 
-// Record is one applied window, or a run of lost ones, or a second model of a window.
+// Record is one applied window, or a run of merged or of lost ones, or a second model of a window.
 type Record struct {
 	Start, End time.Time
 	Length     time.Duration
@@ -136,6 +139,8 @@ type Record struct {
 	Oldest time.Time `json:",omitzero"`
 	Newest time.Time `json:",omitzero"`
 	Packed []byte    `json:",omitempty"`
+
+	Merged *Merged `json:",omitempty"`
 
 	// Trimmed means that the window has expired, and Sums has only the early spans that it brought for later ones.
 	Trimmed bool `json:",omitempty"`

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"math"
 	"slices"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// ledgerBytes bounds the records themselves, which are in etcd and in every
-	// node's memory.
+	// ledgerBytes bounds the records themselves, which are in etcd and in every node's memory.
+	// Past it, those of single windows are merged. The others have as much again, and then expire.
 	ledgerBytes = 256 << 20
 	// recordBytes is what a record counts for, besides its lists.
 	recordBytes = 1024
@@ -23,9 +24,9 @@ const (
 	silence = time.Hour
 )
 
-// Reach returns the longest history that the ledger holds of so many regions, whatever its Limits.
+// Reach returns for how long the ledger can hold the models of so many regions, whatever its Limits.
 func Reach(regions int, window time.Duration) time.Duration {
-	return time.Duration(ledgerBytes/recordBytes/max(regions, 1)) * window
+	return max(time.Duration(ledgerBytes/recordBytes/max(regions, 1))*window, mergeAfter)
 }
 
 // Limits say when data goes: when it is older than its age, or when all of it together takes more than Bytes,
@@ -63,15 +64,23 @@ func (us uses) cutoff(limit int64) (t time.Time) {
 	return t
 }
 
-func (v *View) uses() (models, sums, records uses) {
+// usage is what the files take, and the records: those that can be merged, and those that last.
+type usage struct{ models, sums, single, lasting uses }
+
+func (v *View) uses() usage {
+	var models, sums, single, lasting uses
 	for _, r := range v.Regions {
 		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
 			until := rec.due()
+			if one := (use{until, r.weight(rec)}); rec.mergeable() && rec.Merged == nil {
+				single = append(single, one)
+			} else {
+				lasting = append(lasting, one)
+			}
 			if rec.empty() {
 				rec = &Record{Sums: rec.Model, Joins: rec.Joins, Ahead: rec.Ahead} // it goes with the sums
 			}
 			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.Reserve.stored()}), append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Parents.stored() + rec.Joins.joinsFile().Bytes + rec.Ahead.joinsFile().Bytes})
-			records = append(records, use{until, int64(recordBytes + 2*len(rec.Packed) + 2*len(rec.Orphans) + 32*len(rec.BadClocks))})
 		}
 		for _, u := range r.rollups {
 			if one := (use{u.Start.Add(r.Length), u.Sums.Bytes}); u.Profiles {
@@ -81,13 +90,29 @@ func (v *View) uses() (models, sums, records uses) {
 			}
 		}
 	}
-	return models, sums, records
+	return usage{models, sums, single, lasting}
+}
+
+// weight is what a record counts for.
+func (r *Region) weight(rec *Record) int64 {
+	const noteBytes = 200
+	lists := len(rec.Packed) + len(rec.Orphans)
+	if rec.Merged == nil {
+		return int64(recordBytes + 2*lists + 32*len(rec.BadClocks))
+	}
+	lists += len(rec.Merged.Members)
+	for _, windows := range [...]*Record{rec.Joins, rec.Merged.Ends, rec.Merged.LateCallers} {
+		if windows != nil {
+			lists += len(windows.Packed)
+		}
+	}
+	return int64(recordBytes + base64.StdEncoding.EncodedLen(lists) + noteBytes*len(r.notes[rec.Hash]))
 }
 
 // Bytes returns the size of one copy of all models, and of all sums.
 func (v *View) Bytes() (models, sums int64) {
-	m, s, _ := v.uses()
-	return m.total(), s.total()
+	u := v.uses()
+	return u.models.total(), u.sums.total()
 }
 
 // Present returns the time from which ages count. That is the end of the newest window
@@ -102,12 +127,13 @@ func (v *View) Present() time.Time {
 
 // target returns the horizon that brings v within its limits. Models and sums
 // each have half of the bytes, and what the other leaves. full is how far the models must go for lack of bytes alone.
-func (v *View) target(limits Limits) (h Horizon, full time.Time) {
-	models, sums, records := v.uses()
+func (v *View) target(limits Limits, records int64) (h Horizon, full time.Time) {
+	u := v.uses()
+	models, sums := u.models, u.sums
 	limit := cmp.Or(limits.Bytes, math.MaxInt64)
 	h = Horizon{
 		Models: models.cutoff(max(limit/2, limit-sums.total())),
-		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), records.cutoff(ledgerBytes)),
+		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), u.lasting.cutoff(records)),
 	}
 	if full = h.Models; limits.RetainModels > 0 {
 		h.Models = clock.Later(h.Models, v.Present().Add(-limits.RetainModels))
@@ -129,7 +155,7 @@ func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, fa
 	if err = cmp.Or(err, v.err); err != nil {
 		return false, err
 	}
-	target, full := v.target(limits)
+	target, full := v.target(limits, l.cfg.recordBytes())
 	for _, r := range v.Regions {
 		c, h, err := l.expiry(ctx, r, target, hold{v.heldFrom(r), full})
 		if failures = errors.Join(failures, err); len(c.ops) == 0 {

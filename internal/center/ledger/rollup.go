@@ -52,13 +52,23 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 	from, to := clock.Later(Floor(r.First, time.Hour), r.horizon(profiles)), r.Next.Add(-r.Length)
 	for _, length := range slices.Backward(rollupLengths) {
 		counts := map[int64]int{} // of the models that add to each span
+		first := from
+		if length < rollupLengths[0] { // merged records keep only the longest
+			first = clock.Later(from, r.mergedTo())
+		}
 		for _, rec := range r.models {
 			var last time.Time
-			for share := range r.shares(rec, Ceil(from, length), Floor(to, length)) {
+			weight := 1
+			if rec.Merged != nil {
+				if weight = 2; profiles || rec.Newest.Before(first) || r.rolledUp(rec, length) {
+					continue
+				}
+			}
+			for share := range r.shares(rec, Ceil(first, length), Floor(to, length)) {
 				if start := Floor(share.Window, length); !start.Equal(last) {
 					last = start
 					if old := r.rollups[rollupID{start.UnixNano(), length, profiles}]; old == nil || r.outdated(old) || !rec.delivered().Before(old.Through) {
-						counts[start.UnixNano()]++
+						counts[start.UnixNano()] += weight
 					}
 				}
 			}
@@ -74,6 +84,16 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 		}
 	}
 	return nil
+}
+
+// rolledUp reports whether roll-ups of sums have all of a record, without going through its shares.
+func (r *Region) rolledUp(rec *Record, length time.Duration) bool {
+	for start := Floor(rec.Oldest, length); !start.After(rec.Newest); start = start.Add(length) {
+		if u := r.rollups[rollupID{start.UnixNano(), length, false}]; u == nil || r.outdated(u) || !rec.delivered().Before(u.Through) {
+			return false
+		}
+	}
+	return true
 }
 
 // outdated reports whether a roll-up no longer agrees with the windows that it was made of. Queries then do without it.

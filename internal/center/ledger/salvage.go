@@ -39,7 +39,8 @@ type label struct {
 	Counts    bool   `json:",omitempty"` // and counts
 	Record    Record // as far as it was known
 	File      File
-	Answered  *answered `json:",omitempty"`
+	Answered  *answered    `json:",omitempty"`
+	State     *mergedState `json:",omitempty"` // of a merged record
 }
 
 // A label is compressed, as the two of a quiet window would otherwise take more room than its data.
@@ -75,6 +76,10 @@ func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
 		if err != nil || lab.Region != region {
 			continue
 		}
+		if lab.Kind == mergedKind {
+			all = append(all, &remains{label: lab, sums: &o})
+			continue
+		}
 		if lab.Kind != modelKind && lab.Kind != sumsKind {
 			beside[lab.Record.Hash] = append(beside[lab.Record.Hash], nameless{o, lab})
 			continue
@@ -91,8 +96,8 @@ func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
 			w.model = &o
 		}
 	}
-	for hash, w := range byHash {
-		w.beside = beside[hash]
+	for _, w := range all {
+		w.beside = beside[w.Record.Hash]
 	}
 	return all
 }
@@ -112,7 +117,7 @@ func remainsOf(r *Region, orphans []store.Orphan, next *spool.Entry) []*remains 
 	if behind {
 		confirmed = claimed
 	}
-	all = spool.Lineage(all, func(w *remains) *spool.Entry { return &w.Entry })
+	all = spool.Lineage(withoutMerged(all, r.Next), func(w *remains) *spool.Entry { return &w.Entry })
 	return slices.DeleteFunc(all, func(w *remains) bool {
 		forgotten := behind && next != nil && !w.Entry.Follows(next.Sealer, next.End())
 		return w.Entry.Start.Before(r.Next) || !w.Entry.Start.Before(confirmed) && !forgotten
@@ -165,7 +170,7 @@ func (l *Ledger) applyRemains(ctx context.Context, r *Region, windows []*remains
 				return err
 			}
 		}
-		if arrivals[i].record.Lost == "" {
+		if arrivals[i].record.Lost == "" && w.State == nil {
 			w.attach(arrivals[i])
 		}
 	}
@@ -175,6 +180,9 @@ func (l *Ledger) applyRemains(ctx context.Context, r *Region, windows []*remains
 
 // revive names a window's files again. Without its sums, it is applied from its model.
 func (l *Ledger) revive(ctx context.Context, w *remains) (*arrival, error) {
+	if w.State != nil {
+		return w.reviveMerged(), nil
+	}
 	a := &arrival{Parcel: link.Parcel{Entry: w.Entry, LinkBytes: w.Record.LinkBytes}, confirmed: w.Confirmed}
 	if w.sums == nil {
 		data, err := l.files.ReadOrphan(ctx, *w.model)
@@ -245,6 +253,9 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 
 // outlives reports whether the region has a labelled file's data elsewhere, or would have expired it.
 func (r *Region) outlives(lab label) bool {
+	if lab.ofMerged() {
+		return !lab.Entry.End().After(r.Horizon.Sums) || r.replaced(&lab.Entry)
+	}
 	if lab.Kind != modelKind && lab.Kind != sumsKind { // its window has been applied with it, or without
 		return true
 	}
@@ -253,7 +264,7 @@ func (r *Region) outlives(lab label) bool {
 		horizon = clock.Later(horizon, r.Horizon.Models)
 	}
 	same := func(rec *Record) bool {
-		return rec != nil && rec.Hash == lab.Record.Hash && (rec.Model.Name != "" || isSums && rec.Sums.Name != "")
+		return rec.isOf(lab.Record.Hash, lab.Entry.Start) && (rec.Model.Name != "" || rec.Merged != nil || isSums && rec.Sums.Name != "")
 	}
 	return !lab.Entry.End().After(horizon) || same(r.Record(lab.Entry.Start)) || slices.ContainsFunc(r.Conflicts, same)
 }

@@ -49,7 +49,10 @@ func (b *booking) bookSecond(a *arrival) {
 	case !rec.Oldest.IsZero():
 		rec.With, rec.AppliedAt, reason = b.head.Next, b.now(), secondCounted
 		rec.Withheld = false // nothing asks for its keys
-		if b.noteWriters(a); rec.Length > b.before.lengthAt(rec.Start) {
+		if rec.Merged == nil {
+			b.noteWriters(a)
+		}
+		if rec.Length > b.before.lengthAt(rec.Start) {
 			b.noteReach(a, secondLonger)
 		}
 		b.head.BadTimes, b.head.ForgottenTimes = b.head.BadTimes.With(a.BadTimes), b.head.ForgottenTimes.With(a.BadTimes)
@@ -66,6 +69,9 @@ func (b *booking) bookSecond(a *arrival) {
 // lacks reports whether a nameless file of a decided window has data that the region lacks. That is so if the
 // nodes that held it were away while the ledger was recovered, or if it is of a second model that had counted.
 func (r *Region) lacks(lab label) bool {
+	if lab.Kind == mergedKind {
+		return !r.outlives(lab) && !lab.Entry.Oldest.IsZero() && r.allLost(&lab.Entry)
+	}
 	rec := cmp.Or(r.Record(lab.Entry.Start), new(Record)) // a second model may be of a window before the first
 	if !lab.Entry.Start.Before(r.Next) || lab.Kind != modelKind && lab.Kind != sumsKind || r.outlives(lab) {
 		return false
@@ -80,7 +86,7 @@ func (r *Region) lacks(lab label) bool {
 	if lab.Conflict || lost && (rec.Hash == lab.Record.Hash || len(lab.Entry.Stamps) == 0) {
 		return lab.Counts || !lab.Conflict
 	}
-	return (lost || r.hasEntry(lab.Entry.Prev)) && !r.writers().replays(&lab.Entry)
+	return (lost || r.hasEntry(lab.Entry.Prev) || r.Record(lab.Entry.Start.Add(-1)).isOf(lab.Entry.Prev, lab.Entry.Start.Add(-1))) && !r.writers().replays(&lab.Entry)
 }
 
 // hasEntry reports whether the region has delivered the entry with some hash.
@@ -94,12 +100,14 @@ func withHash(hash string) func(*Record) bool {
 
 // hasSecond reports whether a second model counts for the window that starts at a time.
 func (r *Region) hasSecond(start time.Time) bool {
-	return slices.ContainsFunc(r.seconds, func(rec *Record) bool { return rec.Start.Equal(start) })
+	return slices.ContainsFunc(r.seconds, func(rec *Record) bool {
+		return rec.Start.Equal(start) || rec.Merged != nil && rec.Start.Before(start) && rec.End.After(start)
+	})
 }
 
 // salvageLate takes the nameless files that a region lacks.
 func (l *Ledger) salvageLate(ctx context.Context, region string) error {
-	orphans, err := l.files.Orphans(ctx, modelKind+"/"+region+"-", sumsKind+"/"+region+"-")
+	orphans, err := l.files.Orphans(ctx, labelledPrefixes("/"+region+"-")...)
 	if err != nil {
 		return err
 	}

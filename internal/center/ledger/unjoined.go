@@ -46,7 +46,7 @@ func (v *View) joinedButBefore(r *Region, t time.Time) time.Time {
 // UncutUntil returns the end of the run of windows, from a time on, whose models have no end of a cut call.
 func (r *Region) UncutUntil(from time.Time) time.Time {
 	later := r.Records[firstAfter(r.Records, from):]
-	if i := slices.IndexFunc(later, (*Record).hasEnds); i >= 0 {
+	if i := slices.IndexFunc(later, func(rec *Record) bool { return rec.withEnds() != nil }); i >= 0 {
 		return clock.Later(from, later[i].Start)
 	}
 	return r.Next
@@ -57,7 +57,7 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 	if start, end := clock.Later(v.Joined(r), from), clock.Earlier(r.Next, to); start.Before(end) {
 		runs = append(runs, Range{r.Name, start, end, Applied, notJoinedYet})
 	}
-	var causes []Range
+	causes := v.withoutKeys(r, from, to)
 	for _, other := range v.Regions {
 		for _, m := range other.asked.Missed {
 			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) || onlyTrailing(m) || onlyOrphans(m) {
@@ -105,7 +105,7 @@ func (r *Region) withEnds(causes []Range, from, to time.Time) (runs []Range) {
 	}
 	var windows []time.Time
 	for _, rec := range r.Records {
-		if rec.hasEnds() {
+		if rec := rec.withEnds(); rec != nil {
 			for share := range r.shares(rec, from, to) {
 				windows = append(windows, share.Window)
 			}

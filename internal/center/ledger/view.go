@@ -44,6 +44,7 @@ type Region struct {
 	centerRestores      []Period  // of all regions
 	unchecked           []*Record // the Records that have Forgotten
 	withheld            []*Record // the Records that are Withheld
+	merged              []*Record // the Records that are Merged
 	rollups             map[rollupID]*Rollup
 	joined              joinedUpTo
 	asked               asked
@@ -198,16 +199,19 @@ func (d *draft) finish() {
 	if len(d.windows)+len(d.conflicts) == 0 {
 		return
 	}
-	d.Records, d.Conflicts = merged(d.Records, d.windows), merged(d.Conflicts, d.conflicts)
+	d.Records, d.Conflicts = changed(d.Records, d.windows), changed(d.Conflicts, d.conflicts)
 	d.seconds = slices.DeleteFunc(slices.Clone(d.Conflicts), func(rec *Record) bool { return !rec.second() })
 	d.models = append(slices.Clip(d.Records), d.seconds...)
-	d.unchecked, d.withheld, d.replaying, d.resumed = nil, nil, nil, nil
+	d.unchecked, d.withheld, d.replaying, d.resumed, d.merged = nil, nil, nil, nil, nil
 	for _, rec := range d.Records {
 		if d.mayReplaceEarlySpans(rec) {
 			d.replaying = append(d.replaying, rec)
 		}
 		if !rec.Resumed.IsZero() {
 			d.resumed = append(d.resumed, rec)
+		}
+		if rec.Merged != nil {
+			d.merged = append(d.merged, rec)
 		}
 		if rec.Withheld {
 			d.withheld = append(d.withheld, rec)
@@ -219,8 +223,8 @@ func (d *draft) finish() {
 	d.findLost()
 }
 
-// merged returns records, which are sorted by name, with changes.
-func merged(records []*Record, changes map[string]*Record) []*Record {
+// changed returns records, which are sorted by name, with changes.
+func changed(records []*Record, changes map[string]*Record) []*Record {
 	if len(changes) == 0 {
 		return records
 	}

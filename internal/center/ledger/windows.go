@@ -133,6 +133,13 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 	}
 	from, to = list[0].Start, list[len(list)-1].End
 	at := func(t time.Time) int { return sort.Search(len(list), func(i int) bool { return list[i].End.After(t) }) }
+	for _, rec := range overlapping(r.merged, from, to) {
+		for m := range rec.members {
+			if i := at(m.Start); i < len(list) && list[i].State == Applied && list[i].Start.Equal(m.Start) {
+				list[i].ModelBytes, list[i].AppliedAt, list[i].BadClocks = m.LinkBytes, new(m.AppliedAt), m.BadClocks
+			}
+		}
+	}
 	for _, rec := range r.models {
 		for share := range r.shares(rec, from, to) {
 			w := &list[at(share.Window)]
@@ -164,9 +171,10 @@ func (r *Region) window(start, next time.Time) Window {
 	case rec.Lost != "":
 		r.lostWindow(&w, rec)
 	default:
-		w.State, w.Start, w.End, w.Epoch = Applied, rec.Start, rec.End, rec.Epoch
+		w.Start, w.End = rec.windowAt(start)
+		w.State, w.Epoch = Applied, rec.Epoch
 		w.ModelBytes, w.AppliedAt, w.BadClocks = rec.LinkBytes, &rec.AppliedAt, rec.BadClocks
-		w.SumsOnly = rec.ModelLost || start.Before(r.Horizon.Models)
+		w.SumsOnly = rec.ModelLost || rec.Merged != nil || start.Before(r.Horizon.Models)
 	}
 	return w
 }
@@ -232,9 +240,11 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 	if r.Unread != nil && !r.Unread.IsZero() { // it may hold late spans
 		mark(r.Unread.Add(-span.MaxLate), r.Next, unreadReason)
 	}
-	for _, rec := range r.unchecked {
-		for share := range r.shares(rec, from, clock.Earlier(to, rec.Forgotten)) {
-			mark(share.Window, share.Window.Add(rec.Length), spool.Unchecked)
+	for _, whole := range r.unchecked {
+		for rec := range whole.each(from, to) {
+			for share := range r.shares(rec, from, clock.Earlier(to, rec.Forgotten)) {
+				mark(share.Window, share.Window.Add(rec.Length), spool.Unchecked)
+			}
 		}
 	}
 	slices.SortFunc(runs, compareRanges)

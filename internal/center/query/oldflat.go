@@ -45,7 +45,7 @@ func (e *Engine) earlierFlat(ctx context.Context, sc scope, a *adder) (flagged m
 		if err != nil {
 			return nil, nil, err
 		}
-		if p.Record != nil && !x.Earlier() { // a later roll-up may hold earlier windows
+		if p.Record != nil && p.Record.Merged == nil && !x.Earlier() { // a later roll-up or merged file may hold earlier windows
 			continue
 		}
 		var found bool

@@ -164,12 +164,12 @@ func (e *Engine) findCoarsened(ctx context.Context, sc scope, service string, li
 		if err != nil {
 			return err
 		}
-		if s.service = service; service != "" && !x.Has(service) {
-			s.service = names.OtherServices // whose flag is then the service's
+		if s.service, s.match = service, nil; service != "" && !x.Has(service) { // the others' flag is then the service's
+			s.service, s.match = "", func(name string) bool { return name == service || name == names.OtherServices }
 		}
 		err = s.scan(ctx, &p, func(flagged string) func(*sums.Row) {
 			return func(r *sums.Row) {
-				if s.service != service && string(r.Name) != model.GaveUpServices {
+				if service != "" && flagged != service && string(r.Name) != model.GaveUpServices {
 					return
 				}
 				w := list.at(r.Window)

@@ -58,7 +58,12 @@ func (c *Catch) Takes(name string) bool {
 // Has reports whether the file has spans or flags of a service. If not, any that it had are among names.OtherServices.
 func (x *Index) Has(service string) bool {
 	i, ok := x.Find(service)
-	return ok && (x.Offset(Totals, i) < x.Offset(Totals, i+1) || x.Offset(GaveUp, i) < x.Offset(GaveUp, i+1))
+	return ok && !x.isPartial(i) && (x.Offset(Totals, i) < x.Offset(Totals, i+1) || x.Offset(GaveUp, i) < x.Offset(GaveUp, i+1))
+}
+
+func (x *Index) isPartial(i int) bool {
+	_, found := slices.BinarySearch(x.partial, i)
+	return found
 }
 
 // rows returns a service's rows in a table of a whole file.
@@ -87,7 +92,6 @@ func shortfallOf(sources []Source, indexes []*Index, service string) (s shortfal
 			if err != nil {
 				return s, err
 			}
-			continue
 		}
 		rows, err := sources[i].rows(x, GaveUp, service)
 		if err == nil && FoldsNames(rows) {
@@ -100,6 +104,13 @@ func shortfallOf(sources []Source, indexes []*Index, service string) (s shortfal
 		}
 	}
 	return s, nil
+}
+
+// mayLack reports whether a source may have folded away any spans of a name.
+func (s *shortfall) mayLack(name string) bool {
+	return slices.ContainsFunc(s.folds, func(f Folds) bool {
+		return !f.Own[name] && slices.ContainsFunc(f.Catches, func(c Catch) bool { return c.Takes(name) })
+	})
 }
 
 // touches reports whether a row of a table may be low.

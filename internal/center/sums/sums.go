@@ -271,6 +271,7 @@ type Index struct {
 	names     string    // the services, sorted and joined
 	nameEnds  []uint32
 	offsets   []uint32 // of the blocks, by table and then service, and of the file's end
+	partial   []int    // the services that some model of a merged file may have folded away, in order
 }
 
 // ReadIndex decodes the index that a file starts with.
@@ -302,6 +303,12 @@ func ReadIndex(b []byte) (*Index, error) {
 			in.Fail("a block past the end")
 		}
 		x.offsets = append(x.offsets, uint32(offset))
+	}
+	for in.Len() > 0 && in.Err() == nil {
+		i := in.Uvarint()
+		if x.partial = append(x.partial, int(i)); i >= uint64(x.Len()) {
+			in.Fail("a service past the end")
+		}
 	}
 	return x, in.Err()
 }

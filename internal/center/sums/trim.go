@@ -20,6 +20,9 @@ func (w *writer) copy(f File, x *Index, keep func(window time.Time) bool) error 
 	for _, key := range x.Dimensions {
 		w.dimensions[key] = true
 	}
+	for _, i := range x.partial {
+		w.partial[x.Service(i)] = true
+	}
 	row := new(Row)
 	for t := range tables {
 		for i := range x.Len() {

@@ -36,12 +36,13 @@ type writer struct {
 	base       time.Time
 	services   map[string]*[tables][]byte
 	dimensions map[string]bool    // see Index
+	partial    map[string]bool    // the services that Index.Has does not vouch for
 	packed     [tables]bool       // those that hold blocks already, in place of rows
 	spilled    map[*[]byte][]byte // the beginnings of large blocks, by their place in services
 }
 
 func newWriter(base time.Time) *writer {
-	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}, dimensions: map[string]bool{}, spilled: map[*[]byte][]byte{}}
+	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}, dimensions: map[string]bool{}, partial: map[string]bool{}, spilled: map[*[]byte][]byte{}}
 }
 
 func (w *writer) rowsOf(service string) *[tables][]byte {
@@ -108,6 +109,11 @@ func (w *writer) finish(after ...[]byte) File {
 			index = binary.AppendUvarint(index, uint64(len(w.services[name][t])))
 		}
 	}
+	for i, name := range names {
+		if w.partial[name] {
+			index = binary.AppendUvarint(index, uint64(i))
+		}
+	}
 	blocks[0] = format.Wrap(nil, index)
 	return File{Data: bytes.Join(append(blocks, after...), nil), IndexBytes: len(blocks[0])}
 }
@@ -129,22 +135,10 @@ type Source struct {
 
 // RollUp adds up sources into a file whose rows all have the window start.
 func RollUp(sources []Source, start time.Time) (File, error) {
-	w, indexes := newWriter(start), make([]*Index, len(sources))
-	services := map[string]bool{}
-	for i, s := range sources {
-		x, err := s.index()
-		if err != nil {
-			return File{}, err
-		}
-		for j := range x.Len() {
-			services[x.Service(j)] = true
-		}
-		for _, key := range x.Dimensions {
-			w.dimensions[key] = true
-		}
-		if indexes[i] = x; len(x.Dimensions) > 0 {
-			w.dimensions[span.DimAdded] = true
-		}
+	w := newWriter(start)
+	indexes, services, err := w.open(sources)
+	if err != nil {
+		return File{}, err
 	}
 	adder := new(Adder)
 	for service := range services {
@@ -166,6 +160,43 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 	return w.finish(), nil
 }
 
+// open returns the indexes of some sources and all their services, and takes on their dimensions.
+func (w *writer) open(sources []Source) (indexes []*Index, services map[string]bool, _ error) {
+	services = map[string]bool{}
+	for _, s := range sources {
+		x, err := s.index()
+		if err != nil {
+			return nil, nil, err
+		}
+		for j := range x.Len() {
+			services[x.Service(j)] = true
+		}
+		for _, key := range x.Dimensions {
+			w.dimensions[key] = true
+		}
+		if indexes = append(indexes, x); len(x.Dimensions) > 0 {
+			w.dimensions[span.DimAdded] = true
+		}
+	}
+	return indexes, services, nil
+}
+
+// impliedIn returns what the file says of all its rows in a table. In another file, each row must say it.
+func (x *Index) impliedIn(t Table) (implied Key) {
+	switch t {
+	case Rows:
+		implied.Dimensions = x.Implied()
+	case GaveUp:
+		implied.Marks = x.FlagMarks()
+	}
+	return implied
+}
+
+func (k Key) with(implied Key) Key {
+	k.Dimensions, k.Marks = k.Dimensions+implied.Dimensions, k.Marks|implied.Marks
+	return k
+}
+
 // addUp adds the sources' rows of one table and service.
 func addUp(sources []Source, indexes []*Index, t Table, service string, adder *Adder) (_ map[Key]*Value, err error) {
 	defer adder.Reset()
@@ -182,13 +213,7 @@ func addUp(sources []Source, indexes []*Index, t Table, service string, adder *A
 		return nil
 	}
 	for i, x := range indexes {
-		var implied Key
-		switch t {
-		case Rows:
-			implied.Dimensions = x.Implied()
-		case GaveUp:
-			implied.Marks = x.FlagMarks()
-		}
+		implied := x.impliedIn(t)
 		if byImplied[implied] == nil {
 			byImplied[implied] = map[string]*Sum{}
 		}
@@ -196,8 +221,7 @@ func addUp(sources []Source, indexes []*Index, t Table, service string, adder *A
 		add := func(r *Row) {
 			sum := byID[string(r.ID())]
 			if sum == nil {
-				k := r.Key()
-				k.Dimensions, k.Marks = k.Dimensions+implied.Dimensions, k.Marks|implied.Marks
+				k := r.Key().with(implied)
 				sum = cmp.Or(byKey[k], new(Sum))
 				byKey[k], byID[string(r.ID())] = sum, sum
 			}
