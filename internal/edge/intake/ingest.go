@@ -64,33 +64,40 @@ func ingestDecoder(r *http.Request) (decoder, error) {
 	}, nil
 }
 
-// Senders of folded stacks put what they measured at the end of the application's name.
+// Senders put what they measured at the end of the application's name.
 var (
 	timeSuffixes  = []string{"cpu", "itimer", "wall"}
 	otherSuffixes = []string{
-		"alloc_objects", "alloc_space", "inuse_objects", "inuse_space", "goroutines", "live", "exceptions",
+		"alloc_objects", "alloc_space", "inuse_objects", "inuse_space", "goroutines",
 		"mutex_count", "mutex_duration", "block_count", "block_duration", "lock_count", "lock_duration",
 		"alloc_in_new_tlab_objects", "alloc_in_new_tlab_bytes", "alloc_outside_tlab_objects", "alloc_outside_tlab_bytes",
 	}
+	// A service's own name may end in one of these too.
+	plainSuffixes = append([]string{"live", "exceptions", "heap", "alloc", "lock"}, stacks.OtherTypes...)
 )
 
-// parseIngestQuery leaves it to a pprof's reader to say that it is not of time.
+// splitSuffix returns an application's name, and what that says was measured. A pprof may say otherwise, so its name loses only a suffix of time.
+func splitSuffix(name, service, units string) (app, measured string) {
+	dot := strings.LastIndexByte(name, '.')
+	switch suffix := name[dot+1:]; {
+	case dot <= 0:
+	case slices.Contains(timeSuffixes, suffix):
+		return name[:dot], suffix
+	case slices.Contains(otherSuffixes, suffix), slices.Contains(plainSuffixes, suffix) && units == "" && service == name[:dot]:
+		return name, suffix
+	}
+	return name, ""
+}
+
+// parseIngestQuery leaves it to the profile's reader to say that it is not of time.
 func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	name, labels, err := parseName(query.Get("name"))
 	if err != nil {
 		return u, err
 	}
-	app := name
-	if dot := strings.LastIndexByte(app, '.'); dot > 0 {
-		if suffix := app[dot+1:]; slices.Contains(timeSuffixes, suffix) || !isPprof && slices.Contains(otherSuffixes, suffix) {
-			app, u.meta.Type = app[:dot], suffix
-		}
-	}
-	if units := query.Get("units"); isPprof {
-		u.meta.Units = units
-	} else if units != "" && units != "samples" {
-		u.meta.Type = units
-	}
+	u.meta.Units = strings.ToLower(query.Get("units"))
+	app, measured := splitSuffix(name, cmp.Or(labels["service_name"], labels["service.name"]), u.meta.Units)
+	u.meta.Type = measured
 	withService := func(labels map[string]string, blank blanker) map[string]string {
 		kept := blanked(labels, blank)
 		kept["service_name"] = cmp.Or(kept["service_name"], kept["service.name"], blank("service_name", app))

@@ -59,7 +59,7 @@ func TestTheQuerysUnitsSayWhatAPprofCounts(t *testing.T) {
 		{"samples", "count", 100, "lock_nanoseconds", "", ""},
 		{"cpu_migrations", "count", 100, "objects", "", ""},
 		{"samples", "count", 100, "Samples", "", second},
-		{"samples", "count", 100, "nanoseconds", "", second},
+		{"samples", "count", 1e9, "nanoseconds", "", second},
 		{"samples", "count", 100, "objects", `{"samples": {"units": "samples"}}`, second},
 		{"cpu", "nanoseconds", 1e9, "objects", "", second},
 		{"samples", "milliseconds", 1000, "bytes", "", second},

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+
+	"tracefold/internal/span"
 )
 
 // columns says how to read a sample's values.
@@ -48,7 +50,10 @@ func (p *parser) columns(meta Meta) columns {
 	}
 	countType := timeType(periodName)
 	// What the pprof and its config say comes before the units that the sender gives for all of it.
-	mayBeTime := !isOtherUnit(strings.ToLower(meta.Units)) || !unstated && countType >= 0 && nanosPer[periodUnit] > 0
+	units, timed := meta.Units, !unstated && countType >= 0 && nanosPer[periodUnit] > 0
+	if timed {
+		units = "samples"
+	}
 	preferred := strings.ToLower(p.shortText(p.numbers[fieldDefaultType]))
 	var names []string
 	shared := -1 // the column of counts that names no type
@@ -56,7 +61,9 @@ func (p *parser) columns(meta Meta) columns {
 		sent, unit := p.valueType(message)
 		name := meta.SampleTypes.standardName(sent)
 		t := timeType(name)
-		mayBeTime = mayBeTime || meta.SampleTypes[sent].Units != "" && name != "other"
+		if given := meta.SampleTypes[sent].Units; given != "" && name != "other" {
+			units = "samples"
+		}
 		switch {
 		case name == "time" && unstated: // as fgprof writes wall time
 			t = typeIndex(Wall)
@@ -65,28 +72,35 @@ func (p *parser) columns(meta Meta) columns {
 		case unstated && t < 0 && (unit == "bytes" || nanosPer[unit] > 0):
 			countType = -1 // the samples are of something else
 		}
+		isCount := (unit == "count" || unit == "samples") && !countsOther(name)
 		switch {
 		case t >= 0 && nanosPer[unit] > 0:
 			if c.scale[t] == 0 || sent == preferred {
 				c.time[t], c.scale[t] = i, nanosPer[unit]
 			}
-		case t >= 0 && (unit == "count" || unit == "samples"):
+		case t >= 0 && isCount:
 			if c.count[t] < 0 {
 				c.count[t] = i
 			}
 		case shared < 0 && (name == "samples" || name == "sample"):
 			shared = i
+		case isCount && timed && c.period > 1 && len(p.tables[fieldSampleType]) == 1: // the period is that of these counts
+			shared = i
 		}
 		if len(names) < 8 {
-			names = append(names, clean(sent, 32))
+			names = append(names, span.Shorten(sent, 64))
 		}
 	}
-	if c.scale == [2]uint64{} && !mayBeTime {
+	if c.scale == [2]uint64{} && isOtherUnit(units) {
 		p.fail(fmt.Errorf("%w: its units are %.32q", ErrNotCPU, meta.Units))
+	}
+	perCount, areTimes := c.period, c.scale == [2]uint64{} && nanosPer[units] > 0
+	if areTimes {
+		perCount = nanosPer[units]
 	}
 	for t, count := range c.count {
 		if c.scale[t] == 0 && count >= 0 {
-			c.time[t], c.scale[t] = count, c.period
+			c.time[t], c.scale[t] = count, perCount
 		}
 	}
 	if c.scale == [2]uint64{} {
@@ -94,10 +108,12 @@ func (p *parser) columns(meta Meta) columns {
 			p.fail(fmt.Errorf("%w: its sample types are %q", ErrNotCPU, names))
 		}
 		t := max(countType, 0)
-		c.time[t], c.scale[t] = shared, c.period
+		c.time[t], c.scale[t] = shared, perCount
 	}
 	for t := range c.count {
-		if c.count[t] < 0 {
+		if areTimes {
+			c.count[t] = -1
+		} else if c.count[t] < 0 {
 			c.count[t] = shared
 		}
 	}
@@ -110,9 +126,13 @@ func (c *columns) read(values []uint64, typ int) (samples, nanos uint64) {
 	if c.count[typ] >= 0 {
 		return values[c.count[typ]], time(typ)
 	}
-	if c.period <= 1 { // it stands for none, so the number of samples is not known
-		return 0, time(typ)
+	return samplesTaken(max(time(0), time(1)), c.period), time(typ)
+}
+
+// samplesTaken returns the count that stands for a time.
+func samplesTaken(nanos, period uint64) uint64 {
+	if period <= 1 { // it stands for none, so the number of samples is not known
+		return 0
 	}
-	longest := max(time(0), time(1))
-	return max((longest+c.period/2)/c.period, min(longest, 1)), time(typ)
+	return max((nanos+period/2)/period, min(nanos, 1))
 }

@@ -47,8 +47,8 @@ type Meta struct {
 	// Type is the sender's word for what such counts measure, such as "wall" or
 	// "memory", if the profile does not say. The default is CPU.
 	Type string
-	// Units is the sender's word for what a pprof counts, such as "samples" or "objects". It matters
-	// only if the pprof has no unit of time, and SampleTypes gives no units for its counts.
+	// Units is the sender's word for what a profile counts, in lower case, such as "samples", "nanoseconds" or "objects".
+	// It matters only if the profile has no unit of time, and SampleTypes gives no units for its counts.
 	Units string
 	// SampleTypes is what the sender says that a pprof's sample types count. It may be nil.
 	SampleTypes SampleTypes

@@ -271,7 +271,7 @@ func TestNormalize(t *testing.T) {
 		"a/B.lambda$run$0":                                    "",
 		"main.handler.func1":                                  "",
 		"libc-2.31.so.read":                                   "",
-		strings.Repeat("x", maxName-1) + "é":                  strings.Repeat("x", maxName-1),
+		strings.Repeat("x", maxName-2) + "é":                  "",
 	} {
 		if want == "" {
 			want = name

@@ -7,6 +7,8 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
+
+	"tracefold/internal/span"
 )
 
 // A dropper applies drop_frames and keep_frames as the pprof tool does. Few profiles have any.
@@ -120,7 +122,7 @@ func (s *Spent) compile(text string) (*pattern, error) {
 		p.regexp, err = regexp.Compile(text)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("not a valid pprof profile: failed to compile drop_frames or keep_frames: %s", clean(err.Error(), 200))
+		return nil, fmt.Errorf("not a valid pprof profile: failed to compile drop_frames or keep_frames: %s", span.Shorten(err.Error(), 200))
 	}
 	return p, nil
 }

@@ -16,9 +16,10 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 		return Compacted{}, fmt.Errorf("folded stacks must be UTF-8, and these are UTF-16")
 	}
 	typ := timeType(cmp.Or(meta.Type, CPU))
-	if typ < 0 {
+	if typ < 0 || isOtherUnit(meta.Units) {
 		return Compacted{}, ErrNotCPU
 	}
+	unit := nanosPer[meta.Units]
 	b := newBuilder()
 	defer b.release()
 	var frames []uint32
@@ -53,7 +54,11 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 			frames = append(frames, fn)
 		}
 		slices.Reverse(frames)
-		if err := b.addStack(frames, count, product(count, meta.period())); err != nil {
+		nanos := product(count, cmp.Or(unit, meta.period()))
+		if unit > 0 {
+			count = samplesTaken(nanos, meta.period())
+		}
+		if err := b.addStack(frames, count, nanos); err != nil {
 			return Compacted{}, err
 		}
 	}

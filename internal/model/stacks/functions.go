@@ -20,6 +20,7 @@ type functions struct {
 	ends     map[source]string // the end of each path, by name and whole path
 	fileless map[string]bool   // names that came in profiles without files, where they stand for all their namesakes
 	files    onlyOne[string]   // by name
+	places   onlyOne[string]   // the whole paths of anonymous functions, by their ends
 }
 
 // sighting is a function that a version of a service has.
@@ -33,14 +34,18 @@ func (m *Merger) functions() *functions {
 	if all == nil {
 		all = []*Merger{m}
 	}
-	f := &functions{map[source]string{}, map[string]bool{}, onlyOne[string]{}}
+	f := &functions{map[source]string{}, map[string]bool{}, onlyOne[string]{}, onlyOne[string]{}}
 	byBase := map[source][]sighting{}
 	for _, m := range all {
 		m.each(func(g group, series *Series) {
 			for _, symbol := range series.names {
-				if s := sourceOf(symbol); s.file != "" {
+				s := sourceOf(symbol)
+				if _, file, _ := placeOf(s.name); file != "" {
+					s = source{file: file} // all of a file's anonymous functions go together
+				}
+				if s.file != "" {
 					byBase[s.within(1)] = append(byBase[s.within(1)], sighting{s, g.service, g.version})
-				} else if symbol == s.name && s.needsFile() {
+				} else if symbol == s.name {
 					f.fileless[s.name] = true
 				}
 			}
@@ -68,6 +73,9 @@ func (f *functions) tellApart(namesakes []sighting, depth int) {
 	end := tail(namesakes[0].file, depth)
 	for _, s := range namesakes {
 		f.ends[source{name: s.name, file: s.file}] = end
+		if s.name == "" {
+			f.places.add(end, s.file)
+		}
 	}
 	f.files.add(namesakes[0].name, end)
 }
@@ -90,7 +98,14 @@ func needLongerPaths(namesakes []sighting, depth int) bool {
 }
 
 // of returns a function with as much of its path as tells it from others.
+// An anonymous one has the path in its name, and keeps all of it unless versions differ in it.
 func (f *functions) of(s source) source {
+	if name, file, line := placeOf(s.name); file != "" {
+		if end := f.ends[source{file: file}]; f.places[end] == several {
+			file = end
+		}
+		return source{name: name + " " + file + line}
+	}
 	return source{name: s.name, file: f.ends[source{name: s.name, file: s.file}]}
 }
 
@@ -102,5 +117,5 @@ func (f *functions) title(symbol string) string {
 	if s.file != "" && f.files[s.name] == several && !f.fileless[s.name] {
 		return s.name + " " + f.of(s).file
 	}
-	return s.name
+	return f.of(s).name
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -43,11 +44,19 @@ func sumOf(key Key, draft []byte) uint64 {
 	for i := 0; i < len(b.vertices) && key.Part != SamplesOnly; i++ {
 		v := &b.vertices[i]
 		if i > 0 {
-			paths = append(paths, xxh3.HashStringSeed(sourceOf(b.names[v.fn]).name, paths[v.parent]))
+			paths = append(paths, xxh3.HashStringSeed(startOf(sourceOf(b.names[v.fn]).name), paths[v.parent]))
 		}
 		sum += (v.self + v.cut) * (paths[i] | 1)
 	}
 	return sum
+}
+
+// startOf returns as much of a name as the bodies of every release have.
+func startOf(name string) string {
+	if len(name) <= nameStart {
+		return name
+	}
+	return strings.ToValidUTF8(name[:nameStart], "")
 }
 
 // versionLabels are the labels that give a profile's version. The first that it has counts.

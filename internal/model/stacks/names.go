@@ -6,11 +6,16 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"unicode/utf8"
+
+	"tracefold/internal/span"
 )
 
-// A longer name is cut, at a character's boundary.
-const maxName = 1024
+// A name of over maxName bytes keeps its start, a digest of the whole, and its end, where a generic's method is named.
+const (
+	nameStart = 1024
+	nameEnd   = 100
+	maxName   = 1152
+)
 
 // generated lists the names that a runtime numbers anew in each process.
 var generated = []numbering{
@@ -32,7 +37,7 @@ func numbered(prefix, kept, number string) numbering {
 }
 
 // Normalize returns the name under which a function is counted: valid UTF-8 of
-// at most 1,024 bytes, without the numbers that differ from process to process. A symbol keeps its file.
+// at most maxName bytes, without the numbers that differ from process to process. A symbol keeps its file.
 func Normalize(symbol string) string {
 	s := sourceOf(symbol)
 	if normal := (source{normalize(s.name), normalize(s.file), s.depth}); normal != s {
@@ -43,18 +48,21 @@ func Normalize(symbol string) string {
 
 func normalize(name string) string {
 	ascii, digits := scan(name)
-	if !ascii || len(name) > maxName {
-		name = clean(name, maxName)
+	if !ascii && len(name) <= maxName {
+		name = strings.ToValidUTF8(name, "\uFFFD")
 	}
-	if !digits || strings.IndexByte(name, '$') < 0 && !strings.Contains(name, "Generated") && !strings.Contains(name, ".so") {
-		return name
-	}
-	for _, g := range generated {
-		if strings.Contains(name, g.prefix) && (g.prefix != "lib" || strings.Contains(name, ".so")) {
-			name = g.pattern.ReplaceAllString(name, "${1}_")
+	if digits && (strings.IndexByte(name, '$') >= 0 || strings.Contains(name, "Generated") || strings.Contains(name, ".so")) {
+		for _, g := range generated {
+			if strings.Contains(name, g.prefix) && (g.prefix != "lib" || strings.Contains(name, ".so")) {
+				name = g.pattern.ReplaceAllString(name, "${1}_")
+			}
 		}
 	}
-	return name
+	if len(name) <= maxName {
+		return name
+	}
+	const gap = "…"
+	return span.Shorten(name, maxName-nameEnd-len(gap)) + gap + strings.ToValidUTF8(name[len(name)-nameEnd:], "")
 }
 
 // scan looks at eight bytes at a time, since it runs on every name of every
@@ -95,6 +103,18 @@ func PlacedName(name, file string, line int64) string {
 	return name + " " + file
 }
 
+// placeOf takes a PlacedName apart. The line has its colon. The file is empty for any other name.
+func placeOf(placed string) (name, file, line string) {
+	name, file, _ = strings.Cut(placed, " ")
+	if !IsAnonymous(name) {
+		return placed, "", ""
+	}
+	if path, ok := strings.CutSuffix(strings.TrimRight(file, "0123456789"), ":"); ok {
+		return name, path, file[len(path):]
+	}
+	return name, file, ""
+}
+
 // AddressName names a frame that has no symbol. Within a mapped file it uses
 // the offset, which unlike the address is the same in every process.
 func AddressName(address uint64, file string, start, offset uint64) string {
@@ -109,20 +129,5 @@ func baseName(file string) string {
 	if file == "" {
 		return ""
 	}
-	return clean(path.Base(file), 100)
-}
-
-// clean returns valid UTF-8 of at most limit bytes. It reads no more of s than that takes.
-func clean(s string, limit int) string {
-	s = s[:min(len(s), limit+utf8.UTFMax)]
-	if !utf8.ValidString(s) {
-		s = strings.ToValidUTF8(s, "\uFFFD")
-	}
-	if len(s) <= limit {
-		return s
-	}
-	for !utf8.RuneStart(s[limit]) {
-		limit--
-	}
-	return s[:limit]
+	return span.Shorten(path.Base(file), 100)
 }

@@ -73,6 +73,7 @@ type parser struct {
 
 	mappings, functions, locations ids
 	mapped                         map[int]mappedFile // by mapping, as far as they are needed
+	shortened                      map[uint64]string  // by index, so that a long string is read once however many functions share it
 
 	spent    *Spent
 	mostText int // that spent may reach
@@ -123,16 +124,21 @@ func (p *parser) text(index uint64) string {
 	return unsafe.String(unsafe.SliceData(p.buf[s.from:]), s.to-s.from) // no string outlives Compact
 }
 
-// shortText is text, cut to the length of a name, and counted as used.
+// shortText is text, shortened to the length of a name, and counted as used.
 func (p *parser) shortText(index uint64) string {
 	s := p.text(index)
 	switch {
-	case !p.useText(min(len(s), maxName)):
+	case !p.useText(min(len(s), nameStart)):
 		return ""
-	case len(s) > maxName:
-		return clean(s, maxName)
+	case len(s) <= maxName:
+		return s
+	case p.shortened == nil:
+		p.shortened = map[uint64]string{}
 	}
-	return s
+	if p.shortened[index] == "" {
+		p.shortened[index] = normalize(s)
+	}
+	return p.shortened[index]
 }
 
 // split reads the top level. Nothing can be resolved yet: the strings may come last.
@@ -215,11 +221,11 @@ func (p *parser) readFunctions() {
 		if s.name == "" {
 			s.name = p.shortText(fields[3])
 		}
-		if fields[4] < uint64(len(p.tables[fieldString])) && s.needsFile() {
+		if fields[4] < uint64(len(p.tables[fieldString])) && (s.needsFile() || s.name != "" && isScript(p.text(fields[4]))) {
 			s.file = p.shortText(fields[4])
 		}
 		if IsAnonymous(s.name) {
-			s = source{name: PlacedName(s.name, clean(s.file, maxName), int64(fields[5]))}
+			s = source{name: PlacedName(s.name, s.file, int64(fields[5]))}
 		}
 		p.sources[i] = s
 	}

@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"path"
 	"slices"
 	"strings"
 )
@@ -42,7 +43,19 @@ func (s source) symbol() string {
 // and one may then come with several files, as with generated code. A compiler's suffix, as in "f.part.0", is no package, and "?" is no function.
 func (s source) needsFile() bool {
 	name := strings.TrimRight(s.name, ".0123456789?")
+	for _, suffix := range []string{".part.", ".isra.", ".constprop.", ".lto_priv.", ".<locals>."} {
+		name, _, _ = strings.Cut(name, suffix)
+	}
 	return name != "" && strings.Count(name, ".") < 2 && !strings.Contains(name, "/")
+}
+
+// isScript reports whether a file is in a language whose names do not say their module, however many dots they have.
+func isScript(file string) bool {
+	switch strings.ToLower(path.Ext(file[max(len(file)-5, 0):])) {
+	case ".py", ".pyx", ".js", ".mjs", ".cjs", ".jsx", ".ts", ".mts", ".cts", ".tsx", ".rb", ".php", ".lua":
+		return true
+	}
+	return false
 }
 
 // tail returns the last n parts of a path, with slashes between them.
