@@ -90,7 +90,7 @@ groups:
           summary: "{{ $labels.region }} makes no progress, as one of its nodes sees it. `tracefold status` says why."
 
       - alert: TracefoldDataRejected
-        expr: sum by (region, reason) (increase(tracefold_intake_refused_total{reason=~"malformed|too_large|unsupported|unauthenticated"}[10m])) > 0
+        expr: sum by (region, reason) (increase(tracefold_intake_refused_total{reason=~"malformed|too_large|unsupported|unauthenticated|handshake"}[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.region }} rejected requests as {{ $labels.reason }}, and their senders drop them. The log has their addresses."

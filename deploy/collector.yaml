@@ -42,7 +42,7 @@ exporters:
       batch:
         sizer: items
         min_size: 0
-        max_size: 1024
+        max_size: 960
         flush_timeout: 1s
 
 extensions:

@@ -18,7 +18,6 @@ import (
 	"tracefold/internal/base/memory"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
-	"tracefold/internal/edge/intake/http1"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node"
 	"tracefold/internal/node/config"
@@ -98,9 +97,8 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 		if err != nil {
 			return err
 		}
-		server := http1.Server{TLS: env.TLS("http/1.1"), MaxAge: node.ConnectionAge, StopWithin: node.StopWithin}
 		routes := env.Shield(mux)
-		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := intake.HTTP(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if stopping.Err() != nil { // to close an idle connection later could lose a request that is on its way
 				w.Header().Set("Connection", "close")
 				if r.Method == http.MethodPost {
@@ -108,7 +106,9 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 				}
 			}
 			routes.ServeHTTP(w, r)
-		})
+		}))
+		server.TLS, server.HTTP2 = env.TLS(node.HTTPProtocols...), node.ServeHTTP
+		server.MaxAge, server.StopWithin = node.ConnectionAge, node.StopWithin
 		return server.Serve(ctx, ln)
 	})
 	g.Go(func() error { return serveGRPC(ctx, env, door, senders) })

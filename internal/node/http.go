@@ -17,6 +17,9 @@ import (
 // StopWithin is how long a stopping node lets open requests finish.
 const StopWithin = 2 * time.Second
 
+// HTTPProtocols are what an HTTP port offers in a TLS handshake. A client gets HTTP/2 only if it speaks nothing else.
+var HTTPProtocols = []string{"http/1.1", "h2"}
+
 // ServeHTTP serves h until ctx ends and open requests have finished.
 func ServeHTTP(ctx context.Context, ln net.Listener, h http.Handler) error {
 	type key struct{}
@@ -25,7 +28,7 @@ func ServeHTTP(ctx context.Context, ln net.Listener, h http.Handler) error {
 		expiry time.Time
 	}
 	server := &http.Server{
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, Protocols: new(http.Protocols),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, key{}, client{conn, time.Now().Add(ConnectionAge())})
 		},
@@ -37,6 +40,9 @@ func ServeHTTP(ctx context.Context, ln net.Listener, h http.Handler) error {
 			h.ServeHTTP(w, r)
 		}),
 	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
 	stopped := make(chan struct{})
 	defer context.AfterFunc(ctx, func() {
 		defer close(stopped)

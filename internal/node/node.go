@@ -237,7 +237,7 @@ func (e Env) Listen(addr string) (net.Listener, error) {
 		return nil, err
 	}
 	ln = e.limit(ln)
-	if settings := e.TLS("http/1.1"); settings != nil {
+	if settings := e.TLS(HTTPProtocols...); settings != nil {
 		ln = tls.NewListener(ln, settings)
 	}
 	return ln, nil

@@ -1,11 +1,17 @@
 # X15: credentials that begin with a colon, or hold an escaped separator, are not blanked whole
 
-**Status:** open. It is what the fix of X11 left.
+**Status:** fixed. It is what the fix of X11 left.
 
 **Found by** an independent test of the fixes for credentials, run by a model.
 
-**How it shows.** `token::a` is left as it is. In a text that was escaped as a whole, a value ends at its syntax's own separator. Release c298602d blanked both whole.
+**How it showed.** `token::a` is left as it is. In a text that was escaped as a whole, a value ends at its syntax's own separator. Release c298602d blanked both whole.
 
-**Cause.** The scanner takes `::` for a path in code, as in `token::refresh`, and reads escaped text in its decoded form.
+**Cause.** The scanner took every `::` for a path in code, as in `token::refresh`. In an escaped query it took every `&` and `#` for the value's end.
 
-**Tests.** `TestACredentialThatBeginsWithAColonIsBlanked` in `internal/span/redact`.
+**Fix.** After `::` a value is judged as after one colon, unless it is written like a function or goes on as code does. In an escaped query, a separator ends the value only if another parameter follows.
+
+**Cost.** In a text that is no name, a path such as `token::decode64` loses its last part, as it did in c298602d.
+
+**Wrong at first.** `Token::fromBase64` was blanked, since the rule for joined words wants a mark before digits.
+
+**Tests.** `TestACredentialThatBeginsWithAColonIsBlanked` and `TestACredentialWithAnEscapedSeparatorIsBlankedWhole` in `internal/span/redact` failed before.

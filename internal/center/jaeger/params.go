@@ -18,7 +18,7 @@ var (
 	monitorParams      = []string{"service", "spanKind", "groupByOperation", "endTs", "lookback", "step", "ratePer", "quantile", "filter", "tag", "tags"}
 	v3SearchParams     = []string{
 		"query.serviceName", "query.operationName", "query.spanName", "query.attributes", "query.startTimeMin", "query.startTimeMax",
-		"query.durationMin", "query.durationMax", "query.searchDepth", "query.numTraces", "query.rawTraces", "rawTraces",
+		"query.durationMin", "query.durationMax", "query.searchDepth", "query.numTraces", "query.pagination.pageSize", "query.rawTraces", "rawTraces",
 	}
 )
 

@@ -50,6 +50,9 @@ func (s *server) v3Find(r *request) ([]*trace, error) {
 	q.From, q.To = r.time("query.startTimeMin"), r.time("query.startTimeMax")
 	q.MinDuration, q.MaxDuration = r.duration("query.durationMin"), r.duration("query.durationMax")
 	q.Limit = int(r.number(0, "query.searchDepth", "query.numTraces"))
+	if size := int(r.number(0, "query.pagination.pageSize")); size > 0 { // there is only one page
+		q.Limit = min(size, cmp.Or(q.Limit, size))
+	}
 	for name := range r.Form {
 		if key, ok := strings.CutPrefix(name, v3Attributes+"["); ok {
 			r.addTag(q.tags, strings.TrimSuffix(key, "]"), r.text(name))

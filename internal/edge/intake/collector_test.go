@@ -24,8 +24,9 @@ func TestTheShippedCollectorsBatchesPassNoLimit(t *testing.T) {
 	}
 	must(0, yaml.Unmarshal(must(os.ReadFile("../../../deploy/collector.yaml")), &file))
 	// Merged spans have no bound in bytes, and a bound in bytes drops a span that is larger.
+	const each = 2*record.MaxSpanAttributes + 17 // a span may have a resource and a scope of its own
 	b := file.Exporters["otlp_grpc"].Queue.Batch
-	if b.Sizer != "items" || b.Least == nil || *b.Least > 0 || b.Most == 0 || b.Most > min(record.MaxSpans, record.MaxAttributes/record.MaxSpanAttributes) {
+	if b.Sizer != "items" || b.Least == nil || *b.Least > 0 || b.Most == 0 || b.Most > min(record.MaxSpans, record.MaxAttributes/each) {
 		t.Errorf("%+v", b)
 	}
 }

@@ -15,7 +15,7 @@ const pushMethod = "/push.v1.PusherService/Push"
 
 // GRPC returns a server for OTLP traces and for push.v1.
 func (s *Server) GRPC() *unary.Server {
-	return &unary.Server{Open: s.openGRPC, ArriveWithin: requestTimeout}
+	return &unary.Server{Open: s.openGRPC, ArriveWithin: requestTimeout, Rejected: failedHandshake}
 }
 
 // openGRPC charges for a call's window before any of its bytes are held.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tracefold/internal/base/beat"
+	"tracefold/internal/edge/intake/http1"
 )
 
 const (
@@ -22,6 +23,11 @@ const (
 
 	tracesPath = "/v1/traces"
 )
+
+// HTTP returns a server for routes that include a Handler's.
+func HTTP(routes http.Handler) *http1.Server {
+	return &http1.Server{Handler: routes, Rejected: failedHandshake}
+}
 
 // Handler serves POST /v1/traces, /ingest and /push.v1.PusherService/Push.
 func (s *Server) Handler() http.Handler {

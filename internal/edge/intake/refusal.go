@@ -56,6 +56,7 @@ var (
 	wrongMethod     = newReason("wrong_method", codes.Unimplemented, http.StatusMethodNotAllowed, "unimplemented")
 	unknownSignal   = newReason("unknown_signal", codes.Unimplemented, http.StatusNotFound, "unimplemented")
 	unauthenticated = newReason("unauthenticated", codes.Unauthenticated, http.StatusUnauthorized, "unauthenticated")
+	handshake       = newReason("handshake", codes.InvalidArgument, http.StatusBadRequest, "invalid_argument")
 )
 
 // refusal is the answer to a request that was not acknowledged.

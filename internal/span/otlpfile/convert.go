@@ -176,14 +176,15 @@ func (c *converter) element(f *field) error {
 // The tags of an AnyValue.
 const stringTag, doubleTag = 1<<3 | 2, 4<<3 | 1
 
-// looseValue converts an attribute's value. One that does not fit its type must not cost the
-// request: a number becomes a double, and anything else its JSON text.
+// looseValue converts a scalar. One that does not fit its type must not cost the request. An attribute's number becomes
+// a double, and any other value or name its JSON text. A time loses its fraction. Any other number is as good as absent.
 func (c *converter) looseValue(f *field) error {
 	if len(c.extremes) > maxExtremes {
 		return errTooManyExtremes
 	}
 	pos, start := c.in.pos, len(c.out)
-	if c.value(f) == nil {
+	misfit := c.value(f)
+	if misfit == nil {
 		return nil
 	}
 	c.in.pos = pos
@@ -192,10 +193,21 @@ func (c *converter) looseValue(f *field) error {
 		return err
 	}
 	text := bytes.Trim(raw, "\" \t\r\n")
-	if bits, ok := c.double(text); ok && f.kind == protoreflect.Int64Kind {
-		c.out = binary.LittleEndian.AppendUint64(append(c.out[:start], doubleTag), bits)
-	} else {
-		c.out = codec.AppendBytes(append(c.out[:start], stringTag), text)
+	c.out = c.out[:start]
+	switch bits, ok := c.double(text); {
+	case f.inValue && ok && f.kind == protoreflect.Int64Kind:
+		c.out = binary.LittleEndian.AppendUint64(append(c.out, doubleTag), bits)
+	case f.inValue:
+		c.out = codec.AppendBytes(append(c.out, stringTag), text)
+	case f.kind == protoreflect.StringKind:
+		c.out = codec.AppendBytes(binary.AppendUvarint(c.out, f.tag), text)
+	case !ok && f.kind != protoreflect.EnumKind: // such as a date, which all of the sender's spans would have
+		return misfit
+	case f.kind == protoreflect.Fixed64Kind && !bytes.ContainsAny(text, "eE"):
+		whole, _, _ := bytes.Cut(text, []byte("."))
+		if nanos, ok := parseDigits(whole); ok {
+			c.out = binary.LittleEndian.AppendUint64(binary.AppendUvarint(c.out, f.tag), nanos)
+		}
 	}
 	return nil
 }

@@ -133,11 +133,9 @@ func TestEveryFormOfProtobufsJSONMapping(t *testing.T) {
 func TestBadJSONNamesTheField(t *testing.T) {
 	for text, want := range map[string]string{
 		inSpan(`"spanId":"abcd"`):                                 "is not 16 hex digits",
-		inSpan(`"endTimeUnixNano":-1`):                            `in "endTimeUnixNano": "-1" is not a valid fixed64`,
-		inSpan(`"endTimeUnixNano":18446744073709551616`):          "not a valid fixed64",
-		inSpan(`"flags":4294967296`):                              "not a valid fixed32",
-		inSpan(`"kind":"1.5"`):                                    "not a valid enum",
-		inSpan(`"name":7`):                                        `in "name"`,
+		inSpan(`"endTimeUnixNano":"2027-01-09"`):                  `in "endTimeUnixNano": "2027-01-09" is not a valid fixed64`,
+		inSpan(`"endTimeUnixNano":[1,2]`):                         "expected a number",
+		inSpan(`"flags":"sampled"`):                               "not a valid fixed32",
 		inSpan(`"name":"a",`):                                     "expected a string",
 		inSpan(`"name":"a" "kind":1`):                             "expected , or }",
 		inSpan(`"name":"a` + "\n" + `b"`):                         `in "name"`,

@@ -21,7 +21,8 @@ type field struct {
 	tag      uint64
 	kind     protoreflect.Kind
 	repeated bool
-	loose    bool // it is an attribute's scalar value
+	loose    bool // it is a scalar, and no id
+	inValue  bool // it is an attribute's value
 	idBytes  int  // the size of an id, which is in hex where other bytes are in base64
 	enum     protoreflect.EnumDescriptor
 	message  *message
@@ -79,7 +80,7 @@ func describe(d protoreflect.MessageDescriptor, all map[protoreflect.Name]*messa
 		f := field{
 			name: fd.JSONName(), tag: protowire.EncodeTag(fd.Number(), wireTypes[fd.Kind()]),
 			kind: fd.Kind(), repeated: fd.IsList(), idBytes: idBytes[fd.Name()], enum: fd.Enum(),
-			loose: d.Name() == "AnyValue" && fd.Message() == nil,
+			loose: fd.Message() == nil && idBytes[fd.Name()] == 0, inValue: m.isValue,
 		}
 		if fd.Message() != nil {
 			f.message = describe(fd.Message(), all)

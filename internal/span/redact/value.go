@@ -88,7 +88,7 @@ func (s *scanner) valueEnd(at, limit int, stops string, percent uint8) int {
 		case s.closes(c), c.percent < percent && c.in(spaces+"&#"):
 			return at
 		case !c.in(stops):
-		case stops == inBraces, stops != inText && !c.in(closers), stops == afterToken, s.endsItem(c):
+		case stops == inBraces, stops != inText && !c.in(closers) && (percent == 0 || !c.in("&#")), stops == afterToken, s.endsItem(c):
 			return at
 		}
 		at, own.before = c.to, c.c
@@ -228,7 +228,7 @@ func (s *scanner) afterColon(name string, colon char) {
 		return
 	}
 	tight := c.from == colon.to
-	if s.before == '/' || s.before == ':' || tight && (c.c == ':' || s.kind == Name) { // a host, a path, an ARN or a function
+	if s.before == '/' || s.before == ':' || tight && (s.kind == Name || c.c == ':' && s.isPathInCode(c.to)) { // a host, a path, an ARN or a function
 		return
 	}
 	stops := inText
@@ -240,7 +240,7 @@ func (s *scanner) afterColon(name string, colon char) {
 	after := s.past(c.from+len(word), " ")
 	line, _, cut := strings.Cut(word, `\n`)
 	var is bool
-	switch first, _, more := strings.Cut(line, ":"); {
+	switch first, _, more := strings.Cut(strings.TrimPrefix(line, ":"), ":"); {
 	case isOneOf(strings.TrimRight(first, "."), states...):
 	case strings.Contains(name, "-") && (name[0] < 'a' || strings.HasPrefix(name, "x-")): // a header
 		is = true
@@ -252,11 +252,17 @@ func (s *scanner) afterColon(name string, colon char) {
 	case !tight && s.lead == '\n' && (cut || after.in("\r\n\x00")) && !isPair(line): // a line of its own
 		is = true
 	default:
-		is = !more && looksLikeKey(word) && (!tight || !joinedWords.MatchString(word))
+		is = !more && looksLikeKey(word) && (!tight || !joinedWords.MatchString(first))
 	}
 	if is {
 		s.bare(c.from, stops, percent)
 	}
+}
+
+// isPathInCode reports whether what follows "::" is written like a function, goes on as a call or a longer path does, or is in a list of such.
+func (s *scanner) isPathInCode(at int) bool {
+	next := s.char(s.wordEnd(at))
+	return next.in("(<,") || next.c == ':' && s.char(next.to).c == ':' || s.lead == ',' || next.c == ')' || nameInCode.MatchString(s.text[at:next.from])
 }
 
 var (
@@ -265,6 +271,7 @@ var (
 	// schemes are those first words of an Authorization header that are also written in lower case.
 	schemes = []string{"basic", "bearer", "digest", "negotiate", "ntlm", "oauth", "apikey", "token"}
 
+	nameInCode  = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:_[a-z]|[A-Z][a-z])[a-z]*\d{0,3})+$`)
 	variable    = regexp.MustCompile(`^\$[a-z][A-Za-z_]*$`) // of GraphQL
 	joinedWords = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:[_.-][a-z]|[A-Z][a-z])[a-z]*|[_.-]?[vV]\d+|[_.-]\d{1,4})+$`)
 	plainWords  = regexp.MustCompile(`^[a-z]+(?:$|[\r\n"',.:]| [a-z]+(?:$|[\s"',.:]))|^[A-Za-z]+(?: [a-z]{1,12}){2}(?:$|[\s"',.:])`)

@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,11 +43,23 @@ type Server struct {
 	MaxAge func() time.Duration
 	// StopWithin is how long requests may take to finish when serving ends.
 	StopWithin time.Duration
+	// HTTP2, if set, serves the connections that speak HTTP/2, until its context ends.
+	HTTP2 func(context.Context, net.Listener, http.Handler) error
+	// Rejected, if set, is told of a client that fails TLS with an error, or whose first bytes are not HTTP.
+	Rejected func(from, first string, err error)
 }
 
 // Serve returns when ln fails or ctx ends, and all requests have finished. It closes ln.
 func (s *Server) Serve(ctx context.Context, ln net.Listener) error {
-	return beat.Serve(ctx, ln, s.serve)
+	others := newHandOver(ln)
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if s.HTTP2 != nil {
+		serving.Go(func() { _ = s.HTTP2(ctx, others, s.Handler) }) // its listener cannot fail
+	}
+	return beat.Serve(ctx, ln, func(ctx context.Context, t *beat.Task, socket net.Conn) { s.serve(ctx, t, socket, others) })
 }
 
 // conn is one client's connection.
@@ -62,12 +75,17 @@ type conn struct {
 	used   atomic.Bool      // one has begun
 }
 
-func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn) {
+func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn, others *handOver) {
 	c := &conn{Server: s, socket: socket, wire: socket, from: socket.RemoteAddr().String()}
 	beat.Attach(socket, t, c.idle.Load)
 	ctx, cancel := context.WithCancel(t.Context(context.Background()))
 	end := func() { cancel(); socket.Close(); t.Wake() }
-	defer end()
+	handedOver := false
+	defer func() {
+		if cancel(); !handedOver {
+			end()
+		}
+	}()
 	defer context.AfterFunc(serving, func() {
 		if time.AfterFunc(s.StopWithin, end); c.idle.Load() && c.used.Load() {
 			_ = socket.SetReadDeadline(time.Now().Add(2 * beat.Period)) // a request may be waiting for its beat
@@ -85,6 +103,16 @@ func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn) {
 	// A client may keep a new connection for later. To close it sooner than any other idle one would lose the request that it sends just then.
 	_ = socket.SetReadDeadline(time.Now().Add(idleFor))
 	c.limit.R, c.in = c.wire, bufio.NewReader(&c.limit)
+	if s.HTTP2 != nil && c.speaksHTTP2() {
+		handedOver = others.take(c)
+		return
+	}
+	if c.TLS == nil && strings.HasPrefix(c.firstBytes(), "\x16\x03") { // a record of TLS, which may have no line end to wait for
+		c.rejected(c.firstBytes(), nil)
+		c.refuse(http.StatusBadRequest, "This port does not use TLS.")
+		c.linger()
+		return
+	}
 	var expiry time.Time
 	if s.MaxAge != nil {
 		expiry = time.Now().Add(s.MaxAge())
@@ -105,12 +133,30 @@ func (c *conn) shakeHands() error {
 	}
 	secure := tls.Server(c.socket, c.TLS)
 	err := secure.Handshake()
+	if err != nil {
+		c.rejected("", err)
+	}
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		c.refuse(http.StatusBadRequest, "Client sent an HTTP request to an HTTPS server.")
 		c.linger()
 	}
 	c.wire, c.state = secure, new(secure.ConnectionState())
 	return err
+}
+
+func (c *conn) rejected(first string, err error) {
+	if c.Rejected != nil {
+		c.Rejected(c.from, first, err)
+	}
+}
+
+// firstBytes waits for the start of the first request, and leaves it unread.
+func (c *conn) firstBytes() string {
+	c.idle.Store(true)
+	defer c.idle.Store(false)
+	c.limit.N = http.DefaultMaxHeaderBytes
+	first, _ := c.in.Peek(5) // the next read fails too
+	return string(first)
 }
 
 // awaitRequest reports whether one has begun. A connection is made for its first, so that is awaited even when serving has ended.

@@ -112,6 +112,7 @@ func (c *conn) greet(ctx context.Context) error {
 	if c.server.TLS != nil {
 		secure := tls.Server(c.socket, c.server.TLS)
 		if err := secure.Handshake(); err != nil {
+			c.rejected("", err)
 			return err
 		}
 		c.wire, c.state = secure, new(secure.ConnectionState())
@@ -124,6 +125,7 @@ func (c *conn) greet(ctx context.Context) error {
 		return err
 	}
 	if string(preface) != http2.ClientPreface {
+		c.rejected(string(preface), nil)
 		_, _ = io.WriteString(c.wire, notHTTP2)
 		_ = c.socket.SetDeadline(time.Now().Add(time.Second))
 		_, _ = io.Copy(io.Discard, c.wire) // closing on unread bytes would discard the answer
@@ -141,6 +143,12 @@ func (c *conn) greet(ctx context.Context) error {
 		c.warn()
 	}
 	return nil
+}
+
+func (c *conn) rejected(first string, err error) {
+	if c.server.Rejected != nil {
+		c.server.Rejected(c.socket.RemoteAddr().String(), first, err)
+	}
 }
 
 // readFrame returns an error only if the connection must end.

@@ -44,6 +44,8 @@ type Server struct {
 	ArriveWithin time.Duration
 	// StopWithin is how long calls may take to finish when serving ends.
 	StopWithin time.Duration
+	// Rejected, if set, is told of a client that fails TLS with an error, or whose first bytes are not HTTP/2.
+	Rejected func(from, first string, err error)
 }
 
 // Serve returns when ln fails or ctx ends, and all calls have finished. It closes ln.
