@@ -12,7 +12,7 @@ func TestAnOddTextOrTimeDoesNotCostItsRequest(t *testing.T) {
 	}
 	for odd, plain := range map[string]string{
 		`"name":404`:                           `"name":"404"`,
-		`"name": ["/a","/b"] `:                 `"name":"[\"/a\",\"/b\"]"`,
+		`"name": ["/a","/b"]`:                  `"name":"[\"/a\",\"/b\"]"`,
 		`"events":[{"name":{}}]`:               `"events":[{"name":"{}"}]`,
 		`"status":{"message":{"a":1}}`:         `"status":{"message":"{\"a\":1}"}`,
 		`"attributes":[{"key":7}]`:             `"attributes":[{"key":"7"}]`,
