@@ -126,7 +126,7 @@ var (
 	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 4}
 	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 4}
 	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 5}
-	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 5, Oldest: 2}
+	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 6, Oldest: 2}
 )
 
 // read unwraps b and reads all of it with fn.

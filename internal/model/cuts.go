@@ -209,6 +209,9 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64
 		if h.Claim.Foreign = claim.service != s.Service&stitch.ServiceBits; called(s) {
 			f.mark(i, markKeyless)
 		}
+		if f.cfg.Withhold { // the parent then has a key in its reserve
+			h.Key, h.Check = stitch.KeyOf(trace, s.Parent), f.trace.Check(s.Parent)
+		}
 		return h
 	}
 	h.Key, h.Check = stitch.KeyOf(trace, s.Parent), f.trace.Check(s.Parent)

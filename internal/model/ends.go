@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tracefold/internal/model/call"
@@ -47,7 +48,7 @@ const (
 	Below              // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
 	Root               // a server with no parent, under the key of its own id
 	Placed             // a server under a span of its piece, likewise
-	Seeker             // a client at the top of its piece, whose key is to be asked for
+	Seeker             // a top with a key that is only to be asked for: a client's own, or that of a parent on which it has a claim
 	Stray              // a client's child that may be its server's and ends in another window, under the client's key
 	Foster             // a client that is the parent while no Anchor is; see proxies.go
 )
@@ -124,6 +125,9 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 				c := Cut{Key: end.Key, Check: end.Check, Stamp: end.Stamp + 1, Facts: Facts{Role: Top, Ticks: f.longestTop()}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
 				if end.Node == stitch.Twin {
 					c.Role = Twin
+				} else if len(own.Within(end.Piece, end.Piece+1).Claims) > 0 { // the sums go by that, and only regeneration by the key
+					f.Callees = append(f.Callees, f.at(Cut{Key: end.Key, Check: end.Check, Group: c.Group | math.MaxUint32}, Seeker, 0))
+					continue
 				}
 				f.addFragment(c, run.Shape)
 			}

@@ -302,7 +302,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	f.measure(spans)
 	f.hide(spans)
 	f.values.Add(f.batch, trace, spans, f.nodes)
-	f.traits.Learn(f.batch, spans, f.linker.Order)
+	f.traits.Learn(f.batch, trace, spans, f.linker.Order)
 	wanted, claims := f.memory.Wanted(trace), f.recall(trace, spans)
 	f.noteDirect(spans)
 	fosters := f.fosters(trace, spans, claims)
@@ -408,7 +408,10 @@ func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
 	fits, blame := f.admits(&f.traitRoom, piece)
 	fits = fits && !f.cramped
 	f.exactTimes(head, piece, fits)
-	if traits := f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }); fits {
+	atCut := func(i int32) bool {
+		return i == piece[0] && (head.Fragment || len(piece) == 1) || f.records[i].Anchored && caller(&f.skeletons[i])
+	}
+	if traits := f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }, atCut); fits {
 		head.Changes = traits
 	} else if len(traits) > 0 && (len(piece) > 1 || head.Fragment || len(head.Anchors) > 0) { // a lone span has none to agree with
 		f.mark(blame, markTraits)

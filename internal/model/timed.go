@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/binary"
+	"math"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/group"
@@ -14,6 +15,9 @@ import (
 
 // slownessScale is that of the buckets by which trees are ranked.
 const slownessScale = 3
+
+// A tree of over largeTree spans is not ranked, as a few such would leave room for no other. A shard times as many spans of those again.
+const largeTree = 1 << 14
 
 // slowness counts the spans of the trees that could be timed, by their trees' rank.
 type slowness [hist.FineBuckets>>(hist.FineScale-slownessScale) + 1]uint64
@@ -49,6 +53,7 @@ type timer struct {
 	slowness
 	spans  int64  // the shard's part of Config.TimedSpans, with a margin
 	cutoff uint16 // it only rises during a window
+	large  int64  // the spans of the large trees that it has timed
 	ranked int    // pieces
 	exact  []tree.Exact
 }
@@ -74,8 +79,15 @@ func (f *Fitter) exactTimes(head *tree.Head, piece []int32, room bool) {
 	if uint64(last-first) >= tree.MaxExact {
 		return
 	}
-	head.Rank = max(f.records[piece[0]].Bucket, hist.Fine((last-first)/8)) >> (hist.FineScale - slownessScale)
-	t.slowness[head.Rank] += uint64(len(piece))
+	switch size := int64(len(piece)); {
+	case size <= largeTree:
+		head.Rank = max(f.records[piece[0]].Bucket, hist.Fine((last-first)/8)) >> (hist.FineScale - slownessScale)
+		t.slowness[head.Rank] += uint64(size)
+	case t.large+size <= max(t.spans, group.MaxTimed):
+		head.Rank, t.large = math.MaxUint16, t.large+size
+	default:
+		return
+	}
 	if t.ranked++; t.ranked%1024 == 0 {
 		t.cutoff = max(t.cutoff, t.slowness.cutoff(t.spans))
 	}

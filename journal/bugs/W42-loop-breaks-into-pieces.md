@@ -1,12 +1,14 @@
 # W42: a looping trace regenerates in pieces
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of senders and clients, run by a model.
 
 **How it shows.** A trace that repeats one chain of services can regenerate in pieces, with no mark, if one of them is late.
 About 250 of 300 such traces were whole.
 
-**Likely cause.** `regen/claims.go` gives a late child a look-alike parent that may lie under it, and the cycle is then broken. Joining by key, as for W22, should fix it.
+**Cause.** A late child got a parent that only looked like its own, and might lie under it. The cycle was then broken.
 
-**Tests.** `readers/loop_breaks_into_pieces` in `test/cases`.
+**Fix.** [Late children](../late-children.md) are joined by key.
+
+**Tests.** `TestALoopWithALateServiceIsWhole` in `internal/model/regen`; `readers/loop_breaks_into_pieces` in `test/cases`.

@@ -65,10 +65,10 @@ type child struct {
 // link records a member's cut edges.
 func (b *Builder) link(m *member, piece uint32, o *Options) {
 	if c := &b.cuts; m.Fragment {
-		switch m.Cuts(c); {
-		case c.Claimed && c.Claim.Tag <= o.MaxTag:
+		if m.Cuts(c); c.Claimed && c.Claim.Tag <= o.MaxTag {
 			o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: c.Claim, Piece: piece})
-		case !c.Claimed && c.Key.Tag() <= o.MaxTag:
+		}
+		if (!c.Claimed || c.Check != 0) && c.Key.Tag() <= o.MaxTag {
 			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Check: c.Check, Stamp: c.Stamp, Piece: piece})
 		}
 		if c.Twinned && c.Twin.Tag() <= o.MaxTag {

@@ -66,7 +66,7 @@ func (r *rounder) roundChildren(times []Time, i int32) int64 {
 		if turn+1 < len(children) {
 			next = r.real[children[turn+1]].End
 		}
-		t.Turn, t.Early, parent.margin = uint16(turn), s.start() > parent.Duration, min(parent.margin, s.margin)
+		t.Turn, t.Early, parent.margin = uint32(turn), s.start() > parent.Duration, min(parent.margin, s.margin)
 		ends := s.allowedEnds(parent.Duration, r.Durations[c], &sent, &laid, next)
 		t.Mark, t.Distance = ends.cheapest(&laid, r.Durations[c])
 		r.place(&laid, c, t)

@@ -2,7 +2,6 @@ package group
 
 import (
 	"math/bits"
-	"slices"
 	"sort"
 
 	"tracefold/internal/base/reuse"
@@ -39,6 +38,7 @@ type timeCoder struct {
 	after  []int32     // by path: that of the sibling whose turn last came next, plus one. The first child's is kept in first
 	first  []int32
 	inTurn []int32
+	left   remainder
 	times  reuse.Slab[Time]
 }
 
@@ -115,26 +115,29 @@ func (c *Coder) usualAt(site int32) *usualTime {
 // The guess is the last one of the path that came next the time before.
 func (c *Coder) turns(times []Time, parent int32) []int32 {
 	t := &c.times
-	left := t.childrenOf(parent)
-	if t.inTurn = reuse.Resize(t.inTurn, len(left)); !c.reading() {
-		for _, child := range left {
-			t.inTurn[times[child].Turn] = child
+	all := t.childrenOf(parent)
+	if t.inTurn = reuse.Resize(t.inTurn, len(all)); !c.reading() {
+		for k, child := range all {
+			t.inTurn[times[child].Turn] = int32(k)
 		}
 	}
+	t.left.fill(len(all))
 	next, usual := &t.first[t.Sites[parent].Path], c.usualAt(parent)
 	for turn := range t.inTurn {
 		at := 0
-		if len(left) > 1 {
-			guess := sort.Search(len(left), func(k int) bool { return t.Sites[left[k]].Path >= *next }) - 1
+		if left := len(all) - turn; left > 1 {
+			guess := t.left.below(sort.Search(len(all), func(k int) bool { return t.Sites[all[k]].Path >= *next })) - 1
 			if guess < 0 {
-				guess = len(left) - 1
+				guess = left - 1
 			}
-			at, _ = slices.BinarySearch(left, t.inTurn[turn])
-			at = c.around(colTurn.In(4*min(log2(uint32(len(left)))-2, 3)+int(usual.missed)), min(at, len(left)-1), guess, len(left))
+			if !c.reading() {
+				at = t.left.below(int(t.inTurn[turn]))
+			}
+			at = c.around(colTurn.In(4*min(log2(uint32(left))-2, 3)+int(usual.missed)), at, guess, left)
 			usual.missed = uint8(min(max(int(usual.missed)-1+3*boolInt(at != guess), 0), 3))
 		}
-		child := left[at]
-		t.inTurn[turn], times[child].Turn, left = child, uint16(turn), slices.Delete(left, at, at+1)
+		child := all[t.left.take(at)]
+		t.inTurn[turn], times[child].Turn = child, uint32(turn)
 		*next = t.Sites[child].Path + 1
 		next = &t.after[t.Sites[child].Path]
 	}

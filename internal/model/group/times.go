@@ -14,15 +14,15 @@ import (
 // A tree is laid out from its leaves up, and a span's children from its end backwards, as a critical path runs.
 // Durations and distances are rounded down, so that children always fit in their parent's bucket.
 
-// MaxTimed is the most spans of a tree in a timed block. Coding the order of siblings takes time by the square of their number.
-const MaxTimed = 1 << 14
+// MaxTimed is the most spans of a tree in a timed block.
+const MaxTimed = 1 << 20
 
 // Time is the duration of one span, and where it lies in its parent.
 type Time struct {
 	// Distance is the nanoseconds by which it lies before the point that Mark names. It has few significant bits.
 	Distance int64
+	Turn     uint32 // how many of its siblings come before it, in order of end with the latest first
 	Bucket   uint16
-	Turn     uint16 // how many of its siblings come before it, in order of end with the latest first
 	Mark     Mark
 	Early    bool // it starts before its parent
 }

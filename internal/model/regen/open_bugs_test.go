@@ -42,7 +42,6 @@ func TestADealtTreeTakesNoSkewFromTimedOnes(t *testing.T) {
 }
 
 func TestASpanThatIsAloneInItsModelKeepsItsTenant(t *testing.T) {
-	testenv.KnownBug(t, "F34", `servers have another tenant than their clients`)
 	for _, whole := range []int{0, 100} {
 		near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
 		for i := range 100 + whole {

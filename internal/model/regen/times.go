@@ -98,7 +98,11 @@ func (e *engine) placeByEnds(a attachment) {
 		doubt /= 8
 	}
 	offset, doubt := parent.Duration()+early+a.afterTop-s.Duration(), max(doubt, leastDoubt)
-	e.moveTo(a.top, min(max(s.Start, offset-doubt), offset+doubt))
+	latest := offset + doubt
+	if latest < 0 && offset+early >= 0 && s.Duration() <= parent.Duration() { // rounding can move a timed span half way to its parent's end
+		latest = 0
+	}
+	e.moveTo(a.top, min(max(s.Start, offset-doubt), latest))
 	e.facts[a.top].measured = true
 }
 

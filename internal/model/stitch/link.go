@@ -4,7 +4,7 @@
 // A piece whose top span lacks its parent is a fragment. It names the parent by
 // a Key, and the model that holds the parent has an anchor with the same Key.
 // If the parent was fitted before anyone knew that it was wanted, it has no
-// anchor, and the fragment describes it with a Claim instead. An anchor that
+// anchor in its model, and the fragment also describes it with a Claim. An anchor that
 // only might be wanted stays in its region, until the center sends an Ask for it.
 package stitch
 
@@ -117,8 +117,8 @@ func Entry(op *span.Op, old bool) uint32 {
 	return uint32(op.ServiceHash>>(64-entryBits))&^EntryNames | uint32(op.Hash>>(64-entryBits))&EntryNames
 }
 
-// Claim describes a span of an earlier piece in the same region. Any piece
-// that fits the description is as good as the real one.
+// Claim describes a span of an earlier piece in the same region. For counts, any piece that fits the description
+// is as good as the real one. It may have other values and times, so regeneration prefers the fragment's key.
 //
 // The piece's rows may have been folded after its shard saw them. Then only its
 // sketch is left to go by: the hash of its services, kinds and statuses.

@@ -11,6 +11,7 @@ type Finder struct {
 	keys    []key // from 1. Key 0 stands for those that found no room
 	numbers reuse.Numbers
 	learner
+	guessed int // changes of keys that are not tested, in this window
 
 	// Of the catalog at hand.
 	epoch  uint64
@@ -19,32 +20,43 @@ type Finder struct {
 	hashes reuse.Numbers // by span.Value: its Value
 
 	// Of the piece at hand.
-	resource span.Value
+	resource use
 	undo     []former
-	onTop    []*span.Value // what holds for all of it
+	onTop    []*use // what holds for all of it
 	changes  []Change
 }
 
-const maxKeys = 1 << 13
+const (
+	maxKeys = 1 << 13
+	// maxDoubtful bounds the changes of a window that may serve nothing: those of all keys that are not tested, and those with each key's digests.
+	maxDoubtful = 1 << 16
+)
+
+// use is a span.Value, or above its bits the Value of a pair of which intake kept only a digest.
+type use uint64
 
 type key struct {
-	held   span.Value // by the span at hand, or by the nearest above it that has the key
-	family Family
-	shared bool
+	held    use // by the span at hand, or by the nearest above it that has the key
+	family  Family
+	shared  bool
+	digests int // in this window's changes
 	evidence
 }
 
 // former is what held before a change, and holds again from some place on.
 type former struct {
-	held  *span.Value
-	value span.Value
+	held  *use
+	value use
 	from  uint32
 }
 
 // Next readies the Finder for another window.
 func (f *Finder) Next() {
-	if f.examined = 0; len(f.keys) == maxKeys {
+	if f.examined, f.guessed = 0, 0; len(f.keys) == maxKeys {
 		*f = Finder{}
+	}
+	for i := range f.keys {
+		f.keys[i].digests = 0
 	}
 }
 
@@ -81,37 +93,56 @@ func (f *Finder) number(hash uint64) uint16 {
 	return uint16(n)
 }
 
-// each calls fn with a span's values that are not opaque, of all keys or only of the shared ones.
-func (f *Finder) each(b *span.Batch, s *span.Skeleton, all bool, fn func(*key, span.Value)) {
+// The keys that each can take.
+const (
+	sharedKeys   = iota
+	untestedKeys // and the shared ones
+	allKeys
+)
+
+// each calls fn with a span's values of some keys. A digest counts only if values recur, since the model may then have its text from another span.
+func (f *Finder) each(b *span.Batch, s *span.Skeleton, which int, fn func(*key, use)) {
 	variable := s.First
 	for i, attr := range f.keysOf(b, s.Form) {
 		variable += uint32(attr & 1)
 		switch k := &f.keys[attr/2]; {
-		case !k.shared && (!all || attr < 2):
+		case !k.shared && (which == sharedKeys || attr < 2 || which == untestedKeys && (k.tested || !k.varies)):
 		case attr&1 == 0:
-			fn(k, b.Form(s.Form)[i])
+			fn(k, use(b.Form(s.Form)[i]))
 		case !b.Variables[variable].Opaque():
-			fn(k, b.Variables[variable].Value())
+			fn(k, use(b.Variables[variable].Value()))
+		case k.recurs() && k.digests < maxDoubtful:
+			fn(k, use(ValueOf(b.Digest(b.Variables[variable])))<<32)
 		}
 	}
 }
 
 // Find returns a piece's changes, in any order and valid until the next call. piece has the places
-// of its spans in preorder, and size gives that of a span's subtree.
-func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size func(int32) uint32) []Change {
+// of its spans in preorder, and size gives that of a span's subtree. atCut reports whether
+// a span's parent or child may be in another piece. A key of that span may go with the trace, though the shard never sees it twice in one.
+func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size func(int32) uint32, atCut func(int32) bool) []Change {
 	f.changes = f.changes[:0]
 	end := uint32(len(piece))
 	for at, i := range piece {
-		s, place := &spans[i], uint32(at)
+		s, place, which := &spans[i], uint32(at), sharedKeys
 		f.restore(place)
-		if v := b.Variables[s.First].Value(); v != f.resource && len(b.Resource(v).Attrs) > 0 {
-			f.change(b, &f.resource, v, Family(s.Service)|1, place, place+size(i))
+		if v := b.Variables[s.First].Value(); use(v) != f.resource && len(b.Resource(v).Attrs) > 0 {
+			f.change(b, &f.resource, use(v), Family(s.Service)|1, place, place+size(i))
 		}
-		f.each(b, s, false, func(k *key, v span.Value) {
-			if k.held == 0 { // it goes on the top, so that the span's siblings need none
-				f.change(b, &k.held, v, k.family, 0, end)
-			} else if k.held != v {
-				f.change(b, &k.held, v, k.family, place, place+size(i))
+		if f.guessed < maxDoubtful && atCut(i) {
+			which = untestedKeys
+		}
+		f.each(b, s, which, func(k *key, u use) {
+			switch k.held {
+			case u:
+				return
+			case 0: // it goes on the top, so that the span's siblings need none
+				f.change(b, &k.held, u, k.family, 0, end)
+			default:
+				f.change(b, &k.held, u, k.family, place, place+size(i))
+			}
+			if k.digests += int(min(u>>32, 1)); !k.shared {
+				f.guessed++
 			}
 		})
 	}
@@ -124,22 +155,29 @@ func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size 
 }
 
 // change gives a value to the spans from one place up to another.
-func (f *Finder) change(b *span.Batch, held *span.Value, v span.Value, family Family, from, to uint32) {
+func (f *Finder) change(b *span.Batch, held *use, u use, family Family, from, to uint32) {
 	if from == 0 {
 		f.onTop = append(f.onTop, held)
 	} else {
 		f.undo = append(f.undo, former{held, *held, to})
 	}
-	value := Value(f.hashes.Find(uint64(v)))
+	*held, f.changes = u, append(f.changes, Change{from, f.value(b, u), family})
+}
+
+func (f *Finder) value(b *span.Batch, u use) Value {
+	if u>>32 != 0 {
+		return Value(u >> 32)
+	}
+	value := Value(f.hashes.Find(uint64(u)))
 	if value == 0 {
-		if p := b.Pair(v); p != nil {
+		if p := b.Pair(span.Value(u)); p != nil {
 			value = ValueOf(p.Hash)
 		} else {
-			value = ofResource(b.Resource(v))
+			value = ofResource(b.Resource(span.Value(u)))
 		}
-		f.hashes.Add(uint64(v), uint32(value))
+		f.hashes.Add(uint64(u), uint32(value))
 	}
-	*held, f.changes = v, append(f.changes, Change{from, value, family})
+	return value
 }
 
 // restore undoes the changes that end before a place.

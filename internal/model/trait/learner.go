@@ -8,44 +8,84 @@ import (
 // learner tells keys that go with the trace from those that go with the row, or with nothing.
 type learner struct {
 	traces   uint32
-	examined int               // spans, in this window
-	lastOf   [1 << 14]lastSeen // by a hash of a row and a key, which any other may push out
+	examined int // spans, in this window
+	// In these, any entry may push out another.
+	lastOf  [1 << 14]lastSeen // by a row and a key
+	inTrace [1 << 16]lastSeen // by a trace and a key that has never come twice at once
+	usedBy  [1 << 13]lastSeen // by value, with some of a trace's hash for it
 }
 
 type lastSeen struct {
 	check uint32
-	value span.Value
+	value Value
+}
+
+// swap puts a value into a table, and returns the one that it had for the same word.
+func swap(table []lastSeen, word uint64, v Value) (last Value, known bool) {
+	hash := stitch.Mix(word)
+	entry := &table[hash%uint64(len(table))]
+	last, known, *entry = entry.value, entry.check == uint32(hash>>32), lastSeen{uint32(hash >> 32), v}
+	return last, known
 }
 
 // evidence compares two guesses at a key's value: that of the span before it in its trace, and the last that its row had.
 type evidence struct {
 	trace  uint32
-	before span.Value // in that trace
+	before Value // in that trace
 	// How often only the first was right, only the second, and neither.
 	byTrace, byRow, neither uint16
 	// Until there is any of that: how often both were, and by how much the first was mostly right where a row had no last value.
 	both  uint16
 	hunch int16
+
+	varies bool // it has had two values
+	tested bool // it has come twice in a trace
+	atOnce bool // and not only in pieces that were fitted apart
+	// Of how many traces its value had come in another.
+	recurred, of uint16
 }
 
 // Learn must see each trace before Find sees its pieces. order has the places of its spans in preorder.
-func (f *Finder) Learn(b *span.Batch, spans []span.Skeleton, order []int32) {
-	const first, thenOneIn, mostSpans = 1 << 13, 32, 256
-	if f.traces++; f.examined > first && f.traces%thenOneIn != 0 {
+func (f *Finder) Learn(b *span.Batch, trace uint64, spans []span.Skeleton, order []int32) {
+	const first, thenOneIn, mostSpans = 1 << 13, 64, 256
+	// Only a choice by the hash takes all pieces of a trace, and only one by turns takes a share of traces that have the same id.
+	if f.traces++; f.examined > first && f.traces%thenOneIn != 0 && stitch.Mix(trace)%thenOneIn != 0 {
 		return
 	}
 	for _, i := range order[:min(len(order), mostSpans)] {
 		f.examined++
-		f.each(b, &spans[i], true, func(k *key, v span.Value) {
-			hash := stitch.Mix(uint64(spans[i].Row)<<16 ^ uint64(k.family))
-			last := &f.lastOf[hash%uint64(len(f.lastOf))]
-			if known := last.check == uint32(hash>>32); k.trace == f.traces {
-				k.shared = k.add(v == k.before, known, v == last.value)
+		f.each(b, &spans[i], allKeys, func(k *key, u use) {
+			v := f.value(b, u)
+			last, rowKnown := swap(f.lastOf[:], uint64(spans[i].Row)<<16^uint64(k.family), v)
+			before, again := k.before, k.trace == f.traces
+			if k.atOnce = k.atOnce || again; !again {
+				by, known := swap(f.usedBy[:], uint64(v), Value(trace))
+				k.count(known && by != Value(trace))
 			}
-			k.trace, k.before, *last = f.traces, v, lastSeen{uint32(hash >> 32), v}
+			if !k.atOnce {
+				before, again = swap(f.inTrace[:], trace^uint64(k.family), v)
+			}
+			if again {
+				k.tested, k.shared = true, k.add(v == before, rowKnown, v == last)
+			}
+			k.varies, k.trace, k.before = k.varies || k.before != 0 && v != k.before, f.traces, v
 		})
 	}
 }
+
+// count takes whether a trace's value had come in another.
+func (e *evidence) count(recurred bool) {
+	const memory = 1 << 12
+	if e.of++; recurred {
+		e.recurred++
+	}
+	if e.of == memory {
+		e.recurred, e.of = e.recurred/2, e.of/2
+	}
+}
+
+// recurs reports whether the key's values come again, as tenants do and the ids of requests do not.
+func (e *evidence) recurs() bool { return e.recurred > e.of/32 }
 
 // add takes whether each guess was right, and reports whether the key now seems to go with the trace.
 func (e *evidence) add(byTrace, rowKnown, byRow bool) bool {

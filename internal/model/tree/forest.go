@@ -39,7 +39,8 @@ func (p *Piece) Cuts(c *Cuts) {
 	r := codec.NewReader(p.cuts)
 	if c.Claimed, c.Local, c.Anchors = p.claimed, p.local, c.Anchors[:0]; p.claimed {
 		c.Claim = stitch.ReadClaim(r)
-	} else if p.Fragment {
+	}
+	if p.Fragment {
 		c.Key, c.Check = stitch.ReadKeyWith(r)
 		c.Stamp = stitch.ReadStamp(r)
 	}

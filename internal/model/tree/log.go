@@ -26,7 +26,7 @@ type Head struct {
 
 // Cuts are the ends of a piece's cut edges.
 type Cuts struct {
-	Claimed   bool // a fragment names its parent by Claim rather than by Key and Stamp
+	Claimed   bool // a fragment names its parent by Claim, and by Key and Stamp only if it has a Check
 	Claim     stitch.Claim
 	Key       stitch.Key
 	Check     stitch.Check
@@ -152,7 +152,8 @@ func (l *Log) addHead(h *Head) {
 		start := len(b)
 		if h.Claimed {
 			b = h.Claim.Append(b)
-		} else if h.Fragment {
+		}
+		if h.Fragment {
 			b = h.Stamp.Append(h.Key.AppendWith(b, h.Check))
 		}
 		if h.Twinned {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"tracefold/internal/model/stitch"
 )
 
 // A class keeps its combinations whole while they are few: a quarter of its spans up to
@@ -37,7 +39,7 @@ type tie struct {
 	dependent bool   // some test did
 }
 
-// sample returns some values, spread evenly.
+// sample returns some values, one from each of equal stretches. Its place there varies, as traffic can come in turns.
 func (j *joiner) sample(values []uint32) []uint32 {
 	n := len(values)
 	if n <= 96+n/64 {
@@ -46,7 +48,7 @@ func (j *joiner) sample(values []uint32) []uint32 {
 	out := j.room.Take(min(96+n/64, 2048))
 	step := uint64(n) << 16 / uint64(len(out))
 	for i := range out {
-		out[i] = values[uint64(i)*step>>16]
+		out[i] = values[(uint64(i)*step+stitch.Mix(uint64(i))%(step-1<<16+1))>>16]
 	}
 	return out
 }
@@ -146,12 +148,16 @@ func constant(values []uint32) bool {
 func (b *builder) few(s *spans) group {
 	var few uint64
 	for k, col := range s.varying {
-		few |= uint64(bit(col.column < bundles || len(b.t.columns[col.column].values) <= gatedValues+1 || b.t.columns[col.column].specific)) << k
+		few |= uint64(bit(b.hasFew(col))) << k
 	}
 	if few == 0 || !b.joint {
 		return group{columns: few}
 	}
 	return b.group(b.t, s.varying, few, b.limit(len(s.buckets)))
+}
+
+func (b *builder) hasFew(col cells) bool {
+	return col.column < bundles || len(b.t.columns[col.column].values) <= gatedValues+1 || b.t.columns[col.column].specific
 }
 
 func (b *builder) followsCaller(s *spans, few group) bool {
@@ -161,30 +167,51 @@ func (b *builder) followsCaller(s *spans, few group) bool {
 	}
 	limit := b.limit(n) - leastCards
 	whole := few.size() > 0 && few.size() <= limit
-	if !whole && n < 4*leastTested {
-		return false
-	}
 	callers := b.distinct([][]uint32{s.callers}, n)
 	if whole {
 		if with := b.distinct(append(chosen(nil, s.varying, few.columns), s.callers), limit); with.size() > 0 && with.size() < few.size()*callers.size() {
 			return true
 		}
 	}
-	if n < 4*leastTested || callers.size() > mostCallers {
+	if callers.size() > mostCallers {
 		return false
 	}
-	// The spans of one trace share their caller and much else, which proves nothing.
-	sample := b.room.Clone(b.sample(s.callers))
+	numbers := b.room.Take(n)
 	b.seen.Reset(callers.size())
-	for i, first := range callers.firsts {
-		b.seen.Add(uint64(s.callers[first]), uint32(i+1))
+	for i, caller := range s.callers {
+		numbers[i] = b.seen.Add(uint64(caller), uint32(b.seen.Len()+1)) - 1
 	}
-	for i, caller := range sample {
-		sample[i] = b.seen.Find(uint64(caller)) - 1
+	if slices.ContainsFunc(s.varying, func(col cells) bool { return b.hasFew(col) && b.goesWithCaller(col, numbers, callers.counts, s.traces) }) {
+		return true
 	}
-	return s.traces >= len(sample)/2 && slices.ContainsFunc(s.varying[:min(len(s.varying), mostTested)], func(col cells) bool {
+	// The spans of one trace share their caller and much else, which proves nothing.
+	sample := b.sample(numbers)
+	return n >= 4*leastTested && s.traces >= len(sample)/2 && slices.ContainsFunc(s.varying[:min(len(s.varying), mostTested)], func(col cells) bool {
 		return b.dependence(b.sample(col.values), sample, callers.size()) > 0.02
 	})
+}
+
+// goesWithCaller reports whether a column has only a few pairs of a value and a caller, and lacks others that chance would have made.
+// It looks at all spans, so it holds however few they are, and for a rare caller. ofCaller has each caller's spans.
+func (b *builder) goesWithCaller(col cells, callers, ofCaller []uint32, traces int) bool {
+	n := len(callers)
+	pairs := b.distinct([][]uint32{col.values, callers}, min(n, 2*(len(b.t.columns[col.column].values)+len(ofCaller))))
+	ofValue, once := b.room.Zeroed(pairs.size()), 0
+	b.seen.Reset(pairs.size())
+	for i, first := range pairs.firsts {
+		ofValue[b.seen.Add(uint64(col.values[first]), uint32(b.seen.Len()+1))-1] += pairs.counts[i]
+		once += bit(pairs.counts[i] == 1)
+	}
+	invented := float64(n) // the spans that would get a pair that never came, if the two were dealt apart
+	for _, first := range pairs.firsts {
+		invented -= float64(ofValue[b.seen.Find(uint64(col.values[first]))-1]) * float64(ofCaller[callers[first]]) / float64(n)
+	}
+	if pairs.size() == 0 {
+		return false
+	}
+	// About as many would by chance as there are pairs that came once. Few spans cannot rule that out, but then one side decides the other.
+	decides := pairs.size() == max(b.seen.Len(), len(ofCaller)) && once < n
+	return decides || (invented-float64(once))*float64(traces)/float64(n) > 2+2*math.Sqrt(float64(once))+float64(pairs.size())*float64(n-traces)/float64(n)
 }
 
 // addClass adds a class to the table.
