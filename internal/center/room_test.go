@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -37,10 +38,15 @@ func runCenter(t *testing.T, w *linktest.World, group *coord.Mem, disk vfs.FS, c
 		Config: cfg, FS: disk, Network: host, Cluster: group.Join(ctx, coord.Member{Name: cfg.Name, ID: cfg.Name, Addr: cfg.Name + ":1"}),
 		Peer: peer.New(host, w.Credentials(pki.Identity{Role: pki.Center, Name: cfg.Name})),
 	}
-	if err := env.Peer.Start(ctx, cfg.Name+":1"); err != nil {
-		t.Fatal(err)
-	}
 	var running sync.WaitGroup
+	running.Go(func() { // unlike Start, it ends only when the next center can have its address
+		if err := env.Peer.Serve(ctx, cfg.Name+":1"); err != nil {
+			t.Error(err)
+		}
+	})
+	for env.Peer.Addr() == "" && !t.Failed() {
+		runtime.Gosched()
+	}
 	running.Go(func() { _ = env.Serve(center.Serve) }) // a failure shows in the spool
 	return env.Cluster, func() { cancel(); running.Wait() }
 }

@@ -10,4 +10,6 @@
 
 **The part that is fixed.** An open overview did the same, as its caches were bounded by entries. It now uses the engine's cache, which is bounded in bytes. `TestAnOpenOverviewKeepsNoMoreThanTheCacheHolds` in `internal/center/webui` kept 21.7 MB with a cache of 4 MiB before that.
 
+PromQL's patterns are now measured before they are compiled, and the labels that a query makes are charged for each series that it reads. Charging only the calls above a selector would miss a label that `group_left` copies from the other side. `TestACostlyTextIsRefusedOnEveryRouteThatParsesOne` and `TestTheLabelsThatAQueryMakesCountAsItsMemory` in `internal/center/prom` failed before.
+
 **Tests.** `readers/promql_outgrows_memory`, `limits/search_builds_huge_trace` and `limits/overview_cache_passes_memory` in `test/cases`.

@@ -8,4 +8,6 @@
 
 **Likely cause.** Their work grows with the square or the cube of their input, and never looks at the deadline.
 
+**The part that is fixed.** PromQL's parser cannot be stopped, so its lexer now counts a text's operators and brackets first, and over 2,000 are refused. `format_query` leaves a very deep expression on one line. `TestACostlyTextIsRefusedOnEveryRouteThatParsesOne` in `internal/center/prom` failed before, and `TestLongQueriesOfDashboardsAreAnswered` guards the other side.
+
 **Tests.** `readers/promql_cannot_be_stopped`, `limits/long_chain_across_regions` and `limits/ui_queries_pass_time_limit` in `test/cases`.

@@ -161,7 +161,7 @@ func (s *Server) formatQuery(r *http.Request) (*reply, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}
-	return &reply{Data: expr.Pretty(0)}, nil
+	return &reply{Data: formatted(expr)}, nil
 }
 
 func (s *Server) instantQuery(r *http.Request) (*reply, error) {

@@ -38,6 +38,9 @@ func (s *Server) parseLookup(r *http.Request) (l lookup, err error) {
 	if len(r.Form["match[]"]) > maxSelectors {
 		return l, fmt.Errorf("%w: it has over %d selectors", query.ErrLimit, maxSelectors)
 	}
+	if err := checkTexts(r.Form["match[]"]...); err != nil {
+		return l, err
+	}
 	parsed, err := s.parser.ParseMetricSelectors(r.Form["match[]"])
 	if err != nil {
 		return l, fmt.Errorf("%w: %w", query.ErrInvalid, err)

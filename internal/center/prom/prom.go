@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -123,6 +124,10 @@ func (s *Server) prepare(ctx context.Context, src *source, q Query) (prepared pr
 	}
 	src.dropAllNames(statement.Expr)
 	src.rewrite(&statement.Expr)
+	src.expr = statement.Expr
+	if err := src.chargeLabels(make([]promql.Series, strings.Count(q.Text, "vector")+strings.Count(q.Text, "absent"))); err != nil { // each makes one
+		return nil, err
+	}
 	earliest, _ = promql.FindMinMaxTime(statement) // without the ranges of rates
 	src.earliest = time.UnixMilli(earliest).UTC()
 	for _, sel := range src.selectors {

@@ -82,7 +82,7 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region) []stretch {
 		gaps = append(gaps, r.Outages(first, last)...)
 	}
 	for _, st := range all {
-		if !st.partial && missing(gaps, st.to.Add(-r.Length), st.to) > 0 || st.partial && missing(gaps, st.from, st.to) == st.to.Sub(st.from) {
+		if !g.shows(s, r, st.slot) || !st.partial && missing(gaps, st.to.Add(-1), st.to) > 0 || st.partial && missing(gaps, st.from, st.to) == st.to.Sub(st.from) {
 			continue
 		}
 		st.scale, st.known = 1, st.to.After(r.First) || s.mode == total && st.to.Equal(r.First)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -24,8 +25,9 @@ type source struct {
 	storage.Querier // for the label methods, which the engine does not call
 	*query.Snapshot
 	plan
-	cfg Config
-	now time.Time
+	expr parser.Expr
+	cfg  Config
+	now  time.Time
 	// instant is the time of an instant query, unless that is in the future.
 	instant time.Time
 	graph   bool // it is a range query
@@ -90,7 +92,7 @@ func (src *source) read(ctx context.Context, s *selector, hints *storage.SelectH
 			return nil, fmt.Errorf("%w: the rates of two metrics have the same labelset %s", errEvaluation, all[i].Metric)
 		}
 	}
-	return all, nil
+	return all, src.chargeLabels(all)
 }
 
 // grid is the times at which a selector is evaluated. Those in one window share a slot.
@@ -103,7 +105,9 @@ type grid struct {
 func newGrid(s *selector, hints *storage.SelectHints, regions []*ledger.Region) (*grid, error) {
 	var window int64
 	for _, r := range regions {
-		window = gcd(window, max(r.Length.Milliseconds(), 1))
+		for _, length := range r.Lengths(time.UnixMilli(hints.Start-1), time.UnixMilli(hints.End)) {
+			window = gcd(window, max(length.Milliseconds(), 1))
+		}
 	}
 	first, step := hints.Start, hints.Step
 	switch offset := s.node.OriginalOffset.Milliseconds(); {
@@ -149,6 +153,11 @@ func (src *source) ends(s *selector, g *grid, r *ledger.Region) []time.Time {
 		ends[i] = r.End(t).Add(-back)
 	}
 	return ends
+}
+
+// shows reports whether a region has a sample in a slot. A range has one only where a window of that region ends.
+func (g *grid) shows(s *selector, r *ledger.Region, slot int) bool {
+	return !s.matrix || r.End(g.slots[slot]).Equal(g.slots[slot])
 }
 
 // warn notes what a region lacks in a range.

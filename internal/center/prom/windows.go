@@ -73,7 +73,7 @@ func (src *source) gauge(_ context.Context, s *selector, m *metric, g *grid, reg
 		for _, state := range s.gaugeStates(m) {
 			all = append(all, g.floats(gaugeLabels(m, r, state), func(slot int) (float64, bool) {
 				i := sort.Search(len(windows), func(i int) bool { return !windows[i].End.Before(ends[slot]) })
-				if i == len(windows) || !windows[i].Start.Before(ends[slot]) {
+				if i == len(windows) || !windows[i].Start.Before(ends[slot]) || !g.shows(s, r, slot) {
 					return 0, false
 				}
 				return m.gauge(&windows[i], state)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"tracefold/internal/base/patterns"
 	"tracefold/internal/span"
 )
 
@@ -107,16 +108,14 @@ const (
 	stepsPerHeldByte    = 8 // of the compiled pattern, at least
 )
 
-var ignoresCase = regexp.MustCompile(`\(\?[msU]*i`)
-
 func (s *Spent) compile(text string) (*pattern, error) {
-	if !s.takeSteps(len(text)*stepsPerByte) || ignoresCase.MatchString(text) && !s.takeSteps(strings.Count(text, "-")*stepsPerFoldedRange) {
+	if !s.takeSteps(len(text)*stepsPerByte) || patterns.IgnoresCase(text) && !s.takeSteps(strings.Count(text, "-")*stepsPerFoldedRange) {
 		return nil, errCostlyPattern
 	}
 	p, text := &pattern{spent: s}, "^("+text+")$"
 	tree, err := syntax.Parse(text, syntax.Perl)
 	if err == nil {
-		if p.size = instructions(tree); !s.takeSteps(p.size * stepsPerInstruction) {
+		if p.size = patterns.Instructions(tree); !s.takeSteps(p.size * stepsPerInstruction) {
 			return nil, errCostlyPattern
 		}
 		p.regexp, err = regexp.Compile(text)
@@ -125,21 +124,6 @@ func (s *Spent) compile(text string) (*pattern, error) {
 		return nil, fmt.Errorf("not a valid pprof profile: failed to compile drop_frames or keep_frames: %s", span.Shorten(err.Error(), 200))
 	}
 	return p, nil
-}
-
-// instructions estimates the size of an expression once its repeats are written out.
-func instructions(e *syntax.Regexp) int {
-	n := 1
-	if e.Op == syntax.OpLiteral {
-		n = len(e.Rune)
-	}
-	for _, sub := range e.Sub {
-		n += instructions(sub)
-	}
-	if e.Op == syntax.OpRepeat {
-		n *= max(e.Min, e.Max, 1)
-	}
-	return n
 }
 
 // matches pays only for the characters that it reads, and most names fail at their first. Once the steps have run out, its result means nothing.
