@@ -39,8 +39,7 @@ type Causes struct {
 	Coverage
 }
 
-// Causes compares the attribute values of the spans in the range. A model finds slow values in all its windows together, so those
-// count if most of the service's spans in it are in the range. What was just as odd in the baseline ranks lower.
+// Causes compares the attribute values of the spans in the range. What was just as odd in the baseline ranks lower.
 func (e *Engine) Causes(ctx context.Context, q CauseQuery) (*Causes, error) {
 	if q.Service == "" {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
@@ -86,8 +85,8 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 		type attributes struct {
 			table values.Reader
 			rows  []*span.Row
-			// durations is by sums.Key without its marks. It is read only if a value is slow, or the model is quiet.
-			durations map[sums.Key]hist.Histogram
+			// durations is of the range's windows and of the model's others, by sums.Key without its marks. It is read only if a value is slow, or the model is quiet.
+			durations [2]map[sums.Key]hist.Histogram
 			nesting   map[opKey]nestedShare // if only requests are wanted
 		}
 		wanted := func(a *attributes, row *span.Row) bool {
@@ -103,7 +102,7 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 					a.nesting, _, _, err = e.nesting(ctx, m, f, m.Keep)
 				}
 				some := slices.ContainsFunc(a.rows, func(row *span.Row) bool { return !wanted(&a, row) })
-				if err == nil && a.table != nil && (some && len(a.table.Causes()) > 0 || values.IsQuiet(a.table)) {
+				if err == nil && a.table != nil && ((some || v.divided) && len(a.table.Causes()) > 0 || values.IsQuiet(a.table)) {
 					a.durations, err = e.rowDurations(ctx, m, f.Service, operation)
 				}
 				return err
@@ -116,9 +115,7 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 				c.nested = c.nested || slices.ContainsFunc(a.rows, func(row *span.Row) bool {
 					return takes(row) && a.nesting[opKey{row.Op.Name, row.Op.Kind}].nested != [2]uint64{}
 				})
-				c.Add(a.table, a.rows, &values.Selection{Wanted: takes, Durations: func(row *span.Row, status span.Status) hist.Histogram {
-					return a.durations[sums.Key{Name: row.Op.Name, Dimensions: sums.RowDimensions(row), Kind: row.Op.Kind, Status: status}]
-				}})
+				c.Add(a.table, a.rows, &values.Selection{Wanted: takes, Durations: durationsIn(a.durations[0]), Elsewhere: durationsIn(a.durations[1])})
 			}
 			return nil
 		})
@@ -126,15 +123,23 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 	})
 }
 
-// rowDurations returns the histograms of a service's rows in a model. If operation is set, they are only that one's.
-func (e *Engine) rowDurations(ctx context.Context, m Model, service, operation string) (map[sums.Key]hist.Histogram, error) {
-	all := map[sums.Key]hist.Histogram{}
+func durationsIn(all map[sums.Key]hist.Histogram) func(*span.Row, span.Status) hist.Histogram {
+	return func(row *span.Row, status span.Status) hist.Histogram {
+		return all[sums.Key{Name: row.Op.Name, Dimensions: sums.RowDimensions(row), Kind: row.Op.Kind, Status: status}]
+	}
+}
+
+// rowDurations returns the histograms of a service's rows in a model, in the answer's windows and in its others. If operation is set, they are only that one's.
+func (e *Engine) rowDurations(ctx context.Context, m Model, service, operation string) ([2]map[sums.Key]hist.Histogram, error) {
+	both := [2]map[sums.Key]hist.Histogram{{}, {}}
 	s := &scanner{Engine: e, region: m.Region, table: sums.Rows, service: service}
-	return all, s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
+	return both, s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
 		return func(r *sums.Row) {
-			if m.Keep(r.Window) && (operation == "" || string(r.Name) == operation) {
-				k := r.Key()
-				k.Marks = 0
+			if operation == "" || string(r.Name) == operation {
+				k, all := r.Key(), both[0]
+				if k.Marks = 0; !m.Keep(r.Window) {
+					all = both[1]
+				}
 				all[k] = all[k].Merge(r.Value(true).Durations)
 			}
 		}

@@ -32,11 +32,6 @@ type modelValues struct {
 	divided       bool          // it has spans outside any one part
 }
 
-// withoutCauses hides the slow values that a model found. It looked for them in all its windows together.
-type withoutCauses struct{ values.Reader }
-
-func (withoutCauses) Causes() []values.Cause { return nil }
-
 // valuesOf returns a service's values in a model.
 func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v modelValues, err error) {
 	var in, out uint64 // its spans in the answer's windows, and in others
@@ -76,9 +71,7 @@ func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v model
 		own := table.Within(func(window int64) bool { return m.Model.Start(window).Equal(w) })
 		v.parts = append(v.parts, valuePart{own, w, w.Equal, spans[w], true})
 	}
-	if v.together = table.Within(func(window int64) bool { return m.Keep(m.Model.Start(window)) }); in < out {
-		v.together = withoutCauses{v.together}
-	}
+	v.together = table.Within(func(window int64) bool { return m.Keep(m.Model.Start(window)) })
 	v.divided = out > 0 || len(windows) > 1
 	return v, nil
 }

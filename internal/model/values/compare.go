@@ -115,10 +115,10 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
 		}
 	})
 	var slow []Cause
-	if !slices.Contains(of, nil) {
+	if t, ok := r.(*Table); ok && only != nil {
+		slow = t.causesAmong(rows, *only, !slices.Contains(of, nil))
+	} else if !slices.Contains(of, nil) { // a model of version 2 knows slowness only for the whole service
 		slow = r.Causes()
-	} else if t, ok := r.(*Table); ok { // a model of version 2 knows slowness only for the whole service
-		slow = t.causesAmong(rows, *only)
 	}
 	earlier := make([]float64, len(slow)) // each one's spans in the models before this
 	for i, cause := range slow {

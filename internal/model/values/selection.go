@@ -15,8 +15,8 @@ import (
 // Selection is some of a service's rows.
 type Selection struct {
 	Wanted func(*span.Row) bool
-	// Durations returns the histogram of a row's spans with one status.
-	Durations func(*span.Row, span.Status) hist.Histogram
+	// Durations returns the histogram of a row's spans with one status, and Elsewhere that of its spans in the model's other windows.
+	Durations, Elsewhere func(*span.Row, span.Status) hist.Histogram
 }
 
 // moments is a number of spans, and the sums of their durations in octaves and of the squares of those.
@@ -28,28 +28,30 @@ func (m *moments) add(n, mean, meanSquare float64) {
 
 // stratum is the selected spans of one operation and status: all of them, and those with each cause.
 type stratum struct {
-	all  moments
-	with [maxCauses]moments
+	all   moments
+	with  [maxCauses]moments
+	other *stratum // in the model's other windows, if any
 }
 
-// causesAmong is Causes for the selected rows alone. It leaves out a cause whose spans are not slower there.
-func (t *Table) causesAmong(rows []*span.Row, s Selection) (causes []Cause) {
-	type key struct {
-		op     uint64
-		status span.Status
-	}
-	var strata []*stratum
-	var durations [maxCauses]hist.Histogram
-	places := map[key]*stratum{}
-	for i := range t.classes {
-		c := &t.classes[i]
-		if c.row >= len(rows) || !s.Wanted(rows[c.row]) {
+// sample is the selected spans of some classes.
+type sample struct {
+	strata    []*stratum
+	places    map[outcome]*stratum
+	durations [maxCauses]hist.Histogram
+	spans     float64
+}
+
+func (t *Table) sampleOf(classes []Class, rows []*span.Row, wanted func(*span.Row) bool, durations func(*span.Row, span.Status) hist.Histogram) *sample {
+	s := &sample{places: map[outcome]*stratum{}}
+	for i := range classes {
+		c := &classes[i]
+		if c.row >= len(rows) || !wanted(rows[c.row]) {
 			continue
 		}
-		k, all := key{rows[c.row].Op.Hash, c.status}, s.Durations(rows[c.row], c.status)
-		if places[k] == nil {
-			places[k] = &stratum{}
-			strata = append(strata, places[k])
+		k, all := outcome{rows[c.row].Op.Hash, c.status}, durations(rows[c.row], c.status)
+		if s.spans += float64(c.spans()); s.places[k] == nil {
+			s.places[k] = &stratum{}
+			s.strata = append(s.strata, s.places[k])
 		}
 		for band, b := range c.bands {
 			within := c.within(band, all)
@@ -57,32 +59,71 @@ func (t *Table) causesAmong(rows []*span.Row, s Selection) (causes []Cause) {
 				continue
 			}
 			mean, meanSquare := octavesOf(within)
-			places[k].all.add(float64(b.n), mean, meanSquare)
+			s.places[k].all.add(float64(b.n), mean, meanSquare)
 			for cause, n := range t.withCauses(c, band) {
 				if n > 0 {
-					places[k].with[cause].add(float64(n), mean, meanSquare)
-					durations[cause] = durations[cause].Merge(scaled(within, uint64(n)))
+					s.places[k].with[cause].add(float64(n), mean, meanSquare)
+					s.durations[cause] = s.durations[cause].Merge(scaled(within, uint64(n)))
 				}
 			}
 		}
 	}
-	for i, c := range t.causes {
-		var slower score
-		for _, st := range strata {
-			if n, all := st.with[i].n, st.all; n > 0 && n < all.n {
-				mean, weight := all.sum/all.n, n*(all.n-n)/all.n
-				slower.add(score{st.with[i].sum - n*mean, weight * max(all.squares/all.n-mean*mean, 0), weight})
-			}
+	return s
+}
+
+// judge returns the ith cause as a sample shows it, or nil if its spans are not slower there. Where they have none
+// to be compared with, as when only one tenant's were late, those of the other windows serve.
+func (t *Table) judge(s *sample, i int) *Cause {
+	var slower score
+	for _, st := range s.strata {
+		n, all := st.with[i].n, st.all
+		if o := st.other; n == all.n && o != nil {
+			all = moments{n + o.all.n - o.with[i].n, all.sum + o.all.sum - o.with[i].sum, all.squares + o.all.squares - o.with[i].squares}
 		}
-		const leastOctaves = 0.14 // as for a resource's value at the edge
-		if evidence := surprise(slower.excess, slower.variance, 0.5); c.reported() && evidence > 0 && slower.excess >= leastOctaves*slower.weight {
-			causes = append(causes, Cause{
-				Pair: t.pairs[c.pairs[0]], Resource: t.keyOf(c.pairs[0]).column == resourceColumn,
-				Octaves: slower.excess / slower.weight, Durations: durations[i],
-				// The edge's figure allows for the spans of one trace sharing their luck.
-				Evidence: min(evidence, float64(c.evidence)),
-			})
+		if n > 0 && n < all.n {
+			mean, weight := all.sum/all.n, n*(all.n-n)/all.n
+			slower.add(score{st.with[i].sum - n*mean, weight * max(all.squares/all.n-mean*mean, 0), weight})
 		}
+	}
+	const leastOctaves = 0.14 // as for a resource's value at the edge
+	c, evidence := &t.causes[i], surprise(slower.excess, slower.variance, 0.5)
+	if evidence <= 0 || slower.excess < leastOctaves*slower.weight {
+		return nil
+	}
+	return &Cause{
+		Pair: t.pairs[c.pairs[0]], Resource: t.keyOf(c.pairs[0]).column == resourceColumn,
+		Octaves: slower.excess / slower.weight, Durations: s.durations[i],
+		// The edge's figure allows for the spans of one trace sharing their luck.
+		Evidence: min(evidence, float64(c.evidence)),
+	}
+}
+
+// causesAmong is Causes for the table's own windows, and for the selected rows alone unless those are all.
+// It leaves out a cause whose spans are not slower there.
+func (t *Table) causesAmong(rows []*span.Row, s Selection, allRows bool) (causes []Cause) {
+	whole := t.Causes()
+	if len(whole) == 0 || allRows && len(t.others) == 0 {
+		return whole
+	}
+	here, there := t.sampleOf(t.classes, rows, s.Wanted, s.Durations), t.sampleOf(t.others, rows, s.Wanted, s.Elsewhere)
+	for k, st := range here.places {
+		if st.other = there.places[k]; st.other != nil {
+			st.other.other = st
+		}
+	}
+	for i := range t.causes {
+		if !t.causes[i].reported() {
+			continue
+		}
+		// The edge also weighed tails and server spans, so its verdict stands where the other windows cannot have made it.
+		switch found := t.judge(here, i); {
+		case allRows && found != nil && here.spans >= 10*there.spans,
+			allRows && found == nil && here.spans >= there.spans && t.judge(there, i) == nil:
+			causes = append(causes, whole[0])
+		case found != nil:
+			causes = append(causes, *found)
+		}
+		whole = whole[1:]
 	}
 	return causes
 }

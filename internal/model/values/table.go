@@ -69,6 +69,8 @@ func (f *factor) card(i int) []uint32 { return f.values[i*len(f.columns):][:len(
 
 // Table is one service's values in one model. It is immutable.
 type Table struct {
+	others []Class // those that Within left out
+
 	Layout
 	keys    []tableKey
 	pairs   []*span.Pair // key by key, each in the order of its words
@@ -281,10 +283,12 @@ func (t *Table) Within(keep func(window int64) bool) *Table {
 		return t
 	}
 	within := *t
-	within.classes, within.order = nil, nil
+	within.classes, within.order, within.others = nil, nil, nil
 	for i, c := range t.classes {
 		if keep(c.window) {
 			within.classes, within.order = append(within.classes, c), append(within.order, t.order[i])
+		} else {
+			within.others = append(within.others, c)
 		}
 	}
 	return &within
