@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -25,8 +26,6 @@ const (
 	roundWait = 25 * time.Second
 	// answerWait covers the wait for other regions, and a round at the full rate.
 	answerWait = 20 * time.Second
-	// askCacheBytes holds the asks that all regions are about to fetch, part by part.
-	askCacheBytes = 32 << 20
 )
 
 // asked is how far a region has answered.
@@ -157,12 +156,10 @@ func (l *Ledger) AwaitAnswers(ctx context.Context, before time.Time) {
 
 // Ask implements link.Asker.
 func (l *Ledger) Ask(ctx context.Context, region string, window time.Time) ([]byte, error) {
-	l.asking <- struct{}{}
-	defer func() { <-l.asking }()
-	name := key(region, kindWindow, timeName(window))
-	if ask, ok := l.asks.Get(name); ok {
-		return ask, nil
-	}
+	return l.made.once(key(region, kindWindow, timeName(window)), func() ([]byte, error) { return l.makeAsk(ctx, region, window) })
+}
+
+func (l *Ledger) makeAsk(ctx context.Context, region string, window time.Time) ([]byte, error) {
 	r, err := l.region(ctx, region)
 	if err != nil {
 		return nil, err
@@ -171,7 +168,7 @@ func (l *Ledger) Ask(ctx context.Context, region string, window time.Time) ([]by
 	if rec == nil {
 		return nil, errors.New("no such window")
 	}
-	ends, err := l.readEnds(ctx, rec)
+	ends, err := l.readEnds(ctx, r, rec)
 	if err != nil {
 		return nil, err
 	}
@@ -179,9 +176,7 @@ func (l *Ledger) Ask(ctx context.Context, region string, window time.Time) ([]by
 	for key := range ends.Callees.Keys() {
 		keys = append(keys, key)
 	}
-	ask := stitch.Ask(slices.Compact(keys))
-	l.asks.Add(name, ask, len(ask)+100)
-	return ask, nil
+	return stitch.Ask(slices.Compact(keys)), nil
 }
 
 // Reply implements link.Asker. The cursor moves last, so a reply that fails halfway is sent again.
@@ -265,7 +260,7 @@ func (v *View) askers(r *Region, reply *link.Reply, window time.Time) (askers []
 // takeAnchors adds to rec those anchors that it lacks. It reports false if another answer came first.
 func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchors []stitch.End) (done bool, err error) {
 	number := r.asked.Answers + 1
-	files, err := l.answerFiles(ctx, rec, anchors, number)
+	files, err := l.answerFiles(ctx, r, rec, anchors, number)
 	if err != nil || files == nil {
 		return err == nil, err
 	}
@@ -298,7 +293,7 @@ func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchor
 }
 
 // answerFiles returns rec's Anchors and Answers with some more anchors, or nil if none of those is new.
-func (l *Ledger) answerFiles(ctx context.Context, rec *Record, anchors []stitch.End, number uint32) (files [][]byte, _ error) {
+func (l *Ledger) answerFiles(ctx context.Context, r *Region, rec *Record, anchors []stitch.End, number uint32) (files [][]byte, _ error) {
 	before, err := l.readAnswers(ctx, rec)
 	if err != nil {
 		return nil, err
@@ -311,6 +306,11 @@ func (l *Ledger) answerFiles(ctx context.Context, rec *Record, anchors []stitch.
 	for _, a := range anchors {
 		numbers[a.Key] = number
 	}
+	return l.withAnchors(ctx, r, rec, anchors, numbers)
+}
+
+// withAnchors makes those files, given the answer that brought each key. Any other counts as of rec's last.
+func (l *Ledger) withAnchors(ctx context.Context, r *Region, rec *Record, anchors []stitch.End, numbers map[stitch.Key]uint32) (files [][]byte, _ error) {
 	if rec.Anchors.Name != "" {
 		b, err := l.files.Get(ctx, rec.Anchors.Name)
 		if err != nil {
@@ -326,7 +326,10 @@ func (l *Ledger) answerFiles(ctx context.Context, rec *Record, anchors []stitch.
 		}
 		anchors = append(anchors, all...)
 	}
-	decks, err := l.readDecks(ctx, rec)
+	for _, a := range anchors {
+		numbers[a.Key] = cmp.Or(numbers[a.Key], rec.LastAnswer)
+	}
+	decks, err := l.readDecks(ctx, r, rec)
 	if err != nil {
 		return nil, err
 	}

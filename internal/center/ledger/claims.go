@@ -100,7 +100,7 @@ func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims *su
 		for i := range parents {
 			found[i] = found[i] || parents[i].Row != nil
 		}
-		if err := claims.Found(parents, func() ([]byte, error) { return l.readDecks(ctx, held) }); err != nil {
+		if err := claims.Found(parents, func() ([]byte, error) { return l.readDecks(ctx, r, held) }); err != nil {
 			return nil, err
 		}
 	}

@@ -203,8 +203,8 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 				if ok {
 					return cuts, nil
 				}
-				if cuts, err = l.readEnds(ctx, rec); err == nil {
-					cuts.Answers, err = l.readAnswers(ctx, rec)
+				if cuts, err = l.readEnds(ctx, other, rec); err == nil {
+					cuts.Answers, err = l.answersFrom(ctx, other, rec, p.FirstNew)
 				}
 				if err == nil {
 					cache.Add(rec, cuts, int(rec.endBytes()))
@@ -234,23 +234,6 @@ func ignoreReplaced(err error) error {
 		return nil
 	}
 	return err
-}
-
-func (l *Ledger) readEnds(ctx context.Context, rec *Record) (c sums.Cuts, err error) {
-	var b []byte
-	f := rec.Sums
-	if f.Callers+f.Callees > 0 {
-		b, err = l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees, f.Callers+f.Callees)
-	}
-	if err == nil {
-		c, err = sums.ReadEnds(b, int(f.Callees), rec.Start)
-	}
-	return c, err
-}
-
-func (l *Ledger) readDecks(ctx context.Context, rec *Record) ([]byte, error) {
-	f := rec.Sums
-	return l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees-f.Decks, f.Decks)
 }
 
 // stageJoins returns host's old Joins or Ahead, which may be nil, with more changes.

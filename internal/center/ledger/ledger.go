@@ -68,8 +68,7 @@ type Ledger struct {
 	summing, crossing chan struct{}
 	workspace         workspace
 
-	asking chan struct{}              // held while asks is used
-	asks   *lru.Cache[string, []byte] // by the key of their record
+	made made // asks, and what stands in for files that cannot be read
 
 	learning learning
 }
@@ -78,7 +77,7 @@ type Ledger struct {
 func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 	slots := max(background.Cores()/2, 2)
 	l := &Ledger{cfg: cfg, cluster: cluster, files: files, summing: make(chan struct{}, slots), crossing: make(chan struct{}, slots)}
-	l.asking, l.asks = make(chan struct{}, 1), lru.New[string, []byte](askCacheBytes)
+	l.made.kept = lru.New[string, []byte](madeBytes)
 	l.workspace = newWorkspace(cfg.MemoryBytes)
 	l.learning.turn = make(chan struct{}, 1)
 	empty := emptyView(cfg)

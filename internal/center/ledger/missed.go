@@ -116,7 +116,7 @@ func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, aske
 	}
 	var ms missed
 	for sorted := slices.Sorted(maps.Keys(keys)); len(sorted) > 0 && len(askers) > 0; askers = askers[1:] {
-		ends, err := l.readEnds(ctx, askers[0].Record)
+		ends, err := l.readEnds(ctx, askers[0].region, askers[0].Record)
 		if err != nil {
 			return nil, err
 		}

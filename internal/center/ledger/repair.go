@@ -119,34 +119,7 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 }
 
 func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Record) error {
-	if rec.joinModel().Name == "" {
-		return store.ErrLost
-	}
-	data, err := l.bareModel(ctx, rec.joinModel().Name)
-	if err != nil {
-		return err
-	}
-	m, err := open(data, rec)
-	if err != nil {
-		return err
-	}
-	joined, err := l.joined(ctx, r, rec)
-	if err != nil {
-		return err
-	}
-	release, err := l.workspace.take(ctx, m)
-	if err != nil {
-		return err
-	}
-	defer release()
-	var file sums.File
-	background.Do(func() {
-		err = model.Guard(func() (err error) {
-			rec.ProfilesTo = l.judgeProfiles(ctx, r, nil, m, rec.Start)
-			file, err = sums.Again(m, r.Name, rec.Start, l.learn(ctx), joined)
-			return err
-		})
-	})
+	file, err := l.sumsAgain(ctx, r, rec)
 	if err != nil {
 		return err
 	}
@@ -154,6 +127,38 @@ func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Reco
 	rec.Sums, op, err = l.stageFile(ctx, "sums", c.region, rec.Start, file)
 	c.ops = append(c.ops, op)
 	return err
+}
+
+// sumsAgain makes rec's sums from its model.
+func (l *Ledger) sumsAgain(ctx context.Context, r *Region, rec *Record) (file sums.File, _ error) {
+	if rec.joinModel().Name == "" {
+		return file, store.ErrLost
+	}
+	data, err := l.bareModel(ctx, rec.joinModel().Name)
+	if err != nil {
+		return file, err
+	}
+	m, err := open(data, rec)
+	if err != nil {
+		return file, err
+	}
+	joined, err := l.joined(ctx, r, rec)
+	if err != nil {
+		return file, err
+	}
+	release, err := l.workspace.take(ctx, m)
+	if err != nil {
+		return file, err
+	}
+	defer release()
+	background.Do(func() {
+		err = model.Guard(func() (err error) {
+			rec.ProfilesTo = l.judgeProfiles(ctx, r, nil, m, rec.Start)
+			file, err = sums.Again(m, r.Name, rec.Start, l.learn(ctx), joined)
+			return err
+		})
+	})
+	return file, err
 }
 
 // joined reads what the files in reach of a record show of its lost sums. Those that are lost too show nothing.

@@ -44,7 +44,7 @@ func (e *Engine) Misplaced(t *regen.Trace) (runs []ledger.Range) {
 
 func (s *selection) misplaced() (runs []ledger.Range) {
 	for _, sc := range s.scopes {
-		runs = append(runs, sc.Misplaced(sc.from, sc.to)...)
+		runs = slices.Concat(runs, sc.Misplaced(sc.from, sc.to), s.view.Keyless(sc.Region, sc.from, sc.to))
 	}
 	return runs
 }

@@ -13,11 +13,9 @@ import (
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link"
 	"tracefold/internal/model/regen"
-	"tracefold/internal/testenv"
 )
 
 func TestAnExportWhoseKeysDoNotComeSaysSo(t *testing.T) {
-	testenv.KnownBug(t, "P43", `marked \[\]: <nil>`)
 	windows, _ := drawing{seed: 1, traces: 30}.draw(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := querytest.New(t, ledger.Config{})
