@@ -1,9 +1,13 @@
 package edge
 
 import (
+	"context"
+	"encoding/binary"
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -28,27 +32,59 @@ var errBackfill = errors.New("this window's model is full of spans that are over
 
 // backfill paces very late spans on one node. It never refuses a request that has none.
 type backfill struct {
+	hasRoom func(context.Context, cellSample) (bool, error) // asks the region's cellUnion; it may be nil
+
 	mu        sync.Mutex
 	window    int64 // for whose model the cells count
-	ops, rows cellSet
+	ops, rows *cellSet
+	unheard   time.Time // when hasRoom last failed
 }
 
 // cellSet is the cells of either operations or rows.
 type cellSet struct {
 	cells  map[[2]uint64]bool
 	hashes map[uint64]bool
+	sample cellSample
+
+	granted int  // how many cells the region has allowed, if the node has asked
+	denied  bool // it will allow no more
 }
 
-func newCellSet() cellSet { return cellSet{map[[2]uint64]bool{}, map[uint64]bool{}} }
+func newCellSet(window int64, ofRows bool) *cellSet {
+	return &cellSet{cells: map[[2]uint64]bool{}, hashes: map[uint64]bool{}, sample: cellSample{Window: window, OfRows: ofRows}}
+}
 
-func (s cellSet) has(hash, window uint64) bool { return s.cells[[2]uint64{hash, window}] }
+func (s *cellSet) has(hash, window uint64) bool { return s.cells[[2]uint64{hash, window}] }
 
-func (s cellSet) add(hash, window uint64) {
+func (s *cellSet) add(hash, window uint64) {
+	if s.has(hash, window) {
+		return
+	}
 	s.cells[[2]uint64{hash, window}], s.hashes[hash] = true, true
+	if h := xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, hash), window); h%sampleOneIn == 0 {
+		s.sample.Cells = append(s.sample.Cells, uint32(h>>32))
+	}
 }
 
-func (s cellSet) fills(share int) bool {
-	return len(s.cells) >= max(share, backfillWindows*min(len(s.hashes), backfillOps))
+// fills reports whether a set has used up the node's share, and all that the region allows besides.
+func (f *backfill) fills(s *cellSet, share int) bool {
+	if len(s.cells) < max(share, s.granted, backfillWindows*min(len(s.hashes), backfillOps)) {
+		return false
+	}
+	if f.hasRoom == nil || s.denied || len(s.cells) >= backfillCells || time.Since(f.unheard) < askWithin {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), askWithin) // for all the requests that wait
+	defer cancel()
+	room, err := f.hasRoom(ctx, s.sample)
+	if err != nil {
+		f.unheard = time.Now()
+		return true
+	}
+	if s.denied = !room; room {
+		s.granted = min(len(s.cells)+share, backfillCells)
+	}
+	return s.denied
 }
 
 // noteBackfill works out what admit needs of a batch, while that still has its request.
@@ -67,10 +103,10 @@ func (f *backfill) admit(b *record.Batch, now time.Time, window time.Duration, n
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if current := now.UnixNano() / int64(window); current != f.window {
-		f.window, f.ops, f.rows = current, newCellSet(), newCellSet()
+		f.window, f.ops, f.rows = current, newCellSet(current, false), newCellSet(current, true)
 	}
 	nodes = max(nodes, 1)
-	opsFull, rowsFull := f.ops.fills(backfillCells/nodes), f.rows.fills(min(backfillCells, backfillRowCells/nodes))
+	opsFull, rowsFull := f.fills(f.ops, backfillCells/nodes), f.fills(f.rows, min(backfillCells, backfillRowCells/nodes))
 	for _, c := range late {
 		if opsFull && !f.ops.has(c.op, c.window) || rowsFull && !f.rows.has(c.row, c.window) {
 			return errBackfill

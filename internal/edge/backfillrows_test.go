@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -14,10 +15,9 @@ import (
 )
 
 // windowsTaken returns how many late windows a node takes for one model, if one operation has so many values of a key in each.
-func windowsTaken(t *testing.T, nodes, most, values int, key, value string, routed bool) int {
+func windowsTaken(t *testing.T, f *backfill, nodes, most, values int, key, value string, routed bool) int {
 	t.Helper()
 	now := time.Unix(1_800_000_000, 0)
-	var f backfill
 	taken := 0
 	for refused := false; !refused && taken < most; {
 		all := ptrace.NewTraces()
@@ -62,26 +62,54 @@ func TestBackfillIsPacedByRows(t *testing.T) {
 		{"url.path", "/users/%c", true, unpaced},
 		{"network.peer.port", "%d", false, unpaced},
 	} {
-		if taken := windowsTaken(t, nodes, unpaced, values, c.key, c.value, c.routed); taken != c.want {
+		if taken := windowsTaken(t, new(backfill), nodes, unpaced, values, c.key, c.value, c.routed); taken != c.want {
 			t.Errorf("%+v: a model took %d windows", c, taken)
 		}
 	}
 }
 
-// requireModestBacklog has a node get spans of all the 90,000 cells of a backlog, as each does if senders spread their requests.
+// requireModestBacklog has each node get spans of all the 90,000 cells of a backlog, as it does if senders spread their requests.
 func requireModestBacklog(t *testing.T, nodes int) {
 	const routes, windows = 2000, 45
-	if taken := windowsTaken(t, nodes, windows, routes, "http.route", "/api/%x", false); taken != windows {
-		t.Errorf("it was paced after %d windows", taken)
+	var region cellUnion
+	for range min(nodes, 4) { // whose cells would be too many, if they were added up
+		if taken := windowsTaken(t, &backfill{hasRoom: region.hasRoom}, nodes, windows, routes, "http.route", "/api/%x", false); taken != windows {
+			t.Errorf("it was paced after %d windows", taken)
+		}
 	}
 }
 
 // Y21.
 func TestAModestBacklogIsNotPaced(t *testing.T) { requireModestBacklog(t, 3) }
 
-func TestAModestBacklogIsNotPacedInALargeRegion(t *testing.T) {
-	testenv.KnownBug(t, "Y22", `it was paced after`)
-	requireModestBacklog(t, 30)
+func TestAModestBacklogIsNotPacedInALargeRegion(t *testing.T) { requireModestBacklog(t, 30) }
+
+func TestARegionsBackfillIsBoundedHoweverItIsSpread(t *testing.T) {
+	const nodes, rows, share = 6, 100, backfillRowCells / 6
+	for name, c := range map[string]struct {
+		apart       uint64 // between the nodes' rows
+		silent      bool
+		least, most int // cells of all nodes, added up
+	}{
+		"the same cells":  {0, false, nodes * backfillCells, nodes * backfillCells},
+		"distinct cells":  {rows, false, backfillRowCells, backfillRowCells + backfillCells},
+		"a silent leader": {0, true, backfillRowCells, backfillRowCells},
+	} {
+		hasRoom, all := new(cellUnion).hasRoom, 0
+		if c.silent {
+			hasRoom = func(context.Context, cellSample) (bool, error) { return false, errNoLeader }
+		}
+		for node := range uint64(nodes) {
+			f, s := backfill{hasRoom: hasRoom}, newCellSet(1, true)
+			for i := uint64(0); !f.fills(s, share); i++ {
+				s.add(node*c.apart+i%rows, i/rows)
+			}
+			all += len(s.cells)
+		}
+		if all < c.least || all > c.most {
+			t.Errorf("with %s, the nodes took %d", name, all)
+		}
+	}
 }
 
 func TestRecentLateWindowsAreBounded(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node"
+	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
@@ -95,6 +96,8 @@ func New(env node.Env) *Edge {
 		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
 		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
 	})
+	e.admission.backfill.hasRoom = e.askForBackfill
+	peer.HandleJSON(env.Peer, backfillPath, new(cellUnion).hasRoom)
 	leader.ServeReports(env.Peer, func() leader.Report {
 		refused, uncut := e.countRefusals(0)
 		cause, _ := e.refusals.cause.Load().(string)
