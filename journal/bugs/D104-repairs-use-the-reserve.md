@@ -1,11 +1,15 @@
-# D104: closing and repairing segments can use up a disk's reserve
+# D104: closing and repairing segments could use up a disk's reserve
 
-**Status:** open.
+**Status:** fixed.
 
-**Found by** a simulation of full disks on unreleased code (commit b28d206d). By reading, this code has it too.
+**Found by** a simulation of full disks on unreleased code (commit b28d206d).
 
-**How it shows.** In a quarter of those runs some edge was far into its reserve, and once it had no byte free. Nothing was lost.
+**How it showed.** In a quarter of those runs some edge was far into its reserve, and once it had no byte free. Nothing was lost.
 
-**Cause.** A copy that closes a segment is not checked for room, and copies that are made side by side each find the same room free. `journal/segment-fills.patch` in that commit is an untested fix.
+**Cause.** A copy that closes a segment was not checked for room, and copies that were made side by side each found the same room free.
 
-**Tests.** None. It depends on where copies are placed, which a seed does not fix.
+**Fix.** The copies under way count as stored. One that closes a segment may still pass the node's budget, but takes only a sixth of the reserve.
+
+**Cost.** If no other disk has even that, a segment with one copy stays open until one has.
+
+**Tests.** `TestFillsThatBeginTogetherLeaveRoomForCommits` in `internal/edge/segment`.

@@ -35,11 +35,12 @@ var (
 
 // holder is the set of copies on this node.
 type holder struct {
-	fs     vfs.FS
-	opts   Options
-	loaded chan struct{} // closed once copies has every file
-	bytes  atomic.Int64
-	recent atomic.Int64 // bytes that the copies remember
+	fs      vfs.FS
+	opts    Options
+	loaded  chan struct{} // closed once copies has every file
+	bytes   atomic.Int64
+	recent  atomic.Int64 // bytes that the copies remember
+	filling atomic.Int64 // bytes that the fills under way may add; many begin at once
 
 	started time.Time
 	roomy   atomic.Int64 // for how long after started the disk is known to have room
@@ -127,6 +128,16 @@ func (h *holder) room(more int64) error {
 	return err
 }
 
+// roomToClose is room for a copy that a segment needs to be closed, since only a closed one is ever deleted. It ignores the budget,
+// and may take a sixth of the reserve. The rest is for etcd and for commits, without which nothing is deleted either.
+func (h *holder) roomToClose(more int64) error {
+	free, _, err := h.fs.Space()
+	if err == nil && free-more < h.opts.Reserve/6*5 {
+		return errFull
+	}
+	return err
+}
+
 // runs yields the verified frames in [from, to), and notes any damage it meets.
 func (h *holder) runs(ctx context.Context, id ID, from, to int64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
@@ -177,13 +188,17 @@ func (h *holder) fence(ctx context.Context, id ID) (copyState, error) {
 }
 
 // fill extends a copy toward req.Length with what fetch yields from an offset on.
-// Only closing may overdraw the disk's budget: no room is freed without it.
 func (h *holder) fill(ctx context.Context, req fillRequest, fetch func(from int64) iter.Seq2[[]byte, error]) (copyState, error) {
 	c, _ := h.add(req.ID)
 	err := c.exclusive(ctx, func() error {
 		c.finish()
-		if more := markSize + req.Length - c.size; more > 0 && !req.Closing {
-			if err := h.room(more); err != nil {
+		room := h.room
+		if req.Closing {
+			room = h.roomToClose
+		}
+		if more := markSize + req.Length - c.size; more > 0 {
+			defer h.filling.Add(-more)
+			if err := room(h.filling.Add(more)); err != nil {
 				return err
 			}
 		}
