@@ -20,7 +20,8 @@ const (
 
 	// Chunks are timed over slowFor. Once all other nodes of both ends, or mostRacers of each, have lost in turn, the link is taken to be slow for all, for restFor.
 	slowFor, mostRacers, restFor = 20 * time.Second, 4, 5 * time.Minute
-	// A racer must be faster by this factor for raceFor, or carry enoughPercent of the link's rate. The shipper is slow if both together are then within that rate.
+	// A racer must be faster by this factor for raceFor, or carry enoughPercent of the link's rate, or all that the shipper leaves of it.
+	// So a shipper is slow if it has under half, which is the most that models take.
 	faster, enoughPercent, raceFor = 4, 60, 6 * time.Second
 	// A racer whose empty call takes over startWithin stands in the shipper's queue, and would only take bytes from it. It has three round trips.
 	startWithin = 1500 * time.Millisecond
@@ -63,8 +64,8 @@ func (w *pathWatch) second(waiting, underWay bool, landed, bitsPerSecond int64) 
 		return 0
 	}
 	rate := max(landed-w.landed, minChunk) / int64(slowFor.Seconds())
-	toWin := min(faster*rate, bitsPerSecond/8*enoughPercent/100)
-	if w.timed, w.landed = 0, landed; 8*(rate+toWin) > bitsPerSecond {
+	toWin := min(faster*rate, bitsPerSecond/8*enoughPercent/100, bitsPerSecond/8-rate)
+	if w.timed, w.landed = 0, landed; toWin <= rate {
 		return 0
 	}
 	return toWin * int64(raceFor.Seconds())

@@ -7,7 +7,6 @@ import (
 
 	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
-	"tracefold/internal/testenv"
 )
 
 func TestAShipperOnASlowPathGivesWay(t *testing.T) {
@@ -67,6 +66,16 @@ func TestAShipperWithAThirdOfTheLinkGivesWayUnlessAllHaveThat(t *testing.T) {
 }
 
 func TestAShipperWithUnderHalfOfTheLinkGivesWay(t *testing.T) {
-	testenv.KnownBug(t, "Y31", `it keeps its role`)
 	t.Run("48 percent", func(t *testing.T) { givesWayAt(t, 48) })
+	t.Run("48 percent for all", func(t *testing.T) {
+		run(t, &linktest.WAN{LinkBytes: 48_000}, link.Config{BitsPerSecond: 800e3}, keepsItsShipper)
+	})
+	t.Run("48 percent for each", func(t *testing.T) {
+		run(t, &linktest.WAN{Delay: 75 * time.Millisecond}, link.Config{BitsPerSecond: 800e3}, func(t *testing.T, r *rig) {
+			for _, edge := range r.Names {
+				r.wan.Throttle(edge, 48_000)
+			}
+			keepsItsShipper(t, r)
+		})
+	})
 }

@@ -1,11 +1,15 @@
-# Y31: a shipper with about half of the link is never replaced
+# Y31: a shipper with just under half of the link was never replaced
 
-**Status:** open. It is what the fix of [D27+](D27+-shipper-with-quarter-of-link.md) left.
+**Status:** fixed. It is what the fix of [D27+](D27+-shipper-with-quarter-of-link.md) left.
 
 **Found by** the model that fixed D27+, from the code.
 
-**How it shows.** A shipper whose own path carries over 40% of the link keeps its role. If the models need more than it carries, data ages steadily.
+**How it showed.** A shipper whose own path carried 40 to 50% of the link kept its role. Models may take half, and data then aged steadily.
 
-**Cause.** A race runs beside the shipper, and both must fit the link's rate. A faster shipper would have to pause for it.
+**Cause.** A race runs beside the shipper, both must fit the link's rate, and a racer had to carry 60% of it.
+
+**Fix.** A racer also wins by carrying all that the shipper leaves, if that is more than the shipper has. So races begin below half. A shipper with half or more keeps its role, and keeps up with the models.
+
+**Cost.** A link that carries 40 to 50% of its rate for all nodes now has races too, with five minutes between their rounds.
 
 **Tests.** `TestAShipperWithUnderHalfOfTheLinkGivesWay` in `internal/link`.
