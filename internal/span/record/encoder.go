@@ -15,6 +15,10 @@ const (
 	entryOverhead   = 96
 	maxCodes        = dictionaryBytes / entryOverhead
 
+	// Resources are sure of so much, in all and for each service, even once values have taken the rest. A value without a code
+	// costs only bytes, but a resource without one is cut short.
+	sureResourceBytes, serviceResourceBytes = dictionaryBytes / 2, serviceQuota / 4 * 3
+
 	// A generation is the life of one dictionary.
 	generationAge     = time.Hour // and up to as much again, so that writers do not start anew together
 	fullGenerationAge = 5 * time.Minute
@@ -59,6 +63,7 @@ type dictionary struct {
 	keys             []keyCodes // by a key's code
 	resourceRows     []uint64   // by code, from 1: a hash of what a resource gives to rows
 	free, freeShapes int        // bytes left
+	resourceBytes    int        // that resources have taken
 	policy           *policy
 	seenShapes       *[1 << 18]uint16 // fingerprints of some that have no code
 }
@@ -174,8 +179,12 @@ func (e *Encoder) define(kind entryKind, id ident, facts word) word {
 		free, quota = &e.freeShapes, &e.service.shapeQuota
 	}
 	cost := len(e.content) + entryOverhead
-	if cost > min(*free, *quota) {
+	sure := kind == kindResource && e.resourceBytes+cost <= sureResourceBytes && e.service.resourceBytes+cost <= serviceResourceBytes
+	if cost > min(*free, *quota) && !sure {
 		return 0
+	}
+	if kind == kindResource {
+		e.resourceBytes, e.service.resourceBytes = e.resourceBytes+cost, e.service.resourceBytes+cost
 	}
 	*free, *quota = *free-cost, *quota-cost
 	w := facts | word(e.entries.add(kind, e.content))

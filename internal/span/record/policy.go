@@ -100,6 +100,7 @@ type service struct {
 
 	quota         int // dictionary bytes left
 	resourceQuota int // of them, for whole resources
+	resourceBytes int // that its resources have taken
 	shapeQuota    int // bytes left for shapes, besides
 	size          int // of this state
 }

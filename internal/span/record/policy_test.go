@@ -244,7 +244,7 @@ func TestLongFrequentValuesPastTheQuotaAreOpaque(t *testing.T) {
 
 func TestAFullDictionaryCostsOnlyBytesAndIsReplaced(t *testing.T) {
 	x := NewExpander(nil)
-	x.encoder.free = 0
+	x.encoder.free, x.encoder.resourceBytes = 0, sureResourceBytes
 	td := everything()
 	for range 3 {
 		compare(t, expand(t, x, marshal(td)), oracle(td))

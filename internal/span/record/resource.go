@@ -39,14 +39,15 @@ func (e *Encoder) resourceWord() word {
 	for _, t := range e.distinct {
 		e.policy.judge(e.keyState(b.read(&t)), t.hash, 0, 0)
 	}
-	if e.setResource(whole, MaxResourceBytes); whole {
+	if e.setResource(whole, MaxResourceBytes, 2*MaxResourceBytes); whole {
 		e.service.resourceQuota -= len(e.content) + entryOverhead
 	} else {
 		id = identOf(e.content)
 	}
 	w := e.define(kindResource, id, 0)
 	if w == 0 {
-		e.setResource(whole, min(maxInlineResourceSize, inlineResourceBytes/len(b.spans)))
+		most := inlineResourceBytes / len(b.spans)
+		e.setResource(whole, min(maxInlineResourceSize, most), min(2*maxInlineResourceSize, most))
 	}
 	return w
 }
@@ -55,7 +56,8 @@ func (e *Encoder) keyState(a *attr) *keyState { return e.policy.state(xxh3.Hash(
 
 // setResource puts in e.content those of e.distinct that fit in limit bytes, and then an empty entry if
 // one was left out or lost its value to its size. Those that bear on rows have the first claim to room.
-func (e *Encoder) setResource(whole bool, limit int) {
+// The rest keep their keys, up to withKeys bytes, so that a search knows that it may miss their values.
+func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 	b := e.batch
 	e.content = e.content[:0]
 	short, unknownRow := false, false
@@ -80,6 +82,7 @@ func (e *Encoder) setResource(whole bool, limit int) {
 		unknownRow = !put(func(dst []byte) []byte { return append(dst, b.added...) }) || unknownRow
 	}
 	e.resourceRow = xxh3.Hash(e.content) + one(unknownRow)
+	var left []text
 	for _, t := range e.distinct {
 		a := b.read(&t)
 		if b.role(a).needsWhole(a) {
@@ -89,7 +92,13 @@ func (e *Encoder) setResource(whole bool, limit int) {
 		opaque := !a.keepable() || a.value.len() > limit*3/4 || !whole && a.value.len() > limit/4
 		short = short || opaque
 		opaque = opaque || !whole && e.keyState(a).frequent != nil
-		put(func(dst []byte) []byte { return b.appendPair(dst, a, opaque) })
+		if !put(func(dst []byte) []byte { return b.appendPair(dst, a, opaque) }) && !b.role(a).onRows() {
+			left = append(left, t)
+		}
+	}
+	limit = withKeys
+	for _, t := range left {
+		put(func(dst []byte) []byte { return b.appendPair(dst, b.read(&t), true) })
 	}
 	if unknownRow {
 		e.content = append(e.content, 2, opaqueBit|addedBit|hiddenBit, 0)
