@@ -41,13 +41,17 @@ func newSharedClock(env node.Env) *sharedClock {
 	return c
 }
 
-// now returns the median. It keeps to the node's own clock unless most others are clearly to one side of it.
+// now returns the center's time.
 func (c *sharedClock) now() time.Time {
-	others := *c.others.Load()
-	if len(others) == 0 {
+	if len(*c.others.Load()) == 0 {
 		return time.Now().UTC() // as own, but in a simulation, whose oracle takes a lone center's applied_at for the true time
 	}
-	own := c.own().UTC()
+	return c.median()
+}
+
+// median keeps to the node's own clock unless most others are clearly to one side of it.
+func (c *sharedClock) median() time.Time {
+	own, others := c.own().UTC(), *c.others.Load()
 	clocks := []time.Time{own}
 	for _, r := range others {
 		clocks = append(clocks, r.clock.Add(time.Since(r.at)))

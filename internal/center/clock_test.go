@@ -114,3 +114,15 @@ func TestOneCenterNodesClockChangesNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+// G38+.
+func TestRegionsAreToldTheMedianOfTheCentersClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := linktest.NewWorld(t)
+		serveWithClocks(t, w, 0, time.Hour, 0)
+		region := w.NewRegion("r1", 1, time.Minute, new(linktest.WAN), link.Config{Centers: []string{"c1:link"}, BitsPerSecond: 20e6})
+		if time.Sleep(time.Minute); time.Until(region.CenterClock()).Abs() > 2*time.Second {
+			t.Errorf("the region is told a time that is %v ahead", time.Until(region.CenterClock()))
+		}
+	})
+}

@@ -1,11 +1,15 @@
-# G38+: one center node's wrong clock can confirm the voters' jump
+# G38+: one center node's wrong clock could confirm the voters' jump
 
-**Status:** open. It is what the fix of [G38](G38-one-center-clock-moves-graphs.md) left.
+**Status:** fixed. It is what the fix of [G38](G38-one-center-clock-moves-graphs.md) left.
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** The region then follows a wrong time.
+**How it showed.** A region whose link ended at that node was told its time, and would follow voters that had made the same jump.
 
-**Likely cause.** Regions are told each center node's own time, and not the median.
+**Cause.** Regions were told each center node's own time, and not the median.
 
-**Tests.** None. It takes several wrong clocks together, and has not been reproduced.
+**Fix.** They are told the median.
+
+**Cost.** None. A node that has yet to read the others' clocks still tells its own.
+
+**Tests.** `TestRegionsAreToldTheMedianOfTheCentersClocks` in `internal/center`.

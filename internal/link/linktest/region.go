@@ -2,6 +2,7 @@ package linktest
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"tracefold/internal/link"
@@ -11,17 +12,28 @@ import (
 )
 
 // Region is edges that run a spool and its shipper, and nothing else.
-type Region struct{ *Group }
+type Region struct {
+	*Group
+	shippers *sync.Map // by name
+}
 
 // NewRegion starts a region behind wan.
 func (w *World) NewRegion(name string, size int, window time.Duration, wan *WAN, cfg link.Config) Region {
+	shippers := new(sync.Map)
 	return Region{w.NewGroup(pki.Identity{Role: pki.Edge, Region: name, Name: name}, size, func(n *Node) {
 		sp := spool.New(n.Cluster, n.Store, name, window)
 		shipper := link.NewShipper(sp, n.Cluster, wan.Over(w.Net, n.Name), n.Creds, cfg)
 		n.Value = sp
+		shippers.Store(n.Name, shipper)
 		n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
 		n.Tasks.Go(func() { shipper.Run(n.Ctx) })
-	})}
+	}), shippers}
+}
+
+// CenterClock returns the time that the center has told the shipper.
+func (r Region) CenterClock() time.Time {
+	shipper, _ := r.shippers.Load(r.Shipper())
+	return time.Unix(0, shipper.(*link.Shipper).CenterClock())
 }
 
 // Seal spools windows as a region's leader does, and reports whether some node could.
