@@ -43,6 +43,6 @@ So with the link cut, a jump of an hour marks up to an hour of windows as down, 
 
 ## What is left
 
-- Voters that all start with wrong clocks are followed, since nothing else says how long the region was off, and it cannot wait for a center that may be cut off.
+- Voters that all start with wrong clocks are followed if the center does not [answer within 10 s](bugs/D18+-voters-restart-with-clocks-ahead.md), since nothing else says how long the region was off.
 - A hypervisor may stop machines so that only their wall clocks show it. With the link cut the region then runs behind until the link returns. Spans that seem over ten minutes early count at their arrival, in windows that are marked.
 - Clocks that are slewed move the time, by at most the rate of the slew.

@@ -35,6 +35,7 @@ type admission struct {
 	room             atomic.Int64 // the bytes that are left before either
 	spare            atomic.Int64 // those that are left before a commit could lack room
 	disk             atomic.Int64 // room, and the bytes that are used
+	toStore          atomic.Int64 // see Edge.toStore
 	probeFailed      atomic.Bool  // and no append has completed since
 }
 
@@ -180,8 +181,16 @@ func (e *Edge) diskShort() bool {
 	return store.Capacity(e.diskUsed()-e.budget.data/3, e.env.Cluster.Size()) > apart
 }
 
+// toStore returns how much the coming commits may store on this node: their models, and its share of the rest.
+func (e *Edge) toStore() int64 {
+	segments, models := e.segments.Bytes(), min(e.unsealed()*e.budget.link.Hard, e.spoolLimit())
+	return min(segments, int64(float64(segments)*storedPart(e.view.Current().Cuts))+models)
+}
+
 // promised returns what the coming commits need free, beyond the reserve.
-func (e *Edge) promised() int64 { return e.budget.keepFree(e.segments.Bytes()) - e.budget.keepFree(0) }
+func (e *Edge) promised() int64 {
+	return e.budget.keepFree(e.admission.toStore.Load()) - e.budget.keepFree(0)
+}
 
 func (e *Edge) watchDisk(ctx context.Context) {
 	for tick := time.Tick(time.Second); ; {
@@ -189,7 +198,8 @@ func (e *Edge) watchDisk(ctx context.Context) {
 		free += e.real.RingBytes() // which gives way
 		used := e.diskUsed()
 		e.admission.spare.Store(min(free-e.budget.keepFree(0), e.budget.data+e.budget.reserve/2-used))
-		free -= e.budget.keepFree(e.segments.Bytes())
+		e.admission.toStore.Store(e.toStore())
+		free -= e.budget.keepFree(e.admission.toStore.Load())
 		e.admission.full.Store(err == nil && refuses(e.admission.full.Load(), free, min(free+used, e.budget.data)))
 		room := e.budget.data - used
 		if e.admission.overBudget.Store(refuses(e.admission.overBudget.Load(), room, e.budget.data)); err == nil {

@@ -2,8 +2,10 @@ package edge
 
 import (
 	"cmp"
+	"slices"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/model"
 	"tracefold/internal/node/config"
 )
@@ -53,9 +55,26 @@ func newBudget(cfg config.Node) budget {
 	}
 }
 
-// keepFree returns the free space below which intake pushes back. Segments go only once their fingerprints
-// and keys are stored, which for the smallest spans take almost as much, so a disk with less could never be freed.
-func (b budget) keepFree(segments int64) int64 { return max(b.reserve, b.reserve/4*3+segments) }
+// keepFree returns the free space below which intake pushes back, given what the coming commits will store.
+// Segments go only after those, so a disk with less could never be freed.
+func (b budget) keepFree(toStore int64) int64 { return max(b.reserve, b.reserve/4*3+toStore) }
+
+// storedBytes is the most that a commit stores of a span, beside the model: its fingerprint, its keys and its request's digest.
+const storedBytes = 48
+
+// storedPart returns the part of their size that commits will store of some cuts, at most. A cut counts whole
+// if it does not say how many spans it has, or if it has some from before its time.
+func storedPart(cuts []*cut.Cut) float64 {
+	var all, stored int64
+	for _, c := range cuts {
+		bytes := c.Bytes()
+		if all += bytes; c.Taken > 0 && !slices.ContainsFunc(c.Ranges, func(r cut.Range) bool { return r.Since != 0 }) {
+			bytes = min(bytes, c.Taken*storedBytes)
+		}
+		stored += bytes
+	}
+	return float64(stored+1) / float64(all+1)
+}
 
 // idleSwing is how much the use of an idle node's disk varies: each probe that starts a segment takes a block, until the next commit.
 const idleSwing = 6 * 4096

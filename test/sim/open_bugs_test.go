@@ -17,7 +17,6 @@ import (
 
 func TestVotersThatRestartWithClocksAheadAreNotFollowed(t *testing.T) {
 	t.Parallel()
-	testenv.KnownRace(t, "D18+", `the region is (59m|1h).* ahead of the center`)
 	quietly(t, 69, func(w *world) {
 		crashAll(w.edges...)
 		for _, m := range w.edges {

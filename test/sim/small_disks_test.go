@@ -51,7 +51,6 @@ func (w *world) offerLarge(d time.Duration) (refused int) {
 
 func TestSegmentsMayTakeOverHalfOfTheFreeSpace(t *testing.T) {
 	t.Parallel()
-	testenv.KnownRace(t, "D47", `\d+ requests were refused`)
 	simulateNow(t, 71, 3, smallDisks, func(w *world) {
 		w.enlargeCenter()
 		w.oracle.finish()

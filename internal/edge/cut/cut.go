@@ -42,6 +42,8 @@ type Cut struct {
 	Skew time.Duration `json:"skew,omitempty"`
 	// Vouched is when the center's clock last bore out the region's time against a Skew. It is 0 if the region has since been down, or the clocks have jumped again.
 	Vouched int64 `json:"vouched,omitempty"`
+	// Resumed is when the region came back by the voters' clocks, if it took the center's word against theirs. It is 0 once the Skew is gone.
+	Resumed int64 `json:"resumed,omitempty"`
 
 	Ranges []Range      `json:"ranges,omitempty"` // each writer's in the order written
 	Gone   []segment.ID `json:"gone,omitempty"`   // deleted since the cut before
@@ -58,6 +60,8 @@ type Cut struct {
 	Cause   string           `json:"cause,omitempty"`   // of the last of those, if its node gave one
 	Load    Load             `json:"load,omitzero"`     // of the node that is nearest its limit
 	Pace    Pace             `json:"pace,omitzero"`
+	// Taken is how many spans and profiles the nodes have reported since the cut before. Releases up to c298602d have none.
+	Taken int64 `json:"taken,omitempty"`
 	// Crowded is how many bytes of old fingerprints should go, to leave room on the disks.
 	Crowded int64 `json:"crowded,omitempty"`
 }

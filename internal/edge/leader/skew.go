@@ -16,13 +16,16 @@ const (
 	sameJump = 3 * time.Minute
 	// vouchFor is how long the center's word for the region's time outweighs its clock's saying something else.
 	vouchFor = 2 * time.Minute
+	// askCenterFor is how long a region that seems to have been off for over sameJump waits for the center to bear that out.
+	askCenterFor = 10 * time.Second
 )
 
 // timeReading is what the leader makes of the clocks.
 type timeReading struct {
 	now     int64
-	skew    time.Duration // see cut.Cut, as for vouched
+	skew    time.Duration // see cut.Cut, as for vouched and resumed
 	vouched int64
+	resumed int64
 	// agrees means that the center's clock has made the voters' jump, if only for a moment.
 	agrees bool
 	// upFrom is when the region is first sure to have been up without a break, whichever clock is right.
@@ -35,7 +38,10 @@ func (obs observation) readTime(voters int64, steady, agreed time.Duration) time
 	if last == nil {
 		return timeReading{now: voters}
 	}
-	r, unbroken := timeReading{now: obs.withoutJump(voters), vouched: last.Vouched}, obs.unbroken(steady)
+	r, unbroken := timeReading{now: obs.withoutJump(voters), vouched: last.Vouched, resumed: last.Resumed}, obs.unbroken(steady)
+	if carried := obs.carried(); obs.snap.Heard.IsZero() && obs.center >= carried-int64(nearClocks) && time.Duration(r.now-obs.center) > sameJump {
+		r.now, r.resumed = max(obs.center, carried), r.now // only the earlier time can be put right later
+	}
 	if r.vouched < r.now-int64(unbroken) {
 		r.vouched = 0
 	}
@@ -57,6 +63,7 @@ func (obs observation) readTime(voters int64, steady, agreed time.Duration) time
 	if r.skew = time.Duration(voters - r.now); r.vouched == 0 { // all of the skew may be an outage or a sleep
 		r.upFrom = r.now - int64(unbroken-r.skew.Abs())
 	}
+	r.upFrom = max(r.upFrom, r.resumed)
 	return r
 }
 
@@ -85,6 +92,11 @@ func (obs observation) withoutJump(voters int64) int64 {
 	return voters - int64(skew)
 }
 
+// awaitsCenter reports whether the first cut after a start should wait for the center's clock, as the voters' say that it is much later.
+func (obs observation) awaitsCenter(now int64) bool {
+	return obs.snap.Last() != nil && obs.snap.Heard.IsZero() && obs.center == 0 && obs.leading < askCenterFor && time.Duration(now-obs.carried()) > sameJump
+}
+
 // expected returns what a voter that does not answer is taken to read, or 0 if nothing is known of that.
 func (obs observation) expected() int64 {
 	last := obs.snap.Last()
@@ -106,7 +118,7 @@ func (obs observation) unbroken(steady time.Duration) (longest time.Duration) {
 
 // record puts r in a cut, and takes from the cut's evidence the time in which the region may have been down.
 func (r timeReading) record(c *cut.Cut) {
-	c.Skew, c.Vouched = r.skew, r.vouched
+	c.Skew, c.Vouched, c.Resumed = r.skew, r.vouched, r.resumed
 	c.Up = slices.DeleteFunc(c.Up, func(p cut.Period) bool { return p.To <= r.upFrom })
 	if len(c.Up) > 0 {
 		c.Up[0].From = max(c.Up[0].From, r.upFrom)

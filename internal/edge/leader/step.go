@@ -104,13 +104,14 @@ func step(s state, obs observation) (state, action) {
 		s.agreed = time.Time{}
 	}
 	now := reading.now
-	if steady == 0 || steady < doubtFor(obs, now) {
+	if steady == 0 || steady < doubtFor(obs, now) || obs.awaitsCenter(now) {
 		return enter(doubting), act
 	}
 
 	c := nextCut(obs, now, steady, obs.refused-s.refused)
 	reading.record(c)
-	c.Pace = nextPace(obs, cmp.Or(obs.snap.Last(), new(cut.Cut)), c, obs.taken-s.taken)
+	c.Taken = obs.taken - s.taken
+	c.Pace = nextPace(obs, cmp.Or(obs.snap.Last(), new(cut.Cut)), c, c.Taken)
 	if act.why = cutOff(obs, c); act.why != nil {
 		return enter(resigned), act
 	}
