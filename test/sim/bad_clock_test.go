@@ -123,3 +123,42 @@ func TestABadClockThatIsResentWithAnotherResourceMarksItsWindow(t *testing.T) {
 		}
 	})
 }
+
+// W20: the span counts in one window, and travels with its trace in the model of the window before.
+func TestABadClockIsNamedInTheWindowThatCountsIt(t *testing.T) {
+	simulate(t, 46, 1, minuteWindows, func(w *world) {
+		w.oracle.finish()
+		time.Sleep(time.Minute)
+		w.untilSecond(58)
+		root := spanAt(1<<20, time.Now())
+		w.oracle.add(root)
+		time.Sleep(4 * time.Second)
+		child := w.oracle.badClocks(2 * time.Hour)
+		child[0].trace, child[0].id, child[0].parent = root.trace, 2, root.id
+		w.oracle.resend(child)
+		time.Sleep(3 * time.Minute)
+		if first, second := w.windowAt(root.end), w.windowAt(child[0].end); len(first.BadClocks) != 0 || len(second.BadClocks) != 1 || second.Spans != 1 {
+			w.t.Errorf("%+v is followed by %+v", first, second)
+		}
+	})
+}
+
+func TestARegionThatStartsUnderASlowCenterClockCatchesUpWithIt(t *testing.T) {
+	simulate(t, 47, 3, minuteWindows, func(w *world) {
+		time.Sleep(2 * time.Minute)
+		crashAll(w.edges...)
+		w.center.skew.Store(int64(-5 * time.Minute))
+		time.Sleep(8 * time.Minute)
+		down := time.Now().Add(-2 * time.Minute)
+		for _, m := range w.edges {
+			m.start()
+		}
+		time.Sleep(7 * time.Minute)
+		w.center.skew.Store(0)
+		time.Sleep(4 * time.Minute)
+		if off := time.Since(w.edges[0].edge.Load().Status().Time); off.Abs() > 15*time.Second || !w.windowAt(down).marked("") {
+			w.t.Errorf("the region is %v behind, and a window of its outage is %+v", off, w.windowAt(down))
+		}
+		w.settle()
+	})
+}

@@ -200,6 +200,7 @@ type window struct {
 	Coarsened  bool      `json:"coarsened"`
 	Spans      int       `json:"spans"`
 	AppliedAt  time.Time `json:"applied_at"`
+	BadClocks  []string  `json:"bad_clocks"`
 
 	Services []model.Coarsened `json:"coarsened_services"`
 }

@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/link/spool"
 )
 
 // BadClock says that a service sent data with times that its region did not believe. That data counts at its arrival, in some of the windows from Start to End.
@@ -22,13 +24,13 @@ type BadClock struct {
 // A model does not say which of its windows took that data, so all of them count.
 func (r *Region) BadClocks(from, to time.Time, service string) []BadClock {
 	found := map[string]BadClock{}
-	note := func(rec *Record) bool {
+	for rec := range r.withBadClocks(from, to) {
 		var start, end time.Time
 		for share := range r.shares(rec, from, to) {
 			start, end = cmp.Or(start, share.Window), share.Window.Add(rec.Length)
 		}
 		if end.IsZero() {
-			return true
+			continue
 		}
 		add := func(name string) {
 			before := found[name]
@@ -43,12 +45,31 @@ func (r *Region) BadClocks(from, to time.Time, service string) []BadClock {
 		if len(rec.BadClocks) == maxBadClocks && (service == "" || service > rec.BadClocks[maxBadClocks-1]) {
 			add("")
 		}
-		return true
-	}
-	for _, rec := range r.Records {
-		if len(rec.BadClocks) > 0 {
-			rec.each(from, to)(note)
-		}
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b BadClock) int { return cmp.Compare(a.Service, b.Service) })
+}
+
+// withBadClocks yields the record of each model that names bad clocks, and may have data for a range.
+func (r *Region) withBadClocks(from, to time.Time) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for _, rec := range r.models {
+			if len(rec.BadClocks) == 0 {
+				continue
+			}
+			for one := range rec.each(from, to) {
+				if len(one.BadClocks) > 0 && !yield(one) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// nameBadClocks adds those of a model that has data for the window at start, unless its entry says that they all count in others.
+func (w *Window) nameBadClocks(rec *Record, start time.Time) {
+	if len(rec.BadWindows) > 0 && !rec.BadWindows.Overlaps(spool.Times{{start.Unix(), start.Unix()}}) {
+		return
+	}
+	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.BadClocks, rec.BadClocks))))
+	w.BadClocks = names[:min(len(names), maxBadClocks)]
 }

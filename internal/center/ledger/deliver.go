@@ -241,6 +241,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	if summed {
 		rec.setShares(m.Summary().Windows)
 		rec.BadClocks = m.Summary().BadClocks[:min(len(m.Summary().BadClocks), maxBadClocks)]
+		rec.BadWindows = a.BadWindows
 		whole := lab
 		whole.Record = *rec
 		rec.Sums, refs[0], sumsErr = l.stageLabelled(ctx, sumsKind, whole, file)

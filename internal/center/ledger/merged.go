@@ -43,7 +43,10 @@ func (r *Record) appendMembers(b []byte) []byte {
 	if len(r.BadClocks) > 0 || !r.Forgotten.IsZero() {
 		marks = binary.AppendVarint(marks, int64(clock.Later(r.Forgotten, r.Oldest).Sub(r.Oldest)))
 		marks = binary.AppendVarint(binary.AppendVarint(marks, int64(r.Oldest.Sub(r.Start))), int64(r.Newest.Sub(r.Start)))
-		marks = codec.AppendBytes(marks, r.Packed)
+		marks = binary.AppendUvarint(codec.AppendBytes(marks, r.Packed), uint64(len(r.BadWindows)))
+		for _, run := range r.BadWindows {
+			marks = binary.AppendVarint(binary.AppendVarint(marks, run[0]-r.Start.Unix()), run[1]-r.Start.Unix())
+		}
 		for _, name := range r.BadClocks {
 			marks = codec.AppendBytes(marks, name)
 		}
@@ -60,6 +63,9 @@ func (r *Record) members(yield func(*member) bool) {
 		if marks := codec.NewReader(in.Bytes()); marks.Len() > 0 {
 			forgotten := time.Duration(marks.Varint())
 			m.Oldest, m.Newest, m.Packed = start.Add(time.Duration(marks.Varint())), start.Add(time.Duration(marks.Varint())), marks.Bytes()
+			for range marks.Count() {
+				m.BadWindows = append(m.BadWindows, [2]int64{start.Unix() + marks.Varint(), start.Unix() + marks.Varint()})
+			}
 			for m.Forgotten = m.Oldest.Add(forgotten); marks.Len() > 0 && marks.Err() == nil; {
 				m.BadClocks = append(m.BadClocks, marks.Text())
 			}

@@ -134,6 +134,8 @@ type Record struct {
 	ModelLost bool     `json:",omitempty"` // the center lost the model but has its sums
 	Sums      File     `json:",omitzero"`
 	BadClocks []string `json:",omitempty"`
+	// BadWindows is the entry's.
+	BadWindows spool.Times `json:",omitempty"`
 
 	// The model has data for windows in [Oldest, Newest]. Packed lists them.
 	Oldest time.Time `json:",omitzero"`

@@ -136,7 +136,7 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 	for _, rec := range overlapping(r.merged, from, to) {
 		for m := range rec.members {
 			if i := at(m.Start); i < len(list) && list[i].State == Applied && list[i].Start.Equal(m.Start) {
-				list[i].ModelBytes, list[i].AppliedAt, list[i].BadClocks = m.LinkBytes, new(m.AppliedAt), m.BadClocks
+				list[i].ModelBytes, list[i].AppliedAt = m.LinkBytes, new(m.AppliedAt)
 			}
 		}
 	}
@@ -145,6 +145,11 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 			w := &list[at(share.Window)]
 			w.Spans += share.Spans
 			w.Coarsened = w.Coarsened || share.Coarsened
+		}
+	}
+	for rec := range r.withBadClocks(from, to) {
+		for share := range r.shares(rec, from, to) {
+			list[at(share.Window)].nameBadClocks(rec, share.Window)
 		}
 	}
 	for _, n := range r.Incomplete(from, to) {
@@ -173,7 +178,7 @@ func (r *Region) window(start, next time.Time) Window {
 	default:
 		w.Start, w.End = rec.windowAt(start)
 		w.State, w.Epoch = Applied, rec.Epoch
-		w.ModelBytes, w.AppliedAt, w.BadClocks = rec.LinkBytes, &rec.AppliedAt, rec.BadClocks
+		w.ModelBytes, w.AppliedAt = rec.LinkBytes, &rec.AppliedAt
 		w.SumsOnly = rec.ModelLost || rec.Merged != nil || start.Before(r.Horizon.Models)
 	}
 	return w

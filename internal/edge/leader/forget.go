@@ -56,6 +56,7 @@ func (c *commit) markBadClocks() {
 	c.marks.BadClocks = len(c.added.BadClocks) > 0
 	for _, r := range c.added.BadClocks {
 		c.marks.BadTimes = c.marks.BadTimes.With(spool.Times{{r.Ends.From / 1e9, r.Ends.To / 1e9}})
+		c.marks.BadWindows = c.marks.BadWindows.With(spool.Times{{c.schedule.Of(r.Arrived.From) / 1e9, c.schedule.Of(r.Arrived.To) / 1e9}})
 	}
 }
 

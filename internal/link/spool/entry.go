@@ -36,6 +36,8 @@ type Marks struct {
 	BadClocks bool `json:",omitempty"`
 	// BadTimes has the ends that they were sent with.
 	BadTimes Times `json:",omitempty"`
+	// BadWindows has the windows that count them. Releases up to c298602d have none.
+	BadWindows Times `json:",omitempty"`
 }
 
 // AnyWriter stands for writers that are not known.
@@ -141,7 +143,7 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 	e := Entry{
 		Start: w.Start.UTC(), Length: length, First: first.UTC(), Prev: prev,
 		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.Reserve != nil, Taken: w.Taken,
-		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks, BadTimes: w.BadTimes}, Version: format.Version,
+		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks, BadTimes: w.BadTimes, BadWindows: w.BadWindows}, Version: format.Version,
 		Origin: Origin{Writers: w.Writers, Stamps: w.Stamps, Arrived: w.Arrived.UTC()},
 	}
 	if held := m.Summary().Windows; len(held) > 0 {
