@@ -248,8 +248,16 @@ func (s *Server) jsonTraces(c *call, body []byte) (*record.Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	otlp, err := otlpfile.AppendProto(buf[:0], body)
+	var stopped error
+	otlp, err := otlpfile.AppendProtoInSteps(buf[:0], body, func() error {
+		if stopped == nil && c.turn.isOver() { // all that it holds is charged
+			stopped = c.turn.giveWay()
+		}
+		return stopped
+	})
 	switch {
+	case stopped != nil:
+		return nil, stopped
 	case otlpfile.PastLimit(err):
 		return nil, tooLarge.errorf("%v", err)
 	case err != nil:

@@ -80,9 +80,11 @@ func (g *gathered) add(u upload) error {
 	case bytes.HasPrefix(data, []byte("FLR\x00")):
 		return errJFR
 	}
-	u.meta.Spent = &g.spent
+	u.meta.Spent, g.spent.Stopped = &g.spent, g.turn.abandoned
 	c, err := u.compact(data, u.meta.Without(g.dropKeys))
 	switch {
+	case err != nil && g.turn.abandoned() != nil:
+		return g.turn.abandoned()
 	case errors.Is(err, stacks.ErrNotCPU):
 		return g.ignore()
 	case errors.Is(err, stacks.ErrTooLarge):

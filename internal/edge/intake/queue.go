@@ -79,8 +79,17 @@ func (t *turn) isOver() bool { return time.Since(t.since) > longTurn }
 
 // giveWay goes to the back of the queue. After an error the request has no place, and must stop.
 func (t *turn) giveWay() error {
-	if t.end(); t.ctx.Err() != nil {
-		return unavailable.errorf("not stored: %v", t.ctx.Err())
+	t.end()
+	if err := t.abandoned(); err != nil {
+		return err
 	}
 	return t.begin()
+}
+
+// abandoned returns an error once the sender has given up.
+func (t *turn) abandoned() error {
+	if err := t.ctx.Err(); err != nil {
+		return unavailable.errorf("not stored: %v", err)
+	}
+	return nil
 }

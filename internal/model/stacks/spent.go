@@ -23,6 +23,9 @@ var (
 
 // Spent is the work that a request's profiles have taken so far. The zero value is none.
 type Spent struct {
+	// Stopped, if set, is asked from time to time. An error ends the reading.
+	Stopped func() error
+
 	frames, nodes, text, steps int
 	held                       int                    // bytes, in droppers
 	droppers                   map[[2]string]*dropper // by drop_frames and keep_frames, which a request's profiles mostly share
@@ -40,12 +43,23 @@ func (s *Spent) addStacks(frames, nodes int) error {
 	case s.nodes > maxRequestNodes:
 		return errRequestNodes
 	}
-	return nil
+	return s.stopped(s.frames, frames)
+}
+
+// stopped asks Stopped whenever some count, which has just grown by more, passes another 65,536.
+func (s *Spent) stopped(count, more int) error {
+	if s.Stopped == nil || count>>16 == (count-more)>>16 {
+		return nil
+	}
+	return s.Stopped()
 }
 
 // takeSteps counts work for drop_frames and keep_frames, and reports whether it may be done.
 func (s *Spent) takeSteps(n int) bool {
 	s.steps += n
+	if s.stopped(s.steps, n) != nil {
+		s.steps += maxDropSteps
+	}
 	return s.steps <= maxDropSteps
 }
 
@@ -54,5 +68,6 @@ func (p *parser) useText(bytes int) bool {
 	if p.spent.text += bytes + useBytes; p.spent.text > p.mostText {
 		p.fail(errTooMuchText)
 	}
+	p.fail(p.spent.stopped(p.spent.text, bytes+useBytes))
 	return p.err == nil
 }

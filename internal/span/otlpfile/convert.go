@@ -30,8 +30,15 @@ func PastLimit(err error) bool {
 
 // AppendProto converts the body of an OTLP/HTTP JSON request to protobuf, which
 // is never longer. Several requests in one body, or an array of them, become one.
-func AppendProto(dst, body []byte) ([]byte, error) {
+func AppendProto(dst, body []byte) ([]byte, error) { return AppendProtoInSteps(dst, body, nil) }
+
+// stepBytes is how much JSON is read in one step.
+const stepBytes = 256 << 10
+
+// AppendProtoInSteps is AppendProto, and calls between after each step, if that is not nil. It fails once that does.
+func AppendProtoInSteps(dst, body []byte, between func() error) ([]byte, error) {
 	c := converter{in: tokens{text: bytes.TrimPrefix(body, []byte("\ufeff"))}, out: dst, lenient: true}
+	c.in.between = between
 	for !c.in.ended() {
 		var err error
 		switch c.in.peek() {

@@ -15,6 +15,9 @@ type tokens struct {
 	text    []byte
 	pos     int
 	library jx.Decoder
+
+	between func() error // see AppendProtoInSteps
+	stepped int          // pos at its last call
 }
 
 // peek skips space, and returns the next byte. At the end that is 0.
@@ -65,6 +68,12 @@ func (t *tokens) list(open, end byte, one func() error) error {
 		}
 		if err := one(); err != nil {
 			return err
+		}
+		if t.pos-t.stepped >= stepBytes && t.between != nil {
+			if err := t.between(); err != nil {
+				return err
+			}
+			t.stepped = t.pos
 		}
 	}
 	return nil
