@@ -4,8 +4,8 @@
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** It is bounded only by a slot's spans.
+**How it shows.** Each shard bounds its own table, but one owner merges them all. With 20 shards and other pairs of a caller and a callee on each, an owner that may take 2 MiB held 5.
 
-**Likely cause.** The table is neither charged nor folded.
+**Cause.** Nothing folds the table, as its pairs are the exact counts of calls. Its rows would have to be folded as they are read, or it would have to be divided among slots.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** Expected to fail: `TestAFlatTableOfManyShardsFitsItsOwner` in `internal/model`.

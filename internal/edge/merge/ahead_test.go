@@ -113,3 +113,18 @@ func TestAnOwnerOverItsBudgetKeepsNoMergedSlot(t *testing.T) {
 		}
 	})
 }
+
+// D14+: an overloaded node is over its budget until the commit, whatever it drops.
+func TestAnOwnerOverItsBudgetMergesSmallSlotsOnce(t *testing.T) {
+	run(t, func(r *region) {
+		for _, n := range r.owners {
+			budget := memory.NewBudget(1 << 30)
+			n.memory = budget.Open(memory.Merge)
+			n.memory.Set(n.memory.Allowed()) // so it holds no chunk, and a second merge would fetch them again
+			budget.Measure(2 << 30)
+		}
+		if r.want(1000, r.tenure(1, 500, 500)); r.fetchedAgain(1) > 0 {
+			t.Errorf("%d chunks were fetched again", r.fetchedAgain(1))
+		}
+	})
+}

@@ -85,8 +85,9 @@ type merged struct {
 	turn    chan struct{} // held while the rest is in use
 	sources []source
 	slot    *slot
-	encoded []source    // under Node.mu: those of its last body
-	starved atomic.Bool // its last call has not got its chunks
+	encoded []source     // under Node.mu: those of its last body
+	waiting atomic.Int64 // the memory that it holds for its plan
+	starved atomic.Bool  // its last call has not got its chunks
 }
 
 // New returns a node that serves its peers, and holds as many of their chunks as its share of the budget allows.
@@ -212,6 +213,7 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 	s := m.slot
 	if plan != nil {
 		m.slot = nil // most windows need it no more
+		m.waiting.Store(0)
 		n.mu.Lock()
 		m.encoded = j.Sources
 		n.mu.Unlock()
@@ -243,15 +245,29 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 	defer n.memory.Add(-bytes)
 	return n.compute(ctx, func() ([]byte, error) {
 		out, err := s.answer(plan, chunks)
-		if n.memory.Short() {
+		if m.waiting.Store(0); plan == nil && s.merger != nil {
+			m.waiting.Store(s.merger.Bytes())
+		}
+		if n.memory.Short() && n.waitingBytes() > n.memory.Sure()/2 {
 			s.merger = nil
+			m.waiting.Store(0)
 			n.dropMergers()
 		}
 		return out, err
 	})
 }
 
-// dropMergers lets go of the slots that wait for their plan. To merge them again costs less than a collector with no room does.
+// waitingBytes returns what the slots that wait for their plan hold.
+func (n *Node) waitingBytes() (bytes int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, m := range n.merged {
+		bytes += m.waiting.Load()
+	}
+	return bytes
+}
+
+// dropMergers lets go of those slots. They are then merged twice, which delays the commit that frees all other memory, so it pays only if they are large.
 func (n *Node) dropMergers() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -260,6 +276,7 @@ func (n *Node) dropMergers() {
 		case m.turn <- struct{}{}:
 			if m.slot != nil {
 				m.slot.merger = nil
+				m.waiting.Store(0)
 			}
 			<-m.turn
 		default: // it is at work

@@ -40,12 +40,12 @@ type Table struct {
 	Cells []Cell
 	Calls map[Call]uint64
 	index map[cellName]uint32
-	room  int // the buckets that Add has allocated
+	room  int // the buckets that the cells have room for
 
 	families reuse.Numbers // of the piece at hand: each span's number with the cells of its children
 }
 
-// Bytes estimates the memory of a table that Add has filled.
+// Bytes estimates the memory of a table that Add or Merge has filled.
 func (t *Table) Bytes() int64 {
 	const perCell, perCall, perBucket = 112, 32, 16
 	return int64(len(t.Cells)*perCell + len(t.Calls)*perCall + t.room*perBucket)
@@ -194,7 +194,9 @@ func (t *Table) regrouped(change func(*Cell) (roots bool)) *Table {
 func (t *Table) add(more Cell, roots bool) uint32 {
 	n := t.cell(more.Key, roots)
 	c := &t.Cells[n]
+	t.room -= cap(c.Durations)
 	c.Durations, c.Roots, c.Fragments, c.Repeats = c.Durations.Merge(more.Durations), c.Roots+more.Roots, c.Fragments+more.Fragments, c.Repeats || more.Repeats
+	t.room += cap(c.Durations)
 	return n
 }
 
