@@ -30,3 +30,21 @@ func TestARefusalOfTheWholeRegionIsHeld(t *testing.T) {
 		}
 	})
 }
+
+// D14+.
+func TestOnlyAFloodOfRefusalsIsHeldForLonger(t *testing.T) {
+	h, now := newHolds(refusalsPerCore), time.Now()
+	for _, phase := range []struct {
+		perSecond int
+		want      time.Duration
+	}{{refusalsPerCore / 2, leastHold}, {10 * refusalsPerCore, mostHold}, {refusalsPerCore / 2, leastHold}} {
+		var held time.Duration
+		for range 10 * phase.perSecond {
+			now = now.Add(time.Second / time.Duration(phase.perSecond))
+			held = h.next(now)
+		}
+		if held.Round(time.Second/10) != phase.want {
+			t.Errorf("%d refusals a second are each held for %v", phase.perSecond, held)
+		}
+	}
+}

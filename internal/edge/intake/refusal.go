@@ -67,7 +67,7 @@ type refusal struct {
 	local   bool          // another node may take the request
 }
 
-// RegionWide is a Sink's reason to push back, which every node would give. The answer is held for a second. Senders
+// RegionWide is a Sink's reason to push back, which every node would give. The answer is held for a second or more. Senders
 // that try the next node at once would otherwise take the cores that the backlog needs (journal/flat-overload.md).
 type RegionWide string
 
@@ -105,7 +105,7 @@ func refuse(err error, from string) *refusal {
 		r = &refusal{reason: unavailable, message: err.Error()}
 	}
 	if _, ok := errors.AsType[RegionWide](err); ok {
-		r.after = time.Second
+		r.after = refusals.next(time.Now())
 	}
 	if _, ok := errors.AsType[NodeOnly](err); ok {
 		r.local = true
