@@ -22,6 +22,7 @@ type ceiling struct {
 	room         int64
 	bytes, spans float64 // sums over the cuts that were read, which fade
 	excess       float64 // bytes that came above the rate
+	falling      bool    // in the last cut, in which nothing was refused
 	seen         uint64  // the last cut that excess has
 }
 
@@ -40,16 +41,17 @@ func (c *ceiling) rate() float64 {
 	return float64(c.room) / spanBytes * c.bytes / c.spans / c.window.Seconds()
 }
 
-// limit returns the bytes a second that the region may take after the cuts of snap, or 0 if no burst has begun.
+// limit returns the bytes a second that the region may take after the cuts of snap, or 0 if no burst has begun, or if it has ended and there is room for half of another.
 func (c *ceiling) limit(snap *cut.Snapshot) int64 {
 	rate := c.rate()
 	most := rate * c.window.Seconds() / burstPart
 	for ; c.seen < snap.Last().Seq; c.seen++ {
 		if came := snap.Cut(c.seen + 1); came != nil {
-			c.excess = min(max(c.excess+float64(came.Bytes())-rate*time.Duration(came.Time-came.Since).Seconds(), 0), most)
+			over := float64(came.Bytes()) - rate*time.Duration(came.Time-came.Since).Seconds()
+			c.excess, c.falling = min(max(c.excess+over, 0), most), over < 0 && came.Refused == 0
 		}
 	}
-	if c.excess == 0 {
+	if c.excess == 0 || c.falling && c.excess <= most/2 {
 		return 0
 	}
 	return int64(rate + (most-c.excess)/(2*cut.Every).Seconds())

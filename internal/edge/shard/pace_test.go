@@ -207,7 +207,7 @@ func TestAShardWithCPUToSpareTakesWhatFitsItsMemory(t *testing.T) {
 				t.Errorf("minute %d took a mean of %d, and a least of %d", minute, mean, least)
 			}
 		}
-		if _, least := r.run(21, capacity/2, 5*capacity); least < capacity/2 || r.limit != 0 {
+		if _, least := r.run(10, capacity/2, 5*capacity); least < capacity/2 || r.limit != 0 {
 			t.Errorf("after the load fell, the limit is %d", r.limit)
 		}
 	})
