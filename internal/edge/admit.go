@@ -99,7 +99,7 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 
 // Encode prepares a batch for Append.
 func (e *Edge) Encode(b *record.Batch) error {
-	noteBackfill(b, time.Unix(0, e.view.Current().Now()))
+	noteBackfill(b, time.Unix(0, e.view.Current().Now()), e.schedule.Window)
 	return e.encoder.Encode(b)
 }
 

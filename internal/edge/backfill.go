@@ -16,8 +16,6 @@ import (
 // A model's cost, here and at the center, grows with its cells: the distinct pairs of a row and a window.
 // Spans whose ends are scattered over a day could make 1,440 times the usual number, so each model takes only so many.
 const (
-	// backfillAge is how late a span must be to count as backfill.
-	backfillAge = 15 * time.Minute
 	// backfillCells is how many cells of backfill one node takes for a model, and how many of operations all nodes share.
 	backfillCells = 250_000
 	// backfillRowCells is how many cells of rows all nodes share. It is more, as a cell counts at each node that gets spans of it.
@@ -28,7 +26,10 @@ const (
 	backfillOps = 1 << 16
 )
 
-var errBackfill = errors.New("this window's model is full of spans that are over 15 minutes late; the next takes more")
+// backfillAge is how late a span must be to count as backfill.
+func backfillAge(window time.Duration) time.Duration { return 15 * min(window, time.Minute) }
+
+var errBackfill = errors.New("this window's model is full of spans that are over 15 minutes late, or 15 windows; the next takes more")
 
 // backfill paces very late spans on one node. It never refuses a request that has none.
 type backfill struct {
@@ -88,13 +89,15 @@ func (f *backfill) fills(s *cellSet, share int) bool {
 }
 
 // noteBackfill works out what admit needs of a batch, while that still has its request.
-func noteBackfill(b *record.Batch, now time.Time) { b.HashRows(now.Add(-backfillAge)) }
+func noteBackfill(b *record.Batch, now time.Time, window time.Duration) {
+	b.HashRows(now.Add(-backfillAge(window)))
+}
 
 // admit counts a batch's cells, unless it has new ones and the node's share is used up.
 func (f *backfill) admit(b *record.Batch, now time.Time, window time.Duration, nodes int) error {
 	type cell struct{ op, row, window uint64 }
 	var late []cell
-	for hashes, end := range b.EndingBetween(now.Add(-span.MaxLate), now.Add(-backfillAge)) {
+	for hashes, end := range b.EndingBetween(now.Add(-span.MaxLate), now.Add(-backfillAge(window))) {
 		late = append(late, cell{hashes[0], hashes[1], uint64(end / int64(window))})
 	}
 	if late == nil {

@@ -11,7 +11,6 @@ import (
 
 	"tracefold/internal/span/exact/exacttest"
 	"tracefold/internal/span/record"
-	"tracefold/internal/testenv"
 )
 
 // windowsTaken returns how many late windows a node takes for one model, if one operation has so many values of a key in each.
@@ -38,7 +37,7 @@ func windowsTaken(t *testing.T, f *backfill, nodes, most, values int, key, value
 		if err != nil {
 			t.Fatal(err)
 		}
-		noteBackfill(b, now)
+		noteBackfill(b, now, time.Minute)
 		if refused = f.admit(b, now, time.Minute, nodes) != nil; !refused {
 			taken++
 		}
@@ -113,7 +112,6 @@ func TestARegionsBackfillIsBoundedHoweverItIsSpread(t *testing.T) {
 }
 
 func TestRecentLateWindowsAreBounded(t *testing.T) {
-	testenv.KnownBug(t, "Y20", `a model took 89 late windows`)
 	const window, windows = 10 * time.Second, 89
 	var f backfill
 	now := time.Unix(1_800_000_000, 0)

@@ -37,7 +37,7 @@ func (e *Edge) refusedFor(err error) {
 	cause := ""
 	switch {
 	case errors.Is(err, errBackfill):
-		cause = "a backfill of spans that are over 15 minutes late was paced"
+		cause = "a backfill of spans that are over 15 minutes late, or 15 windows, was paced"
 	case errors.Is(err, errDigestsAway):
 		cause = "the nodes that know whether an old request was counted could not be reached"
 	}

@@ -18,14 +18,7 @@ func TestBacklogsAreSummedWithinOneBudget(t *testing.T) {
 		end := (1 + w) * int64(time.Minute)
 		f.AddTrace(span.TraceID{1, byte(w)}, []span.Span{{ID: 1, Start: end, End: end, Op: span.NewOp("shop", "GET", span.KindServer), Resource: span.NewResource(nil)}})
 	}
-	file, err := model.Finish(model.Config{}, model.Budget{}, f.Seal())
-	if err != nil {
-		t.Fatal(err)
-	}
-	m, err := model.Open(file)
-	if err != nil {
-		t.Fatal(err)
-	}
+	m := openFitted(t, f)
 	for models, want := range map[int64]time.Duration{1: 12 * time.Second, 6: 4 * time.Second, 24: time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			w, began := newWorkspace(models*m.TallyBytes()), time.Now()
