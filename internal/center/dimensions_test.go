@@ -278,7 +278,7 @@ func TestCallsServedAndCallsMadeCanBeReadApart(t *testing.T) {
 }
 
 func TestFieldCase29FailuresThatOnlyTheCallerSees(t *testing.T) {
-	for _, peer := range []string{"peer.service=bank", "server.address=bank.prod.svc", "server.address=lb.internal"} {
+	for _, peer := range []string{"", "peer.service=bank", "server.address=bank.prod.svc", "server.address=lb.internal"} {
 		withSite(t, func(s *site) {
 			s.send(20, "shop pay client 30ms "+peer, "bank charge server 20ms")
 			s.send(20, "shop pay client 200ms failed "+peer, "bank charge server 300ms")
@@ -289,23 +289,6 @@ func TestFieldCase29FailuresThatOnlyTheCallerSees(t *testing.T) {
 			s.promQL(`sum by (server) (increase(traces_service_graph_request_failed_total[1m]) / increase(traces_service_graph_request_total[1m]))`, "bank 0.667")
 			s.promQL(`sum(increase(traces_service_graph_request_server_seconds_count[1m]))`, "40")
 			s.promQL(`round(histogram_quantile(0.99, sum(rate(traces_service_graph_request_client_seconds[1m]))), 0.01)`, "0.2")
-		})
-	}
-}
-
-// Where the client names no peer, the calls that never arrived are on an edge of their own.
-func TestFieldCase29WhenTheCallerNamesNoService(t *testing.T) {
-	for peer, callee := range map[string]string{"": "(callee not seen)"} {
-		withSite(t, func(s *site) {
-			s.send(20, "shop pay client 30ms "+peer, "bank charge server 20ms")
-			s.send(20, "shop pay client 200ms failed "+peer, "bank charge server 300ms")
-			s.send(10, "shop pay client 200ms failed "+peer)
-			s.send(10, "shop pay client 200ms failed "+peer, "shop tcp.connect internal 200ms failed")
-			s.deliver("r1")
-			s.promQL(fmt.Sprintf(`sum(increase(traces_service_graph_request_failed_total{server=%q}[1m]))`, callee), "20")
-			s.promQL(`sum(increase(traces_service_graph_request_failed_total{server="bank"}[1m]))`, "20")
-			s.promQL(`sum(increase(traces_service_graph_request_failed_total[1m])) / sum(increase(traces_service_graph_request_total[1m]))`, "0.667")
-			s.promQL(`sum(increase(traces_service_graph_request_server_seconds_count{server="bank"}[1m]))`, "40")
 		})
 	}
 }

@@ -15,7 +15,6 @@ import (
 )
 
 func TestAServiceThatDropsItsConsumerSpansKeepsItsEdge(t *testing.T) {
-	testenv.KnownBug(t, "F32", `got \["orders mail 1"\]`)
 	withSite(t, func(s *site) {
 		const full = receive + " messaging.batch.message_count=1"
 		s.send(1, full, process)
@@ -100,7 +99,6 @@ func TestClientsThatStopReadingBlockNoOtherExport(t *testing.T) {
 }
 
 func TestPollsCountFromTheMomentThatConsumerSpansCease(t *testing.T) {
-	testenv.KnownBug(t, "F33", `got \["orders mail 2[07]"\]`)
 	withSite(t, func(s *site) {
 		const full = receive + " messaging.batch.message_count=1"
 		s.send(20, full, process)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tracefold/internal/model"
-	"tracefold/internal/testenv"
 )
 
 // "post" is down, and "bank" answers at the same address, in the same window, or both did before.
@@ -197,7 +196,7 @@ func TestANewVersionsEmptyPollsAreNoMessages(t *testing.T) {
 func TestSumsThatAreMadeAgainKeepTheirJoinedCalls(t *testing.T) {
 	withSite(t, func(s *site) {
 		window, n := s.window.Add(time.Minute), 0
-		happened := s.play(renderings["HTTP"], func(_, _ place) place { n++; return place{region: map[int]int{0: 1}[n%3]} }) // every third span is the server
+		happened := s.play(renderings["HTTP"], func(_, _ place) place { n++; return place{region: map[int]int{0: 1}[n%3]} }, hardship{}) // every third span is the server
 		if err := s.Ledger.Repair(s.t.Context(), "r1", s.Ledger.Cached().Region("r1").Record(window).Sums.Name); err != nil {
 			s.t.Fatal(err)
 		}
@@ -207,16 +206,50 @@ func TestSumsThatAreMadeAgainKeepTheirJoinedCalls(t *testing.T) {
 
 // With shared ids, a request whose spans in bank were lost shows ledger's server under shop's client.
 func TestAServiceBehindACalleeDoesNotTakeItsAddress(t *testing.T) {
-	testenv.KnownBug(t, "W34", `got \["shop 10.0.0.7 10"\]`)
 	const get, book = "shop GET client 30ms server.address=10.0.0.7", "ledger book server 5ms"
+	for _, sameWindow := range []bool{true, false} {
+		withSite(t, func(s *site) {
+			s.send(100, get, "bank charge server 20ms", "bank POST client 9ms", book)
+			s.deliver("r1")
+			if s.send(1, get, book); !sameWindow {
+				s.deliver("r1")
+			}
+			s.send(10, get+" failed")
+			s.deliver("r1")
+			s.promQL(callsFailed+" > 0", "shop bank 10")
+		})
+	}
+}
+
+func TestACalleeThatDiesWithUnsentSpansKeepsItsFailedCalls(t *testing.T) {
+	const get = "shop GET client 30ms server.address=10.0.0.7"
 	withSite(t, func(s *site) {
-		s.send(100, get, "bank charge server 20ms", "bank POST client 9ms", book)
-		s.deliver("r1")
-		s.send(1, get, book)
-		s.deliver("r1")
-		s.send(10, get+" failed")
-		s.deliver("r1")
-		s.promQL(callsFailed+" > 0", "shop bank 10")
+		for window := range 2 {
+			s.send(100-60*window, get, "bank charge server 20ms")
+			s.send(60*window, get)
+			s.deliver("r1")
+		}
+		for range 7 {
+			s.send(10, get+" failed")
+			s.deliver("r1")
+			s.promQL(`sum(increase(traces_service_graph_request_failed_total{server="bank"}[1m]))`, "10")
+		}
+	})
+}
+
+func TestAGatewayKeepsItsFailuresThroughALongOutage(t *testing.T) {
+	const get = "shop GET client 30ms server.address=gateway"
+	withSite(t, func(s *site) {
+		for range 2 {
+			s.send(90, get, "bank charge server 20ms")
+			s.send(10, get)
+			s.deliver("r1")
+		}
+		for range 7 {
+			s.send(10, get+" failed")
+			s.deliver("r1")
+			s.promQL(`sum(increase(traces_service_graph_request_failed_total{server="gateway"}[1m]))`, "10")
+		}
 	})
 }
 
@@ -247,7 +280,6 @@ func TestADeadCalleeKeepsANamespaceThatIsNotThatOfKubernetes(t *testing.T) {
 }
 
 func TestACallUnderAQueryHasItsCallersLatency(t *testing.T) {
-	testenv.KnownBug(t, "W64", `client_seconds_count`)
 	withSite(t, func(s *site) {
 		s.send(10, "shop SELECT client 90ms"+postgres, "shop GET client 9ms"+httpTo+"auth", "auth serve server 5ms")
 		s.deliver("r1")

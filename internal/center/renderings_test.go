@@ -70,6 +70,14 @@ func wraps(outer, inner string) func(*event) {
 	}
 }
 
+// wrapsSlowly is a call to a host that sends no spans, whose wrapper goes on to read the response.
+func wrapsSlowly(outer, inner, host string) rendering {
+	return rendering{draw: func(e *event) {
+		e.called("shop>"+host, e.failed)
+		e.span(e.span(e.request(), 9, 30+e.took, e.failed, "shop "+outer), 10, 20+e.took, e.failed, "shop "+inner)
+	}}
+}
+
 func retries(wrapper, try string) rendering {
 	return rendering{before: answers(try, "bank"), draw: func(e *event) {
 		w := e.span(e.request(), 1, 800, e.failed, "shop "+wrapper)
@@ -113,7 +121,6 @@ func underAQuery(from, queryEnds int) rendering {
 	return rendering{draw: func(e *event) {
 		e.called("shop>app@pg", e.failed)
 		e.call(e.span(e.request(), 10, queryEnds, e.failed, "shop SELECT client"+postgres), from, false, "GET client"+httpTo+"auth", "auth")
-		delete(e.server, "shop>auth") // its latency is left to TestACallUnderAQueryHasItsCallersLatency
 	}}
 }
 
@@ -126,24 +133,27 @@ func behindAGateway(toBank, toOther string) rendering {
 	}}
 }
 
+func servesBoth(e *event) {
+	e.failed = false
+	behindAGateway("GET client"+httpTo+"gateway", "GET client"+httpTo+"gateway").draw(e)
+}
+
+// guessed is a rendering whose spans cannot tell that its calls were meant for bank.
+func guessed(r rendering) rendering {
+	r.guess = "shop>bank"
+	return r
+}
+
 // bugs marks the open bug that shows, by the name of a cutting, or "" for all.
 type bugs map[string]func(*testing.T)
-
-func whenCut(bug func(*testing.T)) bugs { return bugs{"by process": bug, "by span": bug} }
 
 func whenApart(bug func(*testing.T)) bugs {
 	return bugs{"by region": bug, "by process": bug, "by span": bug}
 }
 
 func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not seen\)>bank`) }
+func failsApart(t *testing.T)        { testenv.KnownBug(t, "W63", `got map\[orders>mail.* shop>mail`) }
 func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
-func dealtLatency(t *testing.T)      { testenv.KnownBug(t, "W32", `has a p99 of`) }
-func mixedProcesses(t *testing.T)    { testenv.KnownBug(t, "F18+", `got map\[orders>mail:\{60 0`) }
-func blamedAtAGateway(t *testing.T)  { testenv.KnownBug(t, "W60", `got map\[shop>bank:\{60 60`) }
-func wrapperCounts(t *testing.T)     { testenv.KnownBug(t, "W61", `edges\s+got`) }
-func queueIsCutShort(t *testing.T)   { testenv.KnownBug(t, "W62", `app:orders>mail`) }
-func failureOfAReceive(t *testing.T) { testenv.KnownBug(t, "W63", `got map\[orders>mail:\{60 0`) }
-func pairsTwoCalls(t *testing.T)     { testenv.KnownBug(t, "W66", `got map\[shop>bank:\{60 `) }
 
 var renderings = map[string]rendering{
 	"HTTP":                                 {draw: answers("GET client"+httpTo+"bank", "bank")},
@@ -153,11 +163,18 @@ var renderings = map[string]rendering{
 	"an SDK over HTTP":                     {draw: wraps("pay client peer.service=bank", "POST client"+httpTo+"pay.example")},
 	"a balancer over HTTP":                 {draw: wraps("GET client"+httpTo+"bank", "GET client"+httpTo+"10.0.0.7")},
 	"a longer name below":                  {draw: wraps("GET client"+httpTo+"bank", "GET client"+httpTo+"bank.prod.svc")},
-	"an alias below":                       {draw: wraps("Bank/Pay client"+grpcTo+"bank", "POST client"+httpTo+"pay.example"), bugs: bugs{"by span": apartInOneProcess}},
+	"an alias below":                       {draw: wraps("Bank/Pay client"+grpcTo+"bank", "POST client"+httpTo+"pay.example")},
 	"an RPC that fails over a longer name": {draw: failsOverHTTP("Bank/Pay client rpc.grpc.status_code=14 peer.service=bank", "POST client"+httpTo+"bank.prod.svc")},
-	"an RPC with no peer that fails":       {draw: failsOverHTTP("Bank/Pay client rpc.grpc.status_code=13", "POST client"+httpTo+"bank"), bugs: bugs{"by span": apartInOneProcess}},
-	"a slow wrapper over an alias": {bugs: whenApart(wrapperCounts), draw: func(e *event) {
+	"an RPC with no peer that fails":       {draw: failsOverHTTP("Bank/Pay client rpc.grpc.status_code=13", "POST client"+httpTo+"bank")},
+	"a slow wrapper over an alias": {draw: func(e *event) {
 		e.call(e.span(e.request(), 9, 30+e.took, e.failed, "shop pay client"+httpTo+"bank"), 10, e.failed, "GET client"+httpTo+"pay.example", "bank")
+	}},
+	"a slow wrapper over a host in its domain": wrapsSlowly("GetObject client"+httpTo+"s3.example", "GET client"+httpTo+"bucket.s3.example", "bucket.s3.example"),
+	"a slow wrapper over the same path":        wrapsSlowly("route client url.full=https://maps/route"+httpTo+"maps", "GET client url.full=https://lb.example/route"+httpTo+"lb.example", "lb.example"),
+	"a slow token for an outside host": {draw: func(e *event) {
+		e.called("shop>maps.example", e.failed)
+		e.called("shop>login.example", false)
+		e.span(e.span(e.request(), 10, 800, e.failed, "shop GET client"+httpTo+"maps.example"), 11, 500, false, "shop POST client"+httpTo+"login.example")
 	}},
 	"HTTP retries":   retries("pay client"+httpTo+"bank", "GET client"+httpTo+"bank"),
 	"Thrift retries": retries("pay client rpc.method=Pay server.address=bank", "Bank/Pay client rpc.method=Pay server.address=bank"),
@@ -176,8 +193,8 @@ var renderings = map[string]rendering{
 	}},
 
 	"a dead callee by name":      isDown("GET client" + httpTo + "bank"),
-	"a dead callee by address":   isDown("GET client" + httpTo + "10.0.0.7 server.port=8080"),
-	"a dead callee by alias":     isDown("GET client" + httpTo + "pay.example"),
+	"a dead callee by address":   guessed(isDown("GET client" + httpTo + "10.0.0.7 server.port=8080")),
+	"a dead callee by alias":     guessed(isDown("GET client" + httpTo + "pay.example")),
 	"a dead callee by procedure": isDown("Bank/Pay client rpc.grpc.status_code=14"),
 	"a gateway that fails for an outside host": {before: answers("GET client"+httpTo+"gateway", "bank"), draw: func(e *event) {
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"gateway", "bank")
@@ -185,13 +202,31 @@ var renderings = map[string]rendering{
 	}},
 	"a gateway to an untraced procedure":            behindAGateway("Bank/Pay client"+grpcTo+"gateway", "Old/Get client"+grpcTo+"gateway"),
 	"a gateway that times out for an untraced host": behindAGateway("GET client"+httpTo+"gateway", "GET client"+httpTo+"gateway"),
-	"a quiet gateway": {bugs: bugs{"": blamedAtAGateway}, before: answers("GET client"+httpTo+"gateway", "bank"), draw: func(e *event) {
+	// Its spans are those of "a dead callee by alias", so both must be marked.
+	"a quiet gateway": {guess: "shop>bank", before: answers("GET client"+httpTo+"gateway", "bank"), draw: func(e *event) {
 		e.refused(e.request(), 10, "GET client"+httpTo+"gateway", "gateway")
 	}},
+	"a quiet gateway that has served an untraced host": {settled: true, before: servesBoth, draw: func(e *event) {
+		e.refused(e.request(), 10, "GET client"+httpTo+"gateway", "gateway")
+	}},
+	"a gateway that times out while the traced service is in another region": {settled: true, before: servesBoth, draw: func(e *event) {
+		behindAGateway("GET client"+httpTo+"gateway", "GET client"+httpTo+"gateway").draw(e)
+		e.far = e.spans[2]
+	}},
 
-	"a silent proxy": {bugs: bugs{"by region": apartBehindAProxy, "by process": apartBehindAProxy, "by span": apartBehindAProxy}, draw: func(e *event) {
+	"a silent proxy": {bugs: whenApart(apartBehindAProxy), draw: func(e *event) {
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank")
 		e.spans[2].Parent = unsent.ID
+	}},
+	"a silent proxy that some calls go past": {bugs: whenApart(apartBehindAProxy), draw: func(e *event) {
+		if e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank"); e.took%3 != 0 {
+			e.spans[2].Parent = unsent.ID
+		}
+	}},
+	"a silent proxy before a clock that is off": {bugs: whenApart(apartBehindAProxy), draw: func(e *event) {
+		e.call(e.request(), 10, false, "GET client"+httpTo+"bank", "bank")
+		s := e.spans[2]
+		s.Parent, s.Start, s.End = unsent.ID, s.Start+2e9, s.End+2e9
 	}},
 	"a lost client beside another call": {draw: func(e *event) {
 		e.call(e.request(), 10, false, "GET client"+httpTo+"bank", "bank")
@@ -199,7 +234,7 @@ var renderings = map[string]rendering{
 		e.served("bank", e.failed)
 		e.span(unsent, 16, 30, e.failed, "bank serve server")
 	}},
-	"a lost server, and another call's lost client": {bugs: bugs{"": pairsTwoCalls}, draw: func(e *event) {
+	"a lost server, and another call's lost client": {draw: func(e *event) {
 		e.called("shop>bank", false)
 		e.span(e.request(), 10, 20+e.took, false, "shop GET client"+httpTo+"bank")
 		e.called("(caller not seen)>bank", e.failed)
@@ -286,15 +321,28 @@ var renderings = map[string]rendering{
 		e.span(nil, 0, 20, e.failed, "shop GET client"+httpTo+"maps.example")
 		e.span(nil, 400, 405, false, "kiosk serve server http.route=/").ID = 1
 	}},
-	"an outside host beside a service": {bugs: whenCut(dealtLatency), draw: func(e *event) {
+	"an outside host beside a service": {draw: func(e *event) {
 		e.call(e.request(), 10, false, "GET client", "bank")
+		e.called("shop>(callee not seen)", false)
+		e.span(e.spans[0], 100, 850, false, "shop GET client")
+	}},
+
+	"a quick outside host beside a service": {draw: func(e *event) {
+		e.call(e.request(), 10, false, "GET client", "bank")
+		e.called("shop>(callee not seen)", false)
+		e.span(e.spans[0], 100, 102, false, "shop GET client")
+	}},
+	"an outside host beside a service, through attempts": {draw: func(e *event) {
+		e.arrived("shop", "bank", false, e.took+10, e.took)
+		attempt := e.span(e.span(e.request(), 10, 20+e.took, false, "shop GET client"), 11, 19+e.took, false, "shop attempt internal")
+		e.span(attempt, 15, 15+e.took, false, "bank serve server")
 		e.called("shop>(callee not seen)", false)
 		e.span(e.spans[0], 100, 850, false, "shop GET client")
 	}},
 
 	"a database that sends spans": {draw: answers("SELECT client"+postgres, "vtgate")},
 	"HTTP with a key of db":       {draw: answers("GET client db.shard=a"+httpTo+"bank", "bank")},
-	"a query over HTTP to a database that sends spans": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a query over HTTP to a database that sends spans": {draw: func(e *event) {
 		e.call(e.span(e.request(), 10, 20+e.took, e.failed, "shop SELECT client"+postgres), 10, e.failed, "POST client"+httpTo+"pg", "vtgate")
 	}},
 	"a mapper over its driver": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
@@ -333,10 +381,24 @@ var renderings = map[string]rendering{
 			e.message(e.span(nil, 0, 100, false, receive), 1, false, "mail process consumer"+onOrders+"=process")
 		}
 	}},
-	"messages that fail after they are processed": {bugs: bugs{"": failureOfAReceive}, draw: func(e *event) {
+	"messages that fail after they are processed": {draw: func(e *event) {
 		e.span(e.message(nil, 0, e.failed, "mail poll consumer"+onOrders+"=receive"), 1, 9, false, "mail process consumer"+onOrders+"=process")
 	}},
-	"a queue with two colons": {bugs: bugs{"": queueIsCutShort}, draw: func(e *event) {
+	"messages under their producers that fail after they are processed": {bugs: bugs{"by span": failsApart}, draw: func(e *event) {
+		e.span(e.message(e.publish(), 40, e.failed, "mail poll consumer"+onOrders+"=receive"), 41, 49, false, "mail process consumer"+onOrders+"=process")
+	}},
+	"a routing key with a colon": {draw: func(e *event) {
+		e.called("app:order:paid>mail", e.failed)
+		e.served("mail", e.failed)
+		e.span(nil, 0, 9, e.failed, "mail process consumer messaging.system=rabbitmq messaging.rabbitmq.destination.routing_key=order:paid messaging.destination.name=app:order:paid:mail:in")
+	}},
+	"full polls whose consumers are under their producers": {draw: func(e *event) {
+		e.called("shop>mail", e.failed)
+		e.served("mail", e.failed)
+		e.span(e.publish(), 50, 90, e.failed, "mail process consumer service.instance.id=a"+onOrders+".type=process")
+		e.span(nil, 40, 45, false, "mail poll client service.instance.id=a messaging.batch.message_count=1"+onOrders+".type=receive")
+	}},
+	"a queue with two colons": {draw: func(e *event) {
 		e.called("app:orders:paid>mail", e.failed)
 		e.served("mail", e.failed)
 		e.span(nil, 0, 9, e.failed, "mail process consumer messaging.system=rabbitmq messaging.rabbitmq.destination.routing_key=app:orders:paid messaging.destination.name=app:orders:paid")
@@ -349,7 +411,7 @@ var renderings = map[string]rendering{
 	"a receive under its producer": {before: polls("client", ".type").draw, draw: func(e *event) {
 		e.message(e.span(e.publish(), 40, 45, false, "mail poll client"+onOrders+".type=receive"), 50, e.failed, "mail process consumer"+onOrders+".type=process")
 	}},
-	"an old receive under its producer": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"an old receive under its producer": {draw: func(e *event) {
 		e.message(e.span(e.publish(), 40, 45, false, "mail poll consumer"+onOrders+"=receive"), 50, e.failed, "mail process consumer"+onOrders+"=process")
 	}},
 	"polls that say that they are empty": {draw: func(e *event) {
@@ -363,7 +425,7 @@ var renderings = map[string]rendering{
 		e.called("orders>mail", e.failed)
 		e.span(nil, 0, 4, e.failed, "mail poll client service.version=v2 messaging.batch.message_count=1"+onOrders+".type=receive")
 	}},
-	"processes with and without consumer spans": {bugs: bugs{"": mixedProcesses}, draw: func(e *event) {
+	"processes with and without consumer spans": {draw: func(e *event) {
 		e.called("orders>mail", e.failed)
 		e.span(nil, 0, 4, e.failed, "mail poll client service.instance.id=a messaging.batch.message_count=1"+onOrders+".type=receive")
 		e.message(nil, 0, false, "mail process consumer service.instance.id=b"+onOrders+".type=process")

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"tracefold/internal/center/api"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -35,12 +37,14 @@ type event struct {
 	noID   bool // the trace has none
 
 	withRoot *span.Span // is fitted where the first span's process is, whatever its service
+	far      *span.Span // is fitted in the second region
 }
 
 // truth is what happened, by "caller>callee" or by the service that served it.
 type truth struct {
 	calls, requests map[string]outcomes
 	server, client  map[string][]int // the durations of calls between services
+	guess           string           // see rendering
 }
 
 type outcomes struct{ n, failed uint64 }
@@ -94,9 +98,11 @@ func (e *event) span(parent *span.Span, from, to int, failed bool, text string) 
 
 // rendering is a kind of event under one instrumentation.
 type rendering struct {
-	before func(*event) // makes the spans of an earlier window
-	draw   func(*event)
-	bugs   bugs
+	before  func(*event) // makes the spans of an earlier window
+	draw    func(*event)
+	bugs    bugs
+	settled bool   // the earlier window is joined before the events come
+	guess   string // if the spans cannot tell the callee: the edge that may have the calls, in an answer that says so
 }
 
 // place is where a span is fitted: in which of two regions, and how many windows late.
@@ -125,19 +131,98 @@ func TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut(t *testing.T) {
 				}
 				withSite(t, func(s *site) {
 					window := s.window.Add(time.Minute)
-					s.requireTruth(window, s.play(r, cut))
+					s.requireTruth(window, s.play(r, cut, hardship{}))
 				})
 			})
 		}
 	}
 }
 
+// hardship is what else befalls the events.
+type hardship struct {
+	folds bool // each span has a route of its own, and models have room for few rows
+	after func(window int, happened *truth)
+}
+
+// eachRendering runs a test for those that have no open bug under a cutting.
+func eachRendering(t *testing.T, how string, test func(s *site, r rendering, window time.Time)) {
+	testenv.Long(t)
+	for name, r := range renderings {
+		if r.bugs[how] == nil && r.bugs[""] == nil {
+			t.Run(name, func(t *testing.T) { withSite(t, func(s *site) { test(s, r, s.window.Add(time.Minute)) }) })
+		}
+	}
+}
+
+func TestEachCallCountsOnceThroughRestartsAndNewSums(t *testing.T) {
+	eachRendering(t, "by process", func(s *site, r rendering, window time.Time) {
+		happened := s.play(r, cuttings["by process"], hardship{after: func(window int, _ *truth) {
+			if window < 2 {
+				time.Sleep(10 * time.Second)
+				s.restart()
+			}
+		}})
+		s.requireTruth(window, happened)
+		s.restart()
+		for _, region := range s.Ledger.Cached().Regions {
+			for _, rec := range region.Records {
+				if err := s.Ledger.Repair(s.t.Context(), region.Name, rec.Sums.Name); err != nil {
+					s.t.Fatal(err)
+				}
+			}
+		}
+		s.requireTruth(window, happened)
+	})
+}
+
+func (s *site) restart() {
+	next := siteOf(s.t, s.Restart())
+	s.Center, s.mux = next.Center, next.mux
+	time.Sleep(20 * time.Second)
+}
+
+func TestARuleReadsEachCallOnce(t *testing.T) {
+	eachRendering(t, "by region", func(s *site, r rendering, _ time.Time) {
+		r.settled = true
+		s.play(r, cuttings["by region"], hardship{after: func(window int, happened *truth) {
+			if window == 0 {
+				return
+			}
+			want := map[string]outcomes{}
+			if window == 1 {
+				want = happened.shown()
+			}
+			s.requireSame("a rule", s.promGraph(fmt.Sprintf("query?time=%d", time.Now().Unix())), want)
+		}})
+	})
+}
+
+// Folding takes away what tells calls apart, so an answer may then differ, but only with a flag.
+func TestEachCallOfFoldedRowsCountsOnceOrIsFlagged(t *testing.T) {
+	eachRendering(t, "by process", func(s *site, r rendering, window time.Time) {
+		want := s.play(r, cuttings["by process"], hardship{folds: true})
+		var answer api.Edges
+		s.get(fmt.Sprintf("/tracefold/v1/edges?peers=true&from=%d&to=%d", window.Unix(), window.Unix()+60), http.StatusOK, &answer)
+		got, flagged := map[string]outcomes{}, len(answer.Incomplete) > 0
+		for _, e := range answer.Edges {
+			got[e.Caller+">"+e.Callee] = got[e.Caller+">"+e.Callee].plus(e.Calls, e.Failed)
+			flagged = flagged || e.Coarsened
+		}
+		if !flagged {
+			s.requireSame("edges", got, want.shown())
+		}
+	})
+}
+
 // play delivers four windows from two regions. The events are in the second.
-func (s *site) play(r rendering, cut func(process, own place) place) *truth {
+func (s *site) play(r rendering, cut func(process, own place) place, h hardship) *truth {
 	newTruth := func() *truth {
-		return &truth{map[string]outcomes{}, map[string]outcomes{}, map[string][]int{}, map[string][]int{}}
+		return &truth{map[string]outcomes{}, map[string]outcomes{}, map[string][]int{}, map[string][]int{}, r.guess}
 	}
 	random, happened, cfg := rand.New(rand.NewPCG(1, 2)), newTruth(), model.Config{CrossRegion: true, Withhold: true}
+	if h.folds {
+		cfg.MaxOperations = 4
+	}
 	due := map[place][]func(*model.Fitter){}
 	render := func(draw func(*event), tr *truth, window int) {
 		e := &event{truth: tr, failed: random.IntN(4) == 0, took: 20 + random.IntN(60),
@@ -149,6 +234,10 @@ func (s *site) play(r rendering, cut func(process, own place) place) *truth {
 		}
 		processes, parts := map[string]place{}, map[place][]span.Span{}
 		for _, sp := range e.spans {
+			if h.folds {
+				sp.Attrs = append(sp.Attrs, span.Attr{Pair: span.NewPair(span.DimRoute, span.TypeString, fmt.Sprintf("/%c%c", 'a'+s.traces%26, 'a'+s.traces/26))})
+				sp.Derive()
+			}
 			like := sp
 			if sp == e.withRoot {
 				like = e.spans[0]
@@ -158,6 +247,9 @@ func (s *site) play(r rendering, cut func(process, own place) place) *truth {
 				processes[process] = place{random.IntN(2), random.IntN(3)}
 			}
 			at := cut(processes[process], place{late: random.IntN(3)})
+			if sp == e.far {
+				at.region = 1
+			}
 			at.late = window * (1 + at.late)
 			parts[at] = append(parts[at], *sp)
 		}
@@ -180,12 +272,22 @@ func (s *site) play(r rendering, cut func(process, own place) place) *truth {
 			fitters[region] = f.Next()
 			s.deliverWithReserve(fmt.Sprint("r", 1+region), cfg, f)
 		}
-		s.window = s.window.Add(time.Minute)
+		if s.window = s.window.Add(time.Minute); r.settled {
+			s.settle()
+		}
+		if h.after != nil {
+			h.after(window, happened)
+		}
 	}
+	s.settle()
+	return happened
+}
+
+// settle lets the center join all that it has.
+func (s *site) settle() {
 	s.answerAsks("r1")
 	s.answerAsks("r2")
 	time.Sleep(10 * time.Second)
-	return happened
 }
 
 // deliverWithReserve hands the center a model, and its keys too.
@@ -225,16 +327,18 @@ func (s *site) answerAsks(region string) {
 
 // requireTruth compares a window's edges, requests, PromQL graph and Jaeger dependencies with what happened. No count may be marked.
 func (s *site) requireTruth(window time.Time, want *truth) {
-	same := func(what string, got, want map[string]outcomes) {
-		if maps.DeleteFunc(got, func(_ string, o outcomes) bool { return o == outcomes{} }); !maps.Equal(got, want) {
-			s.t.Errorf("%s\n got %v\nwant %v", what, got, want)
-		}
-	}
+	same, shown := s.requireSame, want.shown()
 	end := window.Unix() + 60
 	var edges api.Edges
 	var operations api.Operations
 	s.get(fmt.Sprintf("/tracefold/v1/edges?peers=true&from=%d&to=%d", window.Unix(), end), http.StatusOK, &edges)
 	s.get(fmt.Sprintf("/tracefold/v1/operations?kind=served&from=%d&to=%d", window.Unix(), end), http.StatusOK, &operations)
+	if want.guess != "" {
+		if len(edges.Incomplete) == 0 {
+			s.t.Error("a guess is not marked")
+		}
+		edges.Incomplete = slices.DeleteFunc(edges.Incomplete, func(r ledger.Range) bool { return r.Reason == query.Guessed })
+	}
 	if marks := slices.Concat(edges.Incomplete, operations.Incomplete); len(marks) > 0 {
 		s.t.Errorf("marked: %+v", marks)
 	}
@@ -243,35 +347,17 @@ func (s *site) requireTruth(window time.Time, want *truth) {
 		edge := e.Caller + ">" + e.Callee
 		calls[edge], topics = calls[edge].plus(e.Calls, e.Failed), topics || e.CallerType == "topic"
 		if e.CalleeType == "" {
-			between[edge] = outcomes{n: want.calls[edge].n}
+			between[edge] = outcomes{n: shown[edge].n}
 		}
 	}
 	for _, o := range operations.Operations {
 		requests[o.Service] = requests[o.Service].plus(o.Count, o.Errors)
 	}
-	same("edges", calls, want.calls)
+	same("edges", calls, shown)
 	same("requests served", requests, want.requests)
 	s.requireLatencies(edges.Edges, want)
 
-	graph := map[string]outcomes{}
-	for i, metric := range []string{"total", "failed_total"} {
-		var answer struct {
-			Data struct {
-				Result []struct {
-					Metric struct{ Client, Server string }
-					Values [][2]any
-				}
-			}
-		}
-		expr := url.QueryEscape("sum by (client, server) (increase(traces_service_graph_request_" + metric + "[1m]))")
-		s.get(fmt.Sprintf("/api/v1/query_range?step=60&start=%d&end=%d&query=%s", end, end, expr), http.StatusOK, &answer)
-		for _, series := range answer.Data.Result {
-			n, _ := strconv.ParseUint(series.Values[0][1].(string), 10, 64)
-			edge := series.Metric.Client + ">" + series.Metric.Server
-			graph[edge] = graph[edge].plus(n*uint64(1-i), n*uint64(i))
-		}
-	}
-	if same("PromQL", graph, want.calls); topics {
+	if same("PromQL", s.promGraph(fmt.Sprintf("query_range?step=60&start=%d&end=%d", end, end)), shown); topics {
 		return // which Jaeger does not show
 	}
 	var jaeger struct {
@@ -286,6 +372,47 @@ func (s *site) requireTruth(window time.Time, want *truth) {
 		links[l.Parent+">"+l.Child] = outcomes{n: l.CallCount}
 	}
 	same("Jaeger", links, between)
+}
+
+// shown returns the calls as an answer should have them.
+func (tr *truth) shown() map[string]outcomes {
+	for _, only := range tr.calls {
+		if tr.guess != "" {
+			return map[string]outcomes{tr.guess: only}
+		}
+	}
+	return tr.calls
+}
+
+func (s *site) requireSame(what string, got, want map[string]outcomes) {
+	s.t.Helper()
+	if maps.DeleteFunc(got, func(_ string, o outcomes) bool { return o == outcomes{} }); !maps.Equal(got, want) {
+		s.t.Errorf("%s\n got %v\nwant %v", what, got, want)
+	}
+}
+
+// promGraph returns a minute's calls, given a route of Prometheus's API and its times.
+func (s *site) promGraph(route string) map[string]outcomes {
+	graph := map[string]outcomes{}
+	for i, metric := range []string{"total", "failed_total"} {
+		var answer struct {
+			Data struct {
+				Result []struct {
+					Metric struct{ Client, Server string }
+					Value  [2]any
+					Values [][2]any
+				}
+			}
+		}
+		expr := url.QueryEscape("sum by (client, server) (increase(traces_service_graph_request_" + metric + "[1m]))")
+		s.get("/api/v1/"+route+"&query="+expr, http.StatusOK, &answer)
+		for _, series := range answer.Data.Result {
+			n, _ := strconv.ParseUint(append(series.Values, series.Value)[0][1].(string), 10, 64)
+			edge := series.Metric.Client + ">" + series.Metric.Server
+			graph[edge] = graph[edge].plus(n*uint64(1-i), n*uint64(i))
+		}
+	}
+	return graph
 }
 
 // requireLatencies wants one span of each side for each call. Where one row has all of a side's spans, it compares their median too.

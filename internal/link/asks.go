@@ -163,9 +163,6 @@ func (r *Reply) pack() ([]byte, error) {
 	for _, a := range r.Answers {
 		b = codec.AppendBytes(b, (&stitch.Links{Anchors: a.Anchors}).Encode(nil))
 	}
-	for _, a := range r.Answers {
-		b = stitch.AppendBuckets(b, a.Anchors)
-	}
 	return b, err
 }
 
@@ -180,9 +177,6 @@ func unpackReply(b []byte) (*Reply, error) {
 			return nil, err
 		}
 		r.Answers[i].Anchors = links.Anchors
-	}
-	for i := 0; i < len(r.Answers) && in.Len() > 0; i++ { // a region of release c298602d sends none
-		stitch.ReadBuckets(in, r.Answers[i].Anchors)
 	}
 	return r, in.Err()
 }

@@ -10,6 +10,7 @@ import (
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
@@ -60,8 +61,11 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 				key |= stitch.Yielding
 			}
 			stamp := stitch.AnchorStamp(s.Kind, s.End)
-			if key >= stitch.Withheld && r.Anchored && s.Kind == span.KindClient && !f.queries(s) && f.unanswered(spans, i) {
-				stamp = stamp.Lasting(r.Bucket)
+			if r.Anchored && f.keys[i] && f.unanswered(spans, i) {
+				stamp = f.lasting(stamp, spans, i)
+				if f.lineages[i] == inCall && s.Kind == span.KindClient { // its fragment's cuts need its duration
+					key %= stitch.Withheld
+				}
 			}
 			if kept || spare {
 				f.anchors = append(f.anchors, stitch.End{Key: key, Check: f.trace.Check(s.ID), Stamp: stamp, Node: uint32(at)})
@@ -71,6 +75,16 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 			f.mark(i, markKeyless)
 		}
 	}
+}
+
+// lasting adds to an anchor's stamp the duration of the nearest client at or above it.
+func (f *Fitter) lasting(stamp stitch.Stamp, spans []span.Skeleton, i int32) stitch.Stamp {
+	for n := 0; n < layerReach && i >= 0 && !called(&spans[i]); n, i = n+1, f.linker.Parent[i] {
+		if spans[i].Kind == span.KindClient {
+			return stamp.Lasting(f.records[i].Bucket)
+		}
+	}
+	return stamp
 }
 
 // keyed reports whether a span gets an anchor though no fragment is known to want it. Any client or producer may
@@ -180,13 +194,17 @@ func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]
 			continue
 		}
 		by, own := host, f.layers.span(&spans[top])
-		if client, ok := callerAmong(open[own.Service], spans, top); ok {
+		client, ok := callerAmong(open[own.Service], spans, top)
+		if ok {
 			by = client
 		} else if own.Kind == span.KindServer && f.layers.span(&spans[host]).Names(own) {
 			continue // or the center would take the host for that client
 		}
-		taken[parent], anchors[by] = true, append(anchors[by], stitch.End{
-			Key: stitch.KeyOf(trace, parent).Foster(), Check: f.trace.Check(parent) | stitch.Fosters, Stamp: stitch.AnchorStamp(spans[by].Kind, spans[by].End)})
+		stamp := stitch.AnchorStamp(spans[by].Kind, spans[by].End)
+		if ok && f.vouchesFor(&spans[client], &spans[top]) {
+			stamp = stamp.Lasting(hist.Fine(spans[client].Duration()))
+		}
+		taken[parent], anchors[by] = true, append(anchors[by], stitch.End{Key: stitch.KeyOf(trace, parent).Foster(), Check: f.trace.Check(parent) | stitch.Fosters, Stamp: stamp})
 	}
 	return anchors
 }
@@ -227,9 +245,9 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64
 	return h
 }
 
-// needsKey reports whether a fragment may be a request that only follows its parent. Only the stamp of the parent's anchor tells, and a reserve has one for each span.
+// needsKey reports whether a fragment may be a request that only follows its parent, or a message that its parent received. Only the parent's anchor tells, and a reserve has one for each span.
 func (f *Fitter) needsKey(s *span.Skeleton, parent *recalled) bool {
-	return f.cfg.Withhold && called(s) && s.Start >= parent.end && parent.service == s.Service&stitch.ServiceBits
+	return f.cfg.Withhold && (called(s) && s.Start >= parent.end || s.Kind == span.KindConsumer && f.layers.span(s).Target == call.Topic) && parent.service == s.Service&stitch.ServiceBits
 }
 
 // remember keeps a piece's span ids, for children that come late.

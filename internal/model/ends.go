@@ -40,17 +40,19 @@ type Role uint8
 
 // The roles. The first two are callers. The next four after Below are for servers that share their clients' ids.
 const (
-	Anchor Role = iota // the parent
-	Lead               // of the call that the anchor is part of; see call.Making
-	Top                // of the fragment
-	Twin               // the same span under the key of its own id; see stitch.Twin
-	Inner              // a server or consumer under the top, which a span above the cut may make nested
-	Below              // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
-	Root               // a server with no parent, under the key of its own id
-	Placed             // a server under a span of its piece, likewise
-	Seeker             // a top with a key that is only to be asked for: a client's own, or that of a parent on which it has a claim
-	Stray              // a client's child that may be its server's and ends in another window, under the client's key
-	Foster             // a client that is the parent while no Anchor is; see proxies.go
+	Anchor  Role = iota // the parent
+	Lead                // of the call that the anchor is part of; see call.Making
+	Top                 // of the fragment
+	Twin                // the same span under the key of its own id; see stitch.Twin
+	Inner               // a server or consumer under the top, which a span above the cut may make nested
+	Below               // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
+	Root                // a server with no parent, under the key of its own id
+	Placed              // a server under a span of its piece, likewise
+	Seeker              // a top with a key that is only to be asked for: a client's own, or that of a parent on which it has a claim
+	Stray               // a client's child that may be its server's and ends in another window, under the client's key
+	Foster              // a client that is the parent while no Anchor is; see proxies.go
+	Wrapper             // an open call under which the anchor's is made; it is the same call if it names the service that answers
+
 )
 
 // Facts is what a piece says of a Cut's span, beyond its row.
@@ -66,7 +68,8 @@ type Facts struct {
 	Place      uint32       // from its Group's, of an open call and of a Below that may be part of a call
 	// Under is one more than the Place of the nearest such Below, or 0. That is above a Below, and at or above a Loose anchor.
 	Under uint32
-	Ticks uint32 // of a Top with a key: the most that it can have taken, as its Bucket is dealt
+	// Longest is the bucket of the most that a Top can have taken, as its Bucket is dealt.
+	Longest uint16
 }
 
 // Callers returns the cuts that some anchors of the model's Reserve stand for. Those that name no span are left out.
@@ -114,7 +117,7 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 		}
 		for _, run := range block.Roots {
 			own := links.Within(first, first+run.Count)
-			first += run.Count
+			first, f.anchors = first+run.Count, own.Anchors
 			for _, a := range own.Anchors {
 				f.addAnchor(a, run.Shape)
 			}
@@ -122,7 +125,7 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 				continue
 			}
 			for _, end := range own.Fragments {
-				c := Cut{Key: end.Key, Check: end.Check, Stamp: end.Stamp + 1, Facts: Facts{Role: Top, Ticks: f.longestTop()}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
+				c := Cut{Key: end.Key, Check: end.Check, Stamp: end.Stamp + 1, Facts: Facts{Role: Top, Longest: f.longestTop()}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
 				if end.Node == stitch.Twin {
 					c.Role = Twin
 				} else if len(own.Within(end.Piece, end.Piece+1).Claims) > 0 { // the sums go by that, and only regeneration by the key
@@ -133,7 +136,7 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 			}
 			for _, c := range own.Claims {
 				c.Step = 0 // only regeneration needs it, so the sums do not store it
-				f.addFragment(Cut{Claim: &c.Claim, Facts: Facts{Role: Top}, Group: uint64(c.Piece) << 32, Bucket: f.topBucket(c.Piece)}, run.Shape)
+				f.addFragment(Cut{Claim: &c.Claim, Facts: Facts{Role: Top, Longest: f.longestTop()}, Group: uint64(c.Piece) << 32, Bucket: f.topBucket(c.Piece)}, run.Shape)
 			}
 		}
 	}
@@ -151,6 +154,8 @@ type endFinder struct {
 	base  uint32             // its first piece
 	tops  []uint16           // see topBuckets
 	cells map[int32]*dealing // by path
+
+	anchors []stitch.End // of the run at hand, by piece and node
 }
 
 func (f *endFinder) topBucket(piece uint32) uint16 {
@@ -160,10 +165,10 @@ func (f *endFinder) topBucket(piece uint32) uint16 {
 	return f.tops[piece-f.base]
 }
 
-// longestTop returns how many ticks the slowest top span of the block at hand took.
-func (f *endFinder) longestTop() uint32 {
+// longestTop returns the bucket of the slowest top span of the block at hand.
+func (f *endFinder) longestTop() uint16 {
 	bins := f.block.Cells[0].Bins
-	return uint32(min(hist.Value(f.unpacked.Grid(0).Index(bins[len(bins)-1].Bucket))/stitch.Tick+1, 1<<stitch.DialBits))
+	return f.unpacked.Grid(0).Index(bins[len(bins)-1].Bucket)
 }
 
 func (f *endFinder) path(shape uint32) int32 { return f.unpacked.Shapes[shape].Path }
@@ -184,18 +189,71 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	if a.Check&stitch.Fosters != 0 {
 		c.Key, role = a.Key.Foster(), Foster
 	}
-	if fine, ok := a.Stamp.Bucket(); ok && fine < hist.FineBuckets {
-		c.Bucket, c.Timed = hist.Round(hist.FineScale).Index(fine), true
-	}
+	c.Bucket, c.Timed = bucketOf(a)
 	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(c, role, path) })
 	if role == Foster && anchor.Row.Op.Kind != span.KindClient {
 		return
 	}
 	anchor.Group |= uint64(a.Piece) << 32
 	f.addTwins(a, root, &anchor)
+	if anchor.Row.Op.Kind == span.KindConsumer {
+		f.noteProducer(a, root, &anchor)
+	}
 	if f.Callers = append(f.Callers, anchor); anchor.Led {
 		anchor.Lead.Group = anchor.Group
 		f.Callers = append(f.Callers, *anchor.Lead)
+	}
+	f.addWrapper(a, root, Cut{Key: c.Key, Check: c.Check})
+}
+
+func bucketOf(anchor stitch.End) (_ uint16, timed bool) {
+	if fine, ok := anchor.Stamp.Bucket(); ok && fine < hist.FineBuckets {
+		return hist.Round(hist.FineScale).Index(fine), true
+	}
+	return 0, false
+}
+
+// bucketAt returns a span's own duration, if the model has it in an anchor.
+func (f *endFinder) bucketAt(piece, node uint32) (_ uint16, timed bool) {
+	for _, a := range equalRun(f.anchors, func(e stitch.End) int { return cmp.Or(cmp.Compare(e.Piece, piece), cmp.Compare(e.Node, node)) }) {
+		if bucket, ok := bucketOf(a); ok {
+			return bucket, true
+		}
+	}
+	return 0, false
+}
+
+// noteProducer gives the anchor of a receive span its Caller, whether that Failed, and a Bucket, if its parent is in its piece and in another service.
+func (f *endFinder) noteProducer(a stitch.End, root uint32, anchor *Cut) {
+	path := f.path(f.shapeAt(root, a.Node))
+	if parent := f.unpacked.Paths[path].Parent; f.spanOf(path).Target == call.Receives && parent >= 0 && call.Counts(f.spanOf(parent), f.spanOf(path)) {
+		m := f.paths[parent].making
+		anchor.Caller, anchor.Failed, anchor.Bucket = f.at(Cut{}, Anchor, m.Caller(parent)).Row, m.Failed, f.cardOf(a.Piece, path)
+	}
+}
+
+func (f *endFinder) shapeAt(root, node uint32) (shape uint32) {
+	for _, next := range f.unpacked.Descend(root, node) {
+		shape = next
+	}
+	return shape
+}
+
+// addWrapper adds the open call directly above that of an anchor, if there is one. A loose one is there as a Below.
+func (f *endFinder) addWrapper(a stitch.End, root uint32, c Cut) {
+	var shapes, places [2]uint32 // of the last two leads
+	for place, shape := range f.unpacked.Descend(root, a.Node) {
+		if f.leads(f.path(shape)) {
+			shapes, places = [2]uint32{shapes[1], shape}, [2]uint32{places[1], place}
+		}
+	}
+	if places[1] == 0 {
+		return
+	}
+	outer := f.path(shapes[0])
+	if above := f.paths[f.unpacked.Paths[f.path(shapes[1])].Parent]; above.making.Span != nil && f.open[shapes[0]] && !above.loose && !f.spanOf(outer).Stores() {
+		c.Open, c.Group = true, uint64(a.Piece)<<32|uint64(places[0])
+		f.Callers = append(f.Callers, f.at(c, Wrapper, outer))
 	}
 }
 
@@ -247,6 +305,7 @@ func (f *endFinder) addBelow(c Cut, root uint32) {
 		}
 		if f.spanOf(path).Kind.Calls() {
 			below.Open, below.Place, v.under = f.open[v.shape], v.place, v.place+1
+			below.Bucket, below.Timed = f.bucketAt(uint32(c.Group>>32), v.place)
 			f.Callees = append(f.Callees, below)
 		}
 		place := v.place + 1

@@ -104,6 +104,7 @@ func (l *layers) judge() {
 		case own.Target == call.Receives:
 		case s.Kind == span.KindConsumer:
 			l.judgeRequest(i)
+			l.judgeMessage(i)
 		case s.Kind != span.KindClient:
 		case own.Target == call.Database:
 			queries = true
@@ -207,14 +208,56 @@ func (l *layers) judgeRequest(i int32) {
 	in, out := &l.spans[i], &l.spans[outer]
 	later, ofTopic := l.after(i, outer), l.at(i).Target == call.Topic
 	switch {
-	case ofTopic && l.at(outer).Target == call.Receives:
-		l.find(outer, call.Again)
+	case l.at(outer).Brings(l.at(i)): // see judgeMessage
 	case !later, in.Kind == span.KindServer && l.compareProcesses(i, outer) != 0: // no context leaks to another process, and its clock may differ
 	case in.Kind == span.KindServer || in.Op == out.Op || ofTopic && l.at(i).To != l.at(outer).To:
 		l.find(i, call.Apart)
 	case ofTopic && !failed(out): // a poll that names no operation
 		l.find(outer, call.Again)
 	}
+}
+
+// judgeMessage compares a consumer span with the receive span above it. That is no request, unless it alone failed: then it stands for its last message.
+func (l *layers) judgeMessage(i int32) {
+	outer := l.above(i)
+	if outer < 0 || l.at(outer).Target != call.Receives {
+		if l.parents[i] < 0 && l.spans[i].Parent != 0 && l.spans[i].Flags&span.LocalParent != 0 && l.at(i).Target == call.Topic {
+			l.find(i, call.Adrift)
+		}
+		return
+	}
+	if l.at(outer).Brings(l.at(i)) {
+		if last := l.failsAround(outer); last < 0 {
+			l.find(outer, call.Again)
+		} else if l.find(outer, call.Around); last == i {
+			l.find(i, call.Again)
+		}
+	}
+	if l.at(i).To == l.at(outer).To {
+		l.find(i, call.Received)
+	}
+}
+
+// failsAround returns the last message under a receive span that failed, if none of its last few did, or else -1.
+func (l *layers) failsAround(receive int32) int32 {
+	last := int32(-1)
+	if !failed(&l.spans[receive]) {
+		return last
+	}
+	children := l.children(receive)
+	todo := slices.Clone(children[max(len(children)-layerReach, 0):])
+	for n := 0; n < len(todo) && n < layerReach*layerReach; n++ {
+		switch i := todo[n]; {
+		case !caller(&l.spans[i]) && !called(&l.spans[i]):
+			todo = append(todo, l.children(i)[:min(len(l.children(i)), layerReach)]...)
+		case !l.at(receive).Brings(l.at(i)):
+		case failed(&l.spans[i]):
+			return -1
+		default:
+			last = i
+		}
+	}
+	return last
 }
 
 // judgeWrapper finds a client that names a server's service, and reached it through a client that calls it otherwise.
@@ -237,19 +280,28 @@ func (l *layers) judgeWrapper(server int32) bool {
 // judgeTransport finds a call that spells its peer otherwise than the request under it, but had no time left to make another.
 func (l *layers) judgeTransport(i int32) {
 	outer := l.above(i)
-	if outer < 0 || l.at(outer).Target != call.Request || l.at(i).To == "" || l.at(i).To == l.at(outer).To {
+	if outer < 0 || l.at(i).To == l.at(outer).To || !l.takesMost(i, outer) {
 		return
 	}
 	const moment = 2e6
 	in, out := &l.spans[i], &l.spans[outer]
-	responded := !slices.Contains(unsentStatuses, l.batch.Row(out.Row).Value(span.DimRPCStatus)) // HTTP carries an RPC's error as a success
-	if (l.fills(i, outer) || responded && l.takesMost(i, outer)) && out.End-in.End <= max(moment, out.Duration()/100) {
+	if l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (out.End-in.End <= max(moment, out.Duration()/100) || l.sameRequest(i, outer)) {
 		l.find(outer, call.Again)
 	}
 }
 
-// unsentStatuses are those that an RPC can have though it never left its process.
-var unsentStatuses = []string{"", "UNAVAILABLE", "UNAUTHENTICATED", "CANCELLED", "CANCELED", "DEADLINE_EXCEEDED"}
+// sameRequest reports whether two clients state one method, and the inner one a host within the other's domain, or the same path.
+func (l *layers) sameRequest(inner, outer int32) bool {
+	in, out := l.batch.Row(l.spans[inner].Row), l.batch.Row(l.spans[outer].Row)
+	path := func(i int32) string {
+		if p := cmp.Or(l.attr(i, "url.full"), l.attr(i, "http.url"), l.attr(i, "url.path")); p != nil && !p.Opaque {
+			return span.PathOf(p.Value)
+		}
+		return ""
+	}
+	return in.Value(span.DimMethod) == out.Value(span.DimMethod) &&
+		(strings.HasSuffix(l.at(inner).To, "."+l.at(outer).To) && (path(inner) == "" || path(outer) == "") || len(path(inner)) > 1 && strings.HasSuffix(path(outer), path(inner)))
+}
 
 // fills reports whether one span took most of another's time, and came to the same.
 func (l *layers) fills(inner, outer int32) bool {
@@ -268,9 +320,13 @@ func (l *layers) judgeCarried() {
 			continue
 		}
 		query := l.above(i)
+		if query >= 0 && l.at(query).Target == call.Database && !l.at(i).NamesNothing() && l.after(i, query) && !l.at(query).CarriedBy(l.at(i), false) {
+			l.find(i, call.Apart) // in its callback
+			continue
+		}
 		for n := 0; n < layerReach && query >= 0 && l.at(query).Target == call.Database; n, query = n+1, l.above(query) {
 			soFar, seen := carried[query]
-			carried[query] = (soFar || !seen) && l.carries(i, query)
+			carried[query] = (soFar || !seen) && l.at(query).CarriedBy(l.at(i), l.takesMost(i, query))
 		}
 	}
 	for query := int32(0); len(carried) > 0 && int(query) < len(l.spans); query++ {
@@ -278,13 +334,6 @@ func (l *layers) judgeCarried() {
 			l.find(query, call.Carried)
 		}
 	}
-}
-
-// carries reports whether a client under a query goes to the query's database.
-func (l *layers) carries(client, query int32) bool {
-	to, peer := l.at(client).To, l.batch.Row(l.spans[query].Row).Value(span.DimPeer)
-	unnamed := peer == "" || to == ""
-	return !unnamed && span.OnePeer(peer, to) || l.takesMost(client, query) && (unnamed || span.MayBeOnePeer(peer, to))
 }
 
 // severalUnder reports whether a mapper's span has several queries under it. Beside one with a statement, the others only connect or fetch.
@@ -323,16 +372,15 @@ func (l *layers) judgeReceive(i int32) {
 	if l.spans[i].Kind == span.KindConsumer {
 		l.judgeRequest(i)
 	}
+	beside := l.hasNext(i, func(j int32) bool {
+		return l.at(j).Kind == span.KindConsumer && l.at(j).Target == call.Topic && l.at(j).To == l.at(i).To
+	})
 	switch {
-	case count != nil && !count.Opaque && !failed(&l.spans[i]) && (count.Value == "0" || strings.Trim(count.Value, "\x00") == ""),
-		l.hasNext(i, func(j int32) bool {
-			return l.at(j).Kind == span.KindConsumer && l.at(j).Target == call.Topic && l.at(j).To == l.at(i).To
-		}):
+	case beside, count != nil && !count.Opaque && !failed(&l.spans[i]) && (count.Value == "0" || strings.Trim(count.Value, "\x00") == ""):
 		l.find(i, call.Empty)
-	case count == nil && l.attr(i, "messaging.message.id") == nil:
 	case l.spans[i].Kind == span.KindConsumer && failed(&l.spans[i]) && (l.above(i) < 0 || l.spans[l.above(i)].Kind != span.KindConsumer):
 		l.find(i, call.Apart)
-	default:
+	case count != nil || l.attr(i, "messaging.message.id") != nil:
 		l.find(i, call.Full)
 	}
 }

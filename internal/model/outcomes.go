@@ -43,7 +43,7 @@ func (w *noter) judgeOutcomes(u *unpacked, v Verdicts) {
 			child, of := &w.facts[path.Row], noCallee
 			if m.Has(&child.Span) && !child.Kind.Calls() {
 				of = w.outcomes[shape]
-			} else if call.Counts(m.Span, &child.Span) && m.AnsweredBy(&child.Span, path.Status == span.StatusError) {
+			} else if failed := path.Status == span.StatusError; call.Counts(m.Span, &child.Span) && m.AnsweredBy(&child.Span, failed) || m.AnswersNearest(&child.Span, failed) {
 				of = child.place
 			}
 			if of != noCallee {

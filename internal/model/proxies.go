@@ -13,9 +13,10 @@ import (
 
 // A proxy may make a span id and send no span. No key then ties its client to its server, but their trace, names and times do.
 // The proxy's spans may also just be late, so the shard only proposes the client, and the center takes it while the parent is missing.
+// Two lost spans look the same. So the anchor of a pair that the shard doubts has no duration, and the center takes such pairs only where they recur.
 
 // directPaths has the callers and addresses whose calls have lately been answered with no proxy between, and for how many
-// more windows that is believed. An open client of theirs has only lost its server, so it takes no other that has lost its client.
+// more windows that is believed. An open client of theirs may only have lost its server, beside another that has lost its client.
 type directPaths map[uint64]uint8
 
 const directWindows, maxDirectPaths = 10, 1 << 15
@@ -45,6 +46,19 @@ func (f *Fitter) noteDirect(spans []span.Skeleton) {
 	}
 }
 
+// usualSkew is how far the clocks of two hosts may differ, in nanoseconds, unless something shows that they differ by more.
+const usualSkew = 100e6
+
+// gap returns by how much a server began outside another span's time.
+func gap(other, server *span.Skeleton) int64 {
+	return max(other.Start-server.Start, server.Start-other.End, 0)
+}
+
+// vouchesFor reports whether nothing speaks against a proxy between a client and a server.
+func (f *Fitter) vouchesFor(client, server *span.Skeleton) bool {
+	return f.direct[f.pathOf(client)] == 0 && gap(client, server) <= usualSkew
+}
+
 // openClient is one that nothing in its piece answers, and the top of that piece.
 type openClient struct {
 	place, top int32
@@ -58,7 +72,7 @@ func (f *Fitter) openClients(spans []span.Skeleton) map[string][]openClient {
 		if f.linker.Parent[i] < 0 {
 			top = i
 		}
-		if s := f.layers.span(&spans[i]); s.Kind == span.KindClient && s.To != "" && !s.Stores() && f.direct[f.pathOf(&spans[i])] == 0 && f.unanswered(spans, i) {
+		if s := f.layers.span(&spans[i]); s.Kind == span.KindClient && s.To != "" && !s.Stores() && f.unanswered(spans, i) {
 			service, _ := call.ServiceAt(s.To)
 			open[service] = append(open[service], openClient{place: i, top: top})
 		}
@@ -70,7 +84,8 @@ func (f *Fitter) openClients(spans []span.Skeleton) map[string][]openClient {
 }
 
 // callerAmong returns the client that most likely called a server, and notes that it has one.
-// A client that failed may never have arrived, so it must have been running when the server began. Any other may have a clock that is off.
+// A client that failed may never have arrived, so it must have been running when the server began. Any other may have a clock that is off:
+// by a little, or by so much that no other span of its piece can have made the call either.
 func callerAmong(clients []openClient, spans []span.Skeleton, server int32) (int32, bool) {
 	s := &spans[server]
 	if s.Kind != span.KindServer {
@@ -82,11 +97,12 @@ func callerAmong(clients []openClient, spans []span.Skeleton, server int32) (int
 	var least [4]int64
 	for i := max(after-reach, 0); i < min(after+reach, len(clients)); i++ {
 		c := &spans[clients[i].place]
-		gap := max(c.Start-s.Start, s.Start-c.End, 0)
-		if clients[i].top == server || gap > 0 && (failed(c) || clients[i].answered) {
+		off, top := gap(c, s), &spans[clients[i].top]
+		mayHaveCaller := gap(top, s) == 0 || top.Parent != 0 && !called(top)
+		if clients[i].top == server || off > 0 && (failed(c) || clients[i].answered) || off > usualSkew && mayHaveCaller {
 			continue
 		}
-		cost := [...]int64{int64(bit(clients[i].answered)), gap, int64(bit(failed(c) != failed(s))), max(c.End-s.End, s.End-c.End) + s.Start - c.Start}
+		cost := [...]int64{int64(bit(clients[i].answered)), off, int64(bit(failed(c) != failed(s))), max(c.End-s.End, s.End-c.End) + s.Start - c.Start}
 		if best == nil || slices.Compare(cost[:], least[:]) <= 0 {
 			best, least = &clients[i], cost
 		}

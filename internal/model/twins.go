@@ -18,10 +18,7 @@ func (f *endFinder) addTwins(a stitch.End, root uint32, anchor *Cut) {
 	if !a.Names() {
 		return
 	}
-	var shape uint32
-	for _, next := range f.unpacked.Descend(root, a.Node) {
-		shape = next
-	}
+	shape := f.shapeAt(root, a.Node)
 	path := f.path(shape)
 	own, parent := f.spanOf(path), f.unpacked.Paths[path].Parent
 	c := Cut{Key: a.Key, Check: a.Check, Group: uint64(a.Piece)<<32 | math.MaxUint32}

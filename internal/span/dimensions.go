@@ -74,6 +74,7 @@ var (
 	topic       = slices.Concat(read(nil, "messaging.destination.template"), read(foldTopic, DimTopic, "messaging.source.name", "messaging.destination"))
 	messaging   = slices.Concat(read(nil, DimMessaging, "messaging.operation"), read(operationType, keyMessagingName))
 	sampling    = read(nil, DimSampling)
+	routingKey  = read(Template, "messaging.rabbitmq.destination.routing_key", "messaging.rabbitmq.routing_key")
 )
 
 // namespacesOfOneSystem were replaced by db.namespace, but each was only for one kind of database.
@@ -265,6 +266,7 @@ func DeriveRow(op *Op, resource *Resource, attrs []*Pair) (row *Row, failed bool
 		for _, p := range pairs {
 			switch {
 			case !p.Added && needed&p.source.Use() == 0:
+			case p.Opaque && !p.Added && slices.Contains(routingKey, p.source): // it only cuts a name short
 			case p.Opaque:
 				lacks = append(lacks, p.Key)
 			default:
@@ -333,11 +335,23 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 }
 
 // topic returns a span's destination. RabbitMQ's senders name "exchange:key", and its receivers add their queue, which is left out.
+// Any of the three may have colons itself, so only a span without its routing key goes by their number.
 func (f *facts) topic(receives bool) string {
-	name := f.get(topic, broker)
-	if at := strings.LastIndexByte(name, ':'); receives && at > 0 && f.get(broker) == "rabbitmq" &&
-		(strings.Count(name, ":") == 2 || strings.HasSuffix(name, ".gen-{id}")) {
-		return name[:at]
+	name, key := f.get(topic, broker), f.get(routingKey)
+	if !receives || f.get(broker) != "rabbitmq" {
+		return name
+	}
+	const mostParts = 16
+	parts := strings.SplitN(name, ":", mostParts)
+	for queue := 2; queue < len(parts) && key != ""; queue++ {
+		for first := 1; first < queue; first++ {
+			if Template(strings.Join(parts[first:queue], ":")) == key {
+				return strings.Join(parts[:queue], ":")
+			}
+		}
+	}
+	if len(parts) == 3 && key == "" || len(parts) > 1 && strings.HasSuffix(name, ".gen-{id}") {
+		return name[:strings.LastIndexByte(name, ':')]
 	}
 	return name
 }
@@ -397,6 +411,12 @@ func foldPath(path string) string {
 func foldURL(url string) string {
 	scheme, host, path := splitURL(url)
 	return scheme + host + foldPath(path)
+}
+
+// PathOf returns the path of a URL, as a route has it.
+func PathOf(url string) string {
+	_, _, path := splitURL(url)
+	return foldPath(path)
 }
 
 // splitURL returns the scheme with its "://", the host with its port, and the rest.

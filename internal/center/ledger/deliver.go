@@ -299,7 +299,7 @@ func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *mo
 	return d, model.Guard(func() error {
 		var finish func() sums.File
 		err := background.All(func() (err error) {
-			finish, d.guide, err = sums.Begin(m, r.Name, start, l.learn(ctx))
+			finish, d.guide, err = sums.Begin(m, r.Name, start, l.memory(ctx, r.Name, start))
 			return err
 		}, func() error {
 			return m.DecodeDetails() // the region can still make the model again

@@ -14,7 +14,7 @@ func (l *Ledger) PlantRollup(ctx context.Context, region string, start time.Time
 	if err != nil {
 		return err
 	}
-	finish, _, err := sums.Begin(m, region, start, l.learn(ctx))
+	finish, _, err := sums.Begin(m, region, start, l.memory(ctx, region, start))
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -14,41 +17,110 @@ const (
 	knownFor = 24 * time.Hour
 	// learnLimit is the longest that a model waits for what other sums say.
 	learnLimit = 10 * time.Second
+	// askLimit is the same for a query.
+	askLimit = 2 * time.Second
 )
 
 // learning keeps a sums.Known in step with the ledger. Each node has its own, and makes it again when it starts.
 type learning struct {
 	turn chan struct{} // has one slot. It is held across reads, and waiting for a mutex would stop a simulation's clock
 	sums.Known
-	read map[string]bool // the files that it has taken in
+	read  map[string]bool // the files that it has taken in
+	tried string          // the regions' ends when it last had nothing more that it could read
 }
 
-// learn returns what the sums of all regions say of the services. A file that cannot be read is left for the next call, as the next window's mostly says the same.
-func (l *Ledger) learn(ctx context.Context) *sums.Known {
-	ctx, cancel := context.WithTimeout(ctx, learnLimit)
+// Learn brings Known up to a query's view.
+func (l *Ledger) Learn(ctx context.Context, v *View) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	k, read := &l.learning, map[string]bool{}
-	k.turn <- struct{}{}
-	defer func() { <-k.turn }()
-	var newest time.Time
-	regions := l.Cached().Regions
-	for _, r := range regions {
-		newest = clock.Later(newest, r.Next)
+	l.learn(ctx, v.Regions, false)
+}
+
+// Known returns what the sums of all regions have said of the services.
+func (l *Ledger) Known() *sums.Known { return &l.learning.Known }
+
+// memory returns what other sums say, for those of a region's model.
+func (l *Ledger) memory(ctx context.Context, region string, start time.Time) sums.Memory {
+	v := l.Cached()
+	limited, cancel := context.WithTimeout(ctx, learnLimit)
+	defer cancel()
+	l.learn(limited, v.Regions, true)
+	return sums.Memory{Known: l.Known(), Calls: l.latestCalls(ctx, v, v.Region(region), start)}
+}
+
+// latestCalls returns a sums.Memory's Calls for the joined windows before start. What cannot be read in time is left out.
+func (l *Ledger) latestCalls(ctx context.Context, v *View, r *Region, start time.Time) func(string, func(*sums.Row)) {
+	const reach, enough = 30, 4 // windows
+	if r == nil || len(r.Records) == 0 {
+		return nil
 	}
+	start = Floor(clock.Earlier(start, v.Joined(r)), r.Length)
+	pieces := r.JoinedPieces(start.Add(-reach*r.Length), start, r.Length)
+	var indexes sync.Map
+	deadline := sync.OnceValue(func() time.Time { return time.Now().Add(learnLimit) })
+	return func(service string, fn func(*sums.Row)) {
+		ctx, cancel := context.WithDeadline(ctx, deadline())
+		defer cancel()
+		// A window's corrections are in its own record or a later one, so they are all read before its model's rows.
+		for i, found := len(pieces)-1, 0; i >= 0 && found < enough && ctx.Err() == nil; i-- {
+			p, had := &pieces[i], false
+			x, ok := indexes.Load(i)
+			if !ok {
+				x, _ = l.sumsIndex(ctx, p.Sums)
+				indexes.Store(i, x)
+			}
+			if index := x.(*sums.Index); index != nil && l.scanCalls(ctx, p, index, service, func(row *sums.Row) { had = true; fn(row) }) == nil && had && (p.Record == nil || p.Record == r.Record(p.Record.Start)) {
+				found++
+			}
+		}
+	}
+}
+
+func (l *Ledger) scanCalls(ctx context.Context, p *Piece, x *sums.Index, service string, fn func(*sums.Row)) error {
+	i, ok := x.Find(service)
+	if !ok || x.Offset(sums.Calls, i) == x.Offset(sums.Calls, i+1) {
+		return nil
+	}
+	block, err := l.files.ReadAt(ctx, p.Sums.Name, x.Offset(sums.Calls, i), x.Offset(sums.Calls, i+1)-x.Offset(sums.Calls, i))
+	if err != nil {
+		return err
+	}
+	return x.Parts(sums.Calls, block)(func(rows []byte) error { return x.Scan(rows, new(sums.Row), p.Keep, fn) })
+}
+
+// learn takes in the regions' sums. A file that cannot be read is left for the next window, or a call with again set, as the next window's mostly says the same.
+func (l *Ledger) learn(ctx context.Context, regions []*Region, again bool) {
+	k, read := &l.learning, map[string]bool{}
+	select {
+	case k.turn <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	defer func() { <-k.turn }()
+	var ends []byte
+	var newest time.Time
+	for _, r := range regions {
+		newest, ends = clock.Later(newest, r.Next), fmt.Appendln(ends, r.Name, r.Next.UnixMilli())
+	}
+	if !again && k.tried == string(ends) {
+		return
+	}
+	progress := false
 	for _, r := range regions {
 		for _, p := range r.JoinedPieces(Floor(clock.Later(newest.Add(-knownFor), r.First), time.Hour), r.Next, 0) {
 			if read[p.Sums.Name] = k.read[p.Sums.Name]; read[p.Sums.Name] || ctx.Err() != nil {
 				continue
 			}
 			err := l.learnFrom(ctx, r.Name, p.Sums)
-			if read[p.Sums.Name] = err == nil; ignoreReplaced(err) != nil {
+			if read[p.Sums.Name], progress = err == nil, progress || err == nil; again && ignoreReplaced(err) != nil {
 				slog.Warn("cannot read which services there are", "file", p.Sums.Name, "err", err)
 			}
 		}
 	}
-	k.read = read
+	if k.read = read; ctx.Err() == nil || !progress && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		k.tried = string(ends)
+	}
 	k.Forget(newest.Add(-knownFor - time.Hour))
-	return &k.Known
 }
 
 func (l *Ledger) sumsIndex(ctx context.Context, f File) (*sums.Index, error) {

@@ -154,7 +154,7 @@ func (l *Ledger) sumsAgain(ctx context.Context, r *Region, rec *Record) (file su
 	background.Do(func() {
 		err = model.Guard(func() (err error) {
 			rec.ProfilesTo = l.judgeProfiles(ctx, r, nil, m, rec.Start)
-			file, err = sums.Again(m, r.Name, rec.Start, l.learn(ctx), joined)
+			file, err = sums.Again(m, r.Name, rec.Start, l.memory(ctx, r.Name, rec.Start), joined)
 			return err
 		})
 	})

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -54,11 +55,8 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 			return err
 		}
 		err = parts(func(rows []byte) error {
-			shown, err := []sums.Block{{Service: x.Service(i), Rows: rows}}, ctx.Err()
-			if err == nil && mayShowDropped {
-				shown, err = x.Without(s.table, shown[0], dropped)
-				shown = slices.DeleteFunc(shown, func(b sums.Block) bool { return !s.takes(b.Service) })
-			}
+			shown, err := s.show(x, sums.Block{Service: x.Service(i), Rows: rows}, dropped, mayShowDropped)
+			err = cmp.Or(err, ctx.Err())
 			for j := 0; j < len(shown) && err == nil; j++ {
 				err = fn(x, shown[j].Service, shown[j].Rows)
 			}
@@ -69,6 +67,23 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 		}
 	}
 	return nil
+}
+
+// show returns a block's rows as a query sees them: with its callees' present names, and if hide is set, without some dropped keys.
+func (s *scanner) show(x *sums.Index, b sums.Block, dropped sums.Drops, hide bool) (shown []sums.Block, err error) {
+	shown = []sums.Block{b}
+	if s.table == sums.Calls || s.table == sums.Callers {
+		shown, err = s.ledger.Known().Named(x, s.table, b)
+	}
+	if named := shown; hide {
+		shown = nil
+		for i := 0; i < len(named) && err == nil; i++ {
+			var without []sums.Block
+			without, err = x.Without(s.table, named[i], dropped)
+			shown = append(shown, without...)
+		}
+	}
+	return slices.DeleteFunc(shown, func(b sums.Block) bool { return b.Rows == nil || !s.takes(b.Service) }), err
 }
 
 func (e *Engine) index(ctx context.Context, region string, f ledger.File) (*sums.Index, error) {
@@ -89,14 +104,13 @@ func (e *Engine) index(ctx context.Context, region string, f ledger.File) (*sums
 func (s *scanner) choose(x *sums.Index) (chosen []int) {
 	lo, hi := 0, x.Len()
 	if s.service != "" {
-		i, ok := x.Find(s.service)
-		if !ok {
-			return nil
+		lo, _ = x.Find(s.service)
+		if hi = min(lo+1, hi); s.table == sums.Callers {
+			hi, _ = x.Find(s.service + "/") // which is past its names with dots
 		}
-		lo, hi = i, i+1
 	}
 	for i := lo; i < hi; i++ {
-		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && s.takes(x.Service(i)) {
+		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && (s.takes(x.Service(i)) || s.table == sums.Callers && s.takes(s.ledger.Known().ServiceAt(x.Service(i)))) {
 			chosen = append(chosen, i)
 		}
 	}

@@ -203,6 +203,9 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 			return nil, err
 		}
 	}
+	if q.calls() {
+		e.ledger.Learn(ctx, s.view)
+	}
 	// Regions that are added up share one adder, so memory follows the answer's size.
 	groups := [][]scope{s.scopes}
 	if q.By&ByRegion != 0 {
@@ -261,8 +264,12 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 		return add()
 	}
 	var own []*Series
+	var names uint64
+	if q.calls() {
+		names = e.ledger.Known().Version()
+	}
 	key := answerKey(fmt.Sprintf("sums %q %q %q %q %q %q %v", q.Service, q.Kind, q.Dimensions, q.ByDimensions, q.callerRegions, q.MatchKey,
-		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Weighted, q.Withdrawals}), slices.Concat(pieces...))
+		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Weighted, q.Withdrawals, names}), slices.Concat(pieces...))
 	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
 		if own, err = add(); err != nil {
 			return nil, 0, err

@@ -17,7 +17,7 @@ type Joined struct {
 }
 
 // Again makes a model's sums anew.
-func Again(m *model.Model, region string, start time.Time, known *Known, joined Joined) (File, error) {
+func Again(m *model.Model, region string, start time.Time, known Memory, joined Joined) (File, error) {
 	finish, _, err := begin(m, region, start, known, joined)
 	if err != nil {
 		return File{}, err

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tracefold/internal/model/call"
@@ -23,19 +24,20 @@ type way struct {
 // anyRequest is the names that HTTP clients give to their requests, wherever those go.
 var anyRequest = []string{"", "GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "CONNECT", "TRACE", "QUERY"}
 
-// wayOf returns that of a span, which is the zero way if nothing says where it went. Without a peer, only a remote procedure's name does.
-func wayOf(caller node, s *call.Span, operation string, procedure bool) way {
+// wayOf returns that of a span, which is the zero way if nothing says where it went. Without a peer, only its operation's name does.
+func wayOf(caller node, s *call.Span, operation string) way {
 	if slices.Contains(anyRequest, strings.TrimSpace(strings.TrimPrefix(strings.ToUpper(operation), "HTTP"))) {
 		operation = ""
 	}
-	if s.Stores() || caller.unknown != 0 || s.To == "" && (!procedure || operation == "") {
+	if s.Stores() || s.To == "" && operation == "" {
 		return way{}
 	}
+	caller.unknown = 0
 	return way{caller, s.To, operation}
 }
 
 func wayOfRow(caller node, row *span.Row) way {
-	return wayOf(caller, new(call.Of(row)), row.Op.Name, row.Value(span.DimRPCStatus) != "")
+	return wayOf(caller, new(call.Of(row)), row.Op.Name)
 }
 
 // forms returns a way, and then that of any operation at its peer.
@@ -85,6 +87,22 @@ func (as answers) each(fn func(way, node)) {
 	}
 }
 
+// guessed is a dimension of a callee for which a gateway that fails for something else would make the same spans: no call to its
+// address succeeds, or only an operation that is no remote procedure stands for it, or its strays were left out.
+const guessed = "guessed"
+
+func (n node) asGuess() node {
+	if n.where.Value(guessed) == "" {
+		n.where = n.where.With(guessed, "true")
+	}
+	return n
+}
+
+// Guessed reports whether a row of calls may have been meant for something else than their callee.
+func (k Key) Guessed() bool {
+	return k.Marks&(Open|CallerSide) != 0 && k.Dimensions.Value(AtCallee+guessed) != ""
+}
+
 // answerer returns the one service that a row of failed calls was meant for, if that is known.
 func (g *graph) answerer(from way, row *span.Row) (node, bool) {
 	for _, w := range from.forms() {
@@ -98,7 +116,14 @@ func (g *graph) answerer(from way, row *span.Row) (node, bool) {
 		if w.operation == "" && g.succeeds[w.peer] && signs {
 			break
 		}
-		return g.soleAnswerer(w)
+		to, ok := g.soleAnswerer(w)
+		if !ok || w.operation == "" && g.past().hidesMore(w.peer, to.name) {
+			break
+		}
+		if w.operation == "" && !g.succeeds[w.peer] || w.peer == "" && row.Value(span.DimRPCStatus) == "" {
+			to = to.asGuess()
+		}
+		return to, true
 	}
 	return node{}, false
 }
@@ -112,11 +137,29 @@ func (g *graph) soleAnswerer(w way) (node, bool) {
 			g.recall(w.key(to, new(scratch)), seen)
 		}
 	}
-	switch {
+	before := len(all)
+	switch all = g.withoutStrays(all); {
 	case len(all) == 0, slices.ContainsFunc(all, func(to node) bool { return to.name != all[0].name }):
 		return node{}, false
 	case slices.ContainsFunc(all, func(to node) bool { return to != all[0] }):
 		return node{name: all[0].name, unknown: Unknown}, true
+	case len(all) < before:
+		return all[0].asGuess(), true
 	}
 	return all[0], true
+}
+
+// withoutStrays leaves out the answerers that have few of the caller's calls, and that the one with most calls itself.
+// Where servers share their clients' ids, such a service seems to answer whenever the spans between are lost.
+func (g *graph) withoutStrays(all []node) []node {
+	const oneIn = 50
+	if !slices.ContainsFunc(all, func(to node) bool { return to.name != all[0].name }) {
+		return all
+	}
+	own := g.past()
+	usual := slices.MaxFunc(all, func(a, b node) int { return cmp.Compare(own.answeredBy(a.name), own.answeredBy(b.name)) }).name
+	its := sync.OnceValue(func() past { return g.known.past(usual) })
+	return slices.DeleteFunc(all, func(to node) bool {
+		return to.name != usual && max(own.answeredBy(to.name), 1)*oneIn < own.answeredBy(usual) && its().answeredBy(to.name) > 0
+	})
 }

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	decksFormat   = codec.Format{Name: "list of open calls", Magic: "TFCD", Version: 2, Oldest: 1}
+	decksFormat   = codec.Format{Name: "list of open calls", Magic: "TFCD", Version: 3, Oldest: 1}
 	answersFormat = codec.Format{Name: "list of answered calls", Magic: "TFCA", Version: 1}
 )
 
@@ -44,7 +44,7 @@ func deckOf(e model.End) uint64 {
 func (d *deck) deal(c *model.Cut) uint16 {
 	if d.left == nil {
 		d.left = slices.Clone(d.durations)
-		for n := range d.dealt { // to the model's own anchors, of which none is timed
+		for n := range d.dealt { // to the model's own anchors, in a list from before version 3
 			d.take(d.card(n))
 		}
 	}
@@ -97,7 +97,9 @@ func (ds decks) encode() []byte {
 	var b []byte
 	for id, d := range ds {
 		b = d.durations.Append(d.target.append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, id), d.dealt)))
-		b = append(b, flagsOf(d.mixed))
+		if b = append(b, flagsOf(d.mixed)); d.dealt > 0 {
+			b = without(slices.Clone(d.durations), d.left).Append(b)
+		}
 	}
 	return decksFormat.Wrap(nil, compressor.EncodeAll(b, nil))
 }
@@ -118,6 +120,9 @@ func readDecks(b []byte) (decks, error) {
 		d := &deck{dealt: in.Uvarint(), target: readNode(in), durations: hist.Read(in, nil)}
 		if d.mixed = codec.VersionOf(wrapped) > 1 && in.Byte() != 0; len(d.durations) > 0 {
 			ds[id] = d
+		}
+		if codec.VersionOf(wrapped) > 2 && d.dealt > 0 {
+			d.left = without(slices.Clone(d.durations), hist.Read(in, nil))
 		}
 	}
 	return ds, cmp.Or(err, in.Err())

@@ -92,10 +92,10 @@ func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
 		}
 		if k.deck != nil {
 			id := [2]uint64{c.Group, uint64(c.Place)}
-			if c.Bucket, ok = dealt[id]; !ok {
-				c.Bucket = k.deck.deal(c)
-				dealt[id] = c.Bucket
+			if _, ok = dealt[id]; !ok {
+				dealt[id] = k.deck.deal(c)
 			}
+			c.Bucket = dealt[id]
 		}
 		entries = append(entries, entry{c, k.side})
 	}

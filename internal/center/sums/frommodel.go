@@ -16,7 +16,7 @@ import (
 
 // FromModel makes the sums of the model of the window at start, and in the same pass its guide.
 func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) {
-	finish, guide, err := Begin(m, "", start, nil)
+	finish, guide, err := Begin(m, "", start, Memory{})
 	if err != nil {
 		return File{}, nil, err
 	}
@@ -28,11 +28,11 @@ const largeTally = 384 << 20
 
 // Begin is FromModel but for a quick last step, which alone reads the flags in the model's Summary.
 // It reads the file from the start, so it can work while that comes.
-func Begin(m *model.Model, region string, start time.Time, known *Known) (finish func() File, guide []byte, _ error) {
+func Begin(m *model.Model, region string, start time.Time, known Memory) (finish func() File, guide []byte, _ error) {
 	return begin(m, region, start, known, Joined{})
 }
 
-func begin(m *model.Model, region string, start time.Time, known *Known, joined Joined) (finish func() File, guide []byte, _ error) {
+func begin(m *model.Model, region string, start time.Time, known Memory, joined Joined) (finish func() File, guide []byte, _ error) {
 	oldPeers, err := m.OldPeers()
 	if err != nil {
 		return nil, nil, err
@@ -83,7 +83,7 @@ func begin(m *model.Model, region string, start time.Time, known *Known, joined 
 
 // addTally adds a model's spans and calls, and returns the parts that follow the blocks.
 // Each service is added up by itself, so its tables stay in a cache and all cores can work.
-func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, oldPeers map[*span.Row]*span.Pair, region string, known *Known, joined Joined) (encodedDecks, callees, callers []byte) {
+func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, oldPeers map[*span.Row]*span.Pair, region string, known Memory, joined Joined) (encodedDecks, callees, callers []byte) {
 	blocks, rows := make([]*[tables][]byte, len(tally.Services)), make([][]callRow, len(tally.Services))
 	for i, s := range tally.Services {
 		blocks[i] = w.rowsOf(s.Name)
@@ -108,6 +108,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 			maps.Copy(w.dimensions, a.dimensions)
 			maps.Copy(g.coarsened, a.coarsened)
 			maps.Copy(open, a.open)
+			maps.Copy(g.routes, a.routes)
 			w.spans, w.failed = w.spans+a.spans, w.failed+a.failed
 		}
 	}
@@ -121,7 +122,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		w.pack(Calls, Callers)
 		return nil
 	}, func() error {
-		callees, callers = g.encodeEnds(tally.Ends.Callees, open), g.encodeEnds(tally.Ends.Callers, open)
+		callees, callers = g.encodeEnds(tally.Ends.Callees, open), g.encodeEnds(withoutChancePairs(tally.Ends.Callers, g.routes), open)
 		encodedDecks = open.encode()
 		return nil
 	})
@@ -154,7 +155,7 @@ func newServiceAdder(tally *model.Tally, base time.Time) *serviceAdder {
 // add sets a service's blocks of the spanTables, and returns its calls.
 func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 	rows, _ := s.Rows() // Begin has read them
-	a.next(rows)
+	a.next(s, rows)
 	a.adder.Add(s, func(s model.Sum) { a.adder.SplitRoots(&s, a.addSpans); a.addSum(&s) }, a.addEdge)
 	for _, t := range spanTables {
 		a.flush(t)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -176,17 +177,21 @@ func (n node) compare(other node) int {
 type graph struct {
 	services map[string][]Dimensions  // of the whole model, with their placesOf
 	oldPeers map[*span.Row]*span.Pair // nil for a model with dimensions
-	known    *Known
+	known    Memory
 	joined   Joined
 	region   string
 
 	coarsened map[*span.Row]float64  // the bound on percentiles
+	routes    map[route]uint64       // the calls on each
 	consumes  map[string][]*span.Row // by topic, a row of consumer spans for each deployment
+	processes func() processes
+	past      func() past
 	answers   answers
 	succeeds  map[string]bool // the peers of calls that did not fail
 	untraced  map[string]bool // and of those, the ones with open calls
 	receives  []*span.Row
-	recalled  map[Key]bool // see recall
+	untied    map[string][]*span.Row // by topic, all rows of consumer spans that are under no receive span
+	recalled  map[Key]bool           // see recall
 	senders   []sender
 	senderOf  map[model.End]int
 	calls     calls
@@ -216,19 +221,22 @@ type callee struct {
 
 func newGraph() *graph {
 	return &graph{
-		coarsened: map[*span.Row]float64{}, consumes: map[string][]*span.Row{}, senderOf: map[model.End]int{},
+		coarsened: map[*span.Row]float64{}, routes: map[route]uint64{}, consumes: map[string][]*span.Row{}, untied: map[string][]*span.Row{}, senderOf: map[model.End]int{},
 		answers: answers{}, succeeds: map[string]bool{}, untraced: map[string]bool{}, recalled: map[Key]bool{}, calls: calls{}, rows: map[*span.Row]*rowNode{},
 	}
 }
 
-// next makes g ready for another service, which has these rows. It keeps coarsened.
-func (g *graph) next(rows []*span.Row) {
+// next makes g ready for another service, which has these rows. It keeps coarsened and routes.
+func (g *graph) next(s *model.Service, rows []*span.Row) {
+	g.past = sync.OnceValue(func() past { return g.known.past(s.Name) })
+	g.processes = sync.OnceValue(func() processes { return processesOf(s, rows) })
 	g.senders, g.receives = g.senders[:0], g.receives[:0]
 	clear(g.answers)
 	clear(g.succeeds)
 	clear(g.untraced)
 	clear(g.recalled)
 	clear(g.consumes)
+	clear(g.untied)
 	clear(g.senderOf)
 	clear(g.calls)
 	clear(g.rows)
@@ -246,6 +254,7 @@ func (g *graph) addSum(s *model.Sum) {
 		g.coarsened[s.Row] = max(g.coarsened[s.Row], s.Error)
 	}
 	if s.Op.Kind.Calls() {
+		g.routes[routeOf(s.Row)] += s.Count
 		if s.Status != span.StatusError {
 			g.succeeds[s.Row.Value(span.DimPeer)] = true
 		}
@@ -279,6 +288,9 @@ func (g *graph) addEdge(e model.Edge) {
 		} else {
 			s.callees = append(s.callees, callee{node: &to.node, count: e.Count})
 		}
+	}
+	if e.From.Row != nil && to.ofTopic && call.Of(e.To.Row).Around { // no span under it counts from the topic
+		g.addCalls(e, node{name: g.topic(e.To.Row), kind: ToTopic}, 0)
 	}
 	if from.name != "" && e.To.Row != nil {
 		g.addCalls(e, from, failure(e.Failed, e.To.Status == span.StatusError)|ofTopic(e.From.Row != nil && to.ofTopic))

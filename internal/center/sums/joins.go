@@ -88,7 +88,7 @@ func (j *Joins) add(c correction, undo Marks) {
 	}
 	v, less := e.value(e.bucket), undo^Withdrawn
 	hasTopic := e.Span.Kind == span.KindConsumer && e.Span.To != "" && (e.Span.Target == call.Topic || e.Span.Target == call.Receives)
-	if hasTopic && (c.what == called || c.what == nested) {
+	if hasTopic && (c.what == called && !e.Span.Around || c.what == nested) {
 		j.calls.add(edge{e.window, node{name: e.Span.To, kind: ToTopic}, e.node, e.sampling, less}, &v)
 	}
 	switch c.what {
@@ -102,6 +102,10 @@ func (j *Joins) add(c correction, undo Marks) {
 			j.addCall(e, e.target, e.sampling, false, false, less)
 			j.addCall(e, e.target, e.sampling, true, c.other.Coarsened, undo)
 		}
+	case polled:
+		j.addPoll(c, undo)
+	case timed:
+		j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide | undo}, &v)
 	case unsure:
 		j.addSpan(e, false, 0, e.doubt())
 	case nested:
@@ -109,7 +113,7 @@ func (j *Joins) add(c correction, undo Marks) {
 		j.addSpan(e, true, undo, &v)
 	case closed:
 		if c.other != nil && c.other.Span.Kind.Serves() && undo == 0 {
-			j.answers.add(wayOf(e.node, &e.Span, e.operation, e.procedure), c.other.node)
+			j.answers.add(wayOf(e.node, &e.Span, e.operation), c.other.node)
 		}
 		moves := c.other == nil || e.target != c.other.node
 		dealt := c.other != nil && j.dealt(e, c.other)

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
 
@@ -16,8 +19,11 @@ const maxKnown = 1 << 18
 // maxAnswerers is more than enough to show that a peer has several.
 const maxAnswerers = 16
 
-// alsoPolls is the Kind of a row of Deployments for a topic of which a version has both receive and consumer spans. It is stored.
-const alsoPolls span.Kind = 6
+// More kinds of the rows of Deployments that name a topic. They are stored.
+const (
+	alsoPolls       span.Kind = 6 // a version has both receive and consumer spans
+	untiedConsumers span.Kind = 7 // a version has consumer spans that are under no receive span
+)
 
 // lastSeen is the dimension of a row of Deployments that only repeats what was known: the hour in which it was last seen.
 const lastSeen = "seen"
@@ -32,13 +38,14 @@ type Known struct {
 	places      map[string][]Dimensions // those of the deployments, by name
 	consumers   map[consumer]time.Time
 	answers     answers
+	version     uint64 // see Version
 }
 
 // consumer is a version of a service that has consumer spans for a topic.
 type consumer struct {
 	region, service, topic string
 	where                  Dimensions
-	polls                  bool // it stands for any version, of which one has receive spans too
+	kind                   span.Kind // of its row
 }
 
 // Learn takes in a region's sums file, given its index and the bytes of its table Deployments.
@@ -57,7 +64,13 @@ func (k *Known) Learn(region string, x *Index, table []byte) error {
 		}
 		rows, err := Unpack(table[x.Offset(Deployments, i)-first : x.Offset(Deployments, i+1)-first])
 		if err == nil {
-			err = x.Scan(rows, row, func(time.Time) bool { return true }, func(r *Row) { k.note(region, service, r.Key(), x.base) })
+			err = x.Scan(rows, row, func(time.Time) bool { return true }, func(r *Row) {
+				key := r.Key()
+				if k.note(region, service, key, x.base); x.unblanked && key.Kind == ToTopic { // which did not say where its consumer spans are
+					key.Kind = untiedConsumers
+					k.note(region, service, key, x.base)
+				}
+			})
 		}
 		if err != nil {
 			return err
@@ -73,8 +86,8 @@ func (k *Known) note(region, service string, key Key, at time.Time) {
 		at = seen
 	}
 	switch {
-	case key.Kind == ToTopic || key.Kind == alsoPolls:
-		see(k.consumers, consumer{region, service, key.Name, key.Dimensions.under(AtCaller), key.Kind == alsoPolls}, at)
+	case key.Kind == ToTopic || key.Kind == alsoPolls || key.Kind == untiedConsumers:
+		see(k.consumers, consumer{region, service, key.Name, key.Dimensions.under(AtCaller), key.Kind}, at)
 	case key.Kind == ToHost:
 		w := way{node{name: service, where: key.Dimensions.under(AtCaller)}, key.Dimensions.Value(span.DimPeer), key.Dimensions.Value(byOperation)}
 		if k.answers[w] == nil && len(k.answers) < maxKnown {
@@ -86,7 +99,7 @@ func (k *Known) note(region, service string, key Key, at time.Time) {
 	case key.Kind == ToService && key.Marks == 0:
 		see(k.services, key.Name, at)
 		if d := (node{name: key.Name, where: key.Dimensions.under(AtCallee)}); see(k.deployments, d, at) {
-			k.places[d.name] = append(k.places[d.name], d.where)
+			k.place(d)
 		}
 	}
 }
@@ -110,9 +123,21 @@ func (k *Known) Forget(before time.Time) {
 	forget(k.consumers, before)
 	maps.DeleteFunc(k.answers, func(_ way, seen map[node]time.Time) bool { forget(seen, before); return len(seen) == 0 })
 	clear(k.places)
+	k.version = 0
 	for d := range k.deployments {
-		k.places[d.name] = append(k.places[d.name], d.where)
+		k.place(d)
 	}
+}
+
+func (k *Known) place(d node) {
+	k.places[d.name], k.version = append(k.places[d.name], d.where), k.version+xxh3.HashString(d.name+" "+string(d.where))
+}
+
+// Version changes whenever Named may return something else.
+func (k *Known) Version() uint64 {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return k.version + uint64(len(k.services))
 }
 
 func forget[K comparable](seen map[K]time.Time, before time.Time) {
@@ -180,6 +205,15 @@ func (g *graph) appendDeployments(dst []byte, service string, s *scratch) []byte
 	for _, topic := range slices.Sorted(maps.Keys(g.consumes)) {
 		for _, row := range g.consumes[topic] {
 			add(edge{from: node{where: dimensionsOf(row, deployment...)}, to: node{name: topic, kind: ToTopic}})
+		}
+	}
+	for _, topic := range slices.Sorted(maps.Keys(g.untied)) {
+		added := map[Dimensions]bool{}
+		for _, row := range g.untied[topic] {
+			if where := dimensionsOf(row, deployment...); !added[where] && row.Value(span.DimNested) != call.Adrift {
+				added[where] = true
+				add(edge{from: node{where: where}, to: node{name: topic, kind: untiedConsumers}})
+			}
 		}
 	}
 	for _, row := range g.receives {

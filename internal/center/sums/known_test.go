@@ -48,7 +48,7 @@ func learnOnly(t *testing.T, f *model.Fitter, start time.Time, before *Known) *K
 	must(err)
 	m, err := model.Open(data)
 	must(err)
-	finish, _, err := Begin(m, "r1", start, before)
+	finish, _, err := Begin(m, "r1", start, Memory{Known: before})
 	must(err)
 	file, known := finish(), new(Known)
 	x, err := file.index()

@@ -27,6 +27,8 @@ const (
 	led                     // its piece has its call, but from an internal span under other
 	nested                  // it is no request of its own
 	closed                  // it is no open call. If other is set, that answered it from another service.
+	timed                   // other answered it, though it is part of another call
+	polled                  // it only received the message that other sent, or without that, its target
 	unsure                  // it may be nested in a span that a claim did not find
 	orphan                  // it is the top of a fragment that has no parent
 	exposed                 // it may be nested in a span that a fragment above it lacks, or answer that span's call
@@ -56,20 +58,13 @@ type fragment struct {
 	makings      map[uint32]making // by model.Facts.Under, once they are worked out
 }
 
-func (f *fragment) layer() int {
-	if f.top != nil && f.top.Span.Target == call.Repeats {
-		return 1
-	}
-	return 0
-}
-
 // settling applies package call to the pieces that some ends join.
 type settling struct {
 	callers     map[stitch.Key][]*end
 	strays      map[stitch.Key][]*end
 	fragments   map[groupID]*fragment
 	corrections map[correction]bool
-	closed      map[openCall]bool
+	closed      map[openCall]correction
 }
 
 type openCall struct {
@@ -79,7 +74,7 @@ type openCall struct {
 
 // settle returns the corrections that some ends, which are in order, make.
 func settle(ends []*end) map[correction]bool {
-	s := &settling{map[stitch.Key][]*end{}, map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]bool{}}
+	s := &settling{map[stitch.Key][]*end{}, map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]correction{}}
 	var all []*fragment
 	var servers []*end
 	for _, e := range ends {
@@ -87,7 +82,7 @@ func settle(ends []*end) map[correction]bool {
 			servers = append(servers, e)
 		}
 		switch e.Role {
-		case model.Anchor, model.Lead, model.Placed, model.Foster:
+		case model.Anchor, model.Lead, model.Placed, model.Foster, model.Wrapper:
 			s.callers[e.key] = append(s.callers[e.key], e)
 			continue
 		case model.Stray:
@@ -119,8 +114,6 @@ func settle(ends []*end) map[correction]bool {
 		s.findParent(f)
 	}
 	s.foster(all)
-	// Where two layers answer one client, the outer one must be first to close its call.
-	slices.SortStableFunc(all, func(a, b *fragment) int { return cmp.Compare(a.layer(), b.layer()) })
 	for _, f := range all {
 		if f.parent != nil {
 			s.place(f)
@@ -130,6 +123,10 @@ func settle(ends []*end) map[correction]bool {
 		}
 	}
 	s.pairTwins(servers)
+	s.pairMessages(all)
+	for _, c := range s.closed {
+		s.correct(c)
+	}
 	return s.corrections
 }
 
@@ -191,6 +188,13 @@ func (e *end) since(anchor *end) time.Duration {
 
 func (e *end) duration() time.Duration { return time.Duration(hist.Value(e.bucket)) }
 
+func (e *end) longest() time.Duration { return time.Duration(hist.Value(e.Longest)) }
+
+// takesMost reports whether a fragment's top may have taken most of the time of an open call that it is directly under.
+func (f *fragment) takesMost(lead *end) bool {
+	return lead.Open && f.top.since(f.parent).Abs() <= stitch.Tick && 2*f.top.longest() > lead.duration()
+}
+
 // apart reports whether a fragment began after the request above it had ended, as far as stamps show. See call.Apart.
 func (f *fragment) apart() bool {
 	switch lag := f.top.since(f.parent); {
@@ -199,7 +203,7 @@ func (f *fragment) apart() bool {
 	case f.top.Span.Kind == span.KindConsumer: // its stamp is of its start
 		return f.top.row.Name == f.parent.operation || f.top.Span.Target == call.Topic && f.parent.Span.Target == call.Topic && f.top.Span.To != f.parent.Span.To
 	default:
-		return lag > time.Duration(f.top.Ticks)*stitch.Tick
+		return lag > f.top.longest().Truncate(stitch.Tick)+stitch.Tick
 	}
 }
 
@@ -231,12 +235,21 @@ func (s *settling) makings(f *fragment) map[uint32]making {
 		var above making
 		if f.parent != nil {
 			if m := s.making(f.parent); m.Has(&f.top.Span) {
-				above = m
+				above = f.carrying(m)
 			}
 		}
 		f.makings = f.follow(above)
 	}
 	return f.makings
+}
+
+// carrying returns the call that a fragment's top is part of. If the top is a query's transport, it has the finding that no shard could make.
+func (f *fragment) carrying(m making) making {
+	if top := &f.top.Span; m.Span.Target == call.Database && top.Kind == span.KindClient && !top.Stores() {
+		query := *m.Span
+		query.Carried, m.Span = query.CarriedBy(top, f.takesMost(m.Lead)), &query
+	}
+	return m
 }
 
 // follow returns a fragment's makings, if its top is part of a call.
@@ -260,20 +273,43 @@ func (e *end) under(makings map[uint32]making) making {
 
 // answer closes a call if a child answers it. If the child's piece has counted the caller's side, it is not counted again.
 func (s *settling) answer(m making, child *end, counted bool) {
-	if !m.AnsweredBy(&child.Span, child.Failed) {
+	open := m.Lead
+	if m.AnswersNearest(&child.Span, child.Failed) {
+		if open = m.Nearest; !open.Open && !counted && open.Span.Kind.Calls() && open.bucket != 0 {
+			s.closed[openCall{open.id(), uint32(open.key>>16) + open.Place}] = correction{what: timed, span: open, other: child}
+		}
+	} else if !m.AnsweredBy(&child.Span, child.Failed) {
 		return
+	}
+	if outer := s.wrapper(m.Lead); outer != nil && child.Span.Kind == span.KindServer && outer.Span.Names(&child.Span) {
+		s.close(outer, nil)
 	}
 	if counted || !call.Counts(m.Span, &child.Span) {
 		child = nil
 	}
-	s.close(m.Lead, child)
+	s.close(open, child)
 }
 
-// close withdraws an open call once, however many spans answer it.
+// wrapper returns the lead of the call under which another's is made, if that is known.
+func (s *settling) wrapper(lead *end) *end {
+	if f := s.fragments[lead.id()]; lead.Role == model.Below && f != nil && f.top != nil {
+		if m := lead.under(s.makings(f)); m.Span != nil || f.parent == nil {
+			return m.Lead
+		}
+		return s.making(f.parent).Lead
+	}
+	for _, e := range s.callers[lead.key] {
+		if e.Role == model.Wrapper && e.samePiece(lead) {
+			return e
+		}
+	}
+	return nil
+}
+
+// close withdraws an open call once, however many spans answer it. The first of another service gets its caller's side.
 func (s *settling) close(open, by *end) {
-	if id := (openCall{open.id(), open.Place}); open.Open && !s.closed[id] {
-		s.closed[id] = true
-		s.correct(correction{what: closed, span: open, other: by})
+	if id := (openCall{open.id(), open.Place}); open.Open && s.closed[id].other == nil {
+		s.closed[id] = correction{what: closed, span: cmp.Or(s.closed[id].span, open), other: by}
 	}
 }
 
@@ -294,6 +330,9 @@ func (s *settling) place(f *fragment) {
 	}
 	if f.top == nil {
 		return
+	}
+	if m.Span != nil && !call.Crosses(m.Span, &f.top.Span) && m.Span.Wraps(&f.top.Span, m.Lead.Failed == f.top.Failed) && f.takesMost(m.Lead) {
+		s.close(m.Lead, nil)
 	}
 	if call.Counts(&f.parent.Span, &f.top.Span) {
 		s.correct(correction{called, f.top, m.Caller(f.parent), m.Failed})

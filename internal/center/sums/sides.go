@@ -21,7 +21,6 @@ type side struct {
 	error         uint64 // the bound on percentiles, in errorUnit
 	target        node   // for which an open call is counted, if any; or else the Cut's Caller
 	operation     string // of an open call, or of an anchor that is a consumer
-	procedure     bool   // of an open call: it has the status code of a remote procedure
 	varied, mixed bool   // of an open call: its deck has several durations; see deck
 	row           Key    // of a Top, Inner or Placed that serves; see spanKeys
 }
@@ -53,7 +52,7 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	}
 	d := ds[deckOf(c.End)]
 	if s.Open = c.Open && d != nil; s.Open {
-		s.target, s.varied, s.mixed, s.procedure = d.target, len(d.durations) > 1, d.mixed, c.Row.Value(span.DimRPCStatus) != ""
+		s.target, s.varied, s.mixed = d.target, len(d.durations) > 1, d.mixed
 	}
 	if s.Open || c.Role == model.Anchor && s.Span.Kind == span.KindConsumer {
 		s.operation = c.Row.Op.Name
@@ -61,7 +60,7 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	if c.Caller != nil {
 		s.target = nodeOf(c.Caller)
 	}
-	if s.Coarsened = s.Coarsened || v.Coarsened; (c.Role == model.Top || c.Role == model.Inner || c.Role == model.Placed) && s.Span.Kind.Serves() {
+	if s.Coarsened = s.Coarsened || v.Coarsened; (c.Role == model.Top || c.Role == model.Inner || c.Role == model.Placed || s.Span.Target == call.Receives) && s.Span.Kind.Serves() {
 		s.row = rowKey(c.Row, c.Status)
 	}
 	return s
@@ -100,7 +99,8 @@ func (s *side) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(s.Under))
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
 	dst = codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
-	return binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.procedure, s.Span.Carried)), uint64(s.Ticks))
+	dst = binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded)), uint64(s.Longest))
+	return codec.AppendBytes(dst, s.Span.At)
 }
 
 // readOldSide reads as much of a side as a list of version 2 has.
@@ -122,7 +122,8 @@ func readSide(in *codec.Reader) *side {
 	s.operation, s.Span.Namespace = string(in.Bytes()), s.where.Value(span.DimNamespace)
 	if in.Len() > 0 { // since version 4
 		flags := in.Byte()
-		s.Span.Apart, s.procedure, s.Span.Carried, s.Ticks = flags&1 != 0, flags&2 != 0, flags&4 != 0, uint32(in.Uvarint())
+		s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+		s.Longest, s.Span.At = uint16(in.Uvarint()), string(in.Bytes())
 	}
 	return s
 }

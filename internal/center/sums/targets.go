@@ -35,10 +35,10 @@ func (g *graph) target(row *span.Row, caller node, failed bool) node {
 				to = answered
 			}
 		}
-		if own := caller.where.Value(span.DimNamespace); name == caller.name && (own == "" || cmp.Or(to.where.Value(span.DimNamespace), own) == own) {
-			return node{}
+		if to.unknown&caller.unknown != 0 && namespace != "" && namespace != caller.where.Value(span.DimNamespace) {
+			return to // folding may have hidden a namesake there
 		}
-		return to
+		return unlessOwn(to, caller)
 	}
 	if failed {
 		if to, ok := g.answerer(wayOfRow(caller, row), row); ok {
@@ -46,6 +46,14 @@ func (g *graph) target(row *span.Row, caller node, failed bool) node {
 		}
 	}
 	return node{name: cmp.Or(peer, CalleeNotSeen), kind: ToHost}
+}
+
+// unlessOwn returns a service, or the zero node if it is the caller's.
+func unlessOwn(to, caller node) node {
+	if own := caller.where.Value(span.DimNamespace); to.name == caller.name && (own == "" || cmp.Or(to.where.Value(span.DimNamespace), own) == own) {
+		return node{}
+	}
+	return to
 }
 
 // nearest returns the service that a name and perhaps a namespace mean to a caller, given the places where services of that name run.
@@ -90,46 +98,4 @@ func (g *graph) topic(row *span.Row) string {
 		return OtherTopics
 	}
 	return topic
-}
-
-// deployment is the dimensions that tell apart the processes of a service, which may differ in their instrumentation.
-var deployment = []string{span.DimNamespace, span.DimEnvironment, span.DimVersion}
-
-func (g *graph) addConsumer(row *span.Row) {
-	topic, where := g.topic(row), dimensionsOf(row, deployment...)
-	if !slices.ContainsFunc(g.consumes[topic], func(other *span.Row) bool {
-		return other == row || other.Unknown == row.Unknown && dimensionsOf(other, deployment...) == where
-	}) {
-		g.consumes[topic] = append(g.consumes[topic], row)
-	}
-}
-
-// ownConsumers reports whether the processes that have a row of receive spans also have consumer spans for its topic. Then a
-// receive span with none under it is an empty poll, or its consumer is elsewhere, as under the producer.
-// Up to release c298602d, rows did not say that a consumer span only receives. Such a span must not be taken for its own consumer.
-func (g *graph) ownConsumers(row *span.Row) bool {
-	topic := g.topic(row)
-	alike := func(other *span.Row) bool {
-		return other.Op.Hash != row.Op.Hash && !slices.ContainsFunc(deployment, func(key string) bool {
-			a, b := row.Value(key), other.Value(key)
-			return a != b && (a != "" || !row.Unknown) && (b != "" || !other.Unknown)
-		})
-	}
-	for other, rows := range g.consumes {
-		if (other == topic || other == OtherTopics || topic == OtherTopics) && slices.ContainsFunc(rows, alike) {
-			return true
-		}
-	}
-	return row.Op.Kind != span.KindConsumer && g.known.consumes(consumer{g.region, row.Op.Service, topic, dimensionsOf(row, deployment...), false})
-}
-
-// hasConsumers is ownConsumers, but takes a new version to be like one that has had both kinds of span, unless its span says that it brought a message.
-func (g *graph) hasConsumers(row *span.Row) bool {
-	return g.ownConsumers(row) || row.Value(span.DimNested) != call.Full &&
-		g.known.consumes(consumer{g.region, row.Op.Service, g.topic(row), dimensionsOf(row, EndDimensions...), true})
-}
-
-// onlyPolls reports whether a row of consumer spans receives messages that other consumer spans process.
-func (g *graph) onlyPolls(row *span.Row) bool {
-	return row.Op.Kind == span.KindConsumer && row.Value(span.DimMessaging) == "receive" && row.Value(span.DimNested) != call.Apart && g.hasConsumers(row)
 }

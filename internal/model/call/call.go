@@ -29,11 +29,13 @@ const (
 
 // Span is all that the rules need of a span.
 type Span struct {
-	Service, Namespace string
-	Kind               span.Kind
-	Target             Target
-	To                 string // its name
-	Apart, Carried     bool   // see the findings of those names
+	Service, Namespace     string
+	Kind                   span.Kind
+	Target                 Target
+	To                     string // its name
+	At                     string // a database's server
+	Apart, Carried, Around bool   // see the findings of those names
+	Responded              bool   // it has the error of a remote procedure that was reached
 }
 
 // The findings of a shard, which are the values of span.DimNested. They are stored.
@@ -41,7 +43,7 @@ const (
 	// Again is a span whose call or request other spans count.
 	Again = "true"
 	// Apart is a server, consumer or query that began after the one above it had ended, or a client that calls a procedure,
-	// or a consumer span that failed on the message that it received.
+	// or a consumer span that failed to receive.
 	Apart = "apart"
 	// Carried is a query under which each request goes to its database, and none fetches a token or runs in a callback.
 	Carried = "carried"
@@ -49,6 +51,12 @@ const (
 	Empty = "empty"
 	// Full is a receive span that says that it brought a message.
 	Full = "full"
+	// Around is a consumer span that received a message and failed, though the consumer span under it did not. It counts in that one's place.
+	Around = "around"
+	// Received is a consumer span under the receive span of its message.
+	Received = "received"
+	// Adrift is a consumer span whose parent is in its process, and not at hand.
+	Adrift = "adrift"
 )
 
 // setUp is the spans of Go's otelhttptrace that name a host. That may be a proxy, or another name of their request's peer.
@@ -60,11 +68,18 @@ var handling = []string{"create", "settle", "ack", "nack", "modack"}
 // creating is the spans that Azure's SDKs make for each message of a batch. They name no operation.
 var creating = []string{"ServiceBus.message", "EventHubs.message", "Azure.ServiceBus.message", "Azure.EventHubs.message"}
 
+// unsentStatuses are those that are no error, or that an RPC can have though it never left its process.
+var unsentStatuses = []string{"", "OK", "UNAVAILABLE", "UNAUTHENTICATED", "CANCELLED", "CANCELED", "DEADLINE_EXCEEDED"}
+
 // Of returns what a row says of its spans.
 func Of(row *span.Row) Span {
 	s := Span{Service: row.Op.Service, Namespace: row.Value(span.DimNamespace), Kind: row.Op.Kind}
 	if s.Kind.Calls() || s.Kind == span.KindConsumer {
 		s.Target, s.To = targetOf(row)
+		s.Responded = !slices.Contains(unsentStatuses, row.Value(span.DimRPCStatus))
+	}
+	if s.Target == Database {
+		s.At = row.Value(span.DimPeer)
 	}
 	switch finding := row.Value(span.DimNested); {
 	case finding == Empty:
@@ -75,6 +90,8 @@ func Of(row *span.Row) Span {
 		s.Target = Request
 	case finding == Carried:
 		s.Carried = true
+	case finding == Around:
+		s.Apart, s.Around = true, true
 	case finding != Again:
 	case s.Kind == span.KindServer:
 		s.Target = Repeats
@@ -125,9 +142,26 @@ func (s *Span) Names(other *Span) bool {
 // NamesNothing reports whether a span says nothing of what it calls.
 func (s *Span) NamesNothing() bool { return s.To == "" && !s.Stores() }
 
+// Wraps reports whether a request is the same call as one under it that took most of its time, whatever that calls its peer.
+// HTTP carries an RPC's error as a success.
+func (s *Span) Wraps(inner *Span, sameOutcome bool) bool {
+	return s.Target == Request && inner.Target == Request && inner.To != "" && (sameOutcome || s.Responded)
+}
+
+// CarriedBy reports whether a client under a query goes to the query's database, given whether it took most of the query's time.
+func (s *Span) CarriedBy(client *Span, takesMost bool) bool {
+	unnamed := s.At == "" || client.To == ""
+	return !unnamed && span.OnePeer(s.At, client.To) || takesMost && (unnamed || span.MayBeOnePeer(s.At, client.To))
+}
+
 // OfTopic reports whether a span's messages count as from its topic even if its parent is their producer.
 func (s *Span) OfTopic() bool {
-	return s.To != "" && (s.Target == Polls || s.Target == Receives && s.Kind.Calls())
+	return s.To != "" && (s.Target == Polls || s.Around || s.Target == Receives && s.Kind.Calls())
+}
+
+// Brings reports whether a consumer span that has counted as a message only received one that a span under it processes.
+func (s *Span) Brings(child *Span) bool {
+	return s.Kind == span.KindConsumer && s.Target == Receives && !s.Around && child.Kind == span.KindConsumer && child.Target == Topic && !Crosses(s, child)
 }
 
 // Stores reports whether a span deals with a database or a topic. No span answers such a call, as a rule.
@@ -190,6 +224,11 @@ func (m Making[T]) AnsweredBy(child *Span, failed bool) bool {
 	default:
 		return Crosses(lead, child) || !child.Kind.Calls() || m.carriedBy(child, failed)
 	}
+}
+
+// AnswersNearest reports whether a child answers a request under a query or a message, and not that itself. The request then has the caller's side.
+func (m Making[T]) AnswersNearest(child *Span, failed bool) bool {
+	return m.Span != nil && !m.Stores && child.Kind == span.KindServer && Counts(m.Span, child) && !m.AnsweredBy(child, failed)
 }
 
 // carriedBy reports whether a call that is made under this one is its transport or one of its tries, and no side call, as for a token.

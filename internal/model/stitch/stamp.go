@@ -2,7 +2,6 @@ package stitch
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
@@ -37,11 +36,12 @@ const (
 )
 
 var colStamp = entropy.NewColumn("links/stamp", 2)
+var colBucket = entropy.NewColumn("links/stamp", 1)
 
 // AnchorStamp returns the stamp of a parent. Times are in Unix nanoseconds.
 func AnchorStamp(kind span.Kind, end int64) Stamp { return stamp(end, kind == span.KindProducer) }
 
-// Lasting returns an anchor's stamp with its span's hist.Fine bucket, above the bit of a message. A reserve and its answers keep that, and a model does not.
+// Lasting returns an anchor's stamp with its span's hist.Fine bucket, above the bit of a message.
 func (s Stamp) Lasting(bucket uint16) Stamp {
 	if s&message != 0 {
 		return s
@@ -55,24 +55,17 @@ func (s Stamp) Bucket() (_ uint16, ok bool) {
 	return uint16(above - 1), above != 0 && s&(message|oldStamp) == 0
 }
 
-// AppendBuckets appends what Links.Encode leaves out of the stamps of some anchors, in order of key.
-func AppendBuckets(dst []byte, anchors []End) []byte {
-	anchors = slices.Clone(anchors)
-	SortByKey(anchors)
+// writeBuckets writes what Stamp.encode leaves out of the stamps of some anchors.
+func writeBuckets(w *entropy.Writer, anchors []End) {
 	for _, a := range anchors {
-		var n uint64
-		if bucket, ok := a.Stamp.Bucket(); ok {
-			n = uint64(bucket) + 1
-		}
-		dst = binary.AppendUvarint(dst, n)
+		bucket, ok := a.Stamp.Bucket()
+		w.Uint(colBucket, (uint64(bucket)+1)*uint64(bit(ok)))
 	}
-	return dst
 }
 
-// ReadBuckets puts that back into anchors that were decoded.
-func ReadBuckets(in *codec.Reader, anchors []End) {
+func readBuckets(r *entropy.Reader, anchors []End) {
 	for i := range anchors {
-		if n := in.Uvarint(); n > 0 {
+		if n := r.Below(colBucket, 1<<16); n > 0 {
 			anchors[i].Stamp = anchors[i].Stamp.Lasting(uint16(n - 1))
 		}
 	}

@@ -22,7 +22,8 @@ import (
 
 // Center is a center of one node. It stops when the test ends.
 type Center struct {
-	Stop func() // ends it before the test does
+	Stop    func()         // ends it before the test does
+	Restart func() *Center // ends it, and starts another with its files, its keys and its regions
 
 	*query.Engine
 	Ledger *ledger.Ledger
@@ -63,6 +64,12 @@ func OnEtcd(t testing.TB, disk vfs.FS, etcd *coord.Mem, cfg ledger.Config) *Cent
 	}
 	cluster := etcd.Join(ctx, coord.Member{Name: "center"})
 	c := &Center{t: t, last: map[string]spool.Entry{}, Stop: func() { stop(); running.Wait() }}
+	c.Restart = func() *Center {
+		c.Stop()
+		next := OnEtcd(t, disk, etcd, cfg)
+		next.last = c.last
+		return next
+	}
 	c.Store = store.New(disk, cluster, node)
 	c.Ledger = ledger.New(cluster, c.Store, cfg)
 	c.Engine = query.New(c.Ledger, c.Store, query.Limits{})

@@ -1,0 +1,119 @@
+package sums
+
+import (
+	"slices"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/call"
+	"tracefold/internal/span"
+)
+
+// A receive span with no consumer span under it counts as a message, unless it is taken for an empty poll, or its consumer span is elsewhere.
+
+// deployment is the dimensions that tell apart the processes of a service, which may differ in their instrumentation.
+var deployment = []string{span.DimNamespace, span.DimEnvironment, span.DimVersion}
+
+func (g *graph) addConsumer(row *span.Row) {
+	topic, where := g.topic(row), dimensionsOf(row, deployment...)
+	if row.Value(span.DimNested) != call.Received {
+		g.untied[topic] = append(g.untied[topic], row)
+	}
+	if !slices.ContainsFunc(g.consumes[topic], func(other *span.Row) bool {
+		return other == row || other.Unknown == row.Unknown && dimensionsOf(other, deployment...) == where
+	}) {
+		g.consumes[topic] = append(g.consumes[topic], row)
+	}
+}
+
+// consumersOf returns those of some rows of consumer spans that may have a receive span's topic and deployment.
+// Up to release c298602d, rows did not say that a consumer span only receives. Such a span must not be taken for its own consumer.
+func (g *graph) consumersOf(row *span.Row, byTopic map[string][]*span.Row) (found []*span.Row) {
+	topic := g.topic(row)
+	for other, rows := range byTopic {
+		if other == topic || other == OtherTopics || topic == OtherTopics {
+			found = append(found, rows...)
+		}
+	}
+	return slices.DeleteFunc(found, func(other *span.Row) bool {
+		return other.Op.Hash == row.Op.Hash || slices.ContainsFunc(deployment, func(key string) bool {
+			a, b := row.Value(key), other.Value(key)
+			return a != b && (a != "" || !row.Unknown) && (b != "" || !other.Unknown)
+		})
+	})
+}
+
+// hasHad reports whether an earlier model has a row of Deployments of some kind for a row's topic, and its values of some keys.
+func (g *graph) hasHad(row *span.Row, kind span.Kind, keys []string) bool {
+	return g.known.consumes(consumer{g.region, row.Op.Service, g.topic(row), dimensionsOf(row, keys...), kind})
+}
+
+// ownConsumers reports whether the deployment that has a row of receive spans also has consumer spans for its topic.
+func (g *graph) ownConsumers(row *span.Row) bool {
+	return len(g.consumersOf(row, g.consumes)) > 0 || row.Op.Kind != span.KindConsumer && g.hasHad(row, ToTopic, deployment)
+}
+
+// hasConsumers reports whether consumer spans count whatever a row of receive spans has brought.
+// One that says that it brought a message needs consumer spans that are elsewhere, as under their producers, and not all in other processes.
+// For any other, a new version is taken to be like one that has had both kinds of span.
+func (g *graph) hasConsumers(row *span.Row) bool {
+	if row.Value(span.DimNested) != call.Full {
+		return g.ownConsumers(row) || g.hasHad(row, alsoPolls, EndDimensions)
+	}
+	if untied := g.consumersOf(row, g.untied); len(untied) > 0 {
+		return slices.ContainsFunc(untied, func(other *span.Row) bool { return !g.processes().apart(row, other) })
+	}
+	return g.hasHad(row, untiedConsumers, deployment) && (row.Op.Kind != span.KindConsumer || g.hasHad(row, alsoPolls, EndDimensions))
+}
+
+// onlyPolls reports whether a row of consumer spans receives messages that other consumer spans process.
+func (g *graph) onlyPolls(row *span.Row) bool {
+	return row.Op.Kind == span.KindConsumer && row.Value(span.DimMessaging) == "receive" && !call.Of(row).Apart && g.hasConsumers(row)
+}
+
+// processes is the resources of a service's rows that have a topic.
+type processes map[*span.Row]*resources
+
+type resources struct {
+	spans  float64
+	known  map[string]float64 // by key, the spans whose value the model has
+	values map[[2]string]bool // keys and values
+}
+
+func processesOf(s *model.Service, rows []*span.Row) processes {
+	all := processes{}
+	if r, err := s.Values(); err == nil && r != nil { // a model that cannot be read whole is refused
+		r.Tally(func(i int, _ span.Status, p *span.Pair, resource bool, spans float64) {
+			if rows[i].Value(span.DimTopic) == "" {
+				return
+			}
+			if all[rows[i]] == nil {
+				all[rows[i]] = &resources{known: map[string]float64{}, values: map[[2]string]bool{}}
+			}
+			if of := all[rows[i]]; p == nil {
+				of.spans += spans
+			} else if resource && !p.Opaque {
+				of.known[p.Key], of.values[[2]string{p.Key, p.Value}] = of.known[p.Key]+spans, true
+			}
+		})
+	}
+	return all
+}
+
+// apart reports whether no process has both of two rows' spans. With few, a window's end may merely have come between them.
+func (all processes) apart(receives, consumes *span.Row) bool {
+	const enough = 5
+	a, b := all[receives], all[consumes]
+	if a == nil || b == nil || a.spans < enough {
+		return false
+	}
+	shared := map[string]bool{}
+	for pair := range a.values {
+		shared[pair[0]] = shared[pair[0]] || b.values[pair]
+	}
+	for key, both := range shared {
+		if !both && a.known[key] == a.spans && b.known[key] == b.spans {
+			return true
+		}
+	}
+	return false
+}
