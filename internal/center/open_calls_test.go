@@ -114,6 +114,7 @@ func TestADatabaseIsItsNameAndItsServer(t *testing.T) {
 		{"db.system=redis db.redis.database_index=0 net.peer.name=cache", redis + "server.address=cache", "0@cache"},
 		{postgres + "db.namespace=app server.address=users", postgres + "db.name=app server.address=orders", "app@orders app@users"},
 		{postgres + "db.namespace=users server.address=pg", postgres + "db.namespace=orders", "orders users@pg"},
+		{postgres + "db.name=app db.connection_string=Server=tcp:users,1433;Uid=a", postgres + "db.name=app db.connection_string=jdbc:postgresql://a:b@orders:5432/app", "app@orders:5432 app@users:1433"},
 		{postgres + "server.address=users.db", postgres + "server.address=orders.db", "postgresql@orders.db postgresql@users.db"},
 		{postgres + "server.address=pg-1.eu2", postgres + "server.address=pg-12.eu2", "postgresql@pg-*.eu2"},
 		{postgres + "server.address=10.0.0.1", postgres + "server.address=11.0.0.1", "postgresql@10.0.0.1 postgresql@11.0.0.1"},

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -68,6 +69,7 @@ var (
 	port        = read(nil, "server.port", "net.peer.port")
 	socket      = read(nil, socketAddresses...)
 	socketPort  = read(nil, "network.peer.port", "net.sock.peer.port")
+	connection  = read(serverOf, "db.connection_string")
 	database    = slices.Concat(read(nil, DimDatabase, "db.name"), read(nil, namespacesOfOneSystem...))
 	dbSystem    = read(nil, DimDBSystem, "db.system")
 	broker      = read(nil, "messaging.system.name", "messaging.system")
@@ -146,7 +148,7 @@ var fed = func() (of [64]string) {
 func Feeds(key string) string { return cmp.Or(fed[sources[key]], key) }
 
 // alsoFedBy has the sources from which a dimension may take a part of its value, or take it as a last resort.
-var alsoFedBy = map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url, socket, socketPort), DimDatabase: dbSystem, DimTopic: broker}
+var alsoFedBy = map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url, socket, socketPort, connection), DimDatabase: dbSystem, DimTopic: broker}
 
 // MayFeed reports whether any part of an attribute's value may be in a dimension. It knows more ways than Feeds does.
 func MayFeed(key, dimension string) bool {
@@ -162,7 +164,7 @@ var uses = func() (of [64]Use) {
 	for s := 1; s < len(of); s++ {
 		of[s] = UseAlways
 	}
-	for use, r := range map[Use]reading{UseRoute: route, UsePeer: slices.Concat(peer, port), UsePath: path, UseAddress: slices.Concat(socket, socketPort), UseURL: url} {
+	for use, r := range map[Use]reading{UseRoute: route, UsePeer: slices.Concat(peer, port), UsePath: path, UseAddress: slices.Concat(socket, socketPort, connection), UseURL: url} {
 		for _, s := range r {
 			of[s] = use
 		}
@@ -378,7 +380,10 @@ func (f *facts) databaseServer() string {
 	if address := f.get(socket); host == "" && address != "" {
 		return withPort(address, f.get(socketPort, port))
 	}
-	if host == "" || f.get(peerService) != "" || !isAddress(host) && strings.Contains(host, ":") { // the last has its port
+	if host == "" {
+		return f.get(connection)
+	}
+	if f.get(peerService) != "" || !isAddress(host) && strings.Contains(host, ":") { // the last has its port
 		return host
 	}
 	if first, _, _ := strings.Cut(host, "."); f.get(database) == "" && !isAddress(host) {
@@ -390,6 +395,17 @@ func (f *facts) databaseServer() string {
 		return net.JoinHostPort(host, port)
 	}
 	return withPort(host, f.get(port))
+}
+
+// hostInConnection finds the server in a URL, or in the pairs of ADO.NET, ODBC and libpq.
+var hostInConnection = regexp.MustCompile(`(?i)(?:://(?:.*@)?|(?:^|[; ])(?:server|data source|host) *= *(?:tcp:)?)([a-z0-9_.\\-]+(?:[:,][0-9]+)?)(?:$|[;/?, ])`)
+
+// serverOf returns the server that a connection string names, if any.
+func serverOf(text string) string {
+	if found := hostInConnection.FindStringSubmatch(text); found != nil {
+		return strings.Replace(found[1], ",", ":", 1)
+	}
+	return ""
 }
 
 // tellsFailure reads the tags of proxies and of OpenTracing, which set no status: error=true, or a 5xx code as

@@ -70,8 +70,8 @@ func (g *graph) onlyPolls(row *span.Row) bool {
 	return row.Op.Kind == span.KindConsumer && row.Value(span.DimMessaging) == "receive" && !call.Of(row).Apart && g.hasConsumers(row)
 }
 
-// processes is the resources of a service's rows that have a topic.
-type processes map[*span.Row]*resources
+// processes is the resources of a service's spans that have a topic, by their operation's hash.
+type processes map[uint64]*resources
 
 type resources struct {
 	spans  float64
@@ -86,10 +86,10 @@ func processesOf(s *model.Service, rows []*span.Row) processes {
 			if rows[i].Value(span.DimTopic) == "" {
 				return
 			}
-			if all[rows[i]] == nil {
-				all[rows[i]] = &resources{known: map[string]float64{}, values: map[[2]string]bool{}}
+			if all[rows[i].Op.Hash] == nil {
+				all[rows[i].Op.Hash] = &resources{known: map[string]float64{}, values: map[[2]string]bool{}}
 			}
-			if of := all[rows[i]]; p == nil {
+			if of := all[rows[i].Op.Hash]; p == nil {
 				of.spans += spans
 			} else if resource && !p.Opaque {
 				of.known[p.Key], of.values[[2]string{p.Key, p.Value}] = of.known[p.Key]+spans, true
@@ -99,10 +99,10 @@ func processesOf(s *model.Service, rows []*span.Row) processes {
 	return all
 }
 
-// apart reports whether no process has both of two rows' spans. With few, a window's end may merely have come between them.
+// apart reports whether no process has the operations of both rows. With few, a window's end may merely have come between them.
 func (all processes) apart(receives, consumes *span.Row) bool {
 	const enough = 5
-	a, b := all[receives], all[consumes]
+	a, b := all[receives.Op.Hash], all[consumes.Op.Hash]
 	if a == nil || b == nil || a.spans < enough {
 		return false
 	}

@@ -35,7 +35,7 @@ func (g *graph) target(row *span.Row, caller node, failed bool) node {
 				to = answered
 			}
 		}
-		if to.unknown&caller.unknown != 0 && namespace != "" && namespace != caller.where.Value(span.DimNamespace) {
+		if caller.unknown != 0 && namespace != "" && namespace != caller.where.Value(span.DimNamespace) {
 			return to // folding may have hidden a namesake there
 		}
 		return unlessOwn(to, caller)

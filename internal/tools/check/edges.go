@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"tracefold/internal/center/query"
 )
 
 // maxUnjoined is the share of cut calls that may be missing.
@@ -112,7 +114,9 @@ func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBound
 		for k, b := range want {
 			short = short || b.home.plus(b.abroad).lacking(got[k].tally()) > 0
 		}
-		joining := slices.ContainsFunc(answer.Incomplete, func(r run) bool { return w == nil || !slices.Contains(w.Incomplete, r.Reason) })
+		joining := slices.ContainsFunc(answer.Incomplete, func(r run) bool {
+			return r.Reason != query.Guessed && (w == nil || !slices.Contains(w.Incomplete, r.Reason))
+		})
 		if !short || !joining || time.Now().After(c.deadline) {
 			return got, nil
 		}
