@@ -2,7 +2,10 @@ package center_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
+
+	"tracefold/internal/testenv"
 )
 
 // In one trace, bank's span for shop's call is lost, and so is the client span of another caller of bank.
@@ -28,5 +31,23 @@ func TestTwoLostSpansAreNotTakenForAProxyWhereCallsGoDirectly(t *testing.T) {
 		if calls != 5 {
 			t.Errorf("5 calls count as %d: %s", calls, body)
 		}
+	})
+}
+
+func TestTwoLostSpansOfARareCallAreNotTakenForAProxy(t *testing.T) {
+	testenv.KnownBug(t, "W66", `got \["shop bank 1"\]`)
+	withSite(t, func(s *site) {
+		s.send(1, "shop get client 30ms peer.service=bank", "other get client 25ms @lost", "bank serve server 20ms")
+		s.deliver("r1")
+		s.promQL(allCalls+" > 0", "(caller not seen) bank 1", "shop bank 1")
+	})
+}
+
+func TestSeveralLostSpansOfOneTraceAreNotTakenForAProxy(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(3, "shop get client 30ms peer.service=bank", "bank serve server 20ms")
+		s.send(1, slices.Repeat([]string{"shop get client 30ms peer.service=bank", "other get client 25ms @lost", "bank serve server 20ms", "bank get client 5ms @lost"}, 5)...)
+		s.deliver("r1")
+		s.promQL(`sum(increase(traces_service_graph_request_server_seconds_count{client="shop"}[1m]))`, "3")
 	})
 }

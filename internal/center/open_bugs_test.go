@@ -27,6 +27,17 @@ func TestAServiceThatDropsItsConsumerSpansKeepsItsEdge(t *testing.T) {
 	})
 }
 
+func TestAServiceThatDropsItsUntiedConsumerSpansKeepsItsEdge(t *testing.T) {
+	testenv.KnownBug(t, "W81", `got \["orders mail 1"\]`)
+	withSite(t, func(s *site) {
+		s.send(1, process)
+		s.deliver("r1")
+		s.send(10, receive+" messaging.batch.message_count=1")
+		s.deliver("r1")
+		s.promQL(allCalls, "orders mail 11")
+	})
+}
+
 func TestEachQueryUnderAMapperIsACall(t *testing.T) {
 	const driver = "shop SELECT client 2ms db.name=o otel.scope.name=pg"
 	withSite(t, func(s *site) {

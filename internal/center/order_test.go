@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"tracefold/internal/testenv"
 )
 
 func TestTheGraphDoesNotDependOnWhichRegionDeliversFirst(t *testing.T) {
@@ -27,4 +29,15 @@ func TestTheGraphDoesNotDependOnWhichRegionDeliversFirst(t *testing.T) {
 			t.Errorf("the graph is %s, but with the caller's region first %s", graphs[0], graphs[1])
 		}
 	}
+}
+
+func TestFailuresAtANewAddressCountForItsServiceInAnyRegion(t *testing.T) {
+	testenv.KnownBug(t, "W80", `got \["shop 10.0.0.7 5"\]`)
+	const pay = "shop pay client 30ms server.address=10.0.0.7"
+	withSite(t, func(s *site) {
+		s.send(10, pay, "bank charge server 20ms @r2")
+		s.send(5, pay+" failed")
+		s.deliver("r1", "r2")
+		s.promQL(callsFailed+" > 0", "shop bank 5")
+	})
 }

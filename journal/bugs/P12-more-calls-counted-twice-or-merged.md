@@ -17,5 +17,8 @@ It was also reported as S10 and P7+.
 Counts of spans are right in each.
 
 **Fixed so far.** The first three rows. A shard tells a mapper from its driver, and two layers from a hedged request, by their instrumentation scopes. Azure's spans of messages are known by their names.
+A database's server is also read from its connection string.
+
+**What is left.** A system or a broker in every name would rename the nodes that users' dashboards select. Adding it only where two collide would part a mapper from its driver, and old conventions from new, as they spell one system differently.
 
 **Tests.** `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center` and `remainders/one_call_counts_more` in `test/cases` have the fixes. `remainders/two_peers_merge` shows what is left.

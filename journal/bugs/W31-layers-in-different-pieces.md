@@ -1,6 +1,6 @@
 # W31: what only a shard can tell is wrong when a cut parts one process's spans
 
-**Status:** open.
+**Status:** partly fixed. The rows that c298602d had right are right again, and so is a query over HTTP.
 
 **Found by** the test that was written for [W2](W2-call-with-side-call-vanishes.md) and [W3](W3-requests-vanish-as-nested.md).
 
@@ -20,4 +20,9 @@
 
 **Cause.** The center has only rows, parents and stamps of 134 ms. It would need each end's exact times and scope.
 
-**Tests.** Expected to fail: those renderings in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, cut by span.
+**Fix.** A join applies the shard's own rules for a transport, with the caller's duration from its anchor and the longest of the fragment's kind. A `receive` span is withdrawn as a request when its message is joined.
+
+**What is left.** A mapper with a span between, an SDK beside its request, a callback's query, sibling servers, quick leaked requests and equal ids. They need each end's scope or exact times, or a key between siblings, in every anchor.
+The join is also coarser than the shard. A side call that is fitted apart, takes over half of its call's time, comes to the same and ends within 268 ms of it is taken for its transport, as in c298602d.
+
+**Tests.** In `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, "an alias below", "an RPC with no peer that fails", "a query over HTTP to a database that sends spans" and "an old receive under its producer" have the fix. The others are expected to fail when they are cut by span.

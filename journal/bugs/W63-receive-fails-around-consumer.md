@@ -1,6 +1,6 @@
 # W63: a receive span's failure is lost if a consumer span is under it
 
-**Status:** open.
+**Status:** partly fixed. Every failure counts. If a failed `receive` span is under its producer and is fitted apart from its handler, the graph with topics draws that message from the producer.
 
 **Found by** an independent test of the service graph's fixes against c298602d, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** Since the fix of [W3](W3-requests-vanish-as-nested.md), the outer span is taken for the poll of a batch.
 
-**Tests.** Expected to fail: "messages that fail after they are processed" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.
+**Fix.** A `receive` span of the kind consumer that fails is a request, unless a message under it failed too. It then counts in place of one of its messages, in a shard or at a join. As in c298602d, a poll of that kind which fails is a failed request.
+
+**Tests.** "messages that fail after they are processed" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`. The same under their producers is expected to fail when it is cut by span.

@@ -182,7 +182,7 @@ type graph struct {
 	region   string
 
 	coarsened map[*span.Row]float64  // the bound on percentiles
-	routes    map[route]uint64       // the calls on each
+	routes    map[route]uint64       // the calls on each that were answered in their piece
 	consumes  map[string][]*span.Row // by topic, a row of consumer spans for each deployment
 	processes func() processes
 	past      func() past
@@ -254,7 +254,6 @@ func (g *graph) addSum(s *model.Sum) {
 		g.coarsened[s.Row] = max(g.coarsened[s.Row], s.Error)
 	}
 	if s.Op.Kind.Calls() {
-		g.routes[routeOf(s.Row)] += s.Count
 		if s.Status != span.StatusError {
 			g.succeeds[s.Row.Value(span.DimPeer)] = true
 		}
@@ -277,6 +276,7 @@ func (g *graph) addEdge(e model.Edge) {
 	} else if i, ok := g.senderOf[e.From]; ok {
 		s := &g.senders[i]
 		if e.To.Row != nil {
+			g.routes[routeOf(s.Row)] += e.Count
 			g.answers.add(wayOfRow(from, s.Row), to.node)
 		}
 		if e.To.Row == nil && s.Status != span.StatusError {

@@ -1,0 +1,14 @@
+# W80: failed calls to an alias depend on what the center has heard
+
+**Status:** open. It is what the fix of [W48](W48-graph-depends-on-order.md) left.
+
+**Found by** the test that was written for W48.
+
+**How it shows.** A service in another region answers at an address for the first time, and some calls to it fail in that window. They stay on the address's edge, with no mark. In one region they count for the service.
+Also, a call that only a reader gives to its service returns to the host once that service has been gone for a day.
+
+**Cause.** Sums still store what the center remembered of addresses, polls and services when it made them, and it remembers a day.
+
+**Not built.** Sums that depend on their model alone. Addresses change hands, so readers would need a stored directory of answers by time, for all of history.
+
+**Tests.** Expected to fail: `TestFailuresAtANewAddressCountForItsServiceInAnyRegion` in `internal/center`.
