@@ -3,9 +3,11 @@ package center_test
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
-	"tracefold/internal/testenv"
+	"tracefold/internal/center/query"
+	"tracefold/internal/model"
 )
 
 // In one trace, bank's span for shop's call is lost, and so is the client span of another caller of bank.
@@ -35,11 +37,28 @@ func TestTwoLostSpansAreNotTakenForAProxyWhereCallsGoDirectly(t *testing.T) {
 }
 
 func TestTwoLostSpansOfARareCallAreNotTakenForAProxy(t *testing.T) {
-	testenv.KnownBug(t, "W66", `got \["shop bank 1"\]`)
 	withSite(t, func(s *site) {
 		s.send(1, "shop get client 30ms peer.service=bank", "other get client 25ms @lost", "bank serve server 20ms")
 		s.deliver("r1")
-		s.promQL(allCalls+" > 0", "(caller not seen) bank 1", "shop bank 1")
+		if body := s.promQL(allCalls+" > 0", "(caller not seen) bank 1", "shop bank 1"); !strings.Contains(body, query.MayBeProxied) {
+			t.Errorf("one call through a proxy makes the same spans, and there is no warning: %s", body)
+		}
+	})
+}
+
+func TestRareCallsThroughAProxyCountOnceWhenTheyRecur(t *testing.T) {
+	withSite(t, func(s *site) {
+		cfg := model.Config{CrossRegion: true}
+		for window, f := 0, model.NewFitter(cfg); window < 6; window++ {
+			s.send(1, "shop get client 30ms peer.service=bank", "proxy get client 25ms @lost", "bank serve server 20ms")
+			f.AddTrace(s.pending["r1"][0].ID, s.pending["r1"][0].Spans)
+			next := f.Next()
+			s.deliverWithReserve("r1", cfg, f)
+			f = next
+			if s.deliver(); window >= model.PairsByChance {
+				s.promQL(`sum by (client) (increase(traces_service_graph_request_total[1m])) > 0`, "shop 1")
+			}
+		}
 	})
 }
 

@@ -201,7 +201,7 @@ func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]
 			continue // or the center would take the host for that client
 		}
 		stamp := stitch.AnchorStamp(spans[by].Kind, spans[by].End)
-		if ok && f.vouchesFor(&spans[client], &spans[top]) {
+		if ok && f.recurs(trace, &spans[client]) {
 			stamp = stamp.Lasting(hist.Fine(spans[client].Duration()))
 		}
 		taken[parent], anchors[by] = true, append(anchors[by], stitch.End{Key: stitch.KeyOf(trace, parent).Foster(), Check: f.trace.Check(parent) | stitch.Fosters, Stamp: stamp})

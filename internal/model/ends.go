@@ -40,18 +40,19 @@ type Role uint8
 
 // The roles. The first two are callers. The next four after Below are for servers that share their clients' ids.
 const (
-	Anchor  Role = iota // the parent
-	Lead                // of the call that the anchor is part of; see call.Making
-	Top                 // of the fragment
-	Twin                // the same span under the key of its own id; see stitch.Twin
-	Inner               // a server or consumer under the top, which a span above the cut may make nested
-	Below               // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
-	Root                // a server with no parent, under the key of its own id
-	Placed              // a server under a span of its piece, likewise
-	Seeker              // a top with a key that is only to be asked for: a client's own, or that of a parent on which it has a claim
-	Stray               // a client's child that may be its server's and ends in another window, under the client's key
-	Foster              // a client that is the parent while no Anchor is; see proxies.go
-	Wrapper             // an open call under which the anchor's is made; it is the same call if it names the service that answers
+	Anchor   Role = iota // the parent
+	Lead                 // of the call that the anchor is part of; see call.Making
+	Top                  // of the fragment
+	Twin                 // the same span under the key of its own id; see stitch.Twin
+	Inner                // a server or consumer under the top, which a span above the cut may make nested
+	Below                // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
+	Root                 // a server with no parent, under the key of its own id
+	Placed               // a server under a span of its piece, likewise
+	Seeker               // a top with a key that is only to be asked for: a client's own, or that of a parent on which it has a claim
+	Stray                // a client's child that may be its server's and ends in another window, under the client's key
+	Foster               // a client that is the parent while no Anchor is; see proxies.go
+	Wrapper              // an open call under which the anchor's is made; it is the same call if it names the service that answers
+	Doubtful             // a Foster that the center does not take, as two lost spans are as likely
 
 )
 

@@ -13,22 +13,37 @@ import (
 
 // A proxy may make a span id and send no span. No key then ties its client to its server, but their trace, names and times do.
 // The proxy's spans may also just be late, so the shard only proposes the client, and the center takes it while the parent is missing.
-// Two lost spans look the same. So the anchor of a pair that the shard doubts has no duration, and the center takes such pairs only where they recur.
+// Two lost spans look the same, so a pair counts only where it recurs. Its anchor has a duration if the shard itself has seen that.
 
-// directPaths has the callers and addresses whose calls have lately been answered with no proxy between, and for how many
-// more windows that is believed. An open client of theirs may only have lost its server, beside another that has lost its client.
-type directPaths map[uint64]uint8
+// directPaths says of callers and addresses whether their calls have lately been answered with no proxy between.
+type directPaths map[uint64]pathSeen
+
+type pathSeen struct {
+	windows uint8 // for which this is still believed
+	direct  bool
+	pairs   uint8  // how many traces have had a client and a server that a proxy may have parted
+	last    uint64 // the last of those
+}
 
 const directWindows, maxDirectPaths = 10, 1 << 15
 
+// PairsByChance is the most traces in which lost spans are taken to look like one proxy.
+const PairsByChance = 2
+
 func (d directPaths) next() directPaths {
 	next := make(directPaths, len(d))
-	for path, windows := range d {
-		if windows > 1 {
-			next[path] = windows - 1
+	for path, seen := range d {
+		if seen.windows--; seen.windows > 0 {
+			next[path] = seen
 		}
 	}
 	return next
+}
+
+func (d directPaths) set(path uint64, seen pathSeen) {
+	if seen.windows = directWindows; len(d) < maxDirectPaths || d[path].windows > 0 {
+		d[path] = seen
+	}
 }
 
 func (f *Fitter) pathOf(client *span.Skeleton) uint64 {
@@ -39,9 +54,7 @@ func (f *Fitter) pathOf(client *span.Skeleton) uint64 {
 func (f *Fitter) noteDirect(spans []span.Skeleton) {
 	for i, p := range f.linker.Parent {
 		if p >= 0 && spans[i].Kind == span.KindServer && f.layers.span(&spans[p]).Names(f.layers.span(&spans[i])) {
-			if path := f.pathOf(&spans[p]); len(f.direct) < maxDirectPaths || f.direct[path] > 0 {
-				f.direct[path] = directWindows
-			}
+			f.direct.set(f.pathOf(&spans[p]), pathSeen{direct: true})
 		}
 	}
 }
@@ -54,9 +67,15 @@ func gap(other, server *span.Skeleton) int64 {
 	return max(other.Start-server.Start, server.Start-other.End, 0)
 }
 
-// vouchesFor reports whether nothing speaks against a proxy between a client and a server.
-func (f *Fitter) vouchesFor(client, server *span.Skeleton) bool {
-	return f.direct[f.pathOf(client)] == 0 && gap(client, server) <= usualSkew
+// recurs notes that a trace has a pair with some client, and reports whether its path has had more than chance explains, and no direct answer.
+func (f *Fitter) recurs(trace uint64, client *span.Skeleton) bool {
+	path := f.pathOf(client)
+	seen := f.direct[path]
+	if !seen.direct && seen.last != trace {
+		seen.pairs, seen.last = min(seen.pairs, PairsByChance)+1, trace
+		f.direct.set(path, seen)
+	}
+	return seen.pairs > PairsByChance
 }
 
 // openClient is one that nothing in its piece answers, and the top of that piece.

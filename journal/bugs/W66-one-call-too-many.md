@@ -1,16 +1,18 @@
 # W66: an edge has a call too many when spans are lost
 
-**Status:** partly fixed. It is left for a call that a shard has not seen in ten windows, if the other server began within 100 ms of the time of its client.
+**Status:** fixed. Where the spans cannot tell, the answer is marked.
 
 **Found by** `TestOneDamagedNode`, in the one whole run that followed the fixes of V3 and W65.
 
 **How it shows.** One of 1,083 edges had 34 calls in a window where at most 33 were sent, with no mark. The load leaves out 0.5% of its spans.
 
 **Cause.** A server whose client was lost is paired with another call's client whose server was lost, since that looks like the proxy of [V3](V3-silent-proxy-doubles-calls.md).
-A shard now rules that out for callers and addresses that it has lately seen answered directly. It still happens for a call that the shard has not seen in ten windows, or since its start.
+A shard ruled that out only for paths that it had itself seen answered directly.
 
-**Fix.** A server that began over 100 ms outside its client's time is not paired if another span of that request can have called it. Any other pair on a path that is answered directly counts only if it recurs in the region's model.
+**Fix.** A server that began over 100 ms outside its client's time is not paired if another span of that request can have called it. Any other pair counts only if three traces have one, in the region's model or lately in one shard, and one more for each 50 direct calls of the path.
 
-**What cannot be known.** One rare call through a silent proxy makes exactly the spans of what is left. Only a mark on every such call would cover it.
+**What cannot be known.** The first two calls through a silent proxy make exactly the spans of two losses. They count at both ends, and the answer says so.
 
-**Tests.** "a lost server, and another call's lost client" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, and `TestTwoLostSpansAreNotTakenForAProxyWhereCallsGoDirectly`. `TestTwoLostSpansOfARareCallAreNotTakenForAProxy` is expected to fail.
+**What failed.** We first believed a single pair on a path with no direct call, and two on any. `TestOneDamagedNode` then had an edge with 3 calls for 2, and `TestMixedFaults` one with 14 for 12.
+
+**Tests.** "a lost server, and another call's lost client" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, and the tests of `lost_pair_test.go` there.

@@ -21,11 +21,9 @@ type targets map[string]target
 
 type target struct {
 	*tally
-	guesses int64 // what each of its calls adds to those whose callee is guessed
+	doubt sums.Doubt
+	sign  int64 // of its calls, if they have a doubt
 }
-
-// Guessed is the reason why some failed calls of an answer may be on the wrong edge.
-const Guessed = "failed calls that name no service count for the one that answered their like, and may have been meant for another; set peer.service on their spans"
 
 // share is the rows of a series whose spans count so many times. Withdrawn ones count negatively.
 type share struct {
@@ -62,14 +60,14 @@ type adder struct {
 	rows      sums.Adder
 	waiting   int64 // bytes of the blocks that rows keeps
 	short     map[stepOf]*shortfall
-	guessed   map[stepOf]int64 // see target
-	grown     int64            // bytes not yet counted in usage
+	doubted   doubtedCalls
+	grown     int64 // bytes not yet counted in usage
 }
 
 func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
 	return &adder{
 		SumsQuery: q, engine: e, usage: u, series: map[share]*tally{}, targets: map[[3]string]targets{},
-		short: map[stepOf]*shortfall{}, guessed: map[stepOf]int64{}, filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
+		short: map[stepOf]*shortfall{}, doubted: doubtedCalls{}, filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
 	}
 }
 
@@ -177,8 +175,8 @@ func (a *adder) open(region, service string, implied sums.Dimensions) func(*sums
 			}
 			k := r.Key()
 			k.Dimensions += implied
-			if s.tally = a.target(region, service, k); s.tally != nil && a.calls() && k.Guessed() {
-				s.guesses = 1 - 2*int64(k.Marks&sums.Withdrawn/sums.Withdrawn)
+			if s.tally = a.target(region, service, k); s.tally != nil && a.calls() {
+				s.doubt, s.sign = k.Doubt(), 1-2*int64(k.Marks&sums.Withdrawn/sums.Withdrawn)
 			}
 			known[string(r.ID())] = s
 			a.grown += targetBytes + int64(len(r.ID()))
@@ -186,8 +184,8 @@ func (a *adder) open(region, service string, implied sums.Dimensions) func(*sums
 		if s.tally != nil {
 			a.add(s.tally, r)
 		}
-		if s.guesses != 0 {
-			a.guessed[stepOf{holder, "", a.startOf(r.Window)}] += s.guesses * int64(r.Value(false).Count)
+		if s.doubt != "" {
+			a.doubted[doubtedStep{stepOf{holder, "", a.startOf(r.Window)}, s.doubt}] += s.sign * int64(r.Value(false).Count)
 		}
 	}
 }
@@ -372,13 +370,7 @@ func (a *adder) finish() ([]*Series, error) {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Dimensions, b.Dimensions), cmp.Compare(a.flags(), b.flags()),
 			cmp.Compare(a.Weight, b.Weight))
 	})
-	guessed := map[stepOf]bool{}
-	for at, calls := range a.guessed {
-		if calls > 0 {
-			guessed[at] = true
-		}
-	}
-	return append(a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), a.lacking(guessed, Guessed)...), nil
+	return append(a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), a.doubts()...), nil
 }
 
 // maxEstimate is the most that a weighted series counts. One that would pass it is scaled down whole, which keeps its shares and percentiles.

@@ -87,22 +87,6 @@ func (as answers) each(fn func(way, node)) {
 	}
 }
 
-// guessed is a dimension of a callee for which a gateway that fails for something else would make the same spans: no call to its
-// address succeeds, or only an operation that is no remote procedure stands for it, or its strays were left out.
-const guessed = "guessed"
-
-func (n node) asGuess() node {
-	if n.where.Value(guessed) == "" {
-		n.where = n.where.With(guessed, "true")
-	}
-	return n
-}
-
-// Guessed reports whether a row of calls may have been meant for something else than their callee.
-func (k Key) Guessed() bool {
-	return k.Marks&(Open|CallerSide) != 0 && k.Dimensions.Value(AtCallee+guessed) != ""
-}
-
 // answerer returns the one service that a row of failed calls was meant for, if that is known.
 func (g *graph) answerer(from way, row *span.Row) (node, bool) {
 	for _, w := range from.forms() {
@@ -121,7 +105,7 @@ func (g *graph) answerer(from way, row *span.Row) (node, bool) {
 			break
 		}
 		if w.operation == "" && !g.succeeds[w.peer] || w.peer == "" && row.Value(span.DimRPCStatus) == "" {
-			to = to.asGuess()
+			to = to.doubted(Guessed)
 		}
 		return to, true
 	}
@@ -144,7 +128,7 @@ func (g *graph) soleAnswerer(w way) (node, bool) {
 	case slices.ContainsFunc(all, func(to node) bool { return to != all[0] }):
 		return node{name: all[0].name, unknown: Unknown}, true
 	case len(all) < before:
-		return all[0].asGuess(), true
+		return all[0].doubted(Guessed), true
 	}
 	return all[0], true
 }

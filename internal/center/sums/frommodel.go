@@ -88,12 +88,13 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 	for i, s := range tally.Services {
 		blocks[i] = w.rowsOf(s.Name)
 	}
+	pairs := pairsOf(tally.Ends)
 	workers := make([]*serviceAdder, background.Cores())
 	_ = background.Each(len(tally.Services), func(worker, i int) error {
 		if workers[worker] == nil {
 			workers[worker] = newServiceAdder(tally, w.base)
 			g := workers[worker].graph
-			g.services, g.oldPeers, g.region, g.known, g.joined = places, oldPeers, region, known, joined
+			g.services, g.oldPeers, g.region, g.known, g.joined, g.pairs = places, oldPeers, region, known, joined, pairs
 		}
 		rows[i] = workers[worker].add(tally.Services[i], blocks[i])
 		return nil
@@ -102,7 +103,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		w.packed[t] = true
 	}
 	g, open := newGraph(), decks{}
-	g.oldPeers, g.joined = oldPeers, joined
+	g.oldPeers, g.joined, g.pairs = oldPeers, joined, pairs
 	for _, a := range workers {
 		if a != nil {
 			maps.Copy(w.dimensions, a.dimensions)
@@ -122,7 +123,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		w.pack(Calls, Callers)
 		return nil
 	}, func() error {
-		callees, callers = g.encodeEnds(tally.Ends.Callees, open), g.encodeEnds(withoutChancePairs(tally.Ends.Callers, g.routes), open)
+		callees, callers = g.encodeEnds(tally.Ends.Callees, open), g.encodeEnds(g.weighPairs(tally.Ends.Callers), open)
 		encodedDecks = open.encode()
 		return nil
 	})

@@ -180,6 +180,7 @@ type graph struct {
 	known    Memory
 	joined   Joined
 	region   string
+	pairs    map[route]pairs
 
 	coarsened map[*span.Row]float64  // the bound on percentiles
 	routes    map[route]uint64       // the calls on each that were answered in their piece

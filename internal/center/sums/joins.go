@@ -104,6 +104,9 @@ func (j *Joins) add(c correction, undo Marks) {
 		}
 	case polled:
 		j.addPoll(c, undo)
+	case doubled:
+		j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, false, false)
+		j.calls.addOpen(edge{e.window, e.node, e.target.doubted(MayCountTwice), e.sampling, undo}, v, false, false)
 	case timed:
 		j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide | undo}, &v)
 	case unsure:

@@ -182,12 +182,18 @@ func (d Dimensions) under(prefix string) (found Dimensions) {
 	return found
 }
 
-// placesOf returns the namespaces and environments of a service's rows, in order. A row whose dimensions were folded does not say.
+// placesOf returns the namespaces and environments of a service's rows, in order. A row whose dimensions were folded says only what namespace there also is.
 func placesOf(rows []*span.Row) (places []Dimensions) {
-	seen := map[[2]string]bool{}
+	seen, namespaces := map[[2]string]bool{}, map[string]bool{}
 	for _, row := range rows {
 		if place := [...]string{row.Value(span.DimNamespace), row.Value(span.DimEnvironment)}; !row.Unknown && !seen[place] {
-			seen[place], places = true, append(places, nodeOf(row).where)
+			seen[place], namespaces[place[0]], places = true, true, append(places, nodeOf(row).where)
+		}
+	}
+	for _, row := range rows {
+		namespace := row.Value(span.DimNamespace)
+		if row.Unknown && namespace != "" && !namespaces[namespace] {
+			namespaces[namespace], places = true, append(places, nodeOf(row).where)
 		}
 	}
 	slices.Sort(places)

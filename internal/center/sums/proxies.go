@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -13,24 +14,46 @@ type route struct{ service, peer string }
 
 func routeOf(row *span.Row) route { return route{row.Op.Service, row.Value(span.DimPeer)} }
 
-// withoutChancePairs drops each model.Foster that its shard doubted, or whose route is also answered directly, unless more traces
-// have such a pair than lost spans would explain. One loss can make several in a trace. direct is each route's answered calls.
-func withoutChancePairs(callers []model.Cut, direct map[route]uint64) []model.Cut {
-	const least, oneIn = 4, 50
-	traces := map[route]map[stitch.Tag]bool{}
-	for i := range callers {
-		if c := &callers[i]; c.Role == model.Foster {
-			if traces[routeOf(c.Row)] == nil {
-				traces[routeOf(c.Row)] = map[stitch.Tag]bool{}
-			}
-			traces[routeOf(c.Row)][c.Key.Tag()] = true
+// pairs has the traces in which shards found a route's client beside a server that lacks its parent; see model.Foster. One lost span can make several in a trace.
+type pairs struct {
+	traces map[stitch.Tag]bool
+	recur  bool // as a shard has seen over several windows
+}
+
+func pairsOf(ends model.Ends) map[route]pairs {
+	all, fosters := map[route]pairs{}, map[stitch.Key]*model.Cut{}
+	for i := range ends.Callers {
+		if c := &ends.Callers[i]; c.Role == model.Foster {
+			fosters[c.Key] = c
 		}
 	}
-	return slices.DeleteFunc(callers, func(c model.Cut) bool {
-		if c.Role != model.Foster {
-			return false
+	for i := range ends.Callees {
+		top := &ends.Callees[i]
+		if c := fosters[top.Key]; c != nil && top.Role == model.Top && new(call.Of(c.Row)).Names(new(call.Of(top.Row))) {
+			p := all[routeOf(c.Row)]
+			if p.traces == nil {
+				p.traces = map[stitch.Tag]bool{}
+			}
+			p.traces[c.Key.Tag()], p.recur = true, p.recur || c.Timed
+			all[routeOf(c.Row)] = p
 		}
-		r := routeOf(c.Row)
-		return (!c.Timed || direct[r] > 0) && uint64(len(traces[r])) < least+direct[r]/oneIn
-	})
+	}
+	return all
+}
+
+// byChance reports whether a route has pairs, and no more than lost spans would explain.
+func (g *graph) byChance(r route) bool {
+	const oneIn = 50 // of its direct calls
+	p, direct := g.pairs[r], g.routes[r]
+	return len(p.traces) > 0 && (!p.recur || direct > 0) && uint64(len(p.traces)) <= model.PairsByChance+(direct+oneIn-1)/oneIn
+}
+
+// weighPairs drops the pairs that came by chance. Where no direct call shows that, it keeps them as doubts.
+func (g *graph) weighPairs(callers []model.Cut) []model.Cut {
+	for i := range callers {
+		if c := &callers[i]; c.Role == model.Foster && g.byChance(routeOf(c.Row)) {
+			c.Role = model.Doubtful
+		}
+	}
+	return slices.DeleteFunc(callers, func(c model.Cut) bool { return c.Role == model.Doubtful && g.routes[routeOf(c.Row)] > 0 })
 }

@@ -29,6 +29,7 @@ const (
 	closed                  // it is no open call. If other is set, that answered it from another service.
 	timed                   // other answered it, though it is part of another call
 	polled                  // it only received the message that other sent, or without that, its target
+	doubled                 // it stays an open call, and may also count from CallerNotSeen
 	unsure                  // it may be nested in a span that a claim did not find
 	orphan                  // it is the top of a fragment that has no parent
 	exposed                 // it may be nested in a span that a fragment above it lacks, or answer that span's call
@@ -82,7 +83,7 @@ func settle(ends []*end) map[correction]bool {
 			servers = append(servers, e)
 		}
 		switch e.Role {
-		case model.Anchor, model.Lead, model.Placed, model.Foster, model.Wrapper:
+		case model.Anchor, model.Lead, model.Placed, model.Doubtful, model.Foster, model.Wrapper:
 			s.callers[e.key] = append(s.callers[e.key], e)
 			continue
 		case model.Stray:
@@ -113,7 +114,7 @@ func settle(ends []*end) map[correction]bool {
 		slices.SortStableFunc(f.below, func(a, b *end) int { return cmp.Compare(a.Under, b.Under) })
 		s.findParent(f)
 	}
-	s.foster(all)
+	doubtful := s.foster(all)
 	for _, f := range all {
 		if f.parent != nil {
 			s.place(f)
@@ -124,6 +125,12 @@ func settle(ends []*end) map[correction]bool {
 	}
 	s.pairTwins(servers)
 	s.pairMessages(all)
+	for _, a := range doubtful {
+		if lead := s.making(a).Lead; lead != nil && lead.Open && lead.target.name != "" {
+			id := openCall{lead.id(), lead.Place}
+			s.closed[id] = cmp.Or(s.closed[id], correction{what: doubled, span: lead})
+		}
+	}
 	for _, c := range s.closed {
 		s.correct(c)
 	}
@@ -154,7 +161,8 @@ func (s *settling) findParent(f *fragment) {
 }
 
 // foster gives each server that has no parent the client which its shard proposed, unless a key shows that another span answered that.
-func (s *settling) foster(all []*fragment) {
+// It returns the clients that only may be such.
+func (s *settling) foster(all []*fragment) (doubtful []*end) {
 	answered := map[openCall]bool{}
 	for _, f := range all {
 		if f.parent != nil && f.named.Span.Kind.Serves() && f.parent.Span.Names(&f.named.Span) {
@@ -166,11 +174,16 @@ func (s *settling) foster(all []*fragment) {
 			continue
 		}
 		for _, a := range s.callers[f.top.key] {
-			if a.Role == model.Foster && a.party == f.top.party && a.check.Agrees(f.top.check) && a.Span.Names(&f.top.Span) && !answered[openCall{a.id(), a.Place}] {
+			switch {
+			case a.party != f.top.party || !a.check.Agrees(f.top.check) || !a.Span.Names(&f.top.Span) || answered[openCall{a.id(), a.Place}]:
+			case a.Role == model.Foster:
 				f.parent = a
+			case a.Role == model.Doubtful:
+				doubtful = append(doubtful, a)
 			}
 		}
 	}
+	return doubtful
 }
 
 // since returns the time from an anchor's stamp to a fragment's, to within a tick, or 0 if that is not known.

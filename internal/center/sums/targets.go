@@ -35,9 +35,6 @@ func (g *graph) target(row *span.Row, caller node, failed bool) node {
 				to = answered
 			}
 		}
-		if caller.unknown != 0 && namespace != "" && namespace != caller.where.Value(span.DimNamespace) {
-			return to // folding may have hidden a namesake there
-		}
 		return unlessOwn(to, caller)
 	}
 	if failed {
