@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"os"
+	"slices"
 
 	"tracefold/internal/model/regen"
+	"tracefold/internal/span"
 )
 
 func init() {
@@ -28,8 +30,18 @@ func (c *regenerateCmd) Run(ctx context.Context) error {
 	}
 	out := regen.NewBatcher(512, func(line []byte) error { _, err := os.Stdout.Write(line); return err })
 	q := regen.Query{Seed: c.Seed, Service: c.Service, Operation: c.Operation, Errors: c.Errors, Limit: int(c.Limit)}
-	if err := regen.Traces(ctx, []regen.Source{{Region: c.Region, Model: m}}, q, out.Add); err != nil {
+	if err := regen.Traces(ctx, []regen.Source{{Region: c.Region, Model: m}}, q, func(t *regen.Trace) error { c.move(t); return out.Add(t) }); err != nil {
 		return err
 	}
 	return out.Flush()
+}
+
+// move takes the cloud.region that spans came with off their resources, if they are to have another.
+func (c *regenerateCmd) move(t *regen.Trace) {
+	isRegion := func(p *span.Pair) bool { return p.Key == regen.KeyCloudRegion }
+	for i := range t.Spans {
+		if r := t.Spans[i].Resource; c.Region != "" && r != nil && slices.ContainsFunc(r.Attrs, isRegion) {
+			t.Spans[i].Resource = span.NewResource(slices.DeleteFunc(slices.Clone(r.Attrs), isRegion))
+		}
+	}
 }

@@ -1,44 +1,85 @@
 package center_test
 
 import (
-	"encoding/binary"
-	"fmt"
 	"net/http"
-	"net/url"
 	"strings"
 	"testing"
+	"time"
 
+	"tracefold/internal/center/query"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
-// Spans of "browse" have a value that is kept. Those of "pay" may have had the same, but it was left out there.
-func TestASearchDoubtsAValueThatWasKeptOnlyForOtherSpans(t *testing.T) {
+func TestASendersCloudRegionIsKeptAndFound(t *testing.T) {
 	withSite(t, func(s *site) {
-		for _, customer := range []string{"4711", "guest"} {
-			s.send(100, "shop browse server 5ms customer="+customer)
-			s.alter(100, func(sp *span.Span) {
-				sp.Resource = span.NewResource([]*span.Pair{span.NewPair("pod", span.TypeString, "shop-1")})
-			})
+		s.send(12, "shop read client 5ms cloud.region=r2")
+		s.send(4, "shop GET server 5ms")
+		s.alter(4, func(sp *span.Span) {
+			sp.Resource = span.NewResource([]*span.Pair{span.NewPair("cloud.region", span.TypeString, "eu-west-1")})
+		})
+		s.send(3, "shop GET server 5ms @r2")
+		s.deliver("r1", "r2")
+		s.deliver("r1", "r2")
+		for tags, want := range map[string]int{
+			"cloud.region=r1": 16, "cloud.region=r2": 15, "cloud.region=eu-west-1": 4, "cloud.region=r3": 0, "cloud.region=": 19,
+			"resource.cloud.region=r2": 3, "resource.cloud.region=eu-west-1": 4, "tracefold.region=r2": 3, "tracefold.region=r1 cloud.region=r2": 12,
+		} {
+			if got := s.found("", strings.Fields(tags)...); got != want {
+				t.Errorf("%s finds %d traces, want %d", tags, got, want)
+			}
 		}
-		for i := range uint64(400) {
-			s.send(1, "shop pay server 5ms")
-			s.alter(1, func(sp *span.Span) {
-				number := span.NewPair("customer", span.TypeInt, string(binary.LittleEndian.AppendUint64(nil, 4500+i)))
-				sp.Attrs = append(sp.Attrs, span.Attr{Pair: span.NewOpaquePair("customer", span.TypeInt), Digest: span.Digest(number.Hash)})
-				sp.Resource = span.NewResource([]*span.Pair{span.NewOpaquePair("pod", span.TypeString)})
-			})
-		}
-		s.deliver("r1")
-		s.deliver("r1")
-		for _, c := range []struct {
-			key, value string
-			doubted    bool
-		}{{"pod", "shop-1", true}, {"customer", "4711", true}, {"customer", "guest", false}} {
-			tags := url.QueryEscape(fmt.Sprintf(`{%q: %q, "tracefold.synthetic": "true"}`, c.key, c.value))
-			status := map[bool]int{false: http.StatusOK, true: http.StatusNotFound}[c.doubted]
-			if body := s.get("/api/traces?service=shop&operation=pay&tags="+tags, status, nil); strings.Contains(body, "does not keep every value") != c.doubted {
-				t.Errorf("%s=%s gives %.400s", c.key, c.value, body)
+		export := s.get("/tracefold/v1/export?service=shop&operation=GET&region=r1", http.StatusOK, nil)
+		for _, want := range []string{`"cloud.region","value":{"stringValue":"eu-west-1"}`, `"tracefold.region","value":{"stringValue":"r1"}`} {
+			if !strings.Contains(export, want) {
+				t.Errorf("the export lacks %s", want)
 			}
 		}
 	})
+}
+
+func TestASearchByValueInAPartOfAWindowSaysWhatItCannotKnow(t *testing.T) {
+	withSite(t, func(s *site) {
+		start := s.window
+		s.sendAt(10*time.Second, 20, "shop pay server 5ms flow=old")
+		s.sendAt(45*time.Second, 20, "shop pay server 5ms flow=new")
+		s.sendAt(10*time.Second, 5, "shop list server 5ms flow=only")
+		s.deliver("r1")
+		s.deliver("r1")
+		for _, c := range []struct {
+			value    string
+			from, to int
+			doubted  bool
+		}{{"old", 0, 30, true}, {"old", 30, 60, true}, {"old", 0, 60, false}, {"only", 0, 30, false}, {"never", 0, 30, false}} {
+			f := query.Filter{From: start.Add(time.Duration(c.from) * time.Second), To: start.Add(time.Duration(c.to) * time.Second)}
+			if got := s.search(query.TraceQuery{Filter: f, Tags: map[string]string{"flow": c.value}}); len(got.Unknown) > 0 != c.doubted {
+				t.Errorf("%+v: the search says %q", c, got.Unknown)
+			}
+		}
+	})
+}
+
+// One span has the key itself. Others have an event, of which a model keeps only the name.
+func doubtsBesideEvent(t *testing.T, name string) (doubts []string) {
+	withSite(t, func(s *site) {
+		s.send(9, "shop order server 5ms otel.event.name="+name)
+		s.send(1, "shop draft server 5ms order.state=new")
+		s.deliver("r1")
+		s.deliver("r1")
+		doubts = s.search(query.TraceQuery{Tags: map[string]string{"order.state": "rejected"}}).Unknown
+	})
+	return doubts
+}
+
+func TestASearchDoesNotDenyAValueThatMayBeOnAnEvent(t *testing.T) {
+	if len(doubtsBesideEvent(t, "changed")) == 0 {
+		t.Error("the search denies the value")
+	}
+}
+
+func TestASearchDoesNotDenyAValueThatMayBeOnAnException(t *testing.T) {
+	testenv.KnownBug(t, "W90", "denies the value")
+	if len(doubtsBesideEvent(t, "exception")) == 0 {
+		t.Error("the search denies the value")
+	}
 }

@@ -23,7 +23,7 @@ func (q Question) request(window time.Duration) (route string, query url.Values)
 	case searchView:
 		return searchRoute, url.Values{"service": {q.Service}, "limit": {"5"},
 			"start": {fmt.Sprint(q.From.UnixMicro())}, "end": {fmt.Sprint(q.To.UnixMicro() - 1)},
-			"tags": {fmt.Sprintf(`{"tracefold.synthetic": "true", "cloud.region": %q}`, q.Region)}}
+			"tags": {fmt.Sprintf(`{"tracefold.synthetic": "true", "tracefold.region": %q}`, q.Region)}}
 	}
 	query = url.Values{"region": {q.Region}, "service": {q.Service}, "from": {q.From.Format(time.RFC3339)}, "to": {q.To.Format(time.RFC3339)}}
 	switch q.View {

@@ -25,7 +25,12 @@ type Unheard func(context.Context, query.Filter) ([]string, error)
 
 // Mount adds the routes to mux.
 func (a *Archive) Mount(mux *http.ServeMux, e *query.Engine, unheard Unheard) {
-	search := func(r *http.Request, f query.Filter) (any, error) { return a.serveSearch(r, f, unheard) }
+	search := func(r *http.Request, f query.Filter) (any, error) {
+		if err := e.CheckDimensions(r.Context(), f); err != nil {
+			return nil, err
+		}
+		return a.serveSearch(r, f, unheard)
+	}
 	mux.Handle("GET "+Path, api.JSON(search).OwnKeys(e).Only(append([]string{"limit"}, api.TraceParameters...)...))
 	mux.Handle("GET "+Path+"/{id}", api.Answering(e, api.Handler(a.serveTrace).Taking("recall", "format")))
 }

@@ -38,18 +38,19 @@ func (q *Query) Passes(service, operation string, failed bool, d time.Duration) 
 		(failed || !q.Errors) && d >= q.MinDuration && (q.MaxDuration == 0 || d <= q.MaxDuration)
 }
 
-// SpanFilter returns the filters that are about one span of a trace, but for its time.
-func (q *Query) SpanFilter(trace []Part) func(region string, _ pcommon.Resource, _ ptrace.Span) bool {
+// SpanFilter returns the filters that are about one span of a trace.
+func (q *Query) SpanFilter(trace []Part) func(region string, _ pcommon.Resource, _ pcommon.InstrumentationScope, _ ptrace.Span) bool {
 	nested := sync.OnceValue(func() map[spanName]bool { return nestedIn(trace) })
-	return func(region string, resource pcommon.Resource, s ptrace.Span) bool {
+	return func(region string, resource pcommon.Resource, scope pcommon.InstrumentationScope, s ptrace.Span) bool {
 		service, kind := ServiceOf(resource), span.Kind(s.Kind())
 		_, duration := pspan.Times(s)
-		if !q.takes(region, q.Kinds) || !q.Passes(service, record.OperationName(s.Name()), pspan.Failed(s), time.Duration(duration)) ||
+		end := int64(s.EndTimestamp())
+		if !q.takes(region, q.Kinds) || !q.overlaps(end, end) || !q.Passes(service, record.OperationName(s.Name()), pspan.Failed(s), time.Duration(duration)) ||
 			!q.TakesKind(kind, kind.Serves()) || q.Kind == query.Served && nested()[nameOf(service, s)] {
 			return false
 		}
 		for key, want := range q.Dimensions {
-			if Dimension(resource, s, key) != want {
+			if Dimension(resource, scope, s, key) != want {
 				return false
 			}
 		}
@@ -58,12 +59,12 @@ func (q *Query) SpanFilter(trace []Part) func(region string, _ pcommon.Resource,
 }
 
 // Dimension returns a real span's value of a dimension. A key that is not a default one is read as an operator's own.
-func Dimension(resource pcommon.Resource, s ptrace.Span, key string) string {
+func Dimension(resource pcommon.Resource, scope pcommon.InstrumentationScope, s ptrace.Span, key string) string {
 	var added []string
 	if !slices.Contains(sums.DefaultDimensions, key) {
 		added = []string{key}
 	}
-	row, _ := pspan.Row(span.NewOp("", "", span.Kind(s.Kind())), resource, s, added)
+	row, _ := pspan.RowInScope(span.NewOp("", "", span.Kind(s.Kind())), resource, scope, s, added)
 	return row.Value(key)
 }
 
@@ -74,7 +75,7 @@ func (q *Query) takesTrace(t *Trace) bool {
 		for _, rs := range p.Traces.ResourceSpans().All() {
 			for _, ss := range rs.ScopeSpans().All() {
 				for i := 0; i < ss.Spans().Len() && !passes; i++ {
-					passes = filter(p.Region, rs.Resource(), ss.Spans().At(i))
+					passes = filter(p.Region, rs.Resource(), ss.Scope(), ss.Spans().At(i))
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"testing"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -21,7 +22,7 @@ func TestANestedServerIsNoRequestServed(t *testing.T) {
 	}
 	passes := (&Query{Filter: query.Filter{Kind: query.Served}}).SpanFilter([]Part{{Traces: td}})
 	for i, want := range []bool{true, false, false, false, true} {
-		if passes("", rs.Resource(), spans.At(i)) != want {
+		if passes("", rs.Resource(), noScope, spans.At(i)) != want {
 			t.Errorf("span %d: want %t", i, want)
 		}
 	}
@@ -30,7 +31,7 @@ func TestANestedServerIsNoRequestServed(t *testing.T) {
 func TestASpanPassesOnlyInARegionThatIsAskedFor(t *testing.T) {
 	passes := (&Query{Filter: query.Filter{Regions: []string{"r1"}}}).SpanFilter(nil)
 	for region, want := range map[string]bool{"r1": true, "r2": false} {
-		if passes(region, pcommon.NewResource(), ptrace.NewSpan()) != want {
+		if passes(region, pcommon.NewResource(), noScope, ptrace.NewSpan()) != want {
 			t.Errorf("%s: want %t", region, want)
 		}
 	}
@@ -82,8 +83,20 @@ func TestASecondLayerIsNoRequestServed(t *testing.T) {
 			resources[3].Attributes().PutStr("k8s.pod.name", c.pod)
 		}
 		passes := (&Query{Filter: query.Filter{Kind: query.Served}}).SpanFilter(parts)
-		if outer, last := passes("r1", resources[2], all[2]), passes("r1", resources[3], all[3]); !outer || last != c.served {
+		if outer, last := passes("r1", resources[2], noScope, all[2]), passes("r1", resources[3], noScope, all[3]); !outer || last != c.served {
 			t.Errorf("%s: the first server span is served: %t; the second: %t", name, outer, last)
+		}
+	}
+}
+
+var noScope = pcommon.NewInstrumentationScope()
+
+func TestASpanPassesOnlyIfItEndsInTheRange(t *testing.T) {
+	passes := (&Query{Filter: query.Filter{From: time.Unix(100, 0), To: time.Unix(200, 0)}}).SpanFilter(nil)
+	for end, want := range map[pcommon.Timestamp]bool{99e9: false, 100e9: true, 199e9: true, 200e9: false} {
+		s := ptrace.NewSpan()
+		if s.SetEndTimestamp(end); passes("r1", pcommon.NewResource(), noScope, s) != want {
+			t.Errorf("%d: want %t", end, want)
 		}
 	}
 }

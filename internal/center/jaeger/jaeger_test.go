@@ -264,7 +264,7 @@ func TestFieldCase26IDsInAnyFormAndMissesThatSayWhy(t *testing.T) {
 		s := trace.Spans[0]
 		if trace.TraceID != realID || s.TraceID != realID || s.SpanID != "0000000000000001" || s.Duration != 3000 || s.Warnings[0] != "r2 did not answer" ||
 			!hasTag(s.Tags, "big", "9223372036854775807") || !hasTag(s.Tags, "list", "[true]") || !hasTag(s.Logs[0].Fields, "event", "retry") ||
-			s.References[0].Type != "FOLLOWS_FROM" || !hasTag(trace.Processes["p1"].Tags, keyRegion, "r1") {
+			s.References[0].Type != "FOLLOWS_FROM" || !hasTag(trace.Processes["p1"].Tags, "tracefold.region", "r1") {
 			t.Errorf("%s: %+v", id, trace)
 		}
 		sent, _ := new(ptrace.JSONMarshaler).MarshalTraces(realTrace(c.from).OTLP())

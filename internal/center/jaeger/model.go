@@ -10,6 +10,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/center/archive"
+	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
 	"tracefold/internal/span/pspan"
 )
@@ -166,7 +167,7 @@ func (at located) tags() []tag {
 func (at located) process() process {
 	p := process{at.service(), appendTags([]tag{}, at.resource.Attributes(), keyService)}
 	if at.region != "" {
-		p.Tags = append(p.Tags, textTag(keyRegion, at.region))
+		p.Tags = append(p.Tags, textTag(regen.KeyRegion, at.region))
 	}
 	return p
 }

@@ -16,6 +16,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
+	"tracefold/internal/model/regen"
 )
 
 // The JSON of the Monitor tab.
@@ -155,7 +156,7 @@ func tagFilter(r *request) (matchers string, regions []string) {
 		switch value := tags[key]; {
 		case key == "" || value == "": // PromQL would let any label through
 			r.refuse("a filter needs a key and a value")
-		case key == keyCloudRegion || key == keyRegion || key == "region":
+		case key == regen.KeyCloudRegion || key == regen.KeyRegion || key == "region":
 			matchers, regions = matchers+fmt.Sprintf(", region=%q", value), append(regions, value)
 		default:
 			matchers += ", " + prom.DimensionMatcher(key, value)

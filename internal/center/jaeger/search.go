@@ -20,6 +20,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/regen"
+	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
 )
@@ -142,6 +143,21 @@ func (s *server) get(r *request, text string) (*trace, error) {
 type search struct {
 	query.TraceQuery
 	tags map[string]string
+	home []string // see findHome
+}
+
+// findHome notes a region that the tag cloud.region names. That selects the region, and any other spans
+// with the attribute. Those are rare, so what other regions lack does not make an empty answer an error.
+func (s *server) findHome(ctx context.Context, q *search) error {
+	name := cmp.Or(q.tags[regen.KeyCloudRegion], q.tags[resourcePrefix+regen.KeyCloudRegion])
+	if q.home = q.Regions; name == "" || len(q.Regions) > 0 {
+		return nil
+	}
+	regions, err := s.data.Regions(ctx)
+	if slices.ContainsFunc(regions, func(r query.Region) bool { return r.Name == name }) {
+		q.home = []string{name}
+	}
+	return err
 }
 
 // find returns real traces first, up to half of the limit unless there are too few others.
@@ -156,7 +172,7 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 		q.Limit = defaultLimit
 	}
 	source, err := q.takeDerivedTags()
-	if err != nil {
+	if err = cmp.Or(err, s.findHome(r.Context(), &q)); err != nil {
 		return nil, err
 	}
 
@@ -173,7 +189,9 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 	}
 	if source == onlyReal { // otherwise the other half names the gaps
 		both.Go(func() (err error) {
-			madeNotes, err = s.metrics.Unheard(ctx, q.Filter)
+			f := q.Filter
+			f.Regions = q.home
+			madeNotes, err = s.metrics.Unheard(ctx, f)
 			unsure = len(madeNotes) > 0
 			return err
 		})
@@ -296,5 +314,7 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 	}
 	found, notes = convert(result.Traces, unbuilt)
 	gaps, err := s.metrics.UnusualGaps(ctx, result.Gaps)
-	return found, slices.Concat(notes, result.Unknown, api.Warnings(result.Coverage)), len(gaps)+len(result.Unknown) > 0, err
+	unsure = slices.ContainsFunc(gaps, func(gap ledger.Range) bool { return len(q.home) == 0 || gap.Region == q.home[0] }) ||
+		slices.ContainsFunc(result.Unknown, func(why string) bool { return len(q.home) == len(q.Regions) || why != values.UnknownValue(regen.KeyCloudRegion) })
+	return found, slices.Concat(notes, result.Unknown, api.Warnings(result.Coverage)), unsure, err
 }

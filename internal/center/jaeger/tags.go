@@ -26,8 +26,6 @@ import (
 
 const (
 	keyService      = "service.name"
-	keyCloudRegion  = "cloud.region"
-	keyRegion       = "tracefold.region" // where a real span was received
 	keyError        = "error"
 	keyKind         = "span.kind"
 	keyStatus       = "otel.status_code"
@@ -106,8 +104,8 @@ func (q *search) takeDerivedTags() (from source, _ error) {
 				return from, fmt.Errorf("%w: %s must be true or false", query.ErrInvalid, key)
 			}
 			from = map[bool]source{true: onlyRegenerated, false: onlyReal}[yes]
-		case own == regen.KeySynthetic, value == "" && slices.Contains([]string{keyCloudRegion, keyRegion, keyService}, own): // any will do
-		case own == keyCloudRegion || own == keyRegion:
+		case own == regen.KeySynthetic, value == "" && slices.Contains([]string{regen.KeyCloudRegion, regen.KeyRegion, keyService}, own): // any will do
+		case own == regen.KeyRegion:
 			if len(q.Regions) > 0 && q.Regions[0] != value {
 				return from, fmt.Errorf("%w: the tags name two regions", query.ErrInvalid)
 			}
@@ -179,10 +177,11 @@ func (q *search) matches(t *trace) bool {
 		shortest, _ := hist.Bounds(hist.Index(int64(q.MinDuration)))
 		_, longest := hist.Bounds(hist.Index(int64(q.MaxDuration)))
 		filters.MinDuration, filters.MaxDuration = time.Duration(shortest), time.Duration(longest)
+		filters.From, filters.To = time.Time{}, time.Time{} // its search has judged its times, which are not exact
 	}
 	passes := filters.SpanFilter(t.parts)
 	for at := range t.spans {
-		if !slices.Contains(q.NotStatus, at.status()) && passes(at.region, at.resource, at.span) && at.hasAll(q.tags) {
+		if !slices.Contains(q.NotStatus, at.status()) && passes(at.region, at.resource, at.scope, at.span) && at.hasAll(q.tags) {
 			return true
 		}
 	}
@@ -217,7 +216,7 @@ func (at located) hasAll(wanted map[string]string) bool {
 		own, ofResource := strings.CutPrefix(key, resourcePrefix)
 		dimension, want := span.AsDimension(key, value)
 		has := among(all, key) || otherKeys[key] != "" && among(all, otherKeys[key]) || ofResource && among(process, own) ||
-			value != "" && archive.Dimension(at.resource, at.span, dimension) == want
+			own == regen.KeyCloudRegion && among(process, regen.KeyRegion) || value != "" && archive.Dimension(at.resource, at.scope, at.span, dimension) == want
 		if !has {
 			return false
 		}

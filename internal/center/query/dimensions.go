@@ -83,6 +83,17 @@ func (e *Engine) unmixed(ctx context.Context, q *SumsQuery, sc scope) (*ledger.R
 	})
 }
 
+// CheckDimensions refuses a filter on a key that is no dimension.
+func (e *Engine) CheckDimensions(ctx context.Context, f Filter) error {
+	if f.Kind = ""; len(f.Dimensions) == 0 {
+		return nil
+	}
+	_, err := run(ctx, e, f, func(ctx context.Context, s *selection) (any, error) {
+		return nil, s.checkDimensions(ctx, &SumsQuery{Filter: f})
+	})
+	return err
+}
+
 // checkDimensions refuses a key that no row could have. To ignore it would give a wrong answer, and to match nothing would hide a typo.
 func (s *selection) checkDimensions(ctx context.Context, q *SumsQuery) (err error) {
 	known, what := sums.DefaultDimensions, "spans"

@@ -11,6 +11,7 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
+	"tracefold/internal/model"
 	"tracefold/internal/model/names"
 	"tracefold/internal/span"
 )
@@ -70,10 +71,10 @@ func (a *adder) noteFolds(ctx context.Context, pieces []heldBy) error {
 	byService := a.Service != "" || a.MatchService != nil || a.By&ByService != 0
 	byName := !a.calls() && (a.MatchName != nil || a.By&ByName != 0)
 	for _, h := range pieces {
-		s := &scanner{Engine: a.engine, region: h.region, table: sums.GaveUp, service: names.OtherServices}
+		s := &scanner{Engine: a.engine, region: h.region, table: sums.GaveUp}
 		var err error
 		if byService && a.Service != names.OtherServices {
-			err = s.blocks(ctx, h.piece, func(x *sums.Index, _ string, rows []byte) error { return a.noteServices(h, x, rows) })
+			err = a.noteServices(ctx, h)
 		}
 		if s.service, s.match = a.Service, a.MatchService; err == nil && byName {
 			err = s.blocks(ctx, h.piece, func(x *sums.Index, service string, gaveUp []byte) error {
@@ -132,16 +133,31 @@ func (a *adder) noteEnds(ctx context.Context, h heldBy) error {
 	return nil
 }
 
-// noteServices takes the rows in GaveUp of names.OtherServices.
-func (a *adder) noteServices(h heldBy, x *sums.Index, rows []byte) error {
-	if a.Service != "" && x.Has(a.Service) {
-		return nil
+// noteServices notes the services that a piece may have counted under names.OtherServices, wholly or on some shard.
+func (a *adder) noteServices(ctx context.Context, h heldBy) error {
+	steps, partly := map[stepOf]bool{}, map[string]bool{}
+	s := &scanner{Engine: a.engine, region: h.region, table: sums.GaveUp, service: names.OtherServices}
+	err := s.scan(ctx, h.piece, func(string) func(*sums.Row) {
+		return func(r *sums.Row) { steps[stepOf{h.region, "", a.startOf(r.Window)}] = true }
+	})
+	if len(steps) == 0 || err != nil {
+		return err
 	}
-	steps := map[stepOf]bool{}
-	err := x.Scan(rows, new(sums.Row), h.piece.Keep, func(r *sums.Row) { steps[stepOf{h.region, "", a.startOf(r.Window)}] = true })
+	x, err := a.engine.index(ctx, h.region, h.piece.Sums)
+	if err != nil {
+		return err
+	}
+	s.service = a.Service
+	err = s.scan(ctx, h.piece, func(service string) func(*sums.Row) {
+		return func(r *sums.Row) { partly[service] = partly[service] || string(r.Name) == model.GaveUpServices }
+	})
+	whole := func(service string) bool { return x.Has(service) && !partly[service] }
+	if a.Service != "" && whole(a.Service) {
+		return err
+	}
 	var own []string
 	for i := 0; i < x.Len() && a.Service == "" && a.By&ByService != 0; i++ {
-		if x.Has(x.Service(i)) {
+		if whole(x.Service(i)) {
 			own = append(own, x.Service(i))
 		}
 	}

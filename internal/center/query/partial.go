@@ -13,6 +13,9 @@ import (
 // PartOfWindow is why regenerated traces may not be of the range that was asked for.
 const PartOfWindow = "the range cuts a window, in which regenerated times are not exact, so some traces may be from outside the range"
 
+// ValuesInWindow is why a search by tags may both miss traces of its range and have others.
+const ValuesInWindow = "the range cuts a window, and the model does not know at which of its seconds spans had this value"
+
 // cutWindows returns the selection's windows that may have spans outside the range that was asked for.
 func (s *selection) cutWindows(ctx context.Context) (cut []ledger.Range, _ error) {
 	for _, sc := range s.scopes {
@@ -48,9 +51,9 @@ func (s *selection) within(sp *regen.Span, margin time.Duration) bool {
 // mayBeWithin reports whether the real span that a regenerated one stands for may have ended in the range.
 func (s *selection) mayBeWithin(sp regen.Span) bool { return !sp.OnTime || s.within(&sp, model.Tick) }
 
-// doubtTimes says so if some trace of an answer lies only in such windows, and is not well within the range.
+// doubtTimes says so if some trace of an answer lies only in such windows, and is not well within the range. So it does if tags were dealt in one.
 func (s *selection) doubtTimes(ctx context.Context, answer *Traces) error {
-	if len(answer.Traces) == 0 {
+	if len(answer.Traces)+len(answer.dealt) == 0 {
 		return nil
 	}
 	cut, err := s.cutWindows(ctx)
@@ -59,7 +62,14 @@ func (s *selection) doubtTimes(ctx context.Context, answer *Traces) error {
 		inCut := slices.ContainsFunc(cut, func(r ledger.Range) bool { return r.Region == sp.Region && !end.Before(r.Start) && end.Before(r.End) })
 		return s.shows(&sp) && (!inCut || sp.OnTime && s.within(&sp, -model.Tick))
 	}
-	if len(cut) > 0 && slices.ContainsFunc(answer.Traces, func(t *regen.Trace) bool { return !slices.ContainsFunc(t.Spans, sure) }) {
+	isCut := func(w ledger.Range) bool {
+		return slices.ContainsFunc(cut, func(r ledger.Range) bool {
+			return r.Region == w.Region && r.Start.Before(w.End) && w.Start.Before(r.End)
+		})
+	}
+	if slices.ContainsFunc(answer.dealt, isCut) {
+		answer.Unknown = append(answer.Unknown, ValuesInWindow)
+	} else if len(cut) > 0 && slices.ContainsFunc(answer.Traces, func(t *regen.Trace) bool { return !slices.ContainsFunc(t.Spans, sure) }) {
 		answer.Unknown = append(answer.Unknown, PartOfWindow)
 	}
 	return err

@@ -51,6 +51,7 @@ type Traces struct {
 	// Unknown says why other spans may have matched too, or is PartOfWindow. With any, an empty answer does not mean that none did.
 	Unknown []string
 	Coverage
+	dealt []ledger.Range // see regen.Query.Dealt
 }
 
 // Search regenerates whole traces, from the newest windows first. It leaves out
@@ -73,7 +74,7 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		if q.Match != nil {
 			f.narrow = true
 			err := s.compute(ctx, func() error { return f.run(ctx) })
-			answer := &Traces{f.found, f.unknown, s.treeCoverage()}
+			answer := &Traces{f.found, f.unknown, s.treeCoverage(), f.dealt}
 			return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 		}
 		doubts := slices.Clone(f.unknown)
@@ -94,7 +95,7 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		for i, t := range shared.Traces {
 			found[i] = t.Clone()
 		}
-		answer := &Traces{found, slices.Clone(shared.Unknown), s.treeCoverage()}
+		answer := &Traces{found, slices.Clone(shared.Unknown), s.treeCoverage(), shared.dealt}
 		return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 	})
 }
@@ -112,7 +113,7 @@ func (f *search) shared(ctx context.Context, question string) (Traces, error) {
 		question += state
 		answer, err := cached(ctx, f.answers, answerKey(question, nil), func() (searched, int64, error) {
 			err := f.run(ctx)
-			return searched{Traces{Traces: f.found, Unknown: f.unknown}, f.asked, around(f.view, f.asked)}, f.bytes.Load(), err
+			return searched{Traces{Traces: f.found, Unknown: f.unknown, dealt: f.dealt}, f.asked, around(f.view, f.asked)}, f.bytes.Load(), err
 		})
 		// Its traces may have led beyond its range.
 		if state = around(f.view, answer.extent); err != nil || state == answer.state {
@@ -219,6 +220,7 @@ type search struct {
 	seen    map[span.TraceID]bool
 	found   []*regen.Trace
 	unknown []string
+	dealt   []ledger.Range
 	narrow  bool   // it leaves out the traces that are surely outside the range, though in its windows
 	waiting bool   // a trace was left out as Unfinished
 	asked   extent // see withSources
@@ -244,6 +246,9 @@ func (f *search) window(ctx context.Context, w *held) error {
 		return err
 	}
 	rq := f.q.regen(w.from, w.to, f.doubt)
+	rq.Dealt = func(region string) {
+		f.dealt = slices.Compact(append(f.dealt, ledger.Range{Region: region, Start: w.from, End: w.to}))
+	}
 	rq.WholeFrom, rq.WholeTo = f.scopes[0].from, f.scopes[0].to
 	rq.Limit, rq.Match = f.q.Limit-len(f.found), func(t *regen.Trace) bool { return f.wanted(w, t) }
 	asked, err := f.withSources(ctx, f.view, w.from, w.to, false, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, f.keep) })

@@ -58,7 +58,7 @@ func soughtValue(r *http.Request) string {
 // service or region. It reports whether any span can then match. It returns the key if it is another.
 func takeResourceKey(f *query.Filter, r *http.Request) (other string, possible bool) {
 	switch key, value := r.Form.Get("key"), soughtValue(r); {
-	case key != "service.name" && key != "cloud.region":
+	case key != "service.name" && key != regen.KeyRegion:
 		return key, true
 	case value == "":
 		return "", true
@@ -131,6 +131,12 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 
 // hasTag reports whether a span that passes q has an attribute. The value is as in a values.Tag.
 func hasTag(q *archive.Query, t *archive.Trace, key, value string) bool {
+	if (key == regen.KeyRegion || key == regen.KeyCloudRegion) && (value == "" || len(q.Regions) == 0 || slices.Contains(q.Regions, value)) {
+		there := *q
+		if there.Regions = []string{value}; value == "" || hasSpan(&there, t, func(pcommon.Resource, pcommon.InstrumentationScope, ptrace.Span) bool { return true }) {
+			return true
+		}
+	}
 	var is func(v pcommon.Value) bool
 	is = func(v pcommon.Value) bool {
 		if v.Type() == pcommon.ValueTypeSlice {
@@ -159,7 +165,7 @@ func hasSpan(q *archive.Query, t *archive.Trace, also func(pcommon.Resource, pco
 		for _, rs := range p.Traces.ResourceSpans().All() {
 			for _, scope := range rs.ScopeSpans().All() {
 				for _, s := range scope.Spans().All() {
-					if passes(p.Region, rs.Resource(), s) && also(rs.Resource(), scope.Scope(), s) {
+					if passes(p.Region, rs.Resource(), scope.Scope(), s) && also(rs.Resource(), scope.Scope(), s) {
 						return true
 					}
 				}
@@ -172,7 +178,7 @@ func hasSpan(q *archive.Query, t *archive.Trace, also func(pcommon.Resource, pco
 // valuesOf also knows the attributes that intake makes of a span's scope, status and events, and a dimension by its other names.
 func valuesOf(resource pcommon.Resource, scope pcommon.InstrumentationScope, s ptrace.Span, key string) (all []pcommon.Value) {
 	attributes := []pcommon.Map{resource.Attributes(), s.Attributes()}
-	made := []detail{{span.KeyScopeName, scope.Name()}, {span.KeyStatusMessage, s.Status().Message()}, {key, archive.Dimension(resource, s, span.DimensionOf(key))}}
+	made := []detail{{span.KeyScopeName, scope.Name()}, {span.KeyStatusMessage, s.Status().Message()}, {key, archive.Dimension(resource, scope, s, span.DimensionOf(key))}}
 	for _, e := range s.Events().All() {
 		attributes, made = append(attributes, e.Attributes()), append(made, detail{span.KeyEventName, e.Name()})
 	}

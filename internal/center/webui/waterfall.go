@@ -117,7 +117,7 @@ func newWaterfall(id span.TraceID, parts ...archive.Part) *waterfall {
 	var spans []*span.Span
 	add := func(region string, rs ptrace.ResourceSpans) {
 		resource := rs.Resource().Attributes()
-		service, region := archive.ServiceOf(rs.Resource()), cmp.Or(region, text(resource, "cloud.region"))
+		service, region := archive.ServiceOf(rs.Resource()), cmp.Or(region, text(resource, regen.KeyRegion))
 		for _, scope := range rs.ScopeSpans().All() {
 			for _, s := range scope.Spans().All() {
 				b := newBar(s)

@@ -1,6 +1,7 @@
 package regen
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -17,9 +18,11 @@ const (
 	KeySynthetic = "tracefold.synthetic" // on every resource
 	KeyCoarsened = "tracefold.coarsened" // see Span.Coarsened
 	KeyFragment  = "tracefold.fragment"  // on a top span whose parent no model holds
+	KeyRegion    = "tracefold.region"    // on every resource: the region that received the spans
+	// KeyCloudRegion is KeyRegion too, on a resource that was sent without it.
+	KeyCloudRegion = "cloud.region"
 
 	keyService = "service.name"
-	keyRegion  = "cloud.region"
 )
 
 // OTLP's span flags.
@@ -113,7 +116,6 @@ var (
 	synthetic = span.NewPair(KeySynthetic, span.TypeBool, "\x01")
 	coarsened = span.NewPair(KeyCoarsened, span.TypeBool, "\x01")
 	fragment  = span.NewPair(KeyFragment, span.TypeBool, "\x01")
-	noRegion  = span.NewPair(keyRegion, span.TypeString, "local")
 )
 
 // split sets p to the parts of a span. It turns back into a scope, events and a status message what intake made attributes of.
@@ -167,18 +169,18 @@ func (p *parts) split(s *Span) {
 	}
 }
 
-// resourceOf returns the attributes of a span's resource, in the memory of set. A span without a region keeps the cloud.region that it was sent with.
+// resourceOf returns the attributes of a span's resource, in the memory of set.
 func resourceOf(s *Span, set *pairSet) []*span.Pair {
 	*set = pairSet{list: set.list[:0]}
 	set.put(span.NewPair(keyService, span.TypeString, s.Op.Service))
-	set.put(noRegion)
+	set.put(span.NewPair(KeyCloudRegion, span.TypeString, cmp.Or(s.Region, "local")))
 	if s.Resource != nil {
 		for _, p := range s.Resource.Attrs {
 			set.put(p)
 		}
 	}
 	if s.Region != "" {
-		set.put(span.NewPair(keyRegion, span.TypeString, s.Region))
+		set.put(span.NewPair(KeyRegion, span.TypeString, s.Region))
 	}
 	set.put(synthetic)
 	return set.list

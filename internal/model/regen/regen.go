@@ -48,7 +48,9 @@ type Query struct {
 	WholeFrom, WholeTo time.Time
 	// Unknown is told why spans that are left out may have had the Tags.
 	Unknown func(reason string)
-	Match   func(*Trace) bool // a last filter
+	// Dealt is told of a region where only some of a row's spans had the Tags, so that their times in a window are by chance.
+	Dealt func(region string)
+	Match func(*Trace) bool // a last filter
 	// Clip leaves out the spans that fail From, To or Regions. The span that passes the other filters
 	// may be among those, so that adjoining queries add up to one. It is for queries without a Limit.
 	Clip  bool

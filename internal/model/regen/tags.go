@@ -26,6 +26,9 @@ func (s *search) tagged(op *opView) *tagged {
 	if t == nil {
 		t = &tagged{verdicts: map[int]*values.Verdict{}}
 		for _, tag := range s.Tags {
+			if tag.Key == KeyCloudRegion && (tag.Value == "" || tag.Value == op.source.Region) {
+				continue
+			}
 			if key, value := span.AsDimension(tag.Key, tag.Value); value == "" || value != op.row.Value(key) {
 				own := op.row.Value(tag.Key) // which may be an array's elements, joined
 				t.tags, t.never = append(t.tags, tag), t.never || own != "" && span.IsOwnValue(tag.Key) && len(tag.Value) < span.MaxDimensionBytes && !strings.Contains(own, tag.Value)
@@ -57,6 +60,9 @@ func (s *search) verdict(op *opView, class int) *values.Verdict {
 		v = s.searches[table].Judge(class, t.tags)
 		if v.Unknown == "" && s.Unknown != nil && !table.ByWindow() && v.Dealt() && s.mixesWindows(op) {
 			v.Unknown = UnknownWindow
+		}
+		if v.Dealt() && s.Dealt != nil {
+			s.Dealt(op.source.Region)
 		}
 	}
 	if t.verdicts[class] = v; v.Unknown != "" && s.Unknown != nil {

@@ -44,8 +44,11 @@ func (t Tag) names(key string) bool {
 // Matches reports whether a pair has the tag's key, and its value either whole or as an array's element.
 func (t Tag) Matches(p *span.Pair) bool {
 	want := t.Value
-	if want == EmptyText {
+	switch want {
+	case EmptyText:
 		want = ""
+	case unconventional:
+		return t.names(p.Key) && !slices.Contains(conventionalEvents, p.Value)
 	}
 	return t.names(p.Key) && (t.Value == "" || p.Opaque && standsFor(p, want) || !p.Opaque &&
 		(p.Text() == want || p.Type != span.TypeString && Text(p) == want || slices.ContainsFunc(p.Elements(), t.Matches)))
@@ -184,8 +187,8 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 const keyScopeVersion = "otel.scope.version"
 
 // notModelled reports whether a class's spans may have had a key where models keep none: as their scope's version or past its cap,
-// or on their events. A key that the service has on spans or resources is not looked for on events, unless it is an exception's:
-// models keep only the type of the last one.
+// or on their events. A key that the service has on spans or resources is not looked for on conventionalEvents, unless it is an
+// exception's: models keep only the type of the last one.
 func (s *Search) notModelled(c *Class, key string) bool {
 	ofScopes := 0
 	for _, k := range s.table.keys {
@@ -195,12 +198,19 @@ func (s *Search) notModelled(c *Class, key string) bool {
 		return true
 	}
 	ofSpans := slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
-	if key == span.KeyEventName || ofSpans && !strings.HasPrefix(key, "exception.") {
-		return false
+	events := Tag{Key: span.KeyEventName}
+	if ofSpans && !strings.HasPrefix(key, "exception.") {
+		events.Value = unconventional
 	}
-	everywhere, factors := s.locate(c, Tag{Key: span.KeyEventName})
-	return everywhere != lacks || len(factors) > 0
+	everywhere, factors := s.locate(c, events)
+	return key != span.KeyEventName && (everywhere != lacks || len(factors) > 0)
 }
+
+// conventionalEvents are those whose attributes the semantic conventions list.
+var conventionalEvents = []string{"exception", "message", "rpc.message"}
+
+// unconventional is the Value of a Tag that asks for any but conventionalEvents. Like EmptyText, it is no attribute's text.
+const unconventional = "\xfe"
 
 // Dealt reports whether only some of the class's spans match, so that which ones is by chance.
 func (v *Verdict) Dealt() bool { return v.Some && v.deck != nil }

@@ -16,6 +16,11 @@ import (
 // Row returns the row of a span of op, and the status that it counts under.
 // added is the keys that the operator made dimensions.
 func Row(op *span.Op, resource pcommon.Resource, s ptrace.Span, added []string) (*span.Row, span.Status) {
+	return RowInScope(op, resource, noScope, s, added)
+}
+
+// RowInScope is Row for added keys that may be the scope's.
+func RowInScope(op *span.Op, resource pcommon.Resource, scope pcommon.InstrumentationScope, s ptrace.Span, added []string) (*span.Row, span.Status) {
 	out := span.Span{Op: op}
 	if code := s.Status().Code(); code > 0 && code <= ptrace.StatusCodeError {
 		out.Status = span.Status(code)
@@ -36,7 +41,21 @@ func Row(op *span.Op, resource pcommon.Resource, s ptrace.Span, added []string) 
 		slices.Reverse(out.Attrs[first:])
 	}
 	addAll(resource.Attributes())
+	made := func(key, text string) {
+		if text != "" && slices.Contains(added, key) {
+			add(key, pcommon.NewValueStr(text))
+		}
+	}
+	made(span.KeyScopeName, span.Shorten(scope.Name(), span.MaxKeyBytes))
+	made(span.KeyStatusMessage, s.Status().Message())
+	left := span.MaxScopeAttrs
+	for key, v := range scope.Attributes().All() {
+		if left--; left >= 0 {
+			add(span.ScopePrefix+key, v)
+		}
+	}
 	for _, e := range s.Events().All() {
+		made(span.KeyEventName, e.Name())
 		if v, ok := e.Attributes().Get(span.KeyExceptionType); ok && v.Str() != "" && e.Name() == "exception" {
 			add(span.KeyExceptionType, v)
 		}
@@ -69,7 +88,7 @@ func Failed(s ptrace.Span) bool {
 	return status == span.StatusError
 }
 
-var noOp, noResource = span.NewOp("", "", span.KindInternal), pcommon.NewResource()
+var noOp, noResource, noScope = span.NewOp("", "", span.KindInternal), pcommon.NewResource(), pcommon.NewInstrumentationScope()
 
 // pair converts a value, of which only scalars and arrays of them are kept.
 func pair(key string, v pcommon.Value) *span.Pair {

@@ -174,3 +174,22 @@ func TestUnpackingAKnownShapeAllocatesNothing(t *testing.T) {
 		t.Errorf("%v allocations and %d bytes for the row %q", n, len(last.Data), rowText(b.Row(b.Spans[0].Row)))
 	}
 }
+
+// Real traces are searched by the rows that package pspan gives them.
+func TestARealSpanHasTheDimensionsThatIntakeMakes(t *testing.T) {
+	td := new(builder).traces("s", 1, func(_ int, s ptrace.Span) {
+		s.Status().SetMessage("broken")
+		s.Events().AppendEmpty().SetName("first")
+		s.Events().AppendEmpty().SetName("second")
+	})
+	rs := td.ResourceSpans().At(0)
+	scope := rs.ScopeSpans().At(0)
+	scope.Scope().SetName("lib")
+	scope.Scope().Attributes().PutStr("team", "a")
+	for _, key := range []string{span.KeyScopeName, span.KeyStatusMessage, span.KeyEventName, span.ScopePrefix + "team"} {
+		s := spansOf(t, NewExpander(nil, key), marshal(td))[0]
+		if row, _ := pspan.RowInScope(s.Op, rs.Resource(), scope.Scope(), scope.Spans().At(0), []string{key}); row.Value(key) != s.Row.Value(key) || row.Value(key) == "" {
+			t.Errorf("%s is %q, and at intake %q", key, row.Value(key), s.Row.Value(key))
+		}
+	}
+}

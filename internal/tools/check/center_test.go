@@ -143,7 +143,7 @@ func (c *naiveCenter) export(_ context.Context, region, _ string, from, to time.
 	td := ptrace.NewTraces()
 	for i, f := range endingIn(spans, from.Unix()-1, to.Unix()+1) { // traces reach past the range
 		rs := td.ResourceSpans().AppendEmpty()
-		_ = rs.Resource().Attributes().FromRaw(map[string]any{"service.name": f.service, "cloud.region": region, "tracefold.synthetic": true, "service.version": c.versions[1]})
+		_ = rs.Resource().Attributes().FromRaw(map[string]any{"service.name": f.service, "tracefold.region": region, "tracefold.synthetic": true, "service.version": c.versions[1]})
 		s := rs.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
 		s.SetTraceID(pcommon.TraceID{1, byte(i)})
 		s.SetSpanID(pcommon.SpanID{1, byte(i)})

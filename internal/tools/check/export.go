@@ -127,7 +127,7 @@ func (c *checker) export(ctx context.Context, start int64, service string) (_ ma
 		}
 		for resource, s := range sent.EachSpan(td) {
 			k, ended := whole(attribute(resource, "service.name"), s.Name()), int64(s.EndTimestamp())
-			if attribute(resource, "cloud.region") != c.region || ended/1e9 < start || ended/1e9 >= end {
+			if attribute(resource, "tracefold.region") != c.region || ended/1e9 < start || ended/1e9 >= end {
 				continue
 			}
 			if attribute(resource, "tracefold.synthetic") != "true" {

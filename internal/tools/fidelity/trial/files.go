@@ -38,7 +38,7 @@ type Files struct {
 // Run compares the files with what is regenerated from them.
 func (f Files) Run(ctx context.Context) (*Result, error) {
 	if f.Regenerated != nil {
-		f.Read.DropKeys = append(slices.Clone(f.Read.DropKeys), "cloud.region") // the center overwrites it
+		f.Read.DropKeys = append(slices.Clone(f.Read.DropKeys), "cloud.region") // the center adds it where it is absent
 	}
 	in, err := readInput(ctx, f.Paths, f.Read)
 	if err != nil {
