@@ -24,7 +24,7 @@ func TestOTLPMarksSpansAndRestoresTheirParts(t *testing.T) {
 	out := scope.Spans().At(0)
 	got := []any{resource.Resource().Attributes().AsRaw(), scope.Scope().Name(), out.Attributes().AsRaw(), out.Status().Message(),
 		out.Events().At(0).Name(), out.Events().At(1).Attributes().AsRaw(), out.ParentSpanID().String(), out.Status().Code()}
-	want := []any{map[string]any{"service.name": "shop", "cloud.region": "r1", "pod": "a", "tracefold.synthetic": true}, "sdk",
+	want := []any{map[string]any{"service.name": "shop", "cloud.region": "sent", "tracefold.region": "r1", "pod": "a", "tracefold.synthetic": true}, "sdk",
 		map[string]any{"size": "[tracefold: other int]", "tracefold.coarsened": true, "tracefold.fragment": true}, "late",
 		"retry", map[string]any{"exception.type": "Timeout"}, "0000000000000002", ptrace.StatusCodeError}
 	if !reflect.DeepEqual(got, want) {
