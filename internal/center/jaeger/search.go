@@ -315,6 +315,8 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 	found, notes = convert(result.Traces, unbuilt)
 	gaps, err := s.metrics.UnusualGaps(ctx, result.Gaps)
 	unsure = slices.ContainsFunc(gaps, func(gap ledger.Range) bool { return len(q.home) == 0 || gap.Region == q.home[0] }) ||
-		slices.ContainsFunc(result.Unknown, func(why string) bool { return len(q.home) == len(q.Regions) || why != values.UnknownValue(regen.KeyCloudRegion) })
+		slices.ContainsFunc(result.Unknown, func(why string) bool {
+			return len(q.home) == len(q.Regions) || why != values.UnknownValue(regen.KeyCloudRegion)
+		})
 	return found, slices.Concat(notes, result.Unknown, api.Warnings(result.Coverage)), unsure, err
 }

@@ -40,7 +40,7 @@ func TestAServiceThatOneShardTurnedAwayIsMarked(t *testing.T) {
 		for service, want := range map[string]bool{"whole": false, "short": true} {
 			for _, minutes := range []int{1, 10} {
 				f := query.Filter{From: at(0), To: at(minutes)}
-				listed, err := c.Engine.Sums(t.Context(), query.SumsQuery{Filter: f, By: query.ByService})
+				listed, err := c.Sums(t.Context(), query.SumsQuery{Filter: f, By: query.ByService})
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -48,7 +48,7 @@ func TestAServiceThatOneShardTurnedAwayIsMarked(t *testing.T) {
 					t.Errorf("%s is listed with %+v", service, p)
 				}
 				f.Service = service
-				if timeline, err := c.Engine.Timeline(t.Context(), f); err != nil || len(timeline.Incomplete) > 0 != want {
+				if timeline, err := c.Timeline(t.Context(), f); err != nil || len(timeline.Incomplete) > 0 != want {
 					t.Errorf("the timeline of %s is %+v: %v", service, timeline, err)
 				}
 			}

@@ -15,23 +15,36 @@ import (
 // dropped returns the place among some keys of one that a pair has, or -1. An array or a map may have it at any depth.
 func dropped(p *span.Pair, keys []string) int {
 	return slices.IndexFunc(keys, func(key string) bool {
-		return Tag{Key: key}.names(p.Key) || p.Type == span.TypeOther && strings.Contains(p.Value, key) && nests([]byte(p.Value), "", func(inner, _ string) bool { return inner == key })
+		return Tag{Key: key}.names(p.Key) || p.Type == span.TypeOther && strings.Contains(p.Value, key) && nests([]byte(p.Value), key)
 	})
 }
 
-// nests reports whether test is true of any key, or of any text and the key that it is under, at any depth of an encoded AnyValue.
-// Intake has checked its form and its depth.
-func nests(value []byte, key string, test func(key, text string) bool) bool {
-	const text, array, kvlist, items, ofKey, ofValue = 1, 5, 6, 1, 1, 2 // OTLP's field numbers
-	inArray := func(value []byte) bool { return nests(value, key, test) }
-	inPair := func(pair []byte) bool {
-		var inner string
-		return anyField(pair, ofKey, func(key []byte) bool { inner = string(key); return test(inner, "") }) ||
-			anyField(pair, ofValue, func(value []byte) bool { return nests(value, inner, test) })
-	}
-	return anyField(value, text, func(text []byte) bool { return test(key, string(text)) }) ||
-		anyField(value, array, func(list []byte) bool { return anyField(list, items, inArray) }) ||
-		anyField(value, kvlist, func(list []byte) bool { return anyField(list, items, inPair) })
+// OTLP's field numbers, of an AnyValue, of a list and of a KeyValue.
+const textField, arrayField, mapField, itemsField, keyField, valueField = 1, 5, 6, 1, 1, 2
+
+// nests reports whether a key is at any depth of an encoded AnyValue. Intake has checked its form and its depth.
+func nests(value []byte, key string) bool {
+	inValue := func(value []byte) bool { return nests(value, key) }
+	return anyItem(value, arrayField, inValue) || anyItem(value, mapField, func(pair []byte) bool {
+		return anyField(pair, keyField, func(inner []byte) bool { return string(inner) == key }) || anyField(pair, valueField, inValue)
+	})
+}
+
+// hasCredential reads an encoded AnyValue as intake does. list has what the earlier texts of its array say.
+func hasCredential(value []byte, kind redact.Kind, list *redact.List) bool {
+	var elements redact.List
+	return anyField(value, textField, func(text []byte) bool { return list.Find(nil, kind, string(text), 1) != nil }) ||
+		anyItem(value, arrayField, func(element []byte) bool { return hasCredential(element, kind, &elements) }) ||
+		anyItem(value, mapField, func(pair []byte) bool {
+			inner := kind
+			anyField(pair, keyField, func(key []byte) bool { inner = kind.Under(string(key)); return false })
+			return anyField(pair, valueField, func(value []byte) bool { return hasCredential(value, inner, new(redact.List)) })
+		})
+}
+
+// anyItem reports whether test is true of an item of an AnyValue's array or map.
+func anyItem(value []byte, number uint32, test func([]byte) bool) bool {
+	return anyField(value, number, func(list []byte) bool { return anyField(list, itemsField, test) })
 }
 
 // anyField reports whether test is true of the bytes of a message's field with some number.
@@ -65,12 +78,11 @@ func (t *Table) MustHide(keys []string) bool {
 // withoutCredentials returns a pair as intake would blank it today, or nil if that changes nothing. A list or a map loses its whole value.
 func withoutCredentials(p *span.Pair) *span.Pair {
 	kind := redact.Ordinary.Under(p.Key)
-	var list redact.List
 	switch {
 	case p.Opaque:
 	case p.Type == span.TypeString && kind.Redact(p.Value) != p.Value:
 		return span.NewPair(p.Key, p.Type, kind.Redact(p.Value))
-	case p.Type == span.TypeOther && nests([]byte(p.Value), p.Key, func(key, text string) bool { return list.Find(nil, kind.Under(key), text, 1) != nil }):
+	case p.Type == span.TypeOther && hasCredential([]byte(p.Value), kind, new(redact.List)):
 		return span.NewOpaquePair(p.Key, p.Type)
 	}
 	return nil

@@ -125,7 +125,7 @@ func (s *scanner) mayBeLiteral(c char) bool {
 	if next.from == c.to {
 		return !next.in(spaces + quotes + "+)]}<\x00")
 	}
-	return next.c != '=' && (next.c != ':' || !s.char(next.to).in(spaces+"+"))
+	return s.text[c.to:next.from] != "-" && next.c != '=' && (next.c != ':' || !s.char(next.to).in(spaces+"+"))
 }
 
 var entities = map[string]byte{"amp": '&', "quot": '"', "#34": '"', "apos": '\'', "#39": '\'', "#x27": '\'', "lt": '<', "gt": '>'}

@@ -23,6 +23,10 @@ var (
 		"GET / HTTP/1.1\r\nNAME: VALUE\r\nc: KEPT", "db:\n  NAME: VALUE\n  c: KEPT", "<NAME>VALUE</NAME><c>KEPT</c>", "<s:NAME a=\"b\"><![CDATA[VALUE]]></s:NAME>KEPT",
 		"app --NAME VALUE KEPT", "app -NAME VALUE KEPT", "app --NAME=VALUE KEPT", "java -DNAME=VALUE KEPT", `['app', '--NAME', 'VALUE', 'KEPT']`, `env NAME="VALUE" KEPT`,
 		"UPDATE t SET `NAME` = 'VALUE' WHERE c = 'KEPT'", "UPDATE t SET [NAME] = N'VALUE', c = 'KEPT'", `UPDATE t SET "NAME"='VALUE', c = 'KEPT'`,
+		"{ NAME: { a: 'VALUE' }, c: 'KEPT' }", "{NAME={a=b, d=VALUE}, c=KEPT}", "map[NAME:map[a:b d:VALUE] c:KEPT]", `H{"NAME":[]string{"a=VALUE"}, "c":"KEPT"}`,
+		"NAME:\n- a\n- VALUE\nc: KEPT", "a:\n  NAME:\n    b: d\n\n    e: VALUE\n  c: KEPT", "- NAME: >-\n    VALUE\n- c: KEPT", "- name: NAME\n  value: VALUE\n- name: KEPT",
+		"<NAME><a>b</a><d>VALUE</d></NAME>KEPT", `<property name="NAME">VALUE</property>KEPT`, "/b?NAME[]=VALUE&NAME[1]=VALUE&c=KEPT",
+		"INSERT INTO t (a, NAME, c) values ('b, d', 'VALUE', 'KEPT'), (f(1, 2), md5('VALUE'), 'e')", "SELECT 1 WHERE NAME IN ('VALUE', 'VALUE') OR NAME <> 'VALUE' OR c = 'KEPT'",
 	}
 	nameless = []string{
 		"postgres://app:VALUE@db/KEPT", "app:VALUE@tcp(db)/KEPT", "jdbc:oracle:thin:app/VALUE@KEPT", "/b?sv=1&sig=VALUE&c=KEPT", "/b?pwd=VALUE&c=KEPT", "/b?key=AIzaVALUE&c=KEPT",
@@ -32,6 +36,8 @@ var (
 		"CREATE USER KEPT IDENTIFIED BY VALUE", "CREATE USER KEPT IDENTIFIED WITH sha256_password BY\n  'VALUE'", "SET PASSWORD = PASSWORD('VALUE'); KEPT",
 		"SET PASSWORD FOR 'KEPT' = 'VALUE'", "ALTER USER KEPT PASSWORD 'a''VALUE'", "KEPT\nCONFIG SET requirepass VALUE", "ACL SETUSER KEPT on >VALUE",
 		"mysql -uKEPT -pVALUE", "curl KEPT -u bob:VALUE", "redis-cli -h KEPT -a VALUE", "docker login KEPT -p VALUE",
+		"curl -su bob:VALUE KEPT", "curl.exe -u bob:VALUE KEPT", "curl -d a=login -u bob:VALUE KEPT", "curl KEPT | /usr/bin/mysql -pVALUE",
+		"sqlcmd -S KEPT -PVALUE", "sshpass -pVALUE ssh KEPT", `{"user":"KEPT","pass":"VALUE"}`,
 		"-----BEGIN PRIVATE KEY-----\nVALUE\n-----END PRIVATE KEY-----\nKEPT",
 	}
 	secrets = []string{"Zq9Secret77Xw", "ZqcorrectXw", "Zq-a_b.cXw", "Zq!a*b$1Xw"}
@@ -144,6 +150,7 @@ func TestHarmlessTextsStay(t *testing.T) {
 		`{"error":"invalid token: signature is bad"}`, "    token = get_token(user)", `INSERT INTO "t" ("token", "userName1") VALUES ($1, $2)`, "a.token=b.token",
 		`SELECT 1 FROM a JOIN b ON "a"."token" = "b"."token"`, `["authorization", "content-type"]`, `["Authorization", "Content-Type", "Accept"]`, "ssh -p 22 db", "mysql -P3306 -p shop",
 		`{"prompt":"Password:","user":"bob"}`, "the user is identified by name", `SELECT "token", "createdAt" FROM t`, `{"type":"password","userName":"bob"}`,
+		"cannot get a token:\n  timed out", "password:\nuser: a", "INSERT INTO t (token, a) VALUES (?, 'b'); INSERT INTO u (c) VALUES ('d')", "--- PASS: TestLogin22",
 	} {
 		if got := Text(text); got != text {
 			t.Errorf("%q became %q", text, got)

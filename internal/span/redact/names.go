@@ -1,6 +1,8 @@
 package redact
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -64,8 +66,8 @@ func init() {
 	for word := range keywords {
 		words = append(words, word)
 	}
-	for word := range programs {
-		words = append(words, word)
+	for word, p := range maps.Clone(programs) {
+		words, programs[word+".exe"] = append(words, word, word+".exe"), p
 	}
 	for _, start := range formStarts {
 		notable[hashOf(start)], startsForm[hashOf(start)] = true, true
@@ -76,7 +78,7 @@ func init() {
 		if *place == 0 {
 			*place, known = uint8(len(known)), append(known, nil)
 		}
-		known[*place] = append(known[*place], strings.ReplaceAll(word, "-", ""))
+		known[*place] = append(known[*place], strings.NewReplacer("-", "", ".", "").Replace(word))
 	}
 }
 
@@ -155,7 +157,17 @@ const (
 // program has the flags that take a credential only in one command.
 type program struct {
 	flags    map[string]flag
-	attached string // the flag that its value may follow without a space
+	attached string   // the flag that its value may follow without a space
+	joins    string   // the letters of flags that may stand before another in one word, as in -su
+	first    *program // of the same command line
+}
+
+// after returns p, which knows the flags of the line's first program too. Its name may only be a part of one of that one's arguments.
+func (p program) after(earlier *program) *program {
+	if earlier != nil {
+		p.first = cmp.Or(earlier.first, earlier)
+	}
+	return &p
 }
 
 var (
@@ -164,10 +176,11 @@ var (
 
 	programs = map[string]*program{
 		"mysql": mysql, "mysqldump": mysql, "mysqladmin": mysql, "mariadb": mysql, "mariadb-dump": mysql,
-		"mongo": dashP, "mongosh": dashP, "mongodump": dashP, "mongorestore": dashP, "sshpass": dashP, "login": dashP,
-		"curl":      {flags: map[string]flag{"-u": loginFlag, "--user": loginFlag, "-U": loginFlag, "--proxy-user": loginFlag, "-b": passwordFlag}, attached: "-u"},
+		"mongo": dashP, "mongosh": dashP, "mongodump": dashP, "mongorestore": dashP, "login": dashP,
+		"curl":      {flags: map[string]flag{"-u": loginFlag, "--user": loginFlag, "-U": loginFlag, "--proxy-user": loginFlag, "-b": passwordFlag}, attached: "-u", joins: "sSkLvfiIgGN"},
+		"sshpass":   {flags: dashP.flags, attached: "-p"},
 		"redis-cli": {flags: map[string]flag{"-a": passwordFlag}},
-		"sqlcmd":    {flags: map[string]flag{"-P": passwordFlag}},
+		"sqlcmd":    {flags: map[string]flag{"-P": passwordFlag}, attached: "-P"},
 	}
 )
 
@@ -181,5 +194,5 @@ func (p *program) flag(argument string) flag {
 	case p == nil:
 		return 0
 	}
-	return p.flags[argument]
+	return cmp.Or(p.flags["-"+strings.TrimLeft(argument[1:], p.joins)], p.first.flag(argument))
 }

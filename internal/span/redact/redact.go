@@ -51,7 +51,7 @@ func (k Kind) Under(key string) Kind {
 		return Query
 	case "process.command_args":
 		return Argument
-	case "http.route", "url.template", "rpc.method", "rpc.service", "peer.service", "db.namespace", "code.function", "exception.type",
+	case "http.route", "url.template", "rpc.method", "rpc.service", "peer.service", "db.namespace", "code.function", "exception.type", "error.type",
 		"messaging.destination", "messaging.destination.template", "service_name":
 		return Name
 	}

@@ -24,7 +24,9 @@ type scanner struct {
 	open    uint64 // a bit for each kind of quote that is open
 	nesting int    // of brackets
 	colon   char   // the first since a space or a quote, if any
+	column  int    // in the line, or in the quotes
 	sql     bool
+	row     row
 	program *program
 	oauth   int8 // 1 or -1, once it is known whether the text is of OAuth
 }
@@ -61,7 +63,7 @@ func (s *scanner) scanTo(end int) {
 			if word := s.text[from:s.at]; (len(word) < shortestToken || !s.token(word, from)) && (b == '-' || mayMatter(word)) {
 				s.word(word, from)
 			}
-			s.before, s.lead = 'a', 'a'
+			s.before, s.lead, s.column = 'a', 'a', s.column+s.at-from
 		case startsEscape(b):
 			s.mark(s.char(from))
 		default:
@@ -73,7 +75,13 @@ func (s *scanner) scanTo(end int) {
 // mark takes a character that is no part of a word.
 func (s *scanner) mark(c char) {
 	afterWord := s.before == 'a'
-	s.at, s.before = c.to, c.c
+	if c.c == '\'' && s.row.isCredential(s) && s.quoted(c) {
+		return
+	}
+	s.at, s.before, s.column = c.to, c.c, s.column+1
+	if c.in("=>") { // a document may start here
+		s.column = 0
+	}
 	switch c.c {
 	case '+': // a space in a form
 		return
@@ -83,8 +91,9 @@ func (s *scanner) mark(c char) {
 		return
 	case '"', '\'', '`':
 		s.quote(c, afterWord)
-		s.endLogin(c)
+		fallthrough
 	case '\n':
+		s.column = 0
 		s.endLogin(c)
 	case '<', '>', '/':
 		s.inTag = c.c == '<'
@@ -99,7 +108,9 @@ func (s *scanner) mark(c char) {
 	case '@':
 		s.mysqlLogin(c)
 	}
-	s.lead = c.c
+	if s.lead = c.c; s.sql {
+		s.row.take(s, c)
+	}
 }
 
 // endLogin forgets the last colon at a space or a quote, unless that may be a part of the password after it.
@@ -152,8 +163,8 @@ func (s *scanner) word(word string, from int) {
 	for i := range len(word) {
 		folded[i] = lower(word[i])
 	}
-	if p := programs[string(folded[:len(word)])]; p != nil && (s.program == nil || s.before != '/') && !followsChoice(s.text[:from]) { // and not a URL that curl is given
-		s.program = p
+	if p := programs[string(folded[:len(word)])]; p != nil && !followsChoice(s.text[:from]) {
+		s.program = p.after(s.program)
 	}
 	if k, ok := keywords[string(folded[:len(word)])]; ok {
 		s.afterKeyword(k, word)
@@ -183,6 +194,9 @@ func (s *scanner) named(name string) {
 	}
 	next := s.char(s.at)
 	separator, open, nesting := next, s.open, s.nesting
+	if next.c == '[' && s.past(next.to, digits).c == ']' { // one of a form's list
+		separator = s.char(s.past(next.to, digits).to)
+	}
 	for n := 0; n < 2 && separator.in(quotes+"]"); n++ { // as in form['password']
 		if separator.c == ']' {
 			s.nesting = max(s.nesting-1, 0)
@@ -194,15 +208,18 @@ func (s *scanner) named(name string) {
 	end := s.at
 	switch separator = s.past(separator.from, " \t+"); {
 	case secret && s.inTag && next.in(spaces+">+"):
-		s.element(next)
+		s.element(name, next)
 	case separator.c == '=' && (secret || s.isParameterHere(name, separator)):
 		s.afterEquals(name, separator)
-	case separator.c == ':' && (secret || strings.EqualFold(name, "pwd")):
+	case separator.c == ':' && (secret || strings.EqualFold(name, "pwd") || name == "pass" && next.in(quotes)):
 		s.afterColon(name, separator)
 	case secret && next.in(quotes) && s.before == next.c && !s.sql:
 		if at := max(s.match(nameThenValue, next.to), s.match(secondOfPair, next.to)); at >= 0 && (separator.c != ',' || s.nesting > 0) {
 			s.quoted(s.char(at))
 		}
+	}
+	if secret && s.at == end {
+		s.apart(next, separator)
 	}
 	if s.at == end {
 		s.open, s.nesting = open, nesting

@@ -51,7 +51,9 @@ func (s *scanner) quoted(c char) bool {
 
 // structured is quoted for a text, or for all the texts in a list or a map but its keys.
 func (s *scanner) structured(c char) bool {
-	if !c.in("[{") {
+	if s.printed(c) {
+		return true
+	} else if !c.in("[{") {
 		return s.quoted(c)
 	}
 	if first := s.past(c.to, spaces+"+[{b"); !first.in(`"'`) || s.closes(first) {
@@ -156,7 +158,7 @@ func (s *scanner) peek(from int, stops string, percent uint8) string {
 }
 
 // placeholder matches what stands for a value in a route or in SQL.
-var placeholder = regexp.MustCompile(`^(?:\?|\$\d+|%s|%\(\w+\)s|[$#]?\{\w*\}|<\w+>|\*+|\[?REDACTED\]?|\[FILTERED\]|\[\]|(?i:true|false|null|nil|none))(?:$|[\s"'` + "`" + `&#;)\]}<]|,(?:$|\W|[\w.]+ ?=))`)
+var placeholder = regexp.MustCompile(`^REDACTED\+|^(?:\?|\$\d+|%s|%\(\w+\)s|[$#]?\{\w*\}|<\w+>|\*+|\[?REDACTED\]?|\[FILTERED\]|\[\]|(?i:true|false|null|nil|none))(?:$|[\s"'` + "`" + `&#;)\]}<]|,(?:$|\W|[\w.]+ ?=))`)
 
 // bare blanks a value without quotes.
 func (s *scanner) bare(from int, stops string, percent uint8) {
@@ -224,7 +226,7 @@ func isSameField(name, value string) bool {
 // Without quotes something must show that it is one, since "invalid token: expired" is a message and token:refresh a job.
 func (s *scanner) afterColon(name string, colon char) {
 	c, percent := s.afterSeparator(colon), colon.percent
-	if colon.from > s.at && s.structured(s.past(c.from, spaces)) || s.structured(c) || s.headerWords(name, c, "\r\n]", percent) {
+	if colon.from > s.at && s.structured(s.past(c.from, spaces)) || s.structured(c) || s.block(c) || s.headerWords(name, c, "\r\n]", percent) {
 		return
 	}
 	tight := c.from == colon.to
@@ -312,7 +314,7 @@ func (s *scanner) headerWords(name string, c char, stops string, percent uint8) 
 var startOfCDATA = regexp.MustCompile(`^\s*<!\[CDATA\[`)
 
 // element blanks the text of an element in XML, given the character after its name.
-func (s *scanner) element(c char) {
+func (s *scanner) element(name string, c char) {
 	const longestTag = 512
 	if c = s.until(c.from, c.from+longestTag, "<>", deepest); c.c != '>' || s.text[c.from-1] == '/' {
 		return
@@ -334,6 +336,8 @@ func (s *scanner) element(c char) {
 	}
 	if next := s.char(end.to); end.c != 0 && next.c == '/' && s.isSecretTag(next.to) { // and no route such as /reset/<token>
 		s.blank(c.to, end.from)
+	} else if s.past(c.to, spaces+"+").c == '<' {
+		s.children(name, c)
 	}
 }
 
