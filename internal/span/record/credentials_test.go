@@ -12,6 +12,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/span/redact"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
 
@@ -161,5 +162,14 @@ func BenchmarkCredentials(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(spans), "ns/span")
 		})
+	}
+}
+
+func TestACredentialIsBlankedBesideItsName(t *testing.T) {
+	testenv.KnownBug(t, "X31", "the credential survives")
+	td := everything()
+	must(0, lastSpan(td).Attributes().PutEmptyMap("header").FromRaw(map[string]any{"name": "X-Api-Key", "value": "s3cr3t"}))
+	if got, _ := must(NewParser(nil).Traces(marshal(td))).Request(); bytes.Contains(got, []byte("s3cr3t")) {
+		t.Error("the credential survives")
 	}
 }
