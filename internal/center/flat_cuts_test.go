@@ -34,7 +34,7 @@ func (s *site) deliverFlat(how, flat string) {
 		}
 		if part == flat && cfg.MemoryBytes > 0 {
 			for service := range 10 { // a single one would be an offender, and only its own trees would go flat
-				s.send(12, slices.Repeat([]string{fmt.Sprint("filler", service, " tick producer 1ms @filler")}, 100)...)
+				s.send(22, slices.Repeat([]string{fmt.Sprint("filler", service, " tick producer 1ms @filler")}, 100)...)
 			}
 		}
 		for _, trace := range slices.Concat(s.pending["filler"], s.pending[part]) {

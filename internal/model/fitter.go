@@ -38,6 +38,9 @@ const (
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.
 const slowQuantile = 0.98
 
+// keysToTrees is how many times the trees' room the logs have for keys. A span takes 8 bytes there, and its key 15.
+const keysToTrees = 2
+
 // maxTrace is the most spans that are linked at once.
 const maxTrace = 1 << 20
 
@@ -74,6 +77,7 @@ type Fitter struct {
 
 	treeRoom  room  // in the logs
 	traitRoom room  // there too, for traits and exact times
+	keyBytes  int64 // there too, apart from both
 	cramped   bool  // the node is short of memory, so pieces get no traits or exact times
 	slotLimit int64 // the bytes of trees past which a slot's pieces go to another
 
@@ -129,7 +133,7 @@ func NewFitter(cfg Config) *Fitter {
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
-	return &Fitter{cfg: cfg, direct: directPaths{}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 3 / 8}, traitRoom: room{limit: cfg.MemoryBytes / 4},
+	return &Fitter{cfg: cfg, direct: directPaths{}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 7 / 16}, traitRoom: room{limit: cfg.MemoryBytes / 4},
 		names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
 		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
@@ -416,7 +420,12 @@ func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
 	} else if len(traits) > 0 && (len(piece) > 1 || head.Fragment || len(head.Anchors) > 0) { // a lone span has none to agree with
 		f.mark(blame, markTraits)
 	}
-	tree, changes := f.logs[to].Add(head, piece, f.records, f.timings)
+	tree, keys, changes := f.logs[to].Add(head, piece, f.records, f.timings)
+	if f.keyBytes < keysToTrees*f.treeRoom.limit {
+		f.keyBytes += int64(keys)
+	} else {
+		tree += keys
+	}
 	f.treeRoom.used, f.traitRoom.used = f.treeRoom.used+int64(tree), f.traitRoom.used+int64(changes)
 	for _, i := range piece { // apart, so that its cache misses overlap
 		f.name(f.records[i].Row, to)
@@ -473,7 +482,7 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 
 // Bytes is about what the window holds, with the chunks that it has handed over.
 func (f *Fitter) Bytes() int64 {
-	return f.treeRoom.used + f.traitRoom.used + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
+	return f.treeRoom.used + f.keyBytes + f.traitRoom.used + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
 }
 
 // Allow lets the log of values grow by about so many more bytes, within the Config's bounds. Only that

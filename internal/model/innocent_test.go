@@ -60,9 +60,23 @@ func TestAnOffenderThatFillsAShardDoesNotCoarsenOthers(t *testing.T) {
 
 // The room that is kept for others has its bound too.
 func TestOthersGoFlatOnceTheyFillTheirOwnRoom(t *testing.T) {
+	if flags := afterAFlood(t, 15_000); len(flags) != 2 || flags["flood"] == nil || flags["front"] == nil {
+		t.Errorf("flagged %v", flags)
+	}
+}
+
+// These trees take about half of the room.
+func TestAnEarlyFloodTakesNoRoomFromOthers(t *testing.T) {
+	if flags := afterAFlood(t, 5000); len(flags) != 1 || flags["flood"] == nil {
+		t.Errorf("flagged %v", flags)
+	}
+}
+
+// afterAFlood returns the flags of a window in which one service fills the room for trees, and so many calls of others follow.
+func afterAFlood(t *testing.T, calls int) map[string][]string {
 	cfg := model.Config{MemoryBytes: 1 << 19}
 	f, sent := model.NewFitter(cfg), truth{}
-	for i := range 30_000 {
+	for i := range 25_000 + calls {
 		spans := call("flood", "op")[1:]
 		if spans[0].Parent = 0; i >= 25_000 {
 			spans = call("steady", "op")
@@ -72,9 +86,7 @@ func TestOthersGoFlatOnceTheyFillTheirOwnRoom(t *testing.T) {
 	}
 	m, _ := finish(t, cfg, model.Budget{}, f.Seal())
 	checkFlags(t, m, sent)
-	if flags := flagged(m); len(flags) != 2 || flags["flood"] == nil || flags["front"] == nil {
-		t.Errorf("flagged %v", flags)
-	}
+	return flagged(m)
 }
 
 func regenerated(t *testing.T, m *model.Model) (all []*regen.Trace) {

@@ -7,13 +7,14 @@ import (
 )
 
 // A shard has bounded room for trees, and for their traits. If a few services have filled it, the others must not pay for that.
-// What is logged cannot be taken back, so the trees that have no span of those offenders get a third as much room again.
+// What is logged cannot be taken back, so the trees that have no span of those offenders get as much room again as the offenders took, and a third at least.
 
 // room is one of those bounds.
 type room struct {
 	used, limit int64
 	judged      bool // offenders is set
 	offenders   []*names.Owner
+	more        int64 // for the others
 }
 
 // admits reports whether a room takes a piece of the trace at hand. If not, blame is the span whose service is
@@ -23,7 +24,8 @@ func (f *Fitter) admits(r *room, piece []int32) (ok bool, blame int32) {
 		return true, piece[0]
 	}
 	if !r.judged {
-		r.judged, r.offenders = true, findOffenders(f.names.SpansByService())
+		offenders, share := findOffenders(f.names.SpansByService())
+		r.judged, r.offenders, r.more = true, offenders, int64(max(share, 1.0/3)*float64(r.limit))
 	}
 	if len(r.offenders) == 0 {
 		return false, piece[0]
@@ -33,20 +35,20 @@ func (f *Fitter) admits(r *room, piece []int32) (ok bool, blame int32) {
 			return false, i
 		}
 	}
-	return r.used < r.limit/3*4, piece[0]
+	return r.used < r.limit+r.more, piece[0]
 }
 
-// findOffenders returns the services that have over an eighth of all spans, and over half as many as the largest.
+// findOffenders returns the services that have over an eighth of all spans, and over half as many as the largest, and their share of all.
 // The second rule spares the caller of an offender whose trees have several spans.
-func findOffenders(spans map[*names.Owner]uint64) (offenders []*names.Owner) {
+func findOffenders(spans map[*names.Owner]uint64) (offenders []*names.Owner, share float64) {
 	var all, most uint64
 	for _, n := range spans {
 		all, most = all+n, max(most, n)
 	}
 	for service, n := range spans {
 		if 8*n > all && 2*n > most {
-			offenders = append(offenders, service)
+			offenders, share = append(offenders, service), share+float64(n)/float64(all)
 		}
 	}
-	return offenders
+	return offenders, share
 }

@@ -53,6 +53,7 @@ type timer struct {
 	slowness
 	spans  int64  // the shard's part of Config.TimedSpans, with a margin
 	cutoff uint16 // it only rises during a window
+	seen   int64  // the spans that could be timed
 	large  int64  // the spans of the large trees that it has timed
 	ranked int    // pieces
 	exact  []tree.Exact
@@ -91,7 +92,7 @@ func (f *Fitter) exactTimes(head *tree.Head, piece []int32, room bool) {
 	if t.ranked++; t.ranked%1024 == 0 {
 		t.cutoff = max(t.cutoff, t.slowness.cutoff(t.spans))
 	}
-	if head.Rank < t.cutoff || !room {
+	if t.seen += int64(len(piece)); head.Rank < t.cutoff && t.seen > t.spans || !room { // the window may be much smaller than the last
 		return
 	}
 	t.exact = append(t.exact[:0], tree.Exact{Duration: spans[piece[0]].Duration()})

@@ -32,7 +32,7 @@ func (s gapSum) or(otherwise float32) float32 {
 
 // outside is what a path's spans that are not inside their parents have in common.
 type outside struct {
-	distance [tree.Places]mean
+	distance [2][tree.Places]mean  // in trees that are dealt, and in timed ones, which keep their own
 	skewed   int32                 // votes; see Habit
 	outlasts [tree.Last + 1]uint32 // the finishes of those that outlast their parents
 }
@@ -89,7 +89,7 @@ func (b *Builder) findPaths() {
 	for m := 0; m < len(b.members) && b.left >= 0; m++ {
 		nodes, paths := b.members[m].Nodes, b.members[m].paths
 		wanted := b.set.upTo(len(nodes))
-		b.walk(nodes, paths, wanted)
+		b.walk(nodes, paths, wanted, b.members[m].timed)
 		for i := range wanted.drain {
 			if b.sample(nodes, paths, i) {
 				b.addFamily(nodes[i:], paths[i:])
@@ -99,7 +99,7 @@ func (b *Builder) findPaths() {
 }
 
 // walk gives each span of one piece its path, and adds to wanted the spans whose families may be worth sampling.
-func (b *Builder) walk(nodes []tree.Node, paths []uint32, wanted set) {
+func (b *Builder) walk(nodes []tree.Node, paths []uint32, wanted set, timed bool) {
 	alone, p := len(b.members) == 1 && len(nodes) <= exactSpans, uint32(0)
 	if len(b.drafts) == 0 {
 		b.addDraft(0, &nodes[0], -1)
@@ -122,7 +122,7 @@ func (b *Builder) walk(nodes []tree.Node, paths []uint32, wanted set) {
 		d := &b.drafts[p]
 		wanted[parent/64] |= uint64(boolInt(d.sampled < samples)&boolInt(nodes[parent].Size() > n.Size()+1)) << (parent % 64)
 		if n.Place() != tree.Inside {
-			b.addOutside(d, nodes, i)
+			b.addOutside(d, nodes, i, timed)
 			continue
 		}
 		d.finishes[n.Finish()]++
@@ -137,7 +137,7 @@ func (b *Builder) addDraft(key uint64, first *tree.Node, parent int32) {
 }
 
 // addOutside counts span i, which is not inside its parent.
-func (b *Builder) addOutside(d *draft, nodes []tree.Node, i uint32) {
+func (b *Builder) addOutside(d *draft, nodes []tree.Node, i uint32, timed bool) {
 	if d.outside == 0 {
 		d.outside, b.outsides = uint32(len(b.outsides)), append(b.outsides, outside{})
 	}
@@ -147,7 +147,7 @@ func (b *Builder) addOutside(d *draft, nodes []tree.Node, i uint32) {
 	} else {
 		d.finishes[n.Finish()]++
 	}
-	o.distance[n.Place()].add(float32(n.Distance()))
+	o.distance[boolInt(timed)][n.Place()].add(float32(n.Distance()))
 	fits := nodes[i-1].Size() == n.Size()+1 && n.Bucket <= nodes[i-1].Bucket
 	o.skewed += int32(3*boolInt(fits) - 2) // two in three must
 }
@@ -279,7 +279,7 @@ func (d *draft) path(f *tree.Forest, number []uint32) Path {
 func (d *draft) habit(out *outside, scale uint8) Habit {
 	h := Habit{Gap: level(d.gaps[0].or(d.gaps[1].or(64))), Offset: level(d.gaps[1].or(0)), Scale: scale, Skewed: out.skewed > 0}
 	for place := 0; d.outside > 0 && place < tree.Places; place++ {
-		switch m := &out.distance[place]; {
+		switch m := cmp.Or(out.distance[0][place], out.distance[1][place]); {
 		case m.n == 0:
 		case !tree.Place(place).Measured():
 			h.Distance[place] = 1

@@ -193,7 +193,8 @@ func (e *engine) cancelSkews() {
 			own := s.Start - (spans[p].Duration()-s.Duration())/2
 			// A span that has kept its start only takes up the error of the stamps above it.
 			free := !e.keptStart(i) || max(own+drift, -own-drift) < 3*stitch.Tick
-			if i >= e.facts[0].size && free && !f.measured && drift != 0 && own < 0 != (drift < 0) && max(own, -own, drift, -drift) > stitch.Tick {
+			slight := max(own, -own) < min(stitch.Tick, max(drift, -drift)/256) // no guess is that far off
+			if i >= e.facts[0].size && free && !slight && !f.measured && drift != 0 && own < 0 != (drift < 0) && max(own, -own, drift, -drift) > stitch.Tick {
 				e.moveTo(i, s.Start-own-drift)
 				own = -drift
 			}

@@ -233,3 +233,49 @@ func TestABurstInALargeTraceStaysWhereItWas(t *testing.T) {
 		t.Errorf("%d of %d failures are within a second of their burst", near, n/10)
 	}
 }
+
+func TestASpanThatIsAloneInItsModelKeepsItsTenant(t *testing.T) {
+	for _, whole := range []int{0, 100} {
+		near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
+		for i := range 100 + whole {
+			id, spans := span.TraceID{1, byte(i)}, []span.Span{sp("client", span.KindClient, 1, 0, 10_000, 10_010), sp("server", span.KindServer, 2, 1, 10_001, 10_002+int64(i%5))}
+			for j := range spans {
+				spans[j].Attrs = []span.Attr{{Pair: span.NewPair("tenant", span.TypeString, fmt.Sprint("t", i%7))}}
+			}
+			if i < 100 {
+				near.AddTrace(id, spans[:1])
+				spans = spans[1:]
+			}
+			far.AddTrace(id, spans)
+		}
+		mixed := 0
+		for _, tr := range traces(t, []regen.Source{seal(t, "r1", near, model.Budget{}), seal(t, "r2", far, model.Budget{})}, regen.Query{}) {
+			if tr.Spans[0].Attrs[0].Value != tr.Spans[1].Attrs[0].Value {
+				mixed++
+			}
+		}
+		if mixed > 0 {
+			t.Errorf("with %d whole traces, %d servers have another tenant than their clients", whole, mixed)
+		}
+	}
+}
+
+// A fragment's model does not know its caller.
+func TestALateStatementIsUnderItsOwnEndpoint(t *testing.T) {
+	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
+	for i := range 300 {
+		endpoint := fmt.Sprint(c.IntN(2))
+		spans := []span.Span{sp(endpoint, span.KindServer, 1, 0, 1000, 1009), sp("SELECT", span.KindClient, 2, 1, 1001, 1003), sp("SELECT", span.KindClient, 3, 1, 1004, 1008)}
+		for j, statement := range []string{"BEGIN", endpoint} {
+			spans[1+j].Attrs = []span.Attr{{Pair: span.NewPair("db.query.text", span.TypeString, statement)}}
+		}
+		c.add(spans, func(j int) (region, model int) { return 0, j / 2 * (i % 2) })
+	}
+	for _, tr := range traces(t, c.sources(t), regen.Query{}) {
+		for _, s := range tr.Spans[1:] {
+			if statement := s.Attrs[0].Value; statement != "BEGIN" && statement != tr.Spans[0].Op.Name {
+				t.Fatalf("statement %s is under endpoint %s", statement, tr.Spans[0].Op.Name)
+			}
+		}
+	}
+}

@@ -97,6 +97,7 @@ func (f *Finder) number(hash uint64) uint16 {
 const (
 	sharedKeys   = iota
 	untestedKeys // and the shared ones
+	varyingKeys  // likewise
 	allKeys
 )
 
@@ -106,7 +107,7 @@ func (f *Finder) each(b *span.Batch, s *span.Skeleton, which int, fn func(*key, 
 	for i, attr := range f.keysOf(b, s.Form) {
 		variable += uint32(attr & 1)
 		switch k := &f.keys[attr/2]; {
-		case !k.shared && (which == sharedKeys || attr < 2 || which == untestedKeys && (k.tested || !k.varies)):
+		case !k.shared && (which == sharedKeys || attr < 2 || which == untestedKeys && k.tested || which < allKeys && !k.varies):
 		case attr&1 == 0:
 			fn(k, use(b.Form(s.Form)[i]))
 		case !b.Variables[variable].Opaque():
@@ -130,7 +131,9 @@ func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size 
 			f.change(b, &f.resource, use(v), Family(s.Service)|1, place, place+size(i))
 		}
 		if f.guessed < maxDoubtful && atCut(i) {
-			which = untestedKeys
+			if which = untestedKeys; end == 1 && s.Parent != 0 && !s.Kind.Serves() {
+				which = varyingKeys // its row cannot be counted by caller
+			}
 		}
 		f.each(b, s, which, func(k *key, u use) {
 			switch k.held {

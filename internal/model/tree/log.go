@@ -97,11 +97,11 @@ type Log struct {
 	traits trait.Log
 }
 
-// Add appends a piece, and returns the bytes that it took, apart from those of its changes and exact times. piece has the places of its spans
+// Add appends a piece, and returns the bytes that it took, apart from those of its anchors, and those of its changes and exact times. piece has the places of its spans
 // in records and timings, in preorder, with children by start.
-func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) (tree, changes int) {
+func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) (tree, keys, changes int) {
 	before, at := l.Pending(), len(l.words)
-	l.addHead(h)
+	keys = l.addHead(h)
 	changes, numbered := l.addChanges(h.Changes)
 	changes += l.addExact(h)
 	l.words = reuse.Reserve(l.words, wordBytes*len(piece))[:at+wordBytes*len(piece)]
@@ -117,7 +117,7 @@ func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) (t
 		binary.LittleEndian.PutUint64(words[wordBytes*n:], word)
 	}
 	l.pieces++
-	return l.Pending() - before - changes, changes + numbered
+	return l.Pending() - before - keys - changes, keys, changes + numbered
 }
 
 // addChanges returns the bytes that it has added to the log, and those that its new values take besides.
@@ -142,7 +142,8 @@ func (l *Log) addExact(h *Head) int {
 	return len(l.rest) - before
 }
 
-func (l *Log) addHead(h *Head) {
+// addHead returns the bytes of the anchors.
+func (l *Log) addHead(h *Head) (keys int) {
 	cut := h.Fragment || len(h.Anchors) > 0
 	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts) | bit(h.Twinned, headTwinned) |
 		bit(len(h.Changes) > 0, headChanges) | bit(h.Local, headLocal) | bit(h.Exact != nil, headExact)
@@ -159,12 +160,15 @@ func (l *Log) addHead(h *Head) {
 		if h.Twinned {
 			b = h.Stamp.Append(h.Twin.AppendWith(b, h.TwinCheck))
 		}
+		before := len(b)
 		for _, a := range h.Anchors {
 			b = binary.AppendUvarint(a.Stamp.Append(a.Key.AppendWith(b, a.Check)), uint64(a.Node))
 		}
+		keys = len(b) - before
 		b = codec.EndSized(b, start)
 	}
 	l.rest, l.window = b, h.Window
+	return keys
 }
 
 func bit(set bool, b byte) byte {
