@@ -6,6 +6,7 @@
 
 **How it shows.** Its trace regenerates apart from its producer's.
 
-**Likely cause.** Keys are sought only within 15 minutes. Some reach is needed, but this one is a choice.
+**Cause.** Keys are sought only within 15 minutes. A consumer's span does not say when its message was sent, so past any reach it looks like one whose producer sends no spans.
+Each further minute of reach puts every ask to one more reserve of every region, and holds one more model of each at the center. No longer reach was tried.
 
-**Tests.** None. No test could pass until a longer reach is chosen.
+**Tests.** `TestAConsumerThatLagsEighteenMinutesIsJoinedOrMarked` in `internal/center/query`.

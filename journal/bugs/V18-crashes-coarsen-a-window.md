@@ -6,6 +6,7 @@
 
 **How it shows.** The window loses detail that would have fitted, and is flagged.
 
-**Likely cause.** The death of a node or the leader in a merge is taken for a lack of memory.
+**Cause.** The second death of a node or a leader in one window's merge is taken for a lack of memory. From outside, a process that the kernel killed for its memory looks like any other that was killed.
+To allow more deaths would let a slot that really is too large end that many more nodes. Only a slot that needs over a quarter of its bound loses anything.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** `TestTwoOwnersThatLosePowerCostNoDetail` in `internal/edge/merge`.

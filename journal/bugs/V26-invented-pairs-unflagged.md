@@ -6,6 +6,6 @@
 
 **How it shows.** 36% of one workload's spans had such a pair. Keeping all pairs would not fit the link, but the flag is missing.
 
-**Likely cause.** Keys are counted apart, and the model does not record that for an answer.
+**Likely cause.** Keys are counted apart, and no answer passes that on. `tracefold.coarsened` would not do, as it would be on most spans of a healthy window and hide the real losses. It takes a new tag.
 
-**Tests.** None. There is no such flag yet for a test to ask for.
+**Tests.** `TestASpanWithValuesThatNeverMetIsFlagged` in `internal/model/regen`.

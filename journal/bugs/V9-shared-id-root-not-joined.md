@@ -6,6 +6,9 @@
 
 **How it shows.** 50 calls across regions showed as none, and as 100 traces.
 
-**Likely cause.** Such a span is taken for Zipkin's only if it has tags and no scope.
+**Cause.** Such a span is taken for Zipkin's only if it has tags and no scope. Otherwise it looks like any root that sets no span flags, and its client like any call to an outside peer.
+
+**What failed.** We had every such root ship its key. For the reference load without span flags, a model of 30,200 traces grew from 1.10 to 1.46 MB, which is 18 MB a minute at the full rate.
+The center would also keep about 100 bytes a trace, and so less history, for all who use older SDKs ([D45](D45-root-clients-keys.md)). That is worse than this bug. A cheaper way needs the center to tell regions which services share ids.
 
 **Tests.** `remainders/shared_id_root_not_joined` in `test/cases`.

@@ -6,8 +6,11 @@
 
 **How it shows.** Those calls are missing from the graph, in marked windows.
 
-**Likely cause.** Joins read only each window's first model, and the center asks a region for keys by window. A spool that was taken over has also lost the keys that its region kept.
+**Cause.** Joins read only each window's first model, and the center asks a region for keys by window.
 
-**What is fixed.** A second model's span whose parent was in another model used to be left out of exports. Regeneration now looks in second models too (`TestATraceIsWholeWithASpanOfASecondModel`).
+**What is fixed.** A second model's ends are asked for and joined with those of the window that it came with, so the calls *to* its spans count (`TestASecondModelsCallsAreJoined`, `TestOtherRegionsAreAskedForASecondModelsCallers`).
+Regeneration looks in second models too (`TestATraceIsWholeWithASpanOfASecondModel`).
 
-**Tests.** `TestASecondModelsCallsAreJoined` in `internal/center/ledger`.
+**What is left.** Nothing asks its own reserve, so the calls *from* its spans are missing. A round names reserves by window, and the region's cursor is past that one. A spool that was taken over has also lost its reserves.
+
+**Tests.** `TestASecondModelsReserveIsAsked` in `internal/center/ledger`.

@@ -38,6 +38,11 @@ type asked struct {
 
 func (r *Record) asks() bool { return r.Sums.Callees > 0 }
 
+// asksWith reports whether the ask of one of r's Records has any key.
+func (r *Region) asksWith(rec *Record) bool {
+	return slices.ContainsFunc(r.comingWith(rec), (*Record).asks)
+}
+
 // reach is how far apart two windows may start, and have their ends joined.
 func (r *Region) reach() time.Duration { return stitch.Reach + r.Length }
 
@@ -64,7 +69,7 @@ func (v *View) unanswered(r *Region) (first time.Time, found bool) {
 		other := v.Regions[i]
 		from, to := r.withheld[0].Start.Add(-r.reach()), r.withheld[len(r.withheld)-1].Start.Add(r.reach()+1)
 		fresh := within(other.Records, clock.Later(from, r.asked.Cursor[other.Name]), to)
-		if at := slices.IndexFunc(fresh, (*Record).asks); at >= 0 {
+		if at := slices.IndexFunc(fresh, other.asksWith); at >= 0 {
 			note(fresh[at].Start)
 		}
 	}
@@ -89,7 +94,7 @@ func (v *View) round(r *Region) *link.Round {
 		}
 		for _, other := range v.Regions {
 			round.To[other.Name] = clock.Later(round.From[other.Name], clock.Earlier(other.Next, end))
-			round.Asks[other.Name] = starts(other.Records, other, (*Record).asks)
+			round.Asks[other.Name] = starts(other.Records, other, other.asksWith)
 		}
 		round.Reserves = starts(r.withheld, r, func(*Record) bool { return true })
 	}
@@ -168,14 +173,17 @@ func (l *Ledger) makeAsk(ctx context.Context, region string, window time.Time) (
 	if rec == nil {
 		return nil, errors.New("no such window")
 	}
-	ends, err := l.readEnds(ctx, r, rec)
-	if err != nil {
-		return nil, err
-	}
 	var keys []stitch.Key
-	for key := range ends.Callees.Keys() {
-		keys = append(keys, key)
+	for _, by := range r.comingWith(rec) {
+		ends, err := l.readEnds(ctx, r, by)
+		if err != nil {
+			return nil, err
+		}
+		for key := range ends.Callees.Keys() {
+			keys = append(keys, key)
+		}
 	}
+	slices.Sort(keys)
 	return stitch.Ask(slices.Compact(keys)), nil
 }
 
@@ -239,6 +247,7 @@ func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Repl
 type asker struct {
 	region *Region
 	*Record
+	ask time.Time // the window whose ask has its keys
 }
 
 // askers returns the models whose asks a reply has put to r's reserve of a window.
@@ -249,8 +258,10 @@ func (v *View) askers(r *Region, reply *link.Reply, window time.Time) (askers []
 			from = clock.Later(from, reply.From[other.Name])
 		}
 		for _, rec := range within(other.Records, from, clock.Earlier(reply.To[other.Name], window.Add(r.reach()+1))) {
-			if rec.asks() {
-				askers = append(askers, asker{other, rec})
+			for _, by := range other.comingWith(rec) {
+				if by.asks() {
+					askers = append(askers, asker{other, by, rec.Start})
+				}
 			}
 		}
 	}

@@ -106,7 +106,7 @@ func (l *Ledger) TakeReserve(ctx context.Context, region string, window time.Tim
 func (l *Ledger) answerFor(ctx context.Context, rec *Record, askers []asker, a *link.Answer) (err error) {
 	asks := make([][]byte, len(askers))
 	for i, by := range askers {
-		if asks[i], err = l.Ask(ctx, by.region.Name, by.Start); err != nil {
+		if asks[i], err = l.Ask(ctx, by.region.Name, by.ask); err != nil {
 			return err
 		}
 	}

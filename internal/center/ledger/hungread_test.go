@@ -49,20 +49,16 @@ func (f hungFile) ReadAt(b []byte, offset int64) (int, error) {
 func callAcross(t *testing.T, c *querytest.Center, window int) {
 	call := querytest.Call(uint64(window+1), "op", at(window).Add(time.Second), time.Millisecond, span.StatusOK)
 	call.Spans[0].Op, call.Spans[0].Flags = span.NewOp("front", "call", span.KindClient), span.LocalParent
-	cfg := model.Config{CrossRegion: true, Withhold: true}
-	f := model.NewFitter(cfg)
-	f.AddTrace(call.ID, call.Spans[:1])
-	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
-	must(t, err)
-	c.Deliver("r1", spool.Window{Start: at(window), Model: file, Reserve: reserve})
+	caller := withheld(t, window, querytest.Trace{ID: call.ID, Spans: call.Spans[:1]})
+	c.Deliver("r1", caller)
 	c.Deliver("r2", spool.Window{Start: at(window), Model: querytest.Fit(t, time.Minute, querytest.Trace{ID: call.ID, Spans: call.Spans[1:]})})
 	ask, err := c.Ledger.Ask(t.Context(), "r2", at(window))
 	must(t, err)
-	answered, _, err := model.Exchange(reserve, ask)
+	answered, _, err := model.Exchange(caller.Reserve, ask)
 	must(t, err)
 	anchors, err := answered.All()
 	must(t, err)
-	must(t, c.Ledger.Reply(t.Context(), "r1", &link.Reply{Answers: []link.Answer{{Window: at(window), ModelHash: spool.Hash(file), Anchors: anchors}}}))
+	must(t, c.Ledger.Reply(t.Context(), "r1", &link.Reply{Answers: []link.Answer{{Window: at(window), ModelHash: spool.Hash(caller.Model), Anchors: anchors}}}))
 	time.Sleep(time.Minute)
 }
 

@@ -41,11 +41,22 @@ func (r *Record) hasEnds() bool { return r.Sums.Callers+r.Sums.Callees > 0 || r.
 
 func (r *Record) endBytes() int64 { return r.Sums.Callers + r.Sums.Callees + r.Answers.Bytes }
 
+// comingWith returns one of r's Records and the second models that came with it, whose ends are asked for and joined with its own.
+func (r *Region) comingWith(rec *Record) []*Record {
+	all := []*Record{rec}
+	for _, second := range r.seconds {
+		if !second.With.Before(rec.Start) && second.With.Before(rec.End) {
+			all = append(all, second)
+		}
+	}
+	return all
+}
+
 // unjoined returns the records of other from which r has cut calls to take in.
 func (r *Region) unjoined(other *Region) (records []*Record) {
 	var bytes int64
 	for _, rec := range other.Records[firstAfter(other.Records, r.joined[other.Name]):] {
-		if rec.hasEnds() {
+		if slices.ContainsFunc(other.comingWith(rec), (*Record).hasEnds) {
 			if records, bytes = append(records, rec), bytes+rec.endBytes(); len(records) == joinBatch || bytes > joinBatchBytes {
 				break
 			}
@@ -187,15 +198,21 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 		if since, due := r.firstUnjoined(other); due {
 			first = clock.Earlier(first, since)
 		}
+		for _, second := range other.seconds {
+			if !second.With.Before(r.joined[other.Name]) {
+				first = clock.Earlier(first, second.Start)
+			}
+		}
 	}
 	const hops = 3 // from a new end to its caller, to that one's other callees, and to their other callers
 	for _, other := range v.Regions {
-		for _, rec := range within(other.Records, first.Add(-hops*r.reach()), next[other.Name]) {
-			if !rec.hasEnds() || other == r && rec.Length != r.Length {
+		from, to := first.Add(-hops*r.reach()), next[other.Name]
+		for _, rec := range slices.Concat(within(other.Records, from, to), within(other.seconds, from, to)) {
+			if !rec.hasEnds() || !rec.delivered().Before(to) || other == r && rec.Length != r.Length {
 				continue
 			}
 			p := &sums.Party{Start: rec.Start, Reach: r.reach(), LastAnswer: rec.LastAnswer}
-			if !rec.End.After(r.joined[other.Name]) {
+			if rec.delivered().Before(r.joined[other.Name]) {
 				p.FirstNew = r.taken[other.Name] + 1
 			}
 			p.Read = func() (cuts sums.Cuts, err error) {
@@ -214,9 +231,9 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 			if other != r {
 				p.Region = other.Name
 			}
-			p.Keep = func(window time.Time) bool { return !r.Apart(rec.Start, window) }
+			p.Keep = func(window time.Time) bool { return r.Adds(rec, window) }
 			p.Claimed = func(claims *sums.Claims) error {
-				if other == r && p.FirstNew == 0 && rec.Parents.Name == "" {
+				if other == r && p.FirstNew == 0 && rec.Parents.Name == "" && !rec.second() {
 					return l.claimedFirst(ctx, r, rec, claims, p.Read, found)
 				}
 				_, err := l.claimed(ctx, other, rec, claims)

@@ -9,7 +9,9 @@ import (
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
+	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
 	"tracefold/internal/testenv"
@@ -17,12 +19,26 @@ import (
 
 // halfOfACall returns window i with one span that ends in window 2: a's client span, or b's server span under it.
 func halfOfACall(t *testing.T, i int, kind span.Kind) spool.Window {
+	return spool.Window{Start: at(i), Model: querytest.Fit(t, time.Minute, half(kind))}
+}
+
+// withheld returns a window with a trace whose keys are in the reserve.
+func withheld(t *testing.T, window int, trace querytest.Trace) spool.Window {
+	cfg := model.Config{CrossRegion: true, Withhold: true}
+	f := model.NewFitter(cfg)
+	f.AddTrace(trace.ID, trace.Spans)
+	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
+	must(t, err)
+	return spool.Window{Start: at(window), Model: file, Reserve: reserve}
+}
+
+func half(kind span.Kind) querytest.Trace {
 	end := at(2).Add(30 * time.Second).UnixNano()
 	s := span.Span{ID: 1, Start: end - 1e6, End: end, Op: span.NewOp("a", "op", kind), Resource: span.NewResource(nil), Flags: span.RemoteParent}
 	if kind == span.KindServer {
 		s.ID, s.Parent, s.Op = 2, 1, span.NewOp("b", "op", kind)
 	}
-	return spool.Window{Start: at(i), Model: querytest.Fit(t, time.Minute, querytest.Trace{ID: span.TraceID{15: 9}, Spans: []span.Span{s}})}
+	return querytest.Trace{ID: span.TraceID{15: 9}, Spans: []span.Span{s}}
 }
 
 func (c center) requireOneWholeCall() {
@@ -53,12 +69,16 @@ func TestATraceIsWholeAcrossARebuild(t *testing.T) {
 
 // sendACalleeInASecondModel has former voters deliver window 2 of r1 before the present one returns with its own model of it.
 func (c center) sendACalleeInASecondModel() {
-	c.Deliver("r2", halfOfACall(c.t, 2, span.KindClient))
+	c.sendWithASecondModel(halfOfACall(c.t, 2, span.KindClient), halfOfACall(c.t, 2, span.KindServer))
+}
+
+func (c center) sendWithASecondModel(ofR2, second spool.Window) {
+	c.Deliver("r2", ofR2)
 	shared := sealedBy("present", nil, c.chain(0, "a", c.idle(0, 2)...))
 	c.send(shared...)
 	former := sealedBy("former", nil, c.chain(0, "fork", c.idle(2, 5)...))
 	c.send(former[:2]...)
-	c.send(sealedBy("present", nil, c.chain(0, shared[1].Hash(), by("p", halfOfACall(c.t, 2, span.KindServer))))...)
+	c.send(sealedBy("present", nil, c.chain(0, shared[1].Hash(), by("p", second)))...)
 	c.send(former[2])
 }
 
@@ -79,9 +99,46 @@ func (c center) requireTheCallInTheGraph() {
 }
 
 func TestASecondModelsCallsAreJoined(t *testing.T) {
-	testenv.KnownBug(t, "Z1", `the graph lacks the call`)
 	run(t, ledger.Config{}, func(_ *testing.T, c center) {
 		c.sendACalleeInASecondModel()
+		c.requireTheCallInTheGraph()
+	})
+}
+
+// answer does a round for a region that has one window's reserve.
+func (c center) answer(region string, w spool.Window) {
+	round, err := c.Ledger.Round(c.t.Context(), region)
+	must(c.t, err)
+	reply := &link.Reply{From: round.From, To: round.To}
+	for asker, window := range round.Asked(w.Start, time.Minute) {
+		ask, err := c.Ledger.Ask(c.t.Context(), asker, window)
+		must(c.t, err)
+		found, _, err := model.Exchange(w.Reserve, ask)
+		if must(c.t, err); found != nil {
+			anchors, err := found.All()
+			must(c.t, err)
+			reply.Answers = append(reply.Answers, link.Answer{Window: w.Start, ModelHash: spool.Hash(w.Model), Anchors: anchors})
+		}
+	}
+	must(c.t, c.Ledger.Reply(c.t.Context(), region, reply))
+}
+
+func TestOtherRegionsAreAskedForASecondModelsCallers(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		caller := withheld(t, 2, half(span.KindClient))
+		c.sendWithASecondModel(caller, halfOfACall(t, 2, span.KindServer))
+		c.answer("r2", caller)
+		c.requireTheCallInTheGraph()
+		c.requireOneWholeCall()
+	})
+}
+
+func TestASecondModelsReserveIsAsked(t *testing.T) {
+	testenv.KnownBug(t, "Z1", `the graph lacks the call`)
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		caller := withheld(t, 2, half(span.KindClient))
+		c.sendWithASecondModel(halfOfACall(t, 2, span.KindServer), caller)
+		c.answer("r1", caller)
 		c.requireTheCallInTheGraph()
 	})
 }

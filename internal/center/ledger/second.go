@@ -18,7 +18,7 @@ import (
 
 // The reasons for the marks on the windows that a second model has data for. Each takes the model's window.
 const (
-	secondCounted = "a second model of %s was added, so resends may be counted twice, and calls to other models are missing"
+	secondCounted = "a second model of %s was added, so resends may be counted twice, and calls to other models may be missing"
 	secondLonger  = "the model of %s has longer windows, and the spans of each count at its start"
 	secondKept    = "the region sealed the window of %s a second time, and that model was not applied"
 	madeAgain     = "the model of %s was applied and also made again, so some spans may be counted twice"

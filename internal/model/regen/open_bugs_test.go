@@ -3,6 +3,7 @@ package regen_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -38,5 +39,27 @@ func TestABriefValueRegeneratesWhenItOccurred(t *testing.T) {
 		t.Error("no span has the value")
 	} else if far > 0 {
 		t.Errorf("%d of the %d spans with the value are over 5 s from when it occurred", far, all)
+	}
+}
+
+func TestASpanWithValuesThatNeverMetIsFlagged(t *testing.T) {
+	testenv.KnownBug(t, "V26", `pair values that never met, with no flag`)
+	f, r, sent := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(1, 2)), map[uint64]bool{}
+	for i := range 2000 {
+		step := sp("step", span.KindInternal, 2, 1, 1001, 1002)
+		for _, key := range []string{"a", "b"} {
+			step.Attrs = append(step.Attrs, span.Attr{Pair: span.NewPair(key, span.TypeString, strconv.Itoa(r.IntN(90)))})
+		}
+		sent[step.Attrs[0].Hash+step.Attrs[1].Hash] = true
+		f.AddTrace(span.TraceID{1, byte(i), byte(i >> 8)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1003), step})
+	}
+	invented := 0
+	for _, tr := range traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{}) {
+		if s := tr.Spans[1]; !s.Coarsened && !sent[s.Attrs[0].Hash+s.Attrs[1].Hash] {
+			invented++
+		}
+	}
+	if invented > 0 {
+		t.Errorf("%d spans pair values that never met, with no flag", invented)
 	}
 }
