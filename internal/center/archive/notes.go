@@ -74,7 +74,8 @@ type interval struct{ start, end int64 }
 // need is the time in which a trace ran. Its spans arrive in that time, or up to exact.Lag later.
 type need struct {
 	interval
-	open bool // it sent a message for which it has no consumer, so it may go on at any time
+	open     bool // it sent a message for which it has no consumer, so it may go on at any time
+	headless bool // a span's parent is missing, so it may have begun at any time
 }
 
 // need takes a span's own end only if that fits its arrival. Otherwise the span
@@ -93,6 +94,11 @@ func (b *builder) need() need {
 	for key := range b.seen {
 		n.open = n.open || key.kind == ptrace.SpanKindProducer && !parents[key.id]
 	}
+	for key := range b.seen {
+		delete(parents, key.id)
+	}
+	delete(parents, pcommon.SpanID{})
+	n.headless = len(parents) > 0
 	return n
 }
 
@@ -104,7 +110,7 @@ func always(why string) exact.Lapse {
 // the way is complete, and those in the time that the trace needs are doubts.
 func (w *way) lacks(n need, region string, lapses []exact.Lapse) {
 	for _, l := range lapses {
-		if l.Kinds != 0 && l.Kinds&w.kinds == 0 || l.To < n.start {
+		if l.Kinds != 0 && l.Kinds&w.kinds == 0 || l.To < n.start && !n.headless {
 			continue
 		}
 		if w.through = min(w.through, l.From); !l.Touches(n.start, n.end) {

@@ -132,6 +132,9 @@ func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul
 	for _, r := range gather[finding](ctx, n, findPath, func(_ coord.Member, bytes int) any { s.Bytes = bytes; return s }) {
 		if r.err != nil {
 			h.lapses = append(h.lapses, n.roll.silent(r.member))
+			if now := time.Now().UnixNano(); len(s.Follow) > 0 {
+				h.lapses = append(h.lapses, exact.Lapse{From: now, To: now + int64(exact.FollowFor), Why: "node " + r.member.Name + " was not told to pass on later spans"})
+			}
 			continue
 		}
 		h.walked += r.header.Walked
