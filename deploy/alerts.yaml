@@ -25,13 +25,17 @@ groups:
           summary: "The spool of {{ $labels.region }} is over half full. When it is full, the region pushes back."
 
       - alert: TracefoldWindowsLost
-        expr: max by (region) (tracefold_region_lost_windows) > max by (region) (min_over_time(tracefold_region_lost_windows[30m]))
+        expr: |
+          max by (region) (tracefold_region_lost_windows) > max by (region) (min_over_time(tracefold_region_lost_windows[30m]))
+          or time() - max by (region) (tracefold_region_last_loss_seconds > 0) < 1800
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} has lost windows."
 
       - alert: TracefoldChainBroken
-        expr: max by (region) (changes((tracefold_region_epoch > 0)[30m:15s])) > 0
+        expr: |
+          max by (region) (changes((tracefold_region_epoch > 0)[30m:15s])) > 0
+          or time() - max by (region) (tracefold_region_last_break_seconds > 0) < 1800
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.region }} began a new epoch: it or the center was restored or rebuilt."

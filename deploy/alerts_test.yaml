@@ -35,6 +35,25 @@ tests:
           - {labels: '{alertname="TracefoldDataRejected"}', value: 1}
           - {labels: '{alertname="TracefoldCenterUnscraped"}', value: 1}
 
+  - name: a center that is first scraped after its restore or rebuild fires for 30 minutes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tracefold-center"}', values: 1x40}
+      - {series: 'tracefold_region_lost_windows{region="r1", instance="c1"}', values: _x4 8x36}
+      - {series: 'tracefold_region_epoch{region="r1", instance="c1"}', values: 2x40}
+      - {series: 'tracefold_region_last_loss_seconds{region="r1", instance="c1"}', values: _x4 200x36}
+      - {series: 'tracefold_region_last_break_seconds{region="r1", instance="c1"}', values: _x4 200x36}
+      - {series: 'tracefold_region_last_break_seconds{region="r2", instance="c1"}', values: 0x40}
+    promql_expr_test:
+      - eval_time: 6m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="TracefoldWindowsLost"}', value: 1}
+          - {labels: '{alertname="TracefoldChainBroken"}', value: 1}
+      - eval_time: 36m
+        expr: ALERTS
+        exp_samples: []
+
   - name: a certificate fires from 60 days before its end, until it is renewed at minute 10
     interval: 1m
     input_series:

@@ -36,9 +36,11 @@ type stage struct {
 
 const played = 20
 
-func newStage(t *testing.T) *stage {
+func newStage(t *testing.T) *stage { return stageWith(t, ledger.Config{}) }
+
+func stageWith(t *testing.T, cfg ledger.Config) *stage {
 	t.Parallel()
-	s := &stage{browser: newBrowser(t), Center: querytest.New(t, ledger.Config{}), start: time.Now().Truncate(time.Minute).Add(-played * time.Minute)}
+	s := &stage{browser: newBrowser(t), Center: querytest.New(t, cfg), start: time.Now().Truncate(time.Minute).Add(-played * time.Minute)}
 	mux := http.NewServeMux()
 	webui.Mount(mux, s.Engine, nil)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -314,4 +316,20 @@ func TestPagesFindAThrottledTenant(t *testing.T) {
 	s.sees(".chip", span.DimHTTPStatus+" = 200")
 	s.visit("traces?service=gateway&key=tenant.id&value=acme&where=http.status_code%3D429")
 	s.sees("#regenerated", "No span matches")
+}
+
+// M24: at full load, a healthy region's data gets 114 s old in each minute.
+func TestTheHeaderIsRedOnlyForARegionThatIsLate(t *testing.T) {
+	var now atomic.Pointer[time.Time]
+	now.Store(new(time.Now()))
+	s := stageWith(t, ledger.Config{Now: func() time.Time { return *now.Load() }})
+	s.Play("r1", s.start, 0, 1, shop(played))
+	for age, want := range map[time.Duration]string{115 * time.Second: "fresh", 140 * time.Second: "late"} {
+		now.Store(new(s.start.Add(time.Minute + age)))
+		if _, err := s.Ledger.Heard(t.Context(), "r1", link.Status{}); err != nil {
+			t.Fatal(err)
+		}
+		s.open(s.url)
+		s.text("#freshness." + want)
+	}
 }

@@ -40,11 +40,15 @@ type roomy struct{ vfs.FS }
 
 func (roomy) Space() (free, total int64, err error) { return capacity, capacity, nil }
 
-func TestACenterAtItsLimitGoesOnWithoutOneNode(t *testing.T) {
+func TestACenterAtItsLimitGoesOnWithoutOneNode(t *testing.T) { goOnWithout(t, 1, 4) }
+
+func goOnWithout(t *testing.T, dead, nodes int) {
 	synctest.Test(t, func(t *testing.T) {
 		w := linktest.NewWorld(t)
-		_, stops := tightCenters(t, w, 4)
-		time.AfterFunc(45*time.Minute, stops[3])
+		_, stops := tightCenters(t, w, nodes)
+		for i, stop := range stops[nodes-dead:] {
+			time.AfterFunc(time.Duration(45+3*i)*time.Minute, stop)
+		}
 		applyWindows(t, w, 80)
 	})
 }
@@ -127,4 +131,11 @@ func TestABacklogLargerThanTheFreeSpaceIsApplied(t *testing.T) {
 			t.Errorf("%d windows were not applied", region.Spooled())
 		}
 	})
+}
+
+func TestACenterAtItsLimitGoesOnWithoutTwoOfFiveNodes(t *testing.T) { goOnWithout(t, 2, 5) }
+
+func TestACenterAtItsLimitGoesOnWithoutThreeOfSixNodes(t *testing.T) {
+	testenv.KnownBug(t, "D31+", `window [5-7]\d was not applied within a minute`)
+	goOnWithout(t, 3, 6)
 }

@@ -94,7 +94,7 @@ func (e *Edge) spoolFull() string {
 func (e *Edge) modelBudget() model.Budget {
 	used, _ := e.spool.Usage()
 	budget := e.budget.link
-	budget.Room = max((e.spoolLimit()-used)/e.unsealed()-spool.EntryCost, 1)
+	budget.Room = min(max((e.spoolLimit()-used)/e.unsealed()-spool.EntryCost, 1), store.MaxLabelled)
 	return budget
 }
 

@@ -84,7 +84,13 @@ func (s *session) ship() {
 	stages.Go(func() {
 		defer close(ready)
 		for b := range packed {
-			if err := s.uploadBatch(b, func(call func() ([]byte, error)) { ready <- uploaded{b, call} }); err != nil {
+			s.paused.Store(nil)
+			err := s.uploadBatch(b, func(call func() ([]byte, error)) {
+				s.paused.Store(new(time.Now()))
+				ready <- uploaded{b, call}
+				s.paused.Store(nil)
+			})
+			if s.paused.Store(new(time.Now())); err != nil {
 				s.end(err)
 				return
 			}
@@ -142,6 +148,9 @@ func (s *session) confirm(items []*spool.Item) error {
 	s.queue.drop(items[len(items)-1].Place())
 	s.patience.Store(int64(minPatience))
 	s.gaveWay.Store(0)
+	s.busySince.Store(nil)
+	s.wasMissing.Store(false)
+	s.isBusy.Store(false)
 	s.moved()
 	shippedWindows.Add(float64(len(items)))
 	return nil

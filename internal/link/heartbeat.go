@@ -76,10 +76,10 @@ func (s *session) heartbeats() error {
 		if err != nil {
 			return err
 		}
-		if _, waiting := s.spool.Usage(); waiting == 0 {
-			if why := s.betweenWindows(move); why != nil {
-				return why
-			}
+		if _, waiting := s.spool.Usage(); waiting > 0 {
+			s.askIfBusy()
+		} else if why := s.betweenWindows(move); why != nil {
+			return why
 		}
 	}
 }

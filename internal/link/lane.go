@@ -95,7 +95,11 @@ func (l *Lane) admitBulk(_ int, send func() error) error {
 	return l.when(func() bool { return !l.modelsWait() && l.uploading.Load() == 0 }, send)
 }
 
-func (l *Lane) modelsWait() bool { return len(l.s.queue.list()) > 0 }
+// modelsWait reports whether a model needs the link. One that has crossed does not, however long the center takes to apply it.
+func (l *Lane) modelsWait() bool {
+	paused := l.s.paused.Load()
+	return (paused == nil || time.Since(*paused) < time.Second) && len(l.s.queue.list()) > 0
+}
 
 func (l *Lane) when(ready func() bool, send func() error) error {
 	for !ready() {

@@ -41,8 +41,9 @@ func TestMain(m *testing.M) {
 type receiver struct {
 	t *testing.T
 
-	tries   atomic.Int64 // at the first delivery
-	advises atomic.Bool  // every node sends the region elsewhere
+	tries    atomic.Int64 // at the first delivery
+	decoding atomic.Bool  // every node says that it is busy
+	advises  atomic.Bool  // every node sends the region elsewhere
 
 	mu       sync.Mutex
 	got      map[string][]link.Parcel
@@ -150,6 +151,7 @@ func runEdges(t *testing.T, edges int, wan *linktest.WAN, cfg link.Config, test 
 				t.Fatal(err)
 			}
 			s := link.NewServer(n.Creds, r.receiver)
+			s.Busy = r.decoding.Load
 			s.HandleLane("echo", func(_ context.Context, region string, body []byte) ([]byte, error) {
 				r.laned.Add(int64(len(body)))
 				return append([]byte(region), body[:min(len(body), link.MaxLaneReply-len(region))]...), nil

@@ -53,6 +53,8 @@ type Receiver interface {
 type Server struct {
 	// Now is the wall clock that regions are told. Set it before Serve.
 	Now func() time.Time
+	// Busy, if set before Serve, reports whether this node is summing models.
+	Busy func() bool
 
 	creds    *pki.Credentials
 	tls      *tls.Config
@@ -172,6 +174,8 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 	switch route {
 	case routeStatus:
 		return s.status(call, region, body)
+	case routeBusy:
+		return s.busy(region), nil
 	case routeRace:
 		return nil, nil
 	case routeDeliver:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/tcp"
@@ -36,6 +37,9 @@ type session struct {
 
 	slots    chan struct{} // one for each further chunk that may be in flight
 	refusals refusals
+	isBusy   atomic.Bool // the center node said so when it was last asked
+	// paused is since when no model has needed the link, or nil.
+	paused atomic.Pointer[time.Time]
 
 	mu        sync.Mutex
 	idle      []*conn // the most recently used last

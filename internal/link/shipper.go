@@ -171,6 +171,10 @@ type term struct {
 	stayUntil time.Time                 // see stayFor; it changes only between sessions
 
 	lastAnswer, lastMoved atomic.Pointer[time.Time] // see trouble
+
+	// See busy.go. A confirmation resets them.
+	busySince  atomic.Pointer[time.Time]
+	wasMissing atomic.Bool
 }
 
 func (s *Shipper) newTerm(ctx context.Context) *term {
@@ -242,7 +246,9 @@ func (t *term) run(ctx context.Context) {
 		case errors.Is(err, errNoBase):
 			t.queue = queue{whole: true}
 		case errors.As(err, new(refusal)):
-			next++
+			if !s.staysAfter(err) {
+				next++
+			}
 			clock.Sleep(ctx, time.Second)
 		}
 		slog.Warn("link session ended", "center", s.addr, "err", err)

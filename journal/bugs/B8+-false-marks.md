@@ -6,6 +6,6 @@
 
 **How it shows.** A loss or a restore marks up to a day of windows that lack nothing.
 
-**Likely cause.** Nothing records which windows a loss could have touched.
+**Cause.** Nothing records which windows a loss could have touched. If the region lost the data, nobody can know. If only the center did, the region could keep the oldest window of each model that it has delivered, and send that with its next entry.
 
-**Tests.** None. No test could pass until it is decided how narrow such a mark must be.
+**Tests.** Expected to fail: `TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld` in `internal/center/ledger`.

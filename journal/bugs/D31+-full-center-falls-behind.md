@@ -4,8 +4,8 @@
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** With several dead, it can confirm nothing for an hour.
+**How it shows.** A simulated center of six at its limit confirms nothing more once three nodes are dead. With one of four dead, or two of five, it applies every window within its minute.
 
-**Likely cause.** No room is reserved for new windows.
+**Cause.** That of [D39](D39-small-center-of-three.md). Six nodes keep twice one node's limit, so two copies take four thirds of the limit on each of three. The disks lack that room, and no history expires for nodes that are only away.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** `TestACenterAtItsLimitGoesOnWithoutTwoOfFiveNodes` in `internal/center`. Expected to fail: `TestACenterAtItsLimitGoesOnWithoutThreeOfSixNodes`.

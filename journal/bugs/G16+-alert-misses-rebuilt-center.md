@@ -1,11 +1,13 @@
 # G16+: `TracefoldChainBroken` misses a center that is rebuilt at epoch 2
 
-**Status:** open. It is what the fix of [G16](G16-rebuilt-center-no-alert.md) left.
+**Status:** fixed.
 
 **Found by** a model's reading of the code and the documents.
 
 **How it shows.** The alert stays silent.
 
-**Likely cause.** It goes by the epoch's number, and no metric has the time of the last break.
+**Cause.** It went by the epoch's number alone.
 
-**Tests.** None. It has not been reproduced.
+**Fix.** That of [W46](W46-alerts-miss-restored-center.md): it also goes by the time of the last break.
+
+**Tests.** `deploy/alerts_test.yaml`, with an epoch that stays at 2.

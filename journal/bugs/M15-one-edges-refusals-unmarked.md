@@ -6,6 +6,7 @@
 
 **How it shows.** A sender that never retries leaves a gap that no answer shows.
 
-**Likely cause.** A refusal marks a window only if all edges refuse, or if a disk is full.
+**Cause.** An edge that has heard no cut for 15 s refuses as if it were down, and counts nothing. Any other refusal of one edge does mark the window.
+It could report those times once it is back. Then cutting off one node would mark windows whose senders all went elsewhere, while its death would still mark none. That was not built.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** Expected to fail: `TestTheRefusalsOfAnEdgeThatIsCutOffMarkTheirWindow` in `test/sim`.

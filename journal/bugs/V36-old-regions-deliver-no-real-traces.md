@@ -1,9 +1,13 @@
 # V36: regions of 2416ff7 deliver no real traces to a newer center
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model's reading of the documents.
 
 **How it shows.** The documented upgrade has the center go first, so that sample is lost until the region follows.
 
-**Tests.** None. It has not been reproduced.
+**Cause.** The center's replies had version 2 of the message, which that release refuses, though they use nothing that is new in it.
+
+**Fix.** They have version 1, which every release reads.
+
+**Tests.** `TestTheCentersRepliesAreOfTheFirstVersion` in `internal/span/exact`.

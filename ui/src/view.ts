@@ -118,7 +118,7 @@ export const subject = (range: Range) => ({
 });
 
 /** Seconds that a window may take to arrive after the next one has ended: the grace, the seal and the link. */
-const delivery = 50;
+const delivery = 75;
 /** Seconds without a heartbeat after which a link counts as silent. */
 const patience = 20;
 

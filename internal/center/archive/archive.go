@@ -93,7 +93,7 @@ type view struct {
 func New(cfg Config, cluster *coord.Cluster, files *store.Store, p *peer.Node, lanes Lanes) *Archive {
 	a := &Archive{cfg: cfg, cluster: cluster, files: files, peer: p, searching: make(chan struct{}, searches)}
 	a.indexes, _ = lru.New[string, *index](cachedIndexes)
-	a.view.Store(&view{replaced: make(chan struct{})})
+	a.view.Store(&view{bundles: map[string][]*entry{}, replaced: make(chan struct{})})
 	lanes.HandleLane(exact.RoutePlan, a.servePlan)
 	lanes.HandleLane(exact.RouteBundle, a.serveBundle)
 	lanes.HandleLane(exact.RouteAsks, a.board.serveAsks)
@@ -111,28 +111,42 @@ func (a *Archive) Run(ctx context.Context) {
 	byName := map[string]*entry{}
 	a.cluster.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
 		old := a.view.Load()
-		v := &view{rev: old.rev, bundles: map[string][]*entry{}, replaced: make(chan struct{})}
-		v.entries = slices.Clip(old.entries)
+		v := &view{rev: old.rev, entries: old.entries, bundles: maps.Clone(old.bundles), replaced: make(chan struct{})}
 		if all {
-			v.entries = nil
+			v.entries, v.bundles = nil, map[string][]*entry{}
 			clear(byName)
+			changed = slices.SortedStableFunc(slices.Values(changed), func(x, y coord.Entry) int { return cmp.Compare(x.Rev, y.Rev) })
 		}
+		gone := map[*entry]bool{}
 		for _, c := range changed {
+			if old := byName[strings.TrimPrefix(c.Key, entryKey)]; old != nil {
+				gone[old] = true
+			}
 			v.apply(c, byName)
 		}
-		if len(v.entries) != len(byName) || all {
-			v.entries = slices.SortedFunc(maps.Values(byName), func(x, y *entry) int { return cmp.Compare(x.rev, y.rev) })
-		}
-		for _, e := range v.entries {
-			if e.Bundle != nil {
-				v.bundles[e.Region] = append(v.bundles[e.Region], e)
-			}
-		}
+		v.remove(gone)
 		a.view.Store(v)
 		close(old.replaced)
 	})
 }
 
+// remove takes some entries out of copies of the lists.
+func (v *view) remove(gone map[*entry]bool) {
+	if len(gone) == 0 {
+		return
+	}
+	without := func(list []*entry) []*entry {
+		return slices.DeleteFunc(slices.Clone(list), func(e *entry) bool { return gone[e] })
+	}
+	v.entries = without(v.entries)
+	for region, list := range v.bundles {
+		if v.bundles[region] = without(list); len(v.bundles[region]) == 0 {
+			delete(v.bundles, region)
+		}
+	}
+}
+
+// apply appends to lists that earlier views share, past the ends of theirs.
 func (v *view) apply(c coord.Entry, byName map[string]*entry) {
 	name, ok := strings.CutPrefix(c.Key, entryKey)
 	switch e := (&entry{name: name, rev: c.Rev}); {
@@ -149,7 +163,9 @@ func (v *view) apply(c coord.Entry, byName map[string]*entry) {
 			*e = entry{name: name, rev: c.Rev} // and is so old that it is deleted
 		}
 		byName[name] = e
-		v.entries = append(v.entries, e)
+		if v.entries = append(v.entries, e); e.Bundle != nil {
+			v.bundles[e.Region] = append(v.bundles[e.Region], e)
+		}
 	}
 }
 

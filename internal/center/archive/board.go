@@ -137,7 +137,7 @@ func (b *board) serveAsks(ctx context.Context, region string, _ []byte) ([]byte,
 		}
 		b.mu.Lock()
 	}
-	return exact.PackPlain(asks, wanted), nil
+	return exact.PackReply(asks, wanted), nil
 }
 
 // deliver hands an answer to those who wait for it, and returns the pieces that nobody does.

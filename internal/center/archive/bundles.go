@@ -23,8 +23,8 @@ const (
 	// planTraces fit into a lane's reply.
 	planTraces = 400
 
-	// maxEntries bounds what etcd and each node's memory hold.
-	maxEntries = 32768
+	// Etcd and each node's memory hold an entry for each entryBytes of room, within bounds. manyEntries last as long as the most models that the ledger holds.
+	entryBytes, fewEntries, manyEntries = 2048, 32768, 1_200_000
 	// Recalled traces have a tenth of the room to themselves, so that the sample does not push them out.
 	recallPart  = 10
 	retainEvery = 5 * time.Second
@@ -75,7 +75,7 @@ func (a *Archive) servePlan(ctx context.Context, region string, body []byte) ([]
 			}
 		}
 	}
-	return exact.PackPlain(plan, follow), nil
+	return exact.PackReply(plan, follow), nil
 }
 
 // level returns the lowest level that every region can afford.
@@ -113,6 +113,7 @@ func (a *Archive) retain(ctx context.Context, fence coord.Cond) {
 // expired returns the oldest first, since one transaction may not hold them all.
 func (v *view) expired(all int64, oldest time.Time) (list []*entry) {
 	type room struct{ bytes, entries int64 }
+	maxEntries := min(max(all/entryBytes, fewEntries), manyEntries)
 	recalls := room{all / recallPart, maxEntries / recallPart}
 	bundles := room{all - recalls.bytes, maxEntries - recalls.entries}
 	var total int64

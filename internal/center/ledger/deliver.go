@@ -200,21 +200,26 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	rec.ModelHash, rec.Withheld = a.ModelHash, a.Withheld
 	var file sums.File
 	var guide []byte
+	var summary model.Summary
 	counts := !a.conflict || a.counts
 	summed := err == nil && counts && len(m.Summary().Windows) > 0
 	if summed {
 		d, ok := a.Prepared.(*digest)
 		if !ok || d.after != r.Hash || len(before) > 0 {
-			release, cancelled := l.workspace.take(ctx, m)
+			held, cancelled := l.workspace.take(ctx, m)
 			if cancelled != nil {
 				return cancelled
 			}
-			defer release()         // once the guide and the sums are stored
 			l.summing <- struct{}{} // behind the models that came first
 			d, err = l.digest(ctx, r, before, m, rec.Start)
 			<-l.summing
+			defer held.keep(0)
+			held.keep(int64(len(d.guide) + len(d.sums.Data))) // a slow disk must not keep other models from being summed
 		}
-		m, file, guide, rec.ProfilesTo = d.model, d.sums, d.guide, d.profilesTo
+		summary, file, guide, rec.ProfilesTo = d.summary, d.sums, d.guide, d.profilesTo
+	}
+	if len(a.Model)+len(guide) > l.cfg.fileBytes() { // queries then make the guide themselves
+		guide = nil
 	}
 	if t := a.Taken; err == nil && counts && t.Spans > 0 && (file.Spans != t.Spans || file.Errors != t.Errors) {
 		err = fmt.Errorf("it holds %d spans and %d errors, but %d and %d went in", file.Spans, file.Errors, t.Spans, t.Errors)
@@ -239,8 +244,8 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	})
 	var sumsErr error
 	if summed {
-		rec.setShares(m.Summary().Windows)
-		rec.BadClocks = m.Summary().BadClocks[:min(len(m.Summary().BadClocks), maxBadClocks)]
+		rec.setShares(summary.Windows)
+		rec.BadClocks = summary.BadClocks[:min(len(summary.BadClocks), maxBadClocks)]
 		rec.BadWindows = a.BadWindows
 		whole := lab
 		whole.Record = *rec
@@ -259,7 +264,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 // digest is what the center works out from a model.
 type digest struct {
 	after      string // the hash of the region's last entry at the time
-	model      *model.Model
+	summary    model.Summary
 	profilesTo time.Time
 	sums       sums.File
 	guide      []byte
@@ -295,7 +300,7 @@ func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read
 
 // digest runs behind queries. Its steps run side by side, as each may wait for another part of the model to cross the link.
 func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time) (*digest, error) {
-	d := &digest{after: r.Hash, model: m}
+	d := &digest{after: r.Hash, summary: m.Summary()}
 	return d, model.Guard(func() error {
 		var finish func() sums.File
 		err := background.All(func() (err error) {

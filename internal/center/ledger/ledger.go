@@ -42,6 +42,9 @@ type Config struct {
 	// RecordBytes bounds the records of single windows, and again all others; ledgerBytes.
 	RecordBytes int64
 
+	// FileBytes bounds a roll-up, and a model with its guide; store.MaxLabelled.
+	FileBytes int64
+
 	// PassUnreadable has a model that cannot be decoded stored, and its window shown as lost, so that its region
 	// can go on. It is off, since a mended build could apply the model. Turn it on if the region's spool will
 	// fill before there is one. See journal/commit-check.md.
@@ -49,6 +52,8 @@ type Config struct {
 }
 
 func (c Config) recordBytes() int64 { return cmp.Or(c.RecordBytes, ledgerBytes) }
+
+func (c Config) fileBytes() int { return int(cmp.Or(c.FileBytes, store.MaxLabelled)) }
 
 func (c Config) now() time.Time {
 	if c.Now == nil {
@@ -157,18 +162,36 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 	return r.Hash, nil
 }
 
-// Elsewhere deals the regions out to the center's nodes in order of name, and those of a node that is away to the others.
+// Summing reports whether this node is summing any model.
+func (l *Ledger) Summing() bool { return len(l.summing)+len(l.crossing) > 0 }
+
+// Elsewhere reports whether another node is a region's home.
 func (l *Ledger) Elsewhere(region string) bool {
-	i := slices.IndexFunc(l.Cached().Regions, func(r *Region) bool { return r.Name == region })
-	known, live := l.cluster.Known(), l.cluster.Live()
-	if i < 0 || len(known) == 0 || len(live) == 0 {
-		return false
+	v := l.Cached()
+	i, known := v.find(region)
+	homes := dealRegions(len(v.Regions), l.cluster.Known())
+	return known && homes != nil && homes[i].ID != l.cluster.Self().ID
+}
+
+// dealRegions returns each region's home, or nothing if no node is live. It deals the regions out to the
+// nodes in order, and those of a node that is away to the live ones that have the fewest.
+func dealRegions(regions int, nodes []coord.Member) []coord.Member {
+	live := slices.DeleteFunc(slices.Clone(nodes), func(m coord.Member) bool { return m.Session == "" })
+	if len(live) == 0 {
+		return nil
 	}
-	home := known[i%len(known)]
-	if home.Session == "" {
-		home = live[i/len(known)%len(live)]
+	homes, dealt := make([]coord.Member, regions), map[string]int{}
+	for i := range homes {
+		homes[i] = nodes[i%len(nodes)]
+		dealt[homes[i].ID]++
 	}
-	return home.ID != l.cluster.Self().ID
+	for i := range homes {
+		if homes[i].Session == "" {
+			homes[i] = slices.MinFunc(live, func(a, b coord.Member) int { return dealt[a.ID] - dealt[b.ID] })
+			dealt[homes[i].ID]++
+		}
+	}
+	return homes
 }
 
 // Model returns a region's model by its hash.

@@ -122,3 +122,11 @@ func (r *Region) LostModels() (n int64) {
 	}
 	return n
 }
+
+// LastLoss returns when the center booked the last of those windows.
+func (r *Region) LastLoss() (t time.Time) {
+	for _, run := range r.lost {
+		t = clock.Later(t, r.Record(run.Start).AppliedAt)
+	}
+	return t
+}

@@ -22,9 +22,22 @@ func newWorkspace(bytes int64) workspace {
 }
 
 // take waits for the memory to sum a model, behind those that came first. One that needs more than there is goes alone.
-func (w workspace) take(ctx context.Context, m *model.Model) (release func(), _ error) {
+func (w workspace) take(ctx context.Context, m *model.Model) (*memory, error) {
 	need := min(m.TallyBytes(), w.most)
-	return func() { w.summing.Release(need) }, w.summing.Acquire(ctx, need)
+	return &memory{w.summing, need}, w.summing.Acquire(ctx, need)
+}
+
+// memory is what one model has of the workspace.
+type memory struct {
+	of    *semaphore.Weighted
+	bytes int64
+}
+
+// keep gives back all but so many bytes.
+func (m *memory) keep(bytes int64) {
+	bytes = min(bytes, m.bytes)
+	m.of.Release(m.bytes - bytes)
+	m.bytes = bytes
 }
 
 // takeEarly is take for a model that is still crossing a link. It does not wait.

@@ -29,10 +29,10 @@ func TestBacklogsAreSummedWithinOneBudget(t *testing.T) {
 			var regions errgroup.Group
 			for range 12 {
 				regions.Go(func() error {
-					release, err := w.take(t.Context(), m)
+					held, err := w.take(t.Context(), m)
 					if err == nil {
 						time.Sleep(time.Second)
-						release()
+						held.keep(0)
 					}
 					return err
 				})

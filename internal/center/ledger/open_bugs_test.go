@@ -142,3 +142,13 @@ func TestASecondModelsReserveIsAsked(t *testing.T) {
 		c.requireTheCallInTheGraph()
 	})
 }
+
+func TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld(t *testing.T) {
+	testenv.KnownBug(t, "B8+", `the windows are \[1\? l 1\?\]`)
+	run(t, ledger.Config{}, func(_ *testing.T, c center) {
+		parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 2))
+		c.send(parcels[0])
+		c.send(parcels[2])
+		c.expect("1 l 1")
+	})
+}

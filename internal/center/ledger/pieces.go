@@ -152,7 +152,7 @@ func (r *Region) cover(from, to time.Time, step time.Duration, profiles bool) []
 	from, to = clock.Later(from, r.horizon(profiles)), clock.Earlier(to, r.Next)
 	var all, chosen []*Rollup
 	for _, u := range r.rollups {
-		if u.Profiles == profiles && step%u.Length == 0 && !u.Start.Before(from) && !u.end().After(to) && !r.outdated(u) {
+		if u.Profiles == profiles && !u.TooLarge && step%u.Length == 0 && !u.Start.Before(from) && !u.end().After(to) && !r.outdated(u) {
 			all = append(all, u)
 		}
 	}

@@ -268,6 +268,8 @@ type Rollup struct {
 	Profiles bool `json:",omitempty"`
 	// WithLost means that it has the spans of windows whose own model is lost. Releases up to 732badbd left those out.
 	WithLost bool `json:",omitempty"`
+	// TooLarge means that it has no file, as none could hold it. Queries read its pieces.
+	TooLarge bool `json:",omitempty"`
 }
 
 func (u *Rollup) end() time.Time { return u.Start.Add(u.Length) }

@@ -146,11 +146,11 @@ func (l *Ledger) sumsAgain(ctx context.Context, r *Region, rec *Record) (file su
 	if err != nil {
 		return file, err
 	}
-	release, err := l.workspace.take(ctx, m)
+	held, err := l.workspace.take(ctx, m)
 	if err != nil {
 		return file, err
 	}
-	defer release()
+	defer held.keep(0)
 	background.Do(func() {
 		err = model.Guard(func() (err error) {
 			rec.ProfilesTo = l.judgeProfiles(ctx, r, nil, m, rec.Start)

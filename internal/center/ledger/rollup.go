@@ -136,6 +136,9 @@ func (l *Ledger) buildRollup(ctx context.Context, r *Region, u *Rollup, fence co
 			if err != nil {
 				return false, err
 			}
+			if u.TooLarge = len(file.Data) > l.cfg.fileBytes(); u.TooLarge {
+				break
+			}
 			sources, bytes = []sums.Source{{File: file, Keep: new(Piece).Keep}}, 0
 		}
 	}
@@ -164,15 +167,18 @@ func (l *Ledger) reader(ctx context.Context, f File) func(offset, n int64) ([]by
 
 // swapIn stores a roll-up that was made from r, in place of any older one.
 func (l *Ledger) swapIn(ctx context.Context, r *Region, u *Rollup, file sums.File, fence coord.Cond) (done bool, err error) {
-	var staged coord.Op
-	u.Sums, staged, err = l.stageFile(ctx, "rollup", r.Name, u.Start, file)
+	var staged []coord.Op
+	if !u.TooLarge {
+		staged = make([]coord.Op, 1)
+		u.Sums, staged[0], err = l.stageFile(ctx, "rollup", r.Name, u.Start, file)
+	}
 	// Expiry and joins may have moved on meanwhile, which does no harm. A repair does.
 	for try := 0; try < 3 && !done && err == nil; try++ {
 		var latest *Region
 		if latest, err = l.region(ctx, r.Name); err != nil || latest.Horizon.Repairs != r.Horizon.Repairs {
 			break
 		}
-		c := &change{region: r.Name, ops: []coord.Op{staged}}
+		c := &change{region: r.Name, ops: staged}
 		if old := latest.rollups[u.id()]; old != nil {
 			c.deleteFile(old.Sums)
 		}

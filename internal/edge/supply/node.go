@@ -87,6 +87,7 @@ func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 	n.following.load(fs)
 	n.courier = newCourier(n)
 	n.begin(n.least, n.started)
+	n.loadWaiting()
 	peer.HandleBytes(p, collectPath, n.serveCollect)
 	peer.HandleBytes(p, findPath, n.serveFind)
 	peer.HandleData(p, mirrorPath, n.serveMirror)
@@ -96,9 +97,10 @@ func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 // RingBytes returns the size of the ring.
 func (n *Node) RingBytes() int64 { return n.ring.Size() }
 
-// Run writes the ring and the list of followed traces, and mirrors the sample until ctx ends.
+// Run writes the ring and the list of followed traces, and mirrors the sample until ctx ends. It then saves the sample.
 func (n *Node) Run(ctx context.Context) {
 	var wg sync.WaitGroup
+	defer n.saveWaiting()
 	defer wg.Wait()
 	wg.Go(func() { n.ring.Run(ctx) })
 	wg.Go(func() { n.mirror(ctx) })

@@ -31,6 +31,9 @@ import (
 // MaxSize is the most bytes of one file.
 const MaxSize = 1<<30 - 4096
 
+// MaxLabelled is the most data that leaves ample room for a label.
+const MaxLabelled = MaxSize - 32<<20
+
 const (
 	wantedCopies = 3
 	syncedCopies = 2               // before Stage returns

@@ -161,10 +161,18 @@ func Join(header any, compressed ...[]byte) []byte {
 	return messageFormat.Wrap(nil, append(append(packHeader(header), 1), slices.Concat(compressed...)...))
 }
 
-// PackPlain is Pack without compression, for use inside a region, and for the
-// center's replies, whose pieces only name traces.
+// PackPlain is Pack without compression, for use inside a region.
 func PackPlain(header any, pieces []Piece) []byte {
-	return messageFormat.Wrap(nil, appendPieces(append(packHeader(header), 0), pieces))
+	return packPlain(messageFormat, header, pieces)
+}
+
+// PackReply is PackPlain for the center's replies. Their pieces only name traces, which needs no more than the first version.
+func PackReply(header any, pieces []Piece) []byte {
+	return packPlain(codec.Format{Magic: messageFormat.Magic, Version: messageFormat.Oldest}, header, pieces)
+}
+
+func packPlain(format codec.Format, header any, pieces []Piece) []byte {
+	return format.Wrap(nil, appendPieces(append(packHeader(header), 0), pieces))
 }
 
 func packHeader(header any) []byte {

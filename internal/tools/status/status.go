@@ -95,6 +95,9 @@ func printWindows(w io.Writer, windows []query.Window) {
 	for _, state := range slices.Sorted(maps.Keys(counts)) {
 		parts = append(parts, fmt.Sprint(counts[state], " ", state))
 	}
+	if len(windows) > 0 && counts["pending"] == len(windows) { // the region may be new
+		parts = []string{"none delivered"}
+	}
 	line(w, "windows", "%s in the last hour", cmp.Or(strings.Join(parts, ", "), "none"))
 	if latest.AppliedAt != nil {
 		line(w, "latest", "ended %s ago, with %s spans in %s", since(latest.End), humanize.Comma(int64(latest.Spans)), size(latest.ModelBytes))

@@ -7,11 +7,9 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
-	"tracefold/internal/testenv"
 )
 
 func TestANewRegionIsNotShownAsAnHourBehind(t *testing.T) {
-	testenv.KnownBug(t, "U14", `720 pending in the last hour`)
 	var out strings.Builder
 	printWindows(&out, slices.Repeat([]query.Window{{Window: ledger.Window{State: "pending"}}}, 720))
 	if strings.Contains(out.String(), "720 pending") {
