@@ -21,6 +21,7 @@ type Answered struct {
 	file
 	byKey, byPiece []answeredPage
 	held           atomic.Int64
+	spares         spares
 }
 
 type answeredPage struct {
@@ -65,16 +66,16 @@ func OpenAnswered(size int64, read func(offset, n int64) ([]byte, error)) (*Answ
 }
 
 // Bytes is about the memory that the pages hold which have been read.
-func (a *Answered) Bytes() int64 { return a.held.Load() }
+func (a *Answered) Bytes() int64 { return a.held.Load() + a.SpareBytes() }
 
 // WithKey returns the anchors that have a key.
 func (a *Answered) WithKey(key stitch.Key) ([]stitch.End, error) {
 	if a == nil {
 		return nil, nil
 	}
-	return a.between(a.byKey, uint64(key), uint64(key), func(l keyedLinks) []stitch.End {
-		_, anchors := l.with(key)
-		return anchors
+	return a.between(a.byKey, uint64(key), uint64(key), func(p *linkPage) ([]stitch.End, error) {
+		_, anchors, err := p.with(key, &a.held, &a.spares, a.readLinks)
+		return anchors, err
 	})
 }
 
@@ -83,27 +84,30 @@ func (a *Answered) OfPieces(first, last uint32) ([]stitch.End, error) {
 	if a == nil {
 		return nil, nil
 	}
-	return a.between(a.byPiece, uint64(first), uint64(last), func(l keyedLinks) []stitch.End {
-		return equalRun(l.Anchors, func(e stitch.End) int { return cmp.Compare(e.Piece, min(max(e.Piece, first), last)) })
+	return a.between(a.byPiece, uint64(first), uint64(last), func(p *linkPage) ([]stitch.End, error) {
+		all, err := a.anchorsOf(p)
+		return equalRun(all, func(e stitch.End) int { return cmp.Compare(e.Piece, min(max(e.Piece, first), last)) }), err
 	})
 }
 
 // All returns every anchor, in order of key.
 func (a *Answered) All() ([]stitch.End, error) {
-	return a.between(a.byKey, 0, math.MaxUint64, func(l keyedLinks) []stitch.End { return l.Anchors })
+	return a.between(a.byKey, 0, math.MaxUint64, a.anchorsOf)
+}
+
+func (a *Answered) anchorsOf(p *linkPage) ([]stitch.End, error) {
+	l, err := p.links.get(&a.spares, func(held *atomic.Int64) (*stitch.Links, error) { return a.readLinks(p.blob, held) })
+	return l.Anchors, err
 }
 
 // between returns what pick takes from each page that may have a key or a piece from first to last.
-func (a *Answered) between(pages []answeredPage, first, last uint64, pick func(keyedLinks) []stitch.End) (found []stitch.End, _ error) {
+func (a *Answered) between(pages []answeredPage, first, last uint64, pick func(*linkPage) ([]stitch.End, error)) (found []stitch.End, _ error) {
 	for i := sort.Search(len(pages), func(i int) bool { return pages[i].last >= first }); i < len(pages); i++ {
-		l, err := pages[i].links.get(func() (keyedLinks, error) {
-			l, err := a.readLinks(pages[i].blob, &a.held)
-			return newKeyedLinks(l), err
-		})
+		picked, err := pick(&pages[i].linkPage)
 		if err != nil {
 			return nil, err
 		}
-		if found = append(found, pick(l)...); pages[i].last > last {
+		if found = append(found, picked...); pages[i].last > last {
 			break
 		}
 	}

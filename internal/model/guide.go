@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 	"sort"
@@ -39,26 +40,42 @@ type guide struct {
 
 type linkPage struct {
 	blob
-	links lazy[keyedLinks]
+	links spare[*stitch.Links]
+	// keys is a filter of the page's keys, once it has been read. A key is looked for in hundreds of models, and this spares nearly all of them the page.
+	keys atomic.Pointer[stitch.Filter]
 }
 
-// keyedLinks is links in order of key. A key is looked for in hundreds of models, and the filter spares nearly all the search.
-type keyedLinks struct {
-	*stitch.Links
-	keys stitch.Filter
-}
-
-func newKeyedLinks(l *stitch.Links) keyedLinks {
-	return keyedLinks{l, stitch.FilterOf(l.Fragments, l.Anchors)}
-}
-
-func (l keyedLinks) with(key stitch.Key) (fragments, anchors []stitch.End) {
-	if !l.keys.Has(uint64(key)) {
-		return nil, nil
+// with returns the ends that have a key, in a page that is in order of key. It keeps the page only if there are any.
+func (p *linkPage) with(key stitch.Key, held *atomic.Int64, of *spares, read func(blob, *atomic.Int64) (*stitch.Links, error)) (fragments, anchors []stitch.End, err error) {
+	keys := p.keys.Load()
+	if keys != nil && !keys.Has(uint64(key)) {
+		return nil, nil, nil
 	}
 	byKey := func(e stitch.End) int { return cmp.Compare(e.Key, key) }
-	return equalRun(l.Fragments, byKey), equalRun(l.Anchors, byKey)
+	l, err := p.links.get(of, func(bytes *atomic.Int64) (*stitch.Links, error) {
+		l, err := read(p.blob, bytes)
+		if err != nil {
+			return nil, err
+		}
+		if keys == nil {
+			if keys := stitch.FilterOf(l.Fragments, l.Anchors); p.keys.CompareAndSwap(nil, &keys) {
+				held.Add(8 * int64(len(keys)))
+			}
+		}
+		if len(equalRun(l.Fragments, byKey))+len(equalRun(l.Anchors, byKey)) == 0 {
+			return nil, errNoEnd
+		}
+		return l, nil
+	})
+	if errors.Is(err, errNoEnd) {
+		return nil, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	return equalRun(l.Fragments, byKey), equalRun(l.Anchors, byKey), nil
 }
+
+var errNoEnd = errors.New("the page has no end with that key")
 
 // Heading is what is known of a group without reading it.
 type Heading struct {
@@ -177,19 +194,13 @@ func (m *Model) Ends(key stitch.Key) (fragments, anchors []stitch.End, _ error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	page := &x.pages[pageOf(key, len(x.pages))]
-	l, err := page.links.get(func() (keyedLinks, error) {
-		l, err := x.readLinks(page.blob, &m.held)
+	return x.pages[pageOf(key, len(x.pages))].with(key, &m.held, &m.spares, func(at blob, held *atomic.Int64) (*stitch.Links, error) {
+		l, err := x.readLinks(at, held)
 		if m.old {
 			l.MarkOld()
 		}
-		return newKeyedLinks(l), err
+		return l, err
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	fragments, anchors = l.with(key)
-	return fragments, anchors, nil
 }
 
 func pageOf(key stitch.Key, pages int) int {

@@ -28,7 +28,7 @@ type openShelf struct {
 	services []*Service // by name
 	nameBlob []byte
 	wordBlob blob
-	words    lazy[*values.Words]
+	words    spare[*values.Words]
 }
 
 // Service is one service of a model.
@@ -46,8 +46,8 @@ type Service struct {
 	attrBlob, symbolBlob, stackBlob blob
 	rows                            lazy[[]*span.Row]
 	losses                          []names.Loss // by row, once those are decoded
-	values                          lazy[values.Reader]
-	cards                           lazy[*values.Table]
+	values                          spare[values.Reader]
+	cards                           spare[*values.Table]
 }
 
 func (m *Model) shelf(r int) (*openShelf, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/reuse"
@@ -130,7 +131,7 @@ func (m *Model) Arranged() (bool, error) {
 
 // Cards returns the table that the service's regenerated spans are dealt from, or nil in a model of version 2.
 func (s *Service) Cards() (*values.Table, error) {
-	return s.cards.get(func() (*values.Table, error) {
+	return s.cards.get(&s.model.spares, func(held *atomic.Int64) (*values.Table, error) {
 		read, err := s.Values()
 		table, ok := read.(*values.Table)
 		if err != nil || !ok {
@@ -147,7 +148,7 @@ func (s *Service) Cards() (*values.Table, error) {
 		if cards, err = decompressor.DecodeAll(cards, nil); err != nil {
 			return nil, err
 		}
-		s.model.held.Add(2 * int64(len(cards)))
+		held.Add(2 * int64(len(cards)))
 		return table.Arranged(cards)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/attrs"
@@ -73,8 +74,8 @@ func (m *Merger) encodeValues(p *plan) (_ values.Encoded, counted []*values.Coun
 // Values returns the service's attributes: a *values.Table, or an *attrs.Table in a model of version 2.
 // It numbers rows as Rows does.
 func (s *Service) Values() (values.Reader, error) {
-	return s.values.get(func() (values.Reader, error) {
-		s.model.held.Add(valuesExpansion * s.attrBlob.size)
+	return s.values.get(&s.model.spares, func(held *atomic.Int64) (values.Reader, error) {
+		held.Add(valuesExpansion * s.attrBlob.size)
 		return s.decodeValues()
 	})
 }
@@ -84,13 +85,13 @@ const valuesExpansion = 40 // from encoded bytes to memory
 // words returns those of the service's shelf.
 func (s *Service) words() (*values.Words, error) {
 	m := s.model
-	return s.shelf.words.get(func() (*values.Words, error) {
+	return s.shelf.words.get(&m.spares, func(held *atomic.Int64) (*values.Words, error) {
 		b, err := m.load(s.shelf.wordBlob)
 		if err != nil {
 			return nil, err
 		}
 		list, err := text.Decode(b)
-		m.held.Add(valuesExpansion * int64(len(b)))
+		held.Add(valuesExpansion * int64(len(b)))
 		return m.hideWords(values.NewWords(list)), err
 	})
 }

@@ -42,3 +42,9 @@ func (c *Cache[K, V]) Add(key K, value V, weight int) {
 
 // Remove forgets a key.
 func (c *Cache[K, V]) Remove(key K) { c.entries.Remove(key) }
+
+// Clear forgets all keys.
+func (c *Cache[K, V]) Clear() { c.entries.Purge() }
+
+// Weight returns that of all values.
+func (c *Cache[K, V]) Weight() int { return c.weight }

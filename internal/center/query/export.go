@@ -99,7 +99,14 @@ func (s *selection) differ(a, b time.Time) bool {
 
 func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {
 	rq := q.regen(windows[0].from, windows[len(windows)-1].to, func(string) {})
-	rq.Clip = true
+	memory, counted := &Held{usage: usage{engine: e}}, int64(0)
+	defer memory.Release()
+	rq.Clip, rq.Room = true, func(bytes int64) int64 { // the exports that are running share one query's memory
+		room := e.limits.MemoryBytes / int64(max(len(e.exports), 1))
+		memory.Count(min(bytes, room) - counted)
+		counted = min(bytes, room)
+		return room
+	}
 	var buffer []regen.Span
 	clip := func(t *regen.Trace) error {
 		buffer = append(buffer[:0], t.Spans...)

@@ -57,6 +57,8 @@ type Query struct {
 	Bare  bool   // leaves out attributes and resources, which take half of a search's time
 	Limit int    // the most traces; they are then spread over entry operations and durations
 	Seed  uint64 // the same sources and seed give the same traces
+	// Room, if set, is told the bytes of the tables that could be decoded again, and returns how many may stay.
+	Room func(bytes int64) int64
 }
 
 // Span is a regenerated span.

@@ -26,6 +26,7 @@ type search struct {
 	bySource    map[*source]*scope
 	wanted      map[blockKey]bool // see mayMatch
 	found       int
+	sinceRoom   int                                   // see makeRoom
 	windows     map[*model.Service]map[uint32][]int64 // see rowWindows
 	byRow       map[*opView]*tagged
 	searches    map[*values.Table]*values.Search
@@ -182,6 +183,7 @@ func (s *search) all() {
 	across, above, opened := s.Clip && s.filtered(), map[*source][]uint32{}, map[*source]*scope{}
 	climb := func(p piece) {
 		s.step()
+		s.makeRoom(p.source)
 		top := s.top(p)
 		above[top.source] = append(above[top.source], top.number)
 	}
@@ -200,7 +202,10 @@ func (s *search) all() {
 	}
 	for _, src := range slices.SortedFunc(maps.Keys(above), compareSources) {
 		slices.Sort(above[src])
-		tops := slices.DeleteFunc(slices.Compact(above[src]), func(number uint32) bool { return across && !s.mayMatch(piece{src, number}) })
+		tops := slices.DeleteFunc(slices.Compact(above[src]), func(number uint32) bool {
+			s.makeRoom(src)
+			return across && !s.mayMatch(piece{src, number})
+		})
 		if sc := opened[src]; sc != nil {
 			tops = sc.emitAll(tops)
 		}
@@ -376,6 +381,7 @@ func (s *search) nested(i int) bool {
 // emit passes on the trace under a top, if the query selects it.
 func (s *search) emit(top piece) {
 	s.step()
+	s.makeRoom(top.source)
 	t, wanted, dealt := s.assemble(top), false, false
 	if s.Clip && !slices.ContainsFunc(t.Spans, func(sp Span) bool { return s.shows(&sp) }) {
 		return
