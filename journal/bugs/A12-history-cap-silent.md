@@ -19,5 +19,6 @@ As in a roll-up, a name that one of the merged models folded away is flagged in 
 **Tried, and undone.** Refusing such a setting at start. 2416ff7's own message suggests `8760h`, and a long age is how one says "as long as there is room", so released configurations stopped starting.
 
 **What went wrong first.** The mark for callers that came too late was worked out from each model's own start, and vanished with the merge. The comparison with a center that merges nothing found that.
+A run of three real nodes with a lowered bound found a false mark after the loss of etcd's data: a merged record was taken for a window that had lost its answered keys.
 
 **Tests.** `TestHistoryOutlivesTheRecordsOfItsWindows` and the rest of `merge_test.go` in `internal/center/ledger`, and `merge_test.go` in `internal/center/sums`.

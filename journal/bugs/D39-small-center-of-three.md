@@ -20,6 +20,9 @@ That goes by their real space, which each node's offer now tells, so a small `di
 **What is left, and why.** Two copies of all history do not fit on the two disks. To confirm more, the center must delete history, or one of a file's two live copies, and its only evidence is that a node is absent.
 A restart would then cost history, and with a tiny third disk nearly all of it. So it pushes back until the operator decides. Keeping only what fits twice without the largest node would avoid that, but adding a small node would then expire history. Dropping copies that the absent node also had would last longer, but trusts a disk that may be gone, and still ends when the small disk is full of new windows.
 
+**Tried, and undone.** The limit was made what fits twice without the node with the most real space. The center then confirmed every window of the test. But it kept only the 12 models that fit the small disk, also with all nodes up.
+So an upgrade, one smaller replacement, or another program on one disk for an hour would delete confirmed history, which is [A2](A2-one-center-expires-all.md) again. The wait loses nothing that was confirmed.
+
 **Cost.** More old files have one live copy meanwhile, and the wait no longer ends by itself. An hour after `forget`, history shrinks to the small disk, however small that is.
 
 **What went wrong first.** The first version went by each node's room, so one wrong `disk_bytes` and an hour's absence would have expired nearly everything.

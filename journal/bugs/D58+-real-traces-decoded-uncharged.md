@@ -6,4 +6,6 @@
 
 **How it shows.** A protobuf look-up may hold 16 MiB from each region, and each search decodes a trace before it weighs it.
 
-**Tests.** None. It has not been reproduced.
+**Cause.** A look-up counts for at most one query's limit, so that `format=protobuf` gives a trace of any size, and a search counts only what it keeps. To bound both without refusing what is answered today, the center would have to work on a trace piece by piece.
+
+**Tests.** Expected to fail: `TestATraceThatIsLargerThanAllQueriesMemoryIsNotDecodedWhole` in `internal/span/exact`.

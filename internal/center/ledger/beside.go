@@ -128,7 +128,7 @@ func (l *Ledger) resumeAsking(ctx context.Context, region string, windows []*rem
 	}
 }
 
-// lastAsked returns what the newest of some windows' labels says. The calls of any whose answers are missing are Missed.
+// lastAsked returns what the newest of some windows' labels says. The calls of any whose answers are missing are Missed. A merged record needs none.
 func (r *Region) lastAsked(windows []*remains) (last asked) {
 	had := map[int64]uint32{}
 	for _, w := range windows {
@@ -141,7 +141,7 @@ func (r *Region) lastAsked(windows []*remains) (last asked) {
 	}
 	last.Missed = slices.Clone(last.Missed)
 	for _, w := range windows {
-		if answers, _ := w.answers(); had[w.Entry.Start.UnixMilli()] > 0 && (answers == nil || answers.Record.LastAnswer < had[w.Entry.Start.UnixMilli()]) {
+		if answers, _ := w.answers(); w.State == nil && had[w.Entry.Start.UnixMilli()] > 0 && (answers == nil || answers.Record.LastAnswer < had[w.Entry.Start.UnixMilli()]) {
 			for other := range last.Cursor {
 				last.Missed = last.Missed.with(missedRun(r.Name, other, w.Entry.Start.Add(-r.reach()), w.Entry.End().Add(r.reach()), answersGone), 0)
 			}

@@ -14,6 +14,7 @@ import (
 	"tracefold/internal/center/query"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact/exacttest"
+	"tracefold/internal/testenv"
 )
 
 // Each trace takes 50 kB to write, but for the newest, which takes 500. A query may take 175 kB, and all together 350.
@@ -119,5 +120,22 @@ func TestLookUpsCountAsMemoryAndWaitForNoTurn(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		takeAll()()
+	})
+}
+
+func TestATraceThatIsLargerThanAllQueriesMemoryIsNotDecodedWhole(t *testing.T) {
+	testenv.KnownBug(t, "D58+", `a look-up holds \d+ bytes`)
+	simulate(t, usual, func(w *world) {
+		const limit = 100_000
+		id := w.randomID()
+		for i := range uint64(1000) {
+			w.send("r1", "front", exacttest.Span{Trace: id, ID: 1 + i, End: time.Now()})
+		}
+		time.Sleep(time.Minute)
+		ctx, done := query.New(nil, nil, query.Limits{MemoryBytes: limit}).Answering(w.t.Context())
+		defer done()
+		if t, err := w.archive().Get(ctx, id); err == nil && t.ShownBytes()/2 > 3*limit {
+			w.t.Errorf("a look-up holds %d bytes", t.ShownBytes()/2)
+		}
 	})
 }
