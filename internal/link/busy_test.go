@@ -48,8 +48,9 @@ func TestARegionStaysWithABusyCenterNodeButLeavesAStuckOne(t *testing.T) {
 			runEdges(t, edges, farWAN(), cfg, func(t *testing.T, r *rig) {
 				r.busy = c.takes
 				r.decoding.Store(c.decoding)
-				r.seal(noise(t, 0, 2_000_000))
+				r.seal(fragments(t, 60_000))
 				r.Drain(c.takes + 3*time.Minute)
+				time.Sleep(5 * time.Second) // for the last session to say where it is
 				used := map[string]bool{}
 				for len(nodes) > 0 {
 					used[<-nodes] = true
