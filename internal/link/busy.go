@@ -11,13 +11,13 @@ import (
 
 const (
 	routeBusy = "busy"
-	// A shipper asks once no window has moved for askBusyAfter. It believes the answer for up to busyLimit for one delivery.
+	// A shipper asks once no window has moved for askBusyAfter. A node says yes for up to busyLimit of one delivery, whichever edge asks.
 	askBusyAfter, busyLimit = callLimit / 3, 6 * time.Minute
 )
 
 // busy answers routeBusy with a byte if one of the region's deliveries runs, and the node is summing models.
 func (s *Server) busy(region string) []byte {
-	if turn, ok := s.turns.Load(region); ok && len(turn.(chan struct{})) > 0 && s.Busy != nil && s.Busy() {
+	if began, ok := s.running.Load(region); ok && time.Since(began.(time.Time)) < busyLimit && s.Busy != nil && s.Busy() {
 		return []byte{1}
 	}
 	return nil
@@ -26,11 +26,6 @@ func (s *Server) busy(region string) []byte {
 // askIfBusy counts the work of a busy center node as progress.
 func (s *session) askIfBusy() {
 	if time.Since(*s.lastMoved.Load()) < askBusyAfter {
-		return
-	}
-	s.busySince.CompareAndSwap(nil, new(time.Now()))
-	if time.Since(*s.busySince.Load()) > busyLimit {
-		s.isBusy.Store(false)
 		return
 	}
 	reply, _ := s.exchange(frame{kind: kindCall, name: routeBusy}, 0, s.chunkLimit()) // an error is a no

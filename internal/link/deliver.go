@@ -148,7 +148,6 @@ func (s *session) confirm(items []*spool.Item) error {
 	s.queue.drop(items[len(items)-1].Place())
 	s.patience.Store(int64(minPatience))
 	s.gaveWay.Store(0)
-	s.busySince.Store(nil)
 	s.wasMissing.Store(false)
 	s.isBusy.Store(false)
 	s.moved()

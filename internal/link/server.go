@@ -63,6 +63,7 @@ type Server struct {
 	fetches  map[string]fetchHandler
 	uploads  uploads
 	turns    sync.Map // by region: a channel that holds a value while one of its deliveries runs
+	running  sync.Map // by region: when that one began
 	complain rate.Sometimes
 }
 
@@ -209,6 +210,8 @@ func (s *Server) inTurn(ctx context.Context, region string, deliver func() error
 	case <-ctx.Done():
 		return errors.New("the center is still applying an earlier delivery")
 	}
+	s.running.Store(region, time.Now())
+	defer s.running.Delete(region)
 	defer time.AfterFunc(callLimit, func() {
 		slog.Warn("a delivery is taking long; the region's later windows wait for it", "region", region)
 	}).Stop()

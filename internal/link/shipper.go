@@ -172,9 +172,7 @@ type term struct {
 
 	lastAnswer, lastMoved atomic.Pointer[time.Time] // see trouble
 
-	// See busy.go. A confirmation resets them.
-	busySince  atomic.Pointer[time.Time]
-	wasMissing atomic.Bool
+	wasMissing atomic.Bool // since the last confirmation; see staysAfter
 }
 
 func (s *Shipper) newTerm(ctx context.Context) *term {

@@ -13,4 +13,6 @@ After any refusal the region went to the next node, and sent its backlog again. 
 
 **Cost.** A node that hangs while it sums keeps its regions for six minutes more. The fix has not run with twelve regions.
 
+**What went wrong first.** The shipper counted the six minutes, so each edge that took over began them anew. The center node counts them now.
+
 **Tests.** `TestARegionStaysWithABusyCenterNodeButLeavesAStuckOne` in `internal/link`.
