@@ -15,4 +15,4 @@ When an export's tables pass its share, it drops those of all models but the one
 
 **What is left.** An export still reads each model's file of anchors whole, as a later answer may replace it. By arithmetic that is 2.7 GB among twelve regions at full load, and the filters take 0.5 GB. That file would have to say with which answer each anchor came.
 
-**Tests.** `TestAnExportAmongManyRegionsKeepsToItsMemory` in `internal/center/query`. None shows what is left.
+**Tests.** `TestAnExportAmongManyRegionsKeepsToItsMemory` in `internal/center/query`. Expected to fail: `TestAnExportHoldsNoWholeFileOfAnchors`.

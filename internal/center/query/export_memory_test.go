@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"hash/fnv"
 	"runtime"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
@@ -100,4 +102,25 @@ func exportAmongManyRegions(t *testing.T) {
 	if t.Logf("%d and %d KiB", tight>>10, ample>>10); tight > ample*4/5 {
 		t.Errorf("it took %d KiB with little memory, and %d with much", tight>>10, ample>>10)
 	}
+}
+
+func TestAnExportHoldsNoWholeFileOfAnchors(t *testing.T) {
+	testenv.KnownBug(t, "D96", `it has all \d+ anchors in memory`)
+	windows := lateCallees(t, 10)[0]
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		c := querytest.OnDisk(t, disk, ledger.Config{})
+		for _, w := range windows {
+			c.Deliver("r0", w)
+			answerRounds(t, c, windows)
+		}
+		anchors, err := c.AnchorsForExport(t.Context(), "r0", c.Ledger.Cached().Region("r0").Records[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		disk.SetFault(func(vfs.Op, string) error { return syscall.EIO })
+		if all, err := anchors.All(); err == nil {
+			t.Errorf("it has all %d anchors in memory before it needs any", len(all))
+		}
+	})
 }
