@@ -36,6 +36,17 @@ So do histograms, whose busiest minute need not be their slowest.
 - **A region that is catching up is overdue**, and had no value. Its models were applied and never counted. It now has a value for a window's time after each delivery.
 - **A record's time is taken before its commit**, so a run could miss a model that the next run thinks old. Runs overlap by 3 s.
 
+## Which run was the last
+
+The overlap of 3 s, and the guess about lagging rules, gave doubles and misses ([V17](bugs/V17-rule-sees-burst-twice.md), [G5+](bugs/G5+-delayed-rule-misses-spans.md)).
+
+| Option | Result |
+|---|---|
+| Answer as of the stated time, so that runs fit together exactly | Not built. A question about the end of a window that has just arrived would get the window before. A client that states no time would miss whatever shows between two runs that are a little over a window apart |
+| Each node remembers the runs that it answered, by expression | Chosen. A run starts where the one a window earlier ended. On another node it starts a window before its stated time, if that is of a schedule, and else 3 s earlier still |
+
+The memory never makes a run start later than one window ago, so two rulers with one expression cannot make each other miss anything.
+
 ## Graphs
 
 Each sum used to end where all its regions had delivered, but only if the sum was folded into the read. Any other form dipped, and `or vector(0)` and `absent` filled

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -118,22 +117,5 @@ func TestPollsCountFromTheMomentThatConsumerSpansCease(t *testing.T) {
 		s.send(7, full)
 		s.deliver("r1")
 		s.promQL(allCalls, "orders mail 37")
-	})
-}
-
-func TestAQuietServicesGraphDoesNotDip(t *testing.T) {
-	testenv.KnownBug(t, "G9+", `drawn as \[10 .* 5\], with no warning`)
-	withSite(t, func(s *site) {
-		began := s.window
-		for range 12 { // half of each window's spans come with the next
-			s.send(10, "shop GET server 5ms")
-			all := s.pending["r1"]
-			s.pending["r1"] = all[:len(all)-5]
-			s.deliver("r1")
-			s.pending["r1"] = all[len(all)-5:]
-		}
-		if values, warnings := s.graph(`sum(increase(`+spans+`[1m]))`, began); slices.Min(values) < 10 && len(warnings) == 0 {
-			t.Errorf("steady traffic is drawn as %v, with no warning", values)
-		}
 	})
 }

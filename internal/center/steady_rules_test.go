@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/testenv"
 )
 
 // held is a region's windows while its link is cut.
@@ -123,4 +124,61 @@ func TestARuleCountsACallOnceWhileItsCallerIsLate(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAQuietServicesGraphDoesNotDip(t *testing.T) {
+	withSite(t, func(s *site) {
+		began := s.window
+		for range 12 { // half of each window's spans come with the next
+			s.send(10, "shop GET server 5ms")
+			all := s.pending["r1"]
+			s.pending["r1"] = all[:len(all)-5]
+			s.deliver("r1")
+			s.pending["r1"] = all[len(all)-5:]
+		}
+		if values, warnings := s.graph(`sum(increase(`+spans+`[1m]))`, began); slices.Min(values) < 10 && len(warnings) == 0 {
+			t.Errorf("steady traffic is drawn as %v, with no warning", values)
+		}
+	})
+}
+
+// requireMarked has so many spans of each window come so many windows late, and 100 in time. The region is down in windows 9 and 10.
+func requireMarked(t *testing.T, spans, late int, want ...int) {
+	withSite(t, func(s *site) {
+		began := s.window
+		var queue [][]querytest.Trace
+		for minute := range 13 {
+			s.send(100, "web GET server 5ms")
+			s.send(spans, "shop GET server 5ms @late")
+			if queue = append(queue, s.pending["late"]); minute == 9 || minute == 10 {
+				s.deliver()
+				s.Outage("r1", began, minute, minute+1)
+				continue
+			}
+			if minute >= late {
+				s.pending["r1"] = append(s.pending["r1"], queue[minute-late]...)
+			}
+			s.deliver("r1")
+		}
+		var marked []int
+		for minute, w := range s.Ledger.Cached().Region("r1").Windows(began, s.window, time.Now()) {
+			if len(w.Incomplete) > 0 {
+				marked = append(marked, minute)
+			}
+		}
+		if !slices.Equal(marked, want) {
+			t.Errorf("with %d spans %d windows late, %v are marked, not %v", spans, late, marked, want)
+		}
+	})
+}
+
+func TestAnOutageMarksTheWindowsWhoseLateSpansItTurnedAway(t *testing.T) {
+	requireMarked(t, 40, 0, 9, 10)
+	requireMarked(t, 40, 1, 8, 9, 10)
+	requireMarked(t, 40, 4, 5, 6, 9, 10)
+}
+
+func TestAnOutageMarksTheWindowsOfAQuietLateService(t *testing.T) {
+	testenv.KnownBug(t, "W103", `\[9 10\] are marked`)
+	requireMarked(t, 12, 4, 5, 6, 9, 10)
 }

@@ -1,11 +1,18 @@
 # G5+: a ruler with a delay misses spans
 
-**Status:** open. It is what the fix of [G5](G5-rules-miss-calls.md) left. It was also reported as M18.
+**Status:** fixed. It is what the fix of [G5](G5-rules-miss-calls.md) left. It was also reported as M18.
 
 **Found by** an independent test of what earlier fixes left, run by a model.
 
 **How it shows.** Of 60 rules that asked about 30 s ago, 2 never saw a window whose delivery took 2 s longer, and 10 never saw a late span.
 
-**Likely cause.** A time within a delivered window gets exactly that window.
+**Cause.** A time within a delivered window got exactly that window, since the center could not tell such a rule from a question about the past.
 
-**Tests.** `remainders/delayed_rule_misses_spans` in `test/cases`.
+**Fix.** A time inside the newest delivered window now counts by delivery. A window's end does too, once the node has seen the same expression ask about earlier ends just as long after them, as vmalert does.
+A node remembers its answers' moments (`prom/runs.go`), so it also knows when the last run came too soon for a window. See [rules at the present](../rules-at-the-present.md#which-run-was-the-last).
+
+**Cost.** A script that asks about each window's end on a fixed schedule is taken for a rule, and gets late spans when they come. A range query still gets exactly its windows.
+
+**What is left.** [W102](W102-delayed-rule-on-a-new-node.md).
+
+**Tests.** `TestARuleThatRunsOnceAWindowSeesEverySpanAndCallOnce` in `internal/center`, which failed before, and `remainders/delayed_rule_misses_spans` in `test/cases`.

@@ -249,9 +249,7 @@ func (j *judge) windowWentBack(old, next Window) bool {
 		return false
 	}
 	// Other marks go when the data turns up, but an outage stays one.
-	outage := slices.ContainsFunc(old.Incomplete, func(why string) bool {
-		return strings.Contains(why, "was down") || strings.Contains(why, "pushed back")
-	})
+	outage := old.inOutage()
 	return next.State != "applied" || next.Spans < old.Spans || next.ModelBytes != old.ModelBytes ||
 		!next.AppliedAt.Equal(old.AppliedAt) || next.Epoch != old.Epoch || outage && next.whole()
 }
@@ -261,4 +259,10 @@ func (j *judge) answerWentBack(old, next Answer) bool {
 		return false
 	}
 	return slices.ContainsFunc(old.Rows, func(row Row) bool { return exceeds(row, next.row(row.Operation)) })
+}
+
+func (w Window) inOutage() bool {
+	return slices.ContainsFunc(w.Incomplete, func(why string) bool {
+		return strings.Contains(why, "was down") || strings.Contains(why, "pushed back")
+	})
 }

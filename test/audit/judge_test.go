@@ -256,6 +256,7 @@ func TestDoctoredMarks(t *testing.T) {
 			r.Attempts = slices.Delete(r.Attempts, 70, 72)
 			markSecond("the region was down for 3 s")(r)
 		}},
+		"late spans, with no outage":  {MarksPrecise, markSecond("its late spans were due")},
 		"nodes are away for good":     {MarksPrecise, markSecond("acknowledged data may be on nodes that were away")},
 		"a loss that did not happen":  {MarksPrecise, markSecond("acknowledged data may have been lost")},
 		"twice, inside the horizon":   {MarksPrecise, markSecond("some spans may be counted twice")},

@@ -30,6 +30,10 @@ func (j *judge) checkMarksHaveCause(p Poll) {
 				caused = !j.Gentle && !j.steady(w.Region, w.Start.Add(-clockSlack), w.Start.Add(j.Window+uncut))
 			case strings.Contains(why, "pushed back"): // perhaps against other clients only
 				caused = !j.Gentle
+			case strings.Contains(why, "late spans were due"): // that later window's mark is checked in turn
+				caused = slices.ContainsFunc(p.Windows, func(later Window) bool {
+					return later.Region == w.Region && later.Start.After(w.Start) && later.Start.Sub(w.Start) <= 10*time.Minute && later.inOutage()
+				})
 			case strings.Contains(why, "twice"): // other clients' spans may be 10 minutes early
 				caused = p.Asked.Sub(w.Start) > horizon-10*time.Minute
 			}

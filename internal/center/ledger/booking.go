@@ -58,7 +58,7 @@ func (b *booking) book(a *arrival) {
 			b.breakChain(rec, "the region was rebuilt or restored from a backup")
 		}
 	case a.Prev == b.head.Hash && a.Start.After(b.head.Next): // the region left out windows in which no span can count
-		b.loseUntil(rec, "the region was down")
+		b.loseUntil(rec, spool.Down)
 	case a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next):
 		b.head.Epoch++
 		skipped := a.First.Equal(b.head.Chain) && a.Length == b.head.Length && a.Start.After(b.head.Next) // a restored region alone skips no window
@@ -112,6 +112,9 @@ func (b *booking) mark(a *arrival) {
 			b.note(rec.Hash+"-unread", n)
 		} else {
 			b.note(rec.Hash, n)
+		}
+		if n.TurnedAway() {
+			b.noteLateSpans(rec.Hash, n)
 		}
 	}
 	if b.head.Unread = nil; a.Version > 0 {

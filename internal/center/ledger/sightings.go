@@ -22,7 +22,8 @@ type Sighting struct {
 	At   time.Time `json:"at"`
 	Rev  int64     `json:"rev"` // of the View
 	Next time.Time `json:"next"`
-	// Joined is View.Joined, and Filed is the AppliedAt of the newest Joins.
+	// Joined is the furthest that View.Joined has been. That goes back whenever a new window finds parents in earlier ones.
+	// Filed is the AppliedAt of the newest Joins.
 	Joined time.Time `json:"joined"`
 	Filed  time.Time `json:"filed,omitzero"`
 }
@@ -46,6 +47,9 @@ func (v *View) noteSightings(before *View, now time.Time) {
 		slices.SortFunc(all, func(a, b Sighting) int { return cmp.Compare(a.Rev, b.Rev) })
 		for i := len(all) - 1; i > 0; i-- {
 			all[i-1].At = clock.Earlier(all[i-1].At, all[i].At)
+		}
+		for i := 1; i < len(all); i++ {
+			all[i].Joined = clock.Earlier(clock.Later(all[i].Joined, all[i-1].Joined), all[i].Next)
 		}
 		all = slices.CompactFunc(all, Sighting.sameState)
 		for len(all) > maxSightings || len(all) > 1 && now.Sub(all[1].At) > 2*r.Length {
@@ -85,20 +89,47 @@ func (r *Region) lastFiled() (last time.Time) {
 	return last
 }
 
-// Seen returns the least that an answer had of a region, if it was given between two times.
+// Moment is a time, and the revision of the View that an answer had then.
+type Moment struct {
+	At  time.Time
+	Rev int64
+}
+
+// Moment returns that of an answer from v.
+func (v *View) Moment(now time.Time) Moment { return Moment{now, v.rev} }
+
+// Seen returns how far a region had come at a moment. Its Joined takes in the windows that were
+// delivered while joins were overdue, which they are for a window that is older than patience. So it never goes back.
 // For over two windows ago, the times in the records stand in.
-func (v *View) Seen(r *Region, from, to time.Time) Sighting {
-	next := r.NextAt(from)
-	least := Sighting{Next: next, Joined: next, Filed: from}
-	for _, s := range v.sightings[r.Name] {
-		if !s.At.After(from) {
-			least = s
-		} else if !s.At.After(to) { // it goes back while a new window's parents are taken in
-			least.Joined = clock.Earlier(least.Joined, s.Joined)
+func (v *View) Seen(r *Region, m Moment, patience time.Duration) Sighting {
+	all, next := v.sightings[r.Name], r.NextAt(m.At)
+	seen, waived := Sighting{Next: next, Joined: next, Filed: m.At}, r.First
+	if len(all) > 0 && m.At.Sub(all[0].Joined) <= patience {
+		seen.Joined = clock.Earlier(next, all[0].Joined)
+	}
+	for i, s := range all {
+		if s.Rev > m.Rev || s.At.After(m.At) && m.Rev != v.rev {
+			break
+		}
+		until := m.At
+		if i+1 < len(all) {
+			until = clock.Earlier(until, all[i+1].At)
+		}
+		if seen = s; until.Sub(s.Joined) > patience {
+			waived = clock.Later(waived, s.Next)
 		}
 	}
-	least.Next, least.Joined = clock.Later(least.Next, r.First), clock.Later(least.Joined, r.First) // it may have been yet to deliver
-	return least
+	seen.Next = clock.Later(seen.Next, r.First) // it may have been yet to deliver
+	seen.Joined = clock.Earlier(clock.Later(seen.Joined, waived), seen.Next)
+	return seen
+}
+
+// JoinedOn is Brought, with only what was joined while each of those models was the newest.
+func (r *Region) JoinedOn(first, end, from, to time.Time) []Piece {
+	return slices.DeleteFunc(r.Brought(first, end, from, to), func(p Piece) bool {
+		host := r.Record(p.Record.Start)
+		return host == nil || host.Joins != p.Record
+	})
 }
 
 // JoinedSince returns the start of the first of r's records whose Joins have changed after a sighting, or Next.

@@ -8,7 +8,7 @@ import (
 
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query/querytest"
-	"tracefold/internal/testenv"
+	"tracefold/internal/span"
 )
 
 func TestALostWindowStaysAGapWhenSpansComeLateForIt(t *testing.T) {
@@ -58,10 +58,25 @@ func TestTheSpansOfLostWindowsRaiseARulesRateForOneRun(t *testing.T) {
 }
 
 func TestABacklogRaisesARulesLongRateForOneRunAtMost(t *testing.T) {
-	testenv.KnownBug(t, "W53", `a steady 1/s reads as \[1 1.2 `)
 	withLive(t, func(c *live) {
 		if rates := c.ratesAfterOutage(false); slices.Max(rates[1:]) != 1 {
 			c.t.Errorf("a steady 1/s reads as %v", rates)
+		}
+	})
+}
+
+func TestLateErrorsStayInARulesRateForItsWholeRange(t *testing.T) {
+	withLive(t, func(c *live) {
+		rates := c.rule("round(300 * sum(rate("+failed+"[5m])))", 30, 9, false)
+		for m := range 13 {
+			traces := c.calls(m, 60, "get", 0)
+			if m == 7 {
+				traces = append(traces, c.calls(1, 5, "put", span.StatusError)...)
+			}
+			c.deliverAfter(25*time.Second, "r1", c.window(m, traces))
+		}
+		if got := rates()[3:]; !slices.Equal(got, []float64{5, 5, 5, 5, 5, 0}) {
+			c.t.Errorf("5 late errors read as %v", got)
 		}
 	})
 }

@@ -15,12 +15,8 @@ import (
 // The present is never delivered yet, and the last windows may still wait for late spans. A graph
 // ends before those. A rule counts what was delivered since its last run. See journal/rules-at-the-present.md.
 
-const (
-	// runSlack is how much later than its interval a rule may run again.
-	runSlack = 3 * time.Second
-	// slowDelivery is how much slower than the next a delivery must be for a rule with a delay of its own to have missed it.
-	slowDelivery = 5 * time.Second
-)
+// slowDelivery is how much slower than the next a delivery must be, to assume that a rule with a delay of its own missed it on another node.
+const slowDelivery = 5 * time.Second
 
 // UnusualGaps leaves out the windows that are on their ordinary way. A pending gap starts where the region's deliveries stopped.
 func (s *Server) UnusualGaps(ctx context.Context, gaps []ledger.Range) (unusual []ledger.Range, _ error) {
@@ -62,19 +58,15 @@ func (src *source) overdue(r *ledger.Region, start time.Time) bool {
 // onTime reports whether a region's next window is still on its ordinary way.
 func (src *source) onTime(r *ledger.Region) bool { return r.Epoch > 0 && !src.overdue(r, r.Next) }
 
-// joined returns the end of the region's windows that have their calls from every
-// region. Once those are overdue, it is the end of all that were delivered.
-func (src *source) joined(r *ledger.Region) time.Time {
-	if joined := src.Joined(r); !src.overdue(r, joined) {
-		return joined
-	}
-	return r.Next
+// seen returns how far a rule could read a region at a moment. Calls wait for every region's windows, until those are overdue.
+func (src *source) seen(r *ledger.Region, m ledger.Moment) ledger.Sighting {
+	return src.Seen(r, m, src.cfg.patience(r.Length))
 }
 
 // delivered returns the end of the region's windows that a selector may read.
 func (src *source) delivered(s *selector, r *ledger.Region) time.Time {
 	if s.readsEdges() {
-		return src.joined(r)
+		return src.seen(r, src.Moment(src.now)).Joined
 	}
 	return r.Next
 }
@@ -142,23 +134,31 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 	if src.instant.IsZero() || s.mode == total || s.offset != 0 || s.inSubquery || s.node.Timestamp != nil || src.overdue(r, src.instant) {
 		return st, false
 	}
-	lastRun := src.now.Add(-r.Length - slack(r))
-	seen, delivered := src.seenBy(lastRun, r).Next, src.delivered(s, r)
-	var healed bool
+	last := src.lastRun(r)
+	then, delivered := src.seen(r, last.Moment), src.delivered(s, r)
+	had, healed := had{models: then.Next, joins: r.Next}, false
 	if s.readsEdges() {
-		seen, healed = src.seenCalls(r, lastRun)
+		had.models, had.joins = then.Joined, r.JoinedSince(then)
+		// A ruler with a delay of its own, if it is not known for one, reaches the calls that waited for a region that much later.
+		asked := ledger.Moment{At: last.At.Add(-max(src.now.Sub(src.instant), 0)), Rev: last.Rev}
+		if healed = !last.regular && !src.instant.After(delivered) && src.healed(asked); healed {
+			had.joins = r.JoinedSince(src.seen(r, asked))
+		}
 	}
+	seen := clock.Earlier(had.models, had.joins)
 	if r.Epoch == 0 || !src.onTime(r) && seen.Equal(r.Next) { // it has no new windows or joins either
 		return st, false
 	}
 	to := clock.Earlier(ledger.Ceil(src.instant, r.Length), delivered)
 	from := to.Add(-s.windows(r))
-	// A question about a window that has just arrived gets exactly that, unless the one before was held up.
-	missed := seen.Before(from) && (src.instant.After(delivered) || healed || delay(r, from) > delay(r, to)+slowDelivery)
+	// A question that names a delivered window gets exactly that, unless it is a rule's. A time inside the newest one names none.
+	isRule := last.regular || src.instant.After(delivered.Add(-r.Length)) && !src.instant.Equal(delivered)
+	missed := seen.Before(from) && (src.instant.After(delivered) || isRule && last.remembered || last.regular ||
+		healed || delay(r, from) > delay(r, to)+slowDelivery)
 	if missed {
 		from = seen
 	}
-	if ok = missed || src.instant.After(s.filled[r]); ok {
+	if ok = missed || isRule || src.instant.After(s.filled[r]); ok {
 		// Calls that waited for another region are filed on one of these models. They count in their own windows.
 		for first := from; s.readsEdges() && from.After(r.First) && src.joinedBy(r, from).After(first); {
 			from = from.Add(-r.Length)
@@ -168,8 +168,14 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 		st = stretch{from: from, to: to, byDelivery: true, partial: true, lateBefore: from, modelsTo: to}
 		if s.readsEdges() {
 			st.modelsTo = clock.Later(to, src.joinedBy(r, to))
+			if st.had = had; src.onTime(r) { // if it has nothing new, its last range stands
+				st.had.models = clock.Earlier(had.models, to.Add(-r.Length))
+			}
 		}
-		st.withLost = r.AddsToLost(clock.Earlier(seen, to.Add(-r.Length)), st.modelsTo)
+		if s.mode == rate {
+			st.fresh = clock.Earlier(seen, to.Add(-r.Length))
+			st.withLost = r.AddsToLost(st.fresh, st.modelsTo)
+		}
 	}
 	return st, ok
 }
@@ -186,30 +192,12 @@ func (src *source) joinedBy(r *ledger.Region, end time.Time) time.Time {
 	return r.NextAt(last.Add(slack(r)))
 }
 
-func slack(r *ledger.Region) time.Duration { return min(runSlack, r.Length/2) }
-
-// seenBy returns the least that a run had of a region, if it was no earlier than a time.
-func (src *source) seenBy(run time.Time, r *ledger.Region) ledger.Sighting {
-	return src.Seen(r, run, run.Add(2*slack(r)))
-}
-
-// seenCalls returns the end of the region's windows of whose models a run at lastRun saw all the
-// calls. It also reports whether a region that was overdue around then has delivered since.
-func (src *source) seenCalls(r *ledger.Region, lastRun time.Time) (seen time.Time, healed bool) {
-	then := src.seenBy(lastRun, r)
-	seen = clock.Earlier(then.Next, r.JoinedSince(then))
-	if !src.cfg.overdue(lastRun, then.Joined, r.Length) { // that run waited for the rest
-		seen = clock.Earlier(seen, then.Joined)
-	}
-	asked := lastRun.Add(-max(src.now.Sub(src.instant), 0)) // a ruler with a delay of its own reaches those calls that much later
-	healed = slices.ContainsFunc(src.Regions, func(other *ledger.Region) bool {
-		next := src.seenBy(asked, other).Next
-		return next.Before(other.Next) && src.cfg.overdue(asked, next, r.Length)
+// healed reports whether a region that was overdue at a moment has delivered since.
+func (src *source) healed(last ledger.Moment) bool {
+	return slices.ContainsFunc(src.Regions, func(other *ledger.Region) bool {
+		next := src.seen(other, last).Next
+		return next.Before(other.Next) && src.cfg.overdue(last.At, next, other.Length)
 	})
-	if healed {
-		seen = clock.Earlier(seen, r.JoinedSince(src.seenBy(asked, r)))
-	}
-	return seen, healed
 }
 
 // delay returns how long the window that ends at a time took to be applied.
@@ -220,13 +208,39 @@ func delay(r *ledger.Region, end time.Time) time.Duration {
 	return 0
 }
 
+// punctual returns the series of a rule's rate whose spans come on time again, by the fresh models. The range's own windows are then whole,
+// so the late spans of its older models stand in for none that are yet to come. They are a backlog, which an earlier run has seen.
+func (src *source) punctual(ctx context.Context, m *metric, q query.SumsQuery, g group) (map[query.Labels]bool, error) {
+	st := g.list[0]
+	if !st.fresh.After(st.from) {
+		return nil, nil
+	}
+	q.From, q.To, q.ModelsFrom, q.ModelsTo, q.Step, q.CountsOnly = time.Time{}, st.fresh, st.fresh, st.to, 0, true
+	late, err := src.Sums(ctx, g.regions, q)
+	if err != nil {
+		return nil, err
+	}
+	lateSpans, punctual := map[query.Labels]uint64{}, map[query.Labels]bool{}
+	for _, s := range late {
+		lateSpans[s.Labels] = max(s.Points[0].Count, s.Points[0].Errors)
+	}
+	q.From, q.To = st.fresh, st.to
+	own, err := src.Sums(ctx, g.regions, q)
+	for _, s := range own {
+		if p := s.Points[0]; float64(lateSpans[s.Labels]) <= query.TailShare*float64(p.Count) && (m.measure != failures || p.Errors > 0) {
+			punctual[s.Labels] = true
+		}
+	}
+	return punctual, err
+}
+
 // busiest is tracks, but for the increase of a counter at the present. A rule may get more models than its range holds, and their mean would
 // shrink a burst. So each series has the most that any range's worth of them had: the worst of the runs that were missed.
 func (src *source) busiest(ctx context.Context, s *selector, m *metric, rows *rows, g group) ([]*track, error) {
 	q := rows.SumsQuery
 	length := s.windows(g.regions[0])
 	if s.mode != increase || m.kind != "counter" || len(g.list) == 0 || !g.list[0].byDelivery || g.list[0].to.Sub(g.list[0].from) <= length {
-		return src.tracks(ctx, s, q, g)
+		return src.tracks(ctx, s, m, q, g)
 	}
 	worth := func(series []*track) (n float64) {
 		for _, t := range series {
@@ -242,7 +256,7 @@ func (src *source) busiest(ctx context.Context, s *selector, m *metric, rows *ro
 		if run.to = run.from.Add(length); !s.readsEdges() { // calls are filed on later models than their own
 			run.lateBefore, run.modelsTo = run.from, run.to
 		}
-		tracks, err := src.tracks(ctx, s, q, group{g.regions, []stretch{run}})
+		tracks, err := src.tracks(ctx, s, m, q, group{g.regions, []stretch{run}})
 		if err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"golang.org/x/sync/semaphore"
 
+	"tracefold/internal/base/lru"
 	"tracefold/internal/center/query"
 )
 
@@ -40,11 +41,13 @@ type Server struct {
 	engine          *promql.Engine
 	parser          parser.Parser
 	running, graphs *semaphore.Weighted
+	runs            runLog
 }
 
 // New returns a server of what data holds.
 func New(data *query.Engine, cfg Config) *Server {
 	s := &Server{cfg: cfg, data: data, parser: parser.NewParser(parser.Options{}), running: semaphore.NewWeighted(maxRunning), graphs: semaphore.NewWeighted(maxGraphs)}
+	s.runs.byText = lru.New[string, []run](runsBytes)
 	s.engine = promql.NewEngine(promql.EngineOpts{
 		Parser: s.parser, MaxSamples: cmp.Or(cfg.MaxSamples, 5_000_000), EnableAtModifier: true, EnableNegativeOffset: true,
 		Timeout: day, LookbackDelta: time.Millisecond, // package query limits the time
@@ -142,6 +145,9 @@ func (s *Server) evaluate(ctx context.Context, src *source, q Query) (*Result, e
 	prepared, err := s.prepare(ctx, src, q)
 	if err != nil {
 		return nil, err
+	}
+	if since := src.now.Add(-keptWindows * s.cfg.Window); src.instant.After(since) {
+		src.runs = s.runs.add(q.Text, run{src.instant, src.Moment(src.now)}, since)
 	}
 	end, err := src.graphEnd(ctx, q)
 	if err == nil && end.Before(q.End) {

@@ -32,6 +32,20 @@ type stretch struct {
 	lateBefore, modelsTo time.Time
 	// withLost means that a rate has the spans of lost windows, since some are new to a rule, which must see every span.
 	withLost bool
+	// fresh is where the models begin that are new to a rule's rate. It is zero for an increase.
+	fresh time.Time
+	// had is set for calls. An increase over windows that the last run had is only what has come for them since.
+	had had
+}
+
+// had is the ends of the windows whose models, and whose models' joins, a rule's last run had.
+type had struct{ models, joins time.Time }
+
+// narrow has q read what the models of some windows brought.
+func (st stretch) narrow(q *query.SumsQuery, m mode, first, end time.Time) {
+	if q.ModelsFrom, q.ModelsTo = first, end; m == increase && !st.to.After(st.had.models) {
+		q.ModelsFrom, q.JoinsFrom = clock.Earlier(st.had.models, end), clock.Later(first, st.had.joins)
+	}
 }
 
 // group is regions that are read as one, since they are added up and have the same stretches.
@@ -141,7 +155,7 @@ type track struct {
 }
 
 // tracks reads what a group's stretches need.
-func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, g group) ([]*track, error) {
+func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.SumsQuery, g group) ([]*track, error) {
 	var all []*track
 	byLabels := map[query.Labels]*track{}
 	read := func(from, to time.Time, step time.Duration, add func(*track, []query.Point)) error {
@@ -167,19 +181,38 @@ func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, g
 	add := func(t *track, points []query.Point) { t.points = append(t.points, points...) }
 	q.WithoutLost = s.mode == rate && !g.list[0].withLost
 	withdrawn := map[*track]query.Point{} // from the calls that earlier runs saw
-	if st := g.list[0]; st.byDelivery {
-		q.ModelsFrom, q.ModelsTo = st.from, st.to
-		if err := read(time.Time{}, st.lateBefore, 0, func(t *track, late []query.Point) { late[0].Start = st.from; add(t, late) }); err != nil {
+	st := g.list[0]
+	// readLate gives each track that is wanted the late spans of the models from a window on.
+	readLate := func(first time.Time, wanted func(*track) bool) error {
+		st.narrow(&q, s.mode, first, st.to)
+		err := read(time.Time{}, st.lateBefore, 0, func(t *track, late []query.Point) {
+			if late[0].Start = st.from; wanted(t) {
+				add(t, late)
+			}
+		})
+		if q.Withdrawals = s.readsEdges(); err == nil && q.Withdrawals {
+			err = read(time.Time{}, st.lateBefore, 0, func(t *track, less []query.Point) {
+				if wanted(t) {
+					withdrawn[t] = less[0]
+				}
+			})
+		}
+		q.Withdrawals = false
+		return err
+	}
+	if st.byDelivery {
+		punctual, err := src.punctual(ctx, m, q, g)
+		if err == nil {
+			err = readLate(st.from, func(t *track) bool { return !punctual[t.Labels] })
+		}
+		if err == nil && len(punctual) > 0 {
+			err = readLate(st.fresh, func(t *track) bool { return punctual[t.Labels] })
+		}
+		if err != nil {
 			return nil, err
 		}
-		if q.Withdrawals = s.readsEdges(); q.Withdrawals {
-			if err := read(time.Time{}, st.lateBefore, 0, func(t *track, less []query.Point) { withdrawn[t] = less[0] }); err != nil {
-				return nil, err
-			}
-			q.Withdrawals = false
-		}
 		// Newer models are left for the next run. A long range needs roll-ups, which hold them, but they hardly matter to it.
-		if q.ModelsFrom, q.ModelsTo = st.from.Add(-span.MaxEarly-g.regions[0].Length), st.modelsTo; st.to.Sub(st.from) > time.Hour {
+		if st.narrow(&q, s.mode, st.from.Add(-span.MaxEarly-g.regions[0].Length), st.modelsTo); st.to.Sub(st.from) > time.Hour {
 			q.ModelsTo = time.Time{}
 		}
 	}

@@ -30,7 +30,8 @@ type source struct {
 	now  time.Time
 	// instant is the time of an instant query, unless that is in the future.
 	instant time.Time
-	graph   bool // it is a range query
+	runs    []run // the earlier ones of its expression
+	graph   bool  // it is a range query
 
 	outagesAsGaps bool // see Query
 	// earliest is the first time at which the query evaluates a selector.

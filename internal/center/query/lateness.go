@@ -10,13 +10,14 @@ import (
 )
 
 const (
-	// A service is late if over tailShare and at least lateSpans of its spans were, in each of the last lateModels
-	// models and in all of the last lateFor. A backlog after an outage is briefer.
-	lateModels, lateFor, lateSpans = 3, time.Minute, 10
-	// tailShare of a late service's spans may be later still than its lateness.
-	tailShare = 0.02
+	// A service is late if over TailShare of its spans were, in each of the last lateModels models and in all of the last lateFor.
+	// A backlog after an outage is briefer. Under lateSpans in a model count only if they are quietShare of its spans,
+	// and it then takes as many more models as make up for that, up to quietModels.
+	lateModels, lateFor, lateSpans, quietShare, quietModels = 3, time.Minute, 10, 0.2, 8
+	// TailShare of a late service's spans may be later still than its lateness.
+	TailShare = 0.02
 	// LateReach is the most lateness that is looked for.
-	LateReach = 10 * time.Minute
+	LateReach = ledger.LateReach
 )
 
 // Lateness measures how far before their model's window the spans of a query are. So much of a region's last windows is still filling.
@@ -29,9 +30,9 @@ type Lateness struct {
 
 // lateIn is a service's spans in one model.
 type lateIn struct {
-	service string
-	spans   uint64
-	late    time.Duration
+	service          string
+	spans, lateSpans uint64
+	late             time.Duration
 }
 
 // Lateness returns that of the spans of q. Unless q is ByService, all services are one, with no name.
@@ -55,7 +56,9 @@ func (l *Lateness) model(ctx context.Context, end time.Time) ([]lateIn, error) {
 	for i, each := range series {
 		services[i] = lateIn{service: each.Service, late: start.Sub(lateWindow(each.Points, start))}
 		for _, p := range each.Points {
-			services[i].spans += p.Count
+			if services[i].spans += p.Count; p.Start.Before(start) {
+				services[i].lateSpans += p.Count
+			}
 		}
 	}
 	l.models[end] = services
@@ -86,9 +89,12 @@ func (l *Lateness) Filling(ctx context.Context) (map[string]time.Duration, error
 func (l *Lateness) measure(ctx context.Context, next time.Time) (usual map[string]time.Duration, down time.Duration, _ error) {
 	r := l.r
 	needed := int(max(lateModels, lateFor/r.Length))
-	usual, witnesses := map[string]time.Duration{}, map[string]int{}
+	usual, witnesses, evidence := map[string]time.Duration{}, map[string]int{}, map[string]uint64{}
+	proven := func(service string) bool {
+		return witnesses[service] >= needed && (evidence[service] >= lateModels*lateSpans || witnesses[service] >= quietModels)
+	}
 	open := true // only outages were read, so any service may yet prove late
-	undecided := func(service string) bool { return witnesses[service] < needed && (open || usual[service] > 0) }
+	undecided := func(service string) bool { return !proven(service) && (open || usual[service] > 0) }
 	for i := range time.Duration(needed) + LateReach/r.Length {
 		end := next.Add(-i * r.Length)
 		services, err := l.model(ctx, end)
@@ -103,6 +109,7 @@ func (l *Lateness) measure(ctx context.Context, next time.Time) (usual map[strin
 		for _, each := range services {
 			if undecided(each.service) && (!outage || each.spans >= lateSpans) {
 				found[each.service] = each.late
+				evidence[each.service] += min(each.lateSpans, lateSpans)
 			}
 		}
 		for service := range usual {
@@ -122,7 +129,7 @@ func (l *Lateness) measure(ctx context.Context, next time.Time) (usual map[strin
 			break
 		}
 	}
-	maps.DeleteFunc(usual, func(service string, late time.Duration) bool { return late <= 0 || witnesses[service] < needed })
+	maps.DeleteFunc(usual, func(service string, late time.Duration) bool { return late <= 0 || !proven(service) })
 	return usual, down, nil
 }
 
@@ -135,7 +142,7 @@ func lateWindow(points []Point, own time.Time) time.Time {
 		}
 	}
 	for _, p := range points {
-		if seen += float64(p.Count); seen > tailShare*all && late >= lateSpans {
+		if seen += float64(p.Count); seen > TailShare*all && late >= min(lateSpans, quietShare*all) {
 			return p.Start
 		}
 	}

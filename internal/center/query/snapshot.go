@@ -55,13 +55,13 @@ func (n *Snapshot) Unjoined(r *ledger.Region, from, to time.Time) []ledger.Range
 	return n.s.view.Unjoined(r, from, to)
 }
 
-// Seen is ledger.View.Seen.
-func (n *Snapshot) Seen(r *ledger.Region, from, to time.Time) ledger.Sighting {
-	return n.s.view.Seen(r, from, to)
-}
+// Moment is ledger.View.Moment.
+func (n *Snapshot) Moment(now time.Time) ledger.Moment { return n.s.view.Moment(now) }
 
-// Joined is ledger.View.Joined.
-func (n *Snapshot) Joined(r *ledger.Region) time.Time { return n.s.view.Joined(r) }
+// Seen is ledger.View.Seen.
+func (n *Snapshot) Seen(r *ledger.Region, m ledger.Moment, patience time.Duration) ledger.Sighting {
+	return n.s.view.Seen(r, m, patience)
+}
 
 // OnceJoined is Joined, but does not go back when a new window finds parents in earlier ones.
 func (n *Snapshot) OnceJoined(r *ledger.Region) time.Time { return n.s.view.OnceJoined(r) }

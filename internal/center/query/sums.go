@@ -91,6 +91,8 @@ type SumsQuery struct {
 	Withdrawals bool
 	// ModelsFrom and ModelsTo, if set, narrow the answer to what the models of those windows brought.
 	ModelsFrom, ModelsTo time.Time
+	// JoinsFrom, if set, adds what was joined on the models from then up to those.
+	JoinsFrom time.Time
 
 	// CountsOnly leaves the histograms out, which is quicker and smaller.
 	CountsOnly bool
@@ -244,6 +246,9 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 	for i, sc := range scopes {
 		if !q.ModelsTo.IsZero() {
 			pieces[i] = sc.Brought(q.ModelsFrom, q.ModelsTo, sc.from, sc.to)
+			if !q.JoinsFrom.IsZero() {
+				pieces[i] = append(pieces[i], sc.JoinedOn(q.JoinsFrom, q.ModelsFrom, sc.from, sc.to)...)
+			}
 			continue
 		}
 		r, err := e.unmixed(ctx, &q, sc)

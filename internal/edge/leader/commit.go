@@ -184,7 +184,7 @@ func (c *commit) markPushback() {
 		}
 	}
 	if refusing > 0 {
-		c.note(c.window, c.state.Next, fmt.Sprintf("the region pushed back for %.0f s and refused %d requests: %s",
+		c.note(c.window, c.state.Next, fmt.Sprintf(spool.PushedBack+" for %.0f s and refused %d requests: %s",
 			max(refusing.Seconds(), 1), refused, cmp.Or(why, "a node was short of memory or disk")))
 	}
 }

@@ -94,5 +94,5 @@ func idleEntries(schedule cut.Schedule, windows []int64, empty []byte, unread ti
 }
 
 func downFor(d time.Duration) string {
-	return fmt.Sprintf("the region was down for %.0f s", max(d.Seconds(), 1))
+	return fmt.Sprintf(spool.Down+" for %.0f s", max(d.Seconds(), 1))
 }

@@ -21,6 +21,17 @@ type Note struct {
 	From, To time.Time
 }
 
+// These begin the reasons of the notes on times in which a region turned senders away.
+const (
+	Down       = "the region was down"
+	PushedBack = "the region pushed back"
+)
+
+// TurnedAway reports whether the note is one of those.
+func (n Note) TurnedAway() bool {
+	return strings.HasPrefix(n.Reason, Down) || strings.HasPrefix(n.Reason, PushedBack)
+}
+
 // Unchecked is the reason for the mark on windows that may count a resend twice.
 const Unchecked = "it took data that could not be checked for duplicates, so some spans may be counted twice"
 

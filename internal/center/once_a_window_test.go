@@ -1,0 +1,217 @@
+package center_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+	"tracefold/internal/testenv"
+)
+
+// ruler runs a rule once a minute.
+type ruler struct {
+	phase   time.Duration
+	lag     time.Duration // of the time that it asks about
+	aligned bool          // that time is a window's end, as vmalert's is
+	jitter  time.Duration // by which every other run is late, and asks about a later time
+	roams   bool          // every run is answered by a node that has just started
+}
+
+// watch returns what the runs up to a time add up to, by the value of each series' only label.
+func (r ruler) watch(s *site, expr string, until time.Time) map[string]float64 {
+	sums, node, began := map[string]float64{}, siteOf(s.t, s.Center), time.Now().Truncate(time.Minute)
+	for i := time.Duration(1); time.Now().Before(until); i++ {
+		time.Sleep(time.Until(began.Add(i*time.Minute + r.phase + i%2*r.jitter)))
+		at := time.Now().Add(-r.lag)
+		if r.aligned {
+			at = at.Truncate(time.Minute)
+		}
+		if r.roams {
+			node = siteOf(s.t, s.Center)
+		}
+		var answer struct {
+			Data struct {
+				Result []struct {
+					Metric map[string]string
+					Value  [2]any
+				}
+			}
+		}
+		node.get(fmt.Sprintf("/api/v1/query?time=%.3f&query=%s", float64(at.UnixMilli())/1000, url.QueryEscape(expr)), http.StatusOK, &answer)
+		for _, series := range answer.Data.Result {
+			for _, name := range series.Metric {
+				n, _ := strconv.ParseFloat(fmt.Sprint(series.Value[1]), 64)
+				sums[name] += n
+			}
+		}
+	}
+	return sums
+}
+
+// Each window of r1 has three failed calls from a caller of its own, and is delivered 25 s after its end.
+func TestARuleThatRunsOnceAWindowSeesEverySpanAndCallOnce(t *testing.T) {
+	const minutes, usual = 13, 25 * time.Second
+	for name, c := range map[string]struct {
+		slower time.Duration // is r1's window 5. A run that then finds nothing new repeats window 4.
+		cut    int           // windows of r2, from window 4 on, come together, 40 s after the last one's end
+		late   bool          // window 3's failures come with window 6
+	}{
+		"no fault": {}, "a slower delivery": {slower: 3 * time.Second}, "late spans": {late: true}, "a long cut": {cut: 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				var running sync.WaitGroup
+				defer running.Wait()
+				for _, phase := range []time.Duration{10 * time.Second, 27 * time.Second, 27500 * time.Millisecond, 33 * time.Second, 50 * time.Second} {
+					rulers := []ruler{{}, {jitter: 100 * time.Millisecond}, {lag: 30 * time.Second}, {lag: 20 * time.Second, aligned: true}}
+					if phase%time.Second == 0 {
+						rulers = append(rulers, ruler{roams: true})
+					}
+					for _, r := range rulers {
+						for _, expr := range []string{
+							`sum by (client) (increase(traces_service_graph_request_failed_total[1m])) > 0`,
+							`sum by (service) (increase(traces_spanmetrics_calls_total{status_code="STATUS_CODE_ERROR"}[1m])) > 0`,
+						} {
+							r.phase = phase
+							r, until := r, s.window.Add(minutes*time.Minute)
+							running.Go(func() {
+								sums := r.watch(s, expr, until)
+								for i := 1; i < minutes-2; i++ {
+									// Calls wait for r2 until it is overdue, so window 3 is the last for a while.
+									repeats := c.slower > 0 && i == 4 && phase > usual && phase < usual+c.slower || c.cut > 0 && i == 3
+									if n := sums[fmt.Sprint("shop", i)]; n < 3 || n > 3 && !repeats {
+										t.Errorf("%+v saw %v of the 3 failures of window %d in %s", r, n, i, expr)
+									}
+								}
+							})
+						}
+					}
+				}
+				var late []querytest.Trace
+				var cut held
+				for i := range minutes {
+					if s.send(3, fmt.Sprint("shop", i, " post client 30ms failed"), "pay charge server 20ms failed"); c.late && i == 3 {
+						late, s.pending["r1"] = s.pending["r1"], nil
+					} else if i == 6 {
+						s.pending["r1"] = append(s.pending["r1"], late...)
+					}
+					s.send(2, "depot get client 30ms @r2", "pay charge server 20ms")
+					end := s.window.Add(time.Minute)
+					time.Sleep(time.Until(end.Add(usual)))
+					if cut.seal(s, "r2"); i < 4 || i >= 4+c.cut {
+						cut.heal(s, "r2")
+					}
+					if i == 5 {
+						time.Sleep(c.slower)
+					}
+					if s.Deliver("r1", spool.Window{Start: s.window, Model: querytest.Fit(t, time.Minute, s.pending["r1"]...)}); i == 3+c.cut {
+						time.Sleep(15 * time.Second)
+						cut.heal(s, "r2")
+					}
+					clear(s.pending)
+					s.window = end
+				}
+			})
+		})
+	}
+}
+
+// r2's consumers lag by over 180 s, so each of its windows has r1 take in parents from one that would be overdue.
+func TestARuleSkipsNoWindowOfAHealthyRegionAfterAShortCut(t *testing.T) {
+	withSite(t, func(s *site) {
+		const minutes = 10
+		until := s.window.Add(minutes * time.Minute)
+		var running sync.WaitGroup
+		defer running.Wait()
+		for phase := 29500 * time.Millisecond; phase < 34*time.Second; phase += time.Second {
+			running.Go(func() {
+				sums := ruler{phase: phase}.watch(s, `sum by (client) (increase(traces_service_graph_request_failed_total[1m])) > 0`, until)
+				if sums["shop6"] != 3 || sums["shop7"] != 3 {
+					t.Errorf("the rule at %s saw %v of each window's 3 failed calls", phase, sums)
+				}
+			})
+		}
+		for _, region := range []string{"r1", "r2"} {
+			running.Go(func() {
+				for time.Now().Before(until) {
+					s.answerAsks(region)
+				}
+			})
+		}
+		var queue [][]querytest.Trace
+		var cut []func()
+		for i := range minutes {
+			s.send(3, fmt.Sprint("shop", i, " post client 30ms failed"), "pay charge server 20ms failed")
+			const topic = " messaging.system=kafka messaging.destination.name=jobs"
+			s.send(3, "orders send producer 1ms"+topic, "worker process consumer 1ms @later"+topic)
+			if queue = append(queue, s.pending["later"]); i >= 4 {
+				s.pending["r2"] = queue[i-4]
+			}
+			sealed := func(region string) func() {
+				f, then := model.NewFitter(reserving), *s
+				for _, trace := range s.pending[region] {
+					f.AddTrace(trace.ID, trace.Spans)
+				}
+				return func() { then.deliverWithReserve(region, reserving, f) }
+			}
+			time.Sleep(time.Until(s.window.Add(85 * time.Second)))
+			if sealed("r1")(); i == 7 {
+				time.Sleep(9 * time.Second)
+			}
+			for cut = append(cut, sealed("r2")); i != 6 && len(cut) > 0; cut = cut[1:] {
+				cut[0]()
+			}
+			clear(s.pending)
+			s.window = s.window.Add(time.Minute)
+		}
+	})
+}
+
+var reserving = model.Config{Window: time.Minute, CrossRegion: true, Withhold: true}
+
+// failuresSeen returns how many of window 1's three failures a ruler saw. They come with window 3, and window 4 is so much slower.
+func (r ruler) failuresSeen(t *testing.T, slower time.Duration) (seen float64) {
+	withSite(t, func(s *site) {
+		var running sync.WaitGroup
+		defer running.Wait()
+		until := s.window.Add(7 * time.Minute)
+		running.Go(func() {
+			seen = r.watch(s, `sum by (service) (increase(traces_spanmetrics_calls_total[1m])) > 0`, until)["shop"]
+		})
+		var late []querytest.Trace
+		for i := range 7 {
+			switch s.send(1, "web get server 5ms"); i {
+			case 1:
+				s.send(3, "shop post server 30ms failed @late")
+				late = s.pending["late"]
+			case 3:
+				s.pending["r1"] = append(s.pending["r1"], late...)
+			case 4:
+				time.Sleep(time.Until(s.window.Add(85*time.Second + slower)))
+			}
+			s.deliver("r1")
+		}
+	})
+	return seen
+}
+
+func TestARunThatFindsNothingNewRepeatsNothing(t *testing.T) {
+	testenv.KnownBug(t, "W101", `saw 6 of`)
+	if n := (ruler{phase: 27 * time.Second}).failuresSeen(t, 3*time.Second); n != 3 {
+		t.Errorf("it saw %v of 3 failures", n)
+	}
+}
+
+func TestARulerWithADelaySeesLateSpansOnANodeThatIsNewToIt(t *testing.T) {
+	testenv.KnownBug(t, "W102", `saw 0 of`)
+	if n := (ruler{phase: 40 * time.Second, lag: 30 * time.Second, aligned: true, roams: true}).failuresSeen(t, 0); n != 3 {
+		t.Errorf("it saw %v of 3 failures", n)
+	}
+}

@@ -1,0 +1,13 @@
+# W102: a ruler with a delay can miss spans in its first run on a node
+
+**Status:** open. It is what the fix of [G5+](G5+-delayed-rule-misses-spans.md) left.
+
+**Found by** the test of that fix, written by a model.
+
+**How it shows.** A rule that asked about each window's end, each time on a node that had just started, never saw three late failures. It can also miss a window that was under 5 s slower than the next.
+
+**Cause.** Its request is the same as a question about that window, which must get exactly that window. Only its earlier runs tell them apart, and each node remembers only those that it answered.
+
+**What a fix needs.** The nodes would have to share every rule's runs. That has not been tried.
+
+**Tests.** `TestARulerWithADelaySeesLateSpansOnANodeThatIsNewToIt` in `internal/center`.
