@@ -33,4 +33,6 @@ Bytes on the link, with answers, for a minute of two regions at 10,000 spans/s a
 | Fleet | 5.54 MB | 5.86 MB |
 | Messy | 7.28 MB | 7.35 MB |
 
+At 120,000 spans/s in one region, the reference model stayed at 16 MB and the fleet's went from 17 to 18. Generating and fitting them took 5% more CPU, in one run on a busy machine.
+
 These workloads have no claims. By the formats, each fragment with a claim takes 12 more bytes in its model and 12 in an answer.

@@ -16,7 +16,7 @@ import (
 // slownessScale is that of the buckets by which trees are ranked.
 const slownessScale = 3
 
-// A tree of over largeTree spans is not ranked, as a few such would leave room for no other. A shard times as many spans of those again.
+// A tree of over largeTree spans is always timed, and is not counted, as a few such would leave room for no other.
 const largeTree = 1 << 14
 
 // slowness counts the spans of the trees that could be timed, by their trees' rank.
@@ -54,7 +54,6 @@ type timer struct {
 	spans  int64  // the shard's part of Config.TimedSpans, with a margin
 	cutoff uint16 // it only rises during a window
 	seen   int64  // the spans that could be timed
-	large  int64  // the spans of the large trees that it has timed
 	ranked int    // pieces
 	exact  []tree.Exact
 }
@@ -80,19 +79,15 @@ func (f *Fitter) exactTimes(head *tree.Head, piece []int32, room bool) {
 	if uint64(last-first) >= tree.MaxExact {
 		return
 	}
-	switch size := int64(len(piece)); {
-	case size <= largeTree:
+	if head.Rank = math.MaxUint16; len(piece) <= largeTree {
 		head.Rank = max(f.records[piece[0]].Bucket, hist.Fine((last-first)/8)) >> (hist.FineScale - slownessScale)
-		t.slowness[head.Rank] += uint64(size)
-	case t.large+size <= max(t.spans, group.MaxTimed):
-		head.Rank, t.large = math.MaxUint16, t.large+size
-	default:
-		return
+		t.slowness[head.Rank] += uint64(len(piece))
+		t.seen += int64(len(piece))
 	}
 	if t.ranked++; t.ranked%1024 == 0 {
 		t.cutoff = max(t.cutoff, t.slowness.cutoff(t.spans))
 	}
-	if t.seen += int64(len(piece)); head.Rank < t.cutoff && t.seen > t.spans || !room { // the window may be much smaller than the last
+	if head.Rank < t.cutoff && t.seen > t.spans || !room { // the window may be much smaller than the last
 		return
 	}
 	t.exact = append(t.exact[:0], tree.Exact{Duration: spans[piece[0]].Duration()})

@@ -6,6 +6,10 @@
 
 **How it shows.** An attribute had a value for 20 s. 1,185 of the 1,997 regenerated spans with that value were over 5 s outside that time.
 
-**Likely cause.** A span's values are counted for the whole window, and dealt to any span of their row.
+**Cause.** A span's values are counted for the whole window, and dealt to any span of their row. Only a trait is tied to a tree, and so to a time.
 
-**Tests.** `TestABriefValueRegeneratesWhenItOccurred` in `internal/model/regen`.
+**What is fixed.** A shard notices when a row goes from one steady value of a key to another, and keeps that key as a trait of the service for the rest of the window (`TestABriefValueRegeneratesWhenItOccurred`).
+
+**What is left.** It misses a value that only some requests have for a while. A busy shard also looks at one trace in 32, so it is late to notice a change in a quiet row.
+
+**Tests.** `TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred` in `internal/model/regen`.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,6 +86,10 @@ func tenantOf(n int) span.Attr {
 	return span.Attr{Pair: span.NewPair("tenant", span.TypeString, fmt.Sprint("t", n))}
 }
 
+func tenantIn(attrs []span.Attr) span.Attr {
+	return attrs[slices.IndexFunc(attrs, func(a span.Attr) bool { return a.Key == "tenant" })]
+}
+
 // requireWhole holds regenerated chains to the gates: 99% are whole, 99% of children have their parent's tenant, and in timed trees 97% lie within it.
 func requireWhole(t *testing.T, got []*regen.Trace, sent, size int) {
 	whole, mixed, outside, children := 0, 0, 0, sent*(size-1)
@@ -95,7 +100,7 @@ func requireWhole(t *testing.T, got []*regen.Trace, sent, size int) {
 		whole++
 		for i, s := range tr.Spans[1:] {
 			parent := tr.Spans[i]
-			if a, b := s.Attrs[0], parent.Attrs[0]; !a.Opaque && !b.Opaque && a.Value != b.Value {
+			if a, b := tenantIn(s.Attrs), tenantIn(parent.Attrs); !a.Opaque && !b.Opaque && a.Value != b.Value {
 				mixed++
 			}
 			if timedSpans == 0 && (s.Start < parent.Start || s.End > parent.End) {

@@ -13,12 +13,19 @@ import (
 	"tracefold/internal/testenv"
 )
 
-func TestABriefValueRegeneratesWhenItOccurred(t *testing.T) {
+func TestABriefValueRegeneratesWhenItOccurred(t *testing.T) { checkBriefValue(t, 1) }
+
+func TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred(t *testing.T) {
 	testenv.KnownBug(t, "N10", `are over 5 s from when it occurred`)
+	checkBriefValue(t, 3)
+}
+
+// checkBriefValue gives a value to one request in so many, for 20 s.
+func checkBriefValue(t *testing.T, oneIn int) {
 	f, r := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(1, 2))
 	for i := range 6000 {
 		at, value := time.Second/20+time.Duration(i)*9990*time.Microsecond, "off"
-		if at < 20*time.Second {
+		if at < 20*time.Second && i%oneIn == 0 {
 			value = "on"
 		}
 		spans := request(r, at, "op", "a", false)
@@ -62,4 +69,19 @@ func TestASpanWithValuesThatNeverMetIsFlagged(t *testing.T) {
 	if invented > 0 {
 		t.Errorf("%d spans pair values that never met, with no flag", invented)
 	}
+}
+
+func TestManySpansThatAreAloneInTheirRegionKeepTheirTenants(t *testing.T) {
+	testenv.Long(t)
+	testenv.KnownBug(t, "F34+", `have another tenant than their parent`)
+	const n = 4000
+	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
+	for range n {
+		spans := c.chain(tenantOf(c.IntN(20)), link{"web", span.KindClient}, link{"back", span.KindServer})
+		for key := range 30 {
+			spans[1].Attrs = append(spans[1].Attrs, span.Attr{Pair: span.NewPair("x"+strconv.Itoa(key), span.TypeString, strconv.Itoa(c.IntN(2)))})
+		}
+		c.add(spans, func(i int) (region, model int) { return i, 0 })
+	}
+	requireWhole(t, traces(t, c.sources(t), regen.Query{}), n, 2)
 }

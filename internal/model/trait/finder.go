@@ -36,10 +36,11 @@ const (
 type use uint64
 
 type key struct {
-	held    use // by the span at hand, or by the nearest above it that has the key
-	family  Family
-	shared  bool
-	digests int // in this window's changes
+	held       use // by the span at hand, or by the nearest above it that has the key
+	family     Family
+	shared     bool
+	switchedIn uint64 // the service in which it went from one steady value to another in this window. Only trees know when they ended
+	digests    int    // in this window's changes
 	evidence
 }
 
@@ -56,7 +57,7 @@ func (f *Finder) Next() {
 		*f = Finder{}
 	}
 	for i := range f.keys {
-		f.keys[i].digests = 0
+		f.keys[i].digests, f.keys[i].switchedIn = 0, 0
 	}
 }
 
@@ -107,7 +108,8 @@ func (f *Finder) each(b *span.Batch, s *span.Skeleton, which int, fn func(*key, 
 	for i, attr := range f.keysOf(b, s.Form) {
 		variable += uint32(attr & 1)
 		switch k := &f.keys[attr/2]; {
-		case !k.shared && (which == sharedKeys || attr < 2 || which == untestedKeys && k.tested || which < allKeys && !k.varies):
+		case !k.shared && (k.switchedIn != s.Service || f.guessed >= maxDoubtful) &&
+			(which == sharedKeys || attr < 2 || which == untestedKeys && k.tested || which < allKeys && !k.varies):
 		case attr&1 == 0:
 			fn(k, use(b.Form(s.Form)[i]))
 		case !b.Variables[variable].Opaque():

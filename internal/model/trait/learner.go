@@ -12,6 +12,7 @@ type learner struct {
 	// In these, any entry may push out another.
 	lastOf  [1 << 14]lastSeen // by a row and a key
 	inTrace [1 << 16]lastSeen // by a trace and a key that has never come twice at once
+	runOf   [1 << 12]run      // by a row and a key
 	usedBy  [1 << 13]lastSeen // by value, with some of a trace's hash for it
 }
 
@@ -26,6 +27,31 @@ func swap(table []lastSeen, word uint64, v Value) (last Value, known bool) {
 	entry := &table[hash%uint64(len(table))]
 	last, known, *entry = entry.value, entry.check == uint32(hash>>32), lastSeen{uint32(hash >> 32), v}
 	return last, known
+}
+
+// run follows a row's uses of a key, to see whether it changes over from one value to another.
+type run struct {
+	word          uint64
+	value, steady Value // the last, and the last that came leastRun times in turn
+	length        uint32
+}
+
+const leastRun = 16
+
+// switches takes a trace's use, and reports whether it completes a change.
+func (r *run) switches(word uint64, v Value) bool {
+	if r.word != word {
+		*r = run{word: word}
+	}
+	if r.length++; r.value != v {
+		r.value, r.length = v, 1
+	}
+	if r.length != leastRun {
+		return false
+	}
+	before := r.steady
+	r.steady = v
+	return before != 0 && before != v
 }
 
 // evidence compares two guesses at a key's value: that of the span before it in its trace, and the last that its row had.
@@ -56,11 +82,15 @@ func (f *Finder) Learn(b *span.Batch, trace uint64, spans []span.Skeleton, order
 		f.examined++
 		f.each(b, &spans[i], allKeys, func(k *key, u use) {
 			v := f.value(b, u)
-			last, rowKnown := swap(f.lastOf[:], uint64(spans[i].Row)<<16^uint64(k.family), v)
+			ofRow := uint64(spans[i].Row)<<16 ^ uint64(k.family)
+			last, rowKnown := swap(f.lastOf[:], ofRow, v)
 			before, again := k.before, k.trace == f.traces
 			if k.atOnce = k.atOnce || again; !again {
 				by, known := swap(f.usedBy[:], uint64(v), Value(trace))
 				k.count(known && by != Value(trace))
+				if f.runOf[stitch.Mix(ofRow)%uint64(len(f.runOf))].switches(ofRow, v) {
+					k.switchedIn = spans[i].Service
+				}
 			}
 			if !k.atOnce {
 				before, again = swap(f.inTrace[:], trace^uint64(k.family), v)
