@@ -10,4 +10,6 @@
 
 **The part that is fixed.** PromQL's parser cannot be stopped, so its lexer now counts a text's operators and brackets first, and over 2,000 are refused. `format_query` leaves a very deep expression on one line. `TestACostlyTextIsRefusedOnEveryRouteThatParsesOne` in `internal/center/prom` failed before, and `TestLongQueriesOfDashboardsAreAnswered` guards the other side.
 
+Each piece of a long chain climbed to its top by itself. The top is now remembered at every sixteenth step. In `TestALongChainCostsInProportionToItsLength` in `internal/center/query`, 1,000 hops allocated 101 MB before, and 6 MB after.
+
 **Tests.** `readers/promql_cannot_be_stopped`, `limits/long_chain_across_regions` and `limits/ui_queries_pass_time_limit` in `test/cases`.

@@ -249,11 +249,24 @@ func (f *search) window(ctx context.Context, w *held) error {
 	rq.Dealt = func(region string) {
 		f.dealt = slices.Compact(append(f.dealt, ledger.Range{Region: region, Start: w.from, End: w.to}))
 	}
+	rq.MaxSpans, rq.TooLarge = f.maxSpans(f.q.Bare), f.tooLarge
 	rq.WholeFrom, rq.WholeTo = f.scopes[0].from, f.scopes[0].to
 	rq.Limit, rq.Match = f.q.Limit-len(f.found), func(t *regen.Trace) bool { return f.wanted(w, t) }
 	asked, err := f.withSources(ctx, f.view, w.from, w.to, false, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, f.keep) })
 	f.asked.add(asked.from, asked.to)
 	return err
+}
+
+// maxSpans returns how many spans of one trace a query can show, or only build if they are to be bare.
+func (e *Engine) maxSpans(bare bool) int {
+	if bare {
+		return int(e.limits.MemoryBytes/bareSpanBytes) + 1
+	}
+	return int(e.limits.MemoryBytes/usualSpanBytes) + 1
+}
+
+func (f *search) tooLarge(id span.TraceID) {
+	f.doubt(fmt.Sprintf("trace %s is too large for this center's memory, and was left out; export has it", id))
 }
 
 func (f *search) doubt(reason string) {
@@ -290,7 +303,7 @@ func (f *search) wanted(w *held, t *regen.Trace) bool {
 	case waits:
 		f.waiting = true
 	case bytes > f.limits.MemoryBytes:
-		f.doubt(fmt.Sprintf("trace %s, of %d spans, is too large for this center's memory, and was left out; export has it", t.ID, len(t.Spans)))
+		f.tooLarge(t.ID)
 	case f.shown+bytes > f.limits.MemoryBytes:
 		f.doubt("some traces were left out, as the answer has no room for more spans; export has them")
 		f.q.Limit = len(f.found) // so this window is the last
@@ -341,12 +354,12 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 		}
 		var t *regen.Trace // its top's window need not be applied: that span's clock may be fast
 		_, err := e.withSources(ctx, s.view, start, start.Add(1), false, func(sources []regen.Source) (err error) {
-			t, err = regen.Lookup(ctx, sources, id, 0)
+			t, err = regen.Lookup(ctx, sources, id, 0, e.maxSpans(false))
 			return err
 		})
 		switch {
-		case err == nil && ShownBytes(t) > e.limits.MemoryBytes:
-			return nil, fmt.Errorf("%w: the trace, of %d spans, is too large for this center's memory; export has it", ErrLimit, len(t.Spans))
+		case errors.Is(err, regen.ErrTooLarge), err == nil && ShownBytes(t) > e.limits.MemoryBytes:
+			return nil, fmt.Errorf("%w: the trace is too large for this center's memory; export has it", ErrLimit)
 		case err == nil:
 			return t, Show(ctx, ShownBytes(t))
 		case !errors.Is(err, regen.ErrNotFound):

@@ -57,7 +57,7 @@ func (e *engine) assemble(top piece) *Trace {
 		e.trace.Spans[0].Parent, e.trace.Spans[0].Fragment = stitch.Mix(e.seed-1)|1, true
 		e.trace.Spans[0].Coarsened = e.trace.Spans[0].Coarsened || e.unsure(top)
 	}
-	e.trace.ID = traceID(top, top.source.Model.Start(e.facts[0].from/top.source.length))
+	e.trace.ID = e.idOf(top)
 	e.attachAll()
 	e.retimeFragments(top)
 	e.noteOnTime(top)
@@ -69,6 +69,17 @@ func (e *engine) assemble(top piece) *Trace {
 		}
 	}
 	return &e.trace
+}
+
+// idOf returns the id of the trace at hand, once that has its first span.
+func (e *engine) idOf(top piece) span.TraceID {
+	return traceID(top, top.source.Model.Start(e.facts[0].from/top.source.length))
+}
+
+// try is assemble, for a caller that goes on after ErrTooLarge.
+func (e *engine) try(top piece) (_ *Trace, err error) {
+	defer catch(&err)
+	return e.assemble(top), nil
 }
 
 const maxTraceSpans = 1 << 25
@@ -115,6 +126,9 @@ func (s *source) end(window int64) int64 {
 
 // addSpan appends a span. f.from is its window's number, s.ID a seed, s.Start its offset and s.End its duration.
 func (e *engine) addSpan(src *source, f fact, s span.Span) {
+	if len(e.facts) == e.maxSpans && e.maxSpans > 0 {
+		check(ErrTooLarge)
+	}
 	f.from, f.to = f.from*src.length, src.end(f.from)
 	s.ID, s.Op, s.Row = stitch.Mix(s.ID)|1, f.op.Op, f.op.row
 	if f.parent >= 0 {

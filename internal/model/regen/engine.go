@@ -39,6 +39,8 @@ type engine struct {
 	anchorsOf *lru.Cache[anchorsKey, []sourceEnd]
 	claims    map[entryKey]*resolved
 	renamed   map[entryKey]bool // the keys of whole services; see entryKey
+	tops      map[piece]piece   // of some pieces that are far below theirs
+	maxSpans  int               // of a trace, or 0
 	assembly
 }
 
@@ -109,7 +111,7 @@ type groupView struct {
 var cacheLimits = [2]int{2 << 20, 12 << 20}
 
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
-	e := &engine{ctx: ctx, querySeed: seed, old: attrs.NewDealer(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{}, claiming: map[windowKey][]*source{},
+	e := &engine{ctx: ctx, tops: map[piece]piece{}, querySeed: seed, old: attrs.NewDealer(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{}, claiming: map[windowKey][]*source{},
 		anchorsOf: lru.New[anchorsKey, []sourceEnd](anchorsLimit), claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}}
 	for i, limit := range cacheLimits {
 		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *dealt](limit)

@@ -148,9 +148,22 @@ func (e *engine) opAt(p piece, node uint32) *opView {
 func (e *engine) isTree(p piece) bool { return p.number < flatPiece && e.has(p) }
 
 // top climbs to the piece at the top of a trace. If pieces form a cycle, that is the first of them.
-func (e *engine) top(p piece) piece {
+func (e *engine) top(p piece) (top piece) {
+	const every = 16 // steps, the top is remembered, or each piece of a long chain would climb all of it
+	var passed []piece
+	defer func() {
+		for _, p := range passed {
+			e.tops[p] = top
+		}
+	}()
 	mark := p
 	for steps, limit := 0, 1; ; steps++ {
+		if top, ok := e.tops[p]; ok {
+			return top
+		} else if steps%every == every-1 {
+			passed = append(passed, p)
+		}
+		e.step()
 		parent, ok := e.parent(p)
 		if !ok {
 			return p

@@ -125,7 +125,7 @@ func FuzzOddTraffic(f *testing.F) {
 			}
 		}
 		for _, found := range append(traces(t, sources, regen.Query{Limit: 2}), all[0], all[len(all)-1]) {
-			trace, err := regen.Lookup(t.Context(), sources, found.ID, 0)
+			trace, err := regen.Lookup(t.Context(), sources, found.ID, 0, 0)
 			if err != nil || asJSON(trace) != asJSON(found) {
 				t.Fatalf("%+v: a look-up differs (%v)", *o, err)
 			}

@@ -59,6 +59,9 @@ type Query struct {
 	Seed  uint64 // the same sources and seed give the same traces
 	// Room, if set, is told the bytes of the tables that could be decoded again, and returns how many may stay.
 	Room func(bytes int64) int64
+	// MaxSpans, if set, is where a trace is given up. TooLarge is then told of it.
+	MaxSpans int
+	TooLarge func(span.TraceID)
 }
 
 // Span is a regenerated span.
@@ -90,12 +93,15 @@ func (t *Trace) Clone() *Trace {
 // ErrNotFound means that no source regenerates a trace with that id.
 var ErrNotFound = errors.New("no such regenerated trace")
 
+// ErrTooLarge means that a trace has more spans than were allowed.
+var ErrTooLarge = errors.New("the trace is too large")
+
 // Traces calls fn with each trace that q selects, and stops at its first error.
 // The trace and its slices are reused after fn returns: Clone keeps one.
 func Traces(ctx context.Context, sources []Source, q Query, fn func(*Trace) error) (err error) {
 	defer catch(&err)
 	s := newSearch(newEngine(ctx, sources, q.Seed, q.Limit == 0), q, fn)
-	if q.Limit == 0 {
+	if s.maxSpans = q.MaxSpans; q.Limit == 0 {
 		s.all()
 	} else {
 		s.sample()
@@ -103,13 +109,14 @@ func Traces(ctx context.Context, sources []Source, q Query, fn func(*Trace) erro
 	return nil
 }
 
-// Lookup regenerates the trace that Traces gave that id under that seed, with any parent that has come since.
-func Lookup(ctx context.Context, sources []Source, id span.TraceID, seed uint64) (t *Trace, err error) {
+// Lookup regenerates the trace that Traces gave that id under that seed, with any parent that has come since. maxSpans is as in a Query.
+func Lookup(ctx context.Context, sources []Source, id span.TraceID, seed uint64, maxSpans int) (t *Trace, err error) {
 	defer catch(&err)
 	if _, ok := Locate(id); !ok {
 		return nil, ErrNotFound
 	}
 	e := newEngine(ctx, sources, seed, false)
+	e.maxSpans = maxSpans
 	for _, s := range e.sources {
 		if s.id != binary.BigEndian.Uint32(id[7:]) {
 			continue

@@ -243,7 +243,7 @@ func checkSearch(t *testing.T, sources []regen.Source, q regen.Query, want []spa
 			continue
 		}
 		window, ok := regen.Locate(tr.ID)
-		if again, err := regen.Lookup(context.Background(), sources, tr.ID, 0); err != nil || !reflect.DeepEqual(again, tr) ||
+		if again, err := regen.Lookup(context.Background(), sources, tr.ID, 0, 0); err != nil || !reflect.DeepEqual(again, tr) ||
 			!ok || !window.Equal(time.Unix(0, tr.Spans[0].End).Truncate(time.Minute)) {
 			t.Errorf("looking up %s in the window of %v gave another trace: %v", tr.ID, window, err)
 		}
@@ -263,7 +263,7 @@ func TestErrorsEndACall(t *testing.T) {
 	cancel()
 	id := traces(t, sources, regen.Query{Limit: 1})[0].ID
 	for _, missing := range []span.TraceID{{1, 2, 3}, id} {
-		if _, err := regen.Lookup(context.Background(), sources, missing, 99); !errors.Is(err, regen.ErrNotFound) {
+		if _, err := regen.Lookup(context.Background(), sources, missing, 99, 0); !errors.Is(err, regen.ErrNotFound) {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -2,6 +2,7 @@ package regen
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"maps"
 	"math"
@@ -382,7 +383,13 @@ func (s *search) nested(i int) bool {
 func (s *search) emit(top piece) {
 	s.step()
 	s.makeRoom(top.source)
-	t, wanted, dealt := s.assemble(top), false, false
+	t, err := s.try(top)
+	if errors.Is(err, ErrTooLarge) {
+		s.TooLarge(s.idOf(top))
+		return
+	}
+	check(err)
+	wanted, dealt := false, false
 	if s.Clip && !slices.ContainsFunc(t.Spans, func(sp Span) bool { return s.shows(&sp) }) {
 		return
 	}

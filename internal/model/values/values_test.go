@@ -139,7 +139,7 @@ func TestAnIDMeansOneTrace(t *testing.T) {
 	}))
 	for _, q := range []regen.Query{{Limit: 30}, {Errors: true}, {Limit: 30, Tags: []values.Tag{{Key: "client.platform", Value: "ios"}}}} {
 		check(t, regen.Traces(ctx, f.sources(), q, func(found *regen.Trace) error {
-			looked, err := regen.Lookup(ctx, f.sources(), found.ID, 0)
+			looked, err := regen.Lookup(ctx, f.sources(), found.ID, 0, 0)
 			if n++; !reflect.DeepEqual(found.Clone(), exported[found.ID]) || !reflect.DeepEqual(looked, exported[found.ID]) {
 				t.Fatalf("trace %v differs between a search, a look-up and an export", found.ID)
 			}
