@@ -74,7 +74,7 @@ type assembler struct {
 
 	remembrance
 	passing
-	arrived, duplicates int // spans, since the worker last took these counts
+	arrived, passed, duplicates int // spans, since the worker last took these counts
 }
 
 // interval is when some data was acknowledged: after since, and by the cut at now.

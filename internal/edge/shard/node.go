@@ -133,13 +133,14 @@ func (n *Node) sealed(ctx context.Context, tenure uint64, window int64) (*worker
 	return w, s, err
 }
 
-// note tells the pace of one step of a tenure's. c is the cut that it read, if any.
-func (n *Node) note(t cut.Tenure, c *cut.Cut, worked time.Duration) {
+// note tells the pace of one step of a worker's.
+func (n *Node) note(did effort, worked time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.pace.worked += worked / time.Duration(max(min(len(n.workers), background.Turns()), 1)); c != nil {
-		n.pace.read += float64(c.Bytes()) * t.Share()
-	}
+	abreast := max(min(len(n.workers), background.Turns()), 1)
+	n.pace.worked, n.pace.read = n.pace.worked+worked/time.Duration(abreast), n.pace.read+did.bytes
+	did.cpu *= 1/float64(abreast) + mergePart/float64(background.Turns())
+	n.pace.cost.add(did, time.Now())
 }
 
 // Failure is a tenure whose worker has ended, as the model's code failed on its data, or its disk lost a chunk.

@@ -22,6 +22,8 @@ const (
 	keep, fill, drain, gentle = 12 * time.Second, 10 * time.Second, 2 * time.Minute, 0.08
 	// It sets one sooner if its backlog is a flood of work, going by the steps themselves, of which it has timed leastSteps.
 	flood, leastSteps = 50 * time.Second, 5 * time.Second
+	// Likewise if surge times as much comes as it can afford, and has left it a burst of work.
+	surge, burst = 1.5, 25 * time.Second
 	// What is more than much drains within soon besides. What is more than most would make data over three minutes old,
 	// and drains within hurry. Either costs up to half of the speed.
 	much, soon, most, hurry = 50 * time.Second, 7 * time.Minute, 90 * time.Second, 2 * time.Minute
@@ -34,6 +36,7 @@ type backlog struct {
 	cuts    int           // of the slowest
 	lag     time.Duration // the same
 	bytes   float64       // of their partitions
+	coming  float64       // those that have lately come in a second
 	share   float64       // of the region's partitions that they have
 	awaits  bool          // one waits for a silent node
 	pressed bool          // senders offer more than the region's limit
@@ -46,6 +49,12 @@ func (b *backlog) add(snap *cut.Snapshot, next uint64, share float64) {
 		b.cuts, b.lag = max(b.cuts, int(c.Seq+1-next)), max(b.lag, time.Duration(snap.Last().Time-c.Since))
 		b.bytes += float64(c.Bytes()) * share
 	}
+	var came average
+	for i := len(snap.Cuts) - 1; i >= 0 && came.seconds < lately.Seconds(); i-- {
+		c := snap.Cuts[i]
+		came.add(float64(c.Bytes()), time.Duration(c.Time-c.Since), 0, lately)
+	}
+	b.coming += came.sum / max(came.seconds, lately.Seconds()) * share
 }
 
 // average is the ratio of two sums that fade.
@@ -72,6 +81,7 @@ type pace struct {
 	// The part of a core that a turn had in that time, and has now. Intake comes first, so what it takes slows the shards
 	// at once, while speed shows that only after a whole merge. A limit that went by speed alone would swing.
 	core, coreNow average
+	cost          cost
 }
 
 // limit returns the bytes a second that the region should take, or 0 for any number, and the part of its time that the node needs.
@@ -96,8 +106,11 @@ func (p *pace) limit(b backlog, used background.Usage, now time.Time) (limit int
 	if p.core.sum > 0 {
 		speed *= p.coreNow.value() / p.core.value()
 	}
-	lacking := speed*keep.Seconds() - b.bytes
+	affords, owed := p.cost.affords(b.coming, p.coreNow.value())
+	speed = min(speed, affords)
+	lacking := speed*keep.Seconds() - b.bytes - min(owed, 2*b.bytes) // a worker that has nothing to read lacks work, whatever it owes
 	flooded := behind && p.steps.seconds >= leastSteps.Seconds() && b.bytes > p.steps.value()*flood.Seconds()
+	flooded = flooded || behind && b.coming > surge*affords && b.bytes+owed > affords*burst.Seconds()
 	behindForLong := b.cuts > mostCuts && p.speed.seconds >= leastWork.Seconds()
 	// A limit lasts while senders press on it. Lifted between two merges, it would let in all that they have queued.
 	if p.limiting = (flooded || behindForLong) && lacking <= 0 || p.limiting && b.pressed; !p.limiting {

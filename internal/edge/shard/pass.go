@@ -61,6 +61,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 				a.settle(t, first, runs[:n])
 				a.noteTaken(l)
 				a.pending.remove(l)
+				a.passed += t.To - t.From
 			}
 			runs = runs[n:]
 		}

@@ -180,7 +180,8 @@ func (w *worker) observe() observation {
 
 func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
 	began := time.Now()
-	w.waited = 0
+	before, _ := background.Worked()
+	w.waited, w.assembler.arrived, w.assembler.passed = 0, 0, 0
 	switch act.verb {
 	case stop, wait, block:
 		w.working.rest()
@@ -202,7 +203,12 @@ func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
 		w.assembler.open()
 	}
 	worked := time.Since(began) - w.waited
-	w.node.note(w.tenure, act.cut.Cut, worked)
+	after, _ := background.Worked()
+	did := effort{cpu: (after - before).Seconds(), arrived: float64(w.assembler.arrived), passed: float64(w.assembler.passed)}
+	if act.verb == read {
+		did.bytes = float64(act.cut.Bytes()) * w.tenure.Share()
+	}
+	w.node.note(did, worked)
 	if w.busy += worked; act.verb == seal {
 		// Another lane is no help on a machine with no core to spare, and moving partitions loses what joins cut trees.
 		if worked, ok := background.Worked(); ok {
@@ -270,7 +276,7 @@ func (w *worker) read(ctx context.Context, act action) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ceiling.read(c.Bytes(), a.arrived, w.accounts.windows.Sure())
-	a.arrived, a.duplicates = 0, 0
+	a.duplicates = 0
 	w.next = c.Seq + 1
 }
 
