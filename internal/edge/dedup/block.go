@@ -38,7 +38,7 @@ func inRun(run []block, fp span.Fingerprint, load func(i int) (list, error)) (bo
 	return false, nil
 }
 
-// list is at least one fingerprint, in order of their hashes. Those of a narrow File have no checks.
+// list is some fingerprints, in order of their hashes. Those of a narrow File have no checks.
 type list struct {
 	hashes []uint64
 	checks []uint16
@@ -46,6 +46,9 @@ type list struct {
 
 // has searches from a guess, as hashes are spread evenly.
 func (l list) has(fp span.Fingerprint) bool {
+	if len(l.hashes) == 0 {
+		return false
+	}
 	first, last := l.hashes[0], l.hashes[len(l.hashes)-1]
 	if fp.Hash < first || fp.Hash > last {
 		return false

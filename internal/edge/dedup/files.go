@@ -34,6 +34,7 @@ func (x *Index) SetFiles(next int64, files []File) {
 	}
 	x.files, x.narrow, x.missing, x.tracesBytes = nil, nil, nil, 0
 	clear(x.holders[:])
+	x.filters.prune()
 	for _, loc := range files {
 		f := known[loc.Name]
 		if f == nil {
@@ -97,7 +98,7 @@ func (x *Index) has(f *file, k Key) (bool, error) {
 	}
 	var failure error
 	for _, run := range f.dir[k.group] {
-		found, err := inRun(run, k.fingerprint, func(i int) (list, error) { return x.block(f, run, i) })
+		found, err := inRun(run, k.fingerprint, func(i int) (list, error) { return x.block(f, run, i, k.fingerprint.Hash) })
 		if found {
 			return true, nil
 		}
@@ -108,8 +109,11 @@ func (x *Index) has(f *file, k Key) (bool, error) {
 	return false, failure
 }
 
-// block returns one of a run's blocks.
-func (x *Index) block(f *file, run []block, i int) (list, error) {
+// block returns one of a run's blocks, or an empty list if that is known to lack a hash.
+func (x *Index) block(f *file, run []block, i int, hash uint64) (list, error) {
+	if filter := x.filters.of[&run[i]]; filter != nil && !filter.mayHave(hash) {
+		return list{}, nil
+	}
 	l, ok := x.cache.Get(&run[i])
 	if ok {
 		return l, nil

@@ -43,6 +43,7 @@ type Index struct {
 	narrow      []*file // some of those
 	holders     [2 * timeGroups]holders
 	cache       *simplelru.LRU[*block, list]
+	filters     filters  // of blocks that have left the cache
 	missing     []string // see Missing
 	tracesBytes int64    // of the files' tables
 	doubts      Doubts   // of the open window
@@ -70,8 +71,8 @@ type Doubts struct {
 
 // NewIndex returns an empty index that reads files through read.
 func NewIndex(read ReadFunc) *Index {
-	cache, _ := simplelru.NewLRU[*block, list](cachedBlocks, nil) // fails only for a size of zero
-	x := &Index{sets: []*set{{}}, cache: cache}
+	x := &Index{sets: []*set{{}}}
+	x.cache, _ = simplelru.NewLRU(cachedBlocks, x.filters.add) // fails only for a size of zero
 	x.read = func(name string, offset int64, size int) ([]byte, error) { x.reads++; return read(name, offset, size) }
 	return x
 }
@@ -243,5 +244,5 @@ func (x *Index) Bytes() (open, sealed int64) {
 		sealed += open
 		open = int64(len(s.pages)*pageKeys*12 + len(s.traces.slots)*16 + len(s.index.slots)*16 + cap(s.draft.blocks))
 	}
-	return open, sealed + x.tracesBytes
+	return open, sealed + x.tracesBytes + x.filters.bytes
 }
