@@ -315,6 +315,7 @@ func (w *worker) resume(ctx context.Context, file *cut.Aside) {
 func (w *worker) seal() {
 	a := &w.assembler
 	a.finish()
+	w.full.Store(false) // its next look at its memory may be a whole merge away
 	a.batch.Prune(w.fit.fitter.Values())
 	const mostProfiles = 32 << 10 // whose fingerprints a region keeps in etcd for one window
 	s := &sealed{window: a.window, fingerprints: a.index.Seal(a.window), result: w.fit.result}
