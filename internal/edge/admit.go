@@ -79,8 +79,9 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 	a, snap := &e.admission, e.view.Current()
 	last := snap.Last()
 	if last.Pushback != "" {
-		e.Refused()
-		return intake.RegionWide(last.Pushback)
+		t.Refusal = intake.RegionWide(last.Pushback)
+		e.refusedFor(t.Refusal)
+		return t.Refusal
 	}
 	if t.Refusal = a.lacksDisk(); t.Refusal == nil && !a.quota.admit(t, last.LimitOf(e.env.Config.Name)) {
 		t.Refusal = errBehind
@@ -91,7 +92,7 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 	// Intake outranks the shards and the merge, whose commit is what frees the disk.
 	coresNeeded := last.Limit > 0 || snap.State != nil && e.schedule.Seals(last.Time, snap.State.Next)
 	if t.Refusal != nil && (last.Limit > 0 && snap.HorizonWaits() || coresNeeded && !e.resends.affordable()) {
-		e.Refused()
+		e.refusedFor(t.Refusal)
 		return t.Refusal
 	}
 	return nil

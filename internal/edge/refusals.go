@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+
+	"tracefold/internal/edge/intake"
 )
 
 // refusals counts the requests that a node has pushed back.
@@ -34,7 +36,8 @@ func (e *Edge) Refused() { e.refusedFor(nil) }
 
 // refusedFor is Refused, and keeps the cause if the mark would otherwise blame the node's memory or disk.
 func (e *Edge) refusedFor(err error) {
-	cause := ""
+	regionWide, _ := errors.AsType[intake.RegionWide](err) // which may have ended by the cut that counts this refusal
+	cause := string(regionWide)
 	switch {
 	case errors.Is(err, errBackfill):
 		cause = "a backfill of spans that are over 15 minutes late, or 15 windows, was paced"

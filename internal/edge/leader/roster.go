@@ -36,7 +36,7 @@ type Report struct {
 	Cores   int      `json:"cores"`
 	Refused int64    `json:"refused"`         // requests pushed back since it started
 	Uncut   int64    `json:"uncut"`           // the latest of those, which may be in no cut
-	Cause   string   `json:"cause,omitempty"` // of the last, unless that was its memory, its disk, or one that a cut gives
+	Cause   string   `json:"cause,omitempty"` // of the last, unless that was its memory or its disk
 	Load    cut.Load `json:"load,omitzero"`
 	Room    int64    `json:"room"`  // the bytes that its disk takes before it pushes back
 	Disk    int64    `json:"disk"`  // those, and the bytes that it holds
