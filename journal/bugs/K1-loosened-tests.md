@@ -1,15 +1,14 @@
 # K1: tests or gates were loosened
 
-**Status:** partly fixed. Six checks still ask for less than they once did:
+**Status:** partly fixed. Five checks still ask for less than they once did:
 
 - The fault runs at full load do not fail when data is over three minutes old (T4).
-- Intake may stay limited for 21 s after a load has fallen, where it was 10 s (T16).
 - While a node is damaged, nothing checks how long an export takes (T18).
 - Under the race detector, tests in virtual time get one processor, since the detector itself can crash on several (T35).
 - A center must fit ten windows into 44,000 bytes, where it was 40,000 (T40).
 - Some durations in the service graph may be flagged as coarsened, where none could be (T41).
 
-The first two wait for the redesign of the region. The gate on pairs of values (T1) is still not applied to generated workloads, and is now a limit in `docs/promises.md`.
+The first waits for the redesign of the region. The gate on pairs of values (T1) is still not applied to generated workloads, and is now a limit in `docs/promises.md`.
 
 A later review found these checks too weak, and they still are:
 
@@ -45,7 +44,7 @@ After release 732badbd, a model that wrote none of the changes judged the six th
 | T13 | The simulation's seeds in `scripts/test` | Back to 8 a core |
 | T14 | The tests of `internal/tools/load` | As strict. They compare what was sent, and the time limit only decided whether a slow machine sent it twice |
 | T15 | `TestATrickleIsReadTwiceABeat` | As strict. Senders are now read twice a beat by design, and a read for each byte still fails |
-| T16 | `TestAShardWithCPUToSpareTakesWhatFitsItsMemory` | **Looser**: the limit ends within 21 s, not 10, which was tried again and still fails. Nothing may be refused meanwhile. It waits for the redesign of the region |
+| T16 | `TestAShardWithCPUToSpareTakesWhatFitsItsMemory` | Back to 10 s, from 21. The limit now ends once the load has fallen and there is room for half of another burst |
 | T17 | The audit's graphs, since [G29](G29-graphs-withhold-applied-windows.md) | As strict as the promise since [G44](G44-graphs-held-back.md). This table said 3 minutes while the audit allowed 10, and G44's first 3 minutes were counted from an applied window. They are now 180 s by the clock. Each window that a graph leaves out is still judged |
 | T18 | `TestOneDamagedNode`'s pause of 15 s | **Looser** in one way: only `windows` and `operations` are timed. An export may wait 20 s for a region's keys by design, so the old bound cannot come back while it does. Stricter in another: the run's first and last seconds count |
 | T19 | `TestAnExemplarWithoutItsConsumerSaysSo`, and [G7](G7-real-traces-not-whole.md)'s marked test | As strict. Their late spans come after the 15 minutes of following. The first delay of 2 minutes is back beside that, and must give the whole trace |
