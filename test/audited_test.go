@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -132,7 +131,8 @@ func finalWindows(r *audit.Record) []audit.Window { return r.Polls[len(r.Polls)-
 
 // requireLoss fails a test whose faults lost nothing, since it then tested nothing.
 func requireLoss(t *testing.T, r *audit.Record) {
-	if !slices.ContainsFunc(finalWindows(r), func(w audit.Window) bool { return w.State == "lost" || len(w.Incomplete) > 0 }) {
-		t.Error("no window is lost or incomplete")
+	whole := *r
+	if whole.Destroyed = nil; len(audit.Judge(&whole)) == 0 {
+		t.Error("all that was acknowledged counts")
 	}
 }

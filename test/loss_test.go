@@ -19,18 +19,23 @@ var mayLose = audit.Config{Terms: audit.Terms{MayLose: true}}
 // awaitHandover waits until the region has let go of a window that it has yet to commit, so that only the center has it.
 func (s *system) awaitHandover() {
 	next := s.regionStatus().NextWindow
-	eventually(s.t, "the center has confirmed another window", func() bool {
-		status := s.regionStatus()
-		spooled := time.Duration(status.SpoolWindows+1) * window // the count may lag by one
-		return status.NextWindow.Add(-spooled).After(next)
-	})
+	eventually(s.t, "the center has confirmed another window", func() bool { return s.confirmedUntil().After(next) })
+}
+
+// confirmedUntil returns a time such that the center has confirmed all that the region acknowledged before it.
+func (s *system) confirmedUntil() time.Time {
+	status := s.regionStatus()
+	spooled := time.Duration(status.SpoolWindows+1) * window // the count may lag by one
+	return status.NextWindow.Add(-spooled)
 }
 
 func TestRegionRebuiltFromNothing(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
-	requireLoss(t, s.audited(mayLose, func(*audit.Audit) {
+	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
+		safe := s.confirmedUntil()
 		s.kill(s.edges()...)
 		s.wipe(s.edges()...)
+		a.Destroyed(safe)
 		s.restart(s.edges()...)
 		time.Sleep(2 * window)
 	}))
@@ -38,13 +43,15 @@ func TestRegionRebuiltFromNothing(t *testing.T) {
 
 func TestRegionRestoredFromABackup(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
-	requireLoss(t, s.audited(mayLose, func(*audit.Audit) {
+	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
+		safe := s.confirmedUntil()
 		s.kill(s.edges()...)
 		restore := s.backUp(s.edges()...)
 		s.restart(s.edges()...)
 		time.Sleep(settle)
 		s.kill(s.edges()...)
 		restore()
+		a.Destroyed(safe)
 		s.restart(s.edges()...)
 	}))
 }
@@ -56,6 +63,7 @@ func TestCenterRebuiltFromNothing(t *testing.T) {
 		s.kill(s.centers()...)
 		a.CenterRestored()
 		s.wipe(s.centers()...)
+		a.Destroyed(time.Time{})
 		s.restart(s.centers()...)
 	}))
 }
@@ -63,6 +71,7 @@ func TestCenterRebuiltFromNothing(t *testing.T) {
 func TestCenterRestoredFromABackup(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
+		safe := s.confirmedUntil()
 		s.kill(s.centers()...)
 		restore := s.backUp(s.centers()...)
 		s.restart(s.centers()...)
@@ -71,6 +80,7 @@ func TestCenterRestoredFromABackup(t *testing.T) {
 		s.kill(s.centers()...)
 		a.CenterRestored()
 		restore()
+		a.Destroyed(safe)
 		s.restart(s.centers()...)
 	}))
 }
@@ -79,9 +89,11 @@ func TestTwoOfThreeDisksLostInRegionAndCenter(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.audited(mayLose, func(a *audit.Audit) {
 		victims := slices.Concat(s.edges()[:2], s.centers()[1:])
+		safe := s.confirmedUntil().Add(-window) // third copies may lag
 		s.kill(victims...)
 		a.CenterRestored()
 		s.wipe(victims...)
+		a.Destroyed(safe)
 		s.restart(victims...)
 		time.Sleep(settle)
 	})
@@ -90,12 +102,13 @@ func TestTwoOfThreeDisksLostInRegionAndCenter(t *testing.T) {
 // The third edge is paused first, so that only the two that are destroyed have the last acknowledged spans.
 func TestBothCopiesLostWhileTheThirdNodeWasPaused(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
-	requireLoss(t, s.audited(mayLose, func(*audit.Audit) {
-		victims, survivor := s.edges()[:2], s.edges()[2]
+	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
+		victims, survivor, safe := s.edges()[:2], s.edges()[2], s.confirmedUntil()
 		s.must(s.Signal(survivor, syscall.SIGSTOP))
 		time.Sleep(settle)
 		s.kill(victims...)
 		s.wipe(victims...)
+		a.Destroyed(safe)
 		s.must(s.Signal(survivor, syscall.SIGCONT))
 		s.restart(victims...)
 		time.Sleep(settle)
@@ -105,10 +118,12 @@ func TestBothCopiesLostWhileTheThirdNodeWasPaused(t *testing.T) {
 // The voters of seven edges are the first three or five. With the link cut, some spooled models die too.
 func TestThreeNodesOfSevenDeclaredLost(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 7, Centers: 1})
-	s.audited(mayLose, func(*audit.Audit) {
+	s.audited(mayLose, func(a *audit.Audit) {
+		safe := s.confirmedUntil()
 		s.link("r1", "cut")
 		time.Sleep(settle)
 		s.kill(s.edges()[4:]...)
+		a.Destroyed(safe)
 		s.link("r1", "heal")
 		time.Sleep(settle + grace)
 		s.run("declare-lost", "--config", configPath(s.edges()[0]))
@@ -120,6 +135,7 @@ func TestThreeNodesOfSevenDeclaredLost(t *testing.T) {
 func TestRegionAndCenterRestoredFromBackups(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
+		safe := s.confirmedUntil()
 		var restores []func()
 		for _, group := range [][]cluster.Process{s.edges(), s.centers()} {
 			s.kill(group...)
@@ -134,6 +150,7 @@ func TestRegionAndCenterRestoredFromBackups(t *testing.T) {
 		s.kill(s.centers()...)
 		a.CenterRestored()
 		restores[1]()
+		a.Destroyed(safe)
 		s.restart(s.centers()...)
 	}))
 }
@@ -142,7 +159,7 @@ func TestRegionAndCenterRestoredFromBackups(t *testing.T) {
 func TestEverythingRestoredFromOneBackup(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	record := s.audited(mayLose, func(a *audit.Audit) {
-		all := append(s.edges(), s.centers()...)
+		all, safe := append(s.edges(), s.centers()...), s.confirmedUntil()
 		s.kill(all...)
 		restore := s.backUp(all...)
 		s.restart(all...)
@@ -150,6 +167,7 @@ func TestEverythingRestoredFromOneBackup(t *testing.T) {
 		s.kill(all...)
 		a.CenterRestored()
 		restore()
+		a.Destroyed(safe)
 		s.restart(all...)
 	})
 	if first := finalWindows(record)[0]; len(first.Incomplete) == 0 {

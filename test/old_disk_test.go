@@ -3,6 +3,7 @@ package test
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -73,12 +74,17 @@ func TestOneOldDiskOfTheCenterLosesNothing(t *testing.T) {
 
 func TestWhatIsLostWhenTheOperatorStopsWaitingIsMarked(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
-	requireLoss(t, s.audited(mayLose, func(*audit.Audit) {
+	record := s.audited(mayLose, func(a *audit.Audit) {
+		safe := s.confirmedUntil()
 		s.link("r1", "cut")
 		s.startOnAnOldDisk(s.edges())
+		a.Destroyed(safe)
 		s.run("stop-waiting", "--config", configPath(s.edges()[0]))
 		s.awaitReady(s.edges()[:2])
 		s.link("r1", "heal")
 		s.restart(s.edges()[2])
-	}))
+	})
+	if !slices.ContainsFunc(finalWindows(record), func(w audit.Window) bool { return strings.Contains(strings.Join(w.Incomplete, "\n"), "lost") }) {
+		t.Error("no window says that data may be lost")
+	}
 }

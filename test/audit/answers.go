@@ -60,11 +60,12 @@ func (j *judge) bounds(p Poll, a Answer) (must, may map[string][]*Item) {
 		_, flagged := j.declared[a.cell(start)]
 		optional := flagged && a.View == edgesView // joins may be given up, unlike counts
 		for _, item := range j.cells[a.cell(start)] {
+			survives := p.Final && !j.mayBeDestroyed(item) && (!gap || a.View != promView) // which leaves out lost windows
 			for _, shown := range shows(a.View, item) {
-				if item.Sent.Before(a.Answered) && (!gap || exact) {
+				if item.Sent.Before(a.Answered) && (!gap || exact || survives && !item.Acked.IsZero()) {
 					may[shown.Operation] = append(may[shown.Operation], shown)
 				}
-				if !item.Acked.IsZero() && !optional && (exact || !marked && (p.Final || item.Acked.Before(due))) {
+				if !item.Acked.IsZero() && !optional && (exact || survives || !marked && (p.Final || item.Acked.Before(due))) {
 					must[shown.Operation] = append(must[shown.Operation], shown)
 				}
 			}

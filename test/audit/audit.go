@@ -79,6 +79,11 @@ func (a *Audit) CenterRestored() {
 	a.update(func(r *Record) { r.Restores = append(r.Restores, now()) })
 }
 
+// Destroyed notes that every copy may be gone of what the edges have taken since a time.
+func (a *Audit) Destroyed(since time.Time) {
+	a.update(func(r *Record) { r.Destroyed = append(r.Destroyed, Period{since, now()}) })
+}
+
 // PushedBack reports whether an edge has refused a request so far.
 func (a *Audit) PushedBack() bool {
 	a.mu.Lock()

@@ -120,7 +120,8 @@ func TestDoctoredRecords(t *testing.T) {
 		"a regenerated span missing":      {NothingLost, func(r *Record) { r.row(final, exportView).Count-- }},
 		"an unanswered span is absent":    {"", func(r *Record) { addSpan(r, time.Time{}) }},
 		"a marked loss within the copies": {NothingLost, func(r *Record) { addSpan(r, second(5)); markAll(r, "lost") }},
-		"a marked loss past the copies":   {"", func(r *Record) { addSpan(r, second(5)); markAll(r, "lost"); r.MayLose = true }},
+		"a marked loss past the copies":   {"", func(r *Record) { loseMarked(r, second(0)) }},
+		"a marked loss of what survived":  {NeverLess, func(r *Record) { loseMarked(r, second(60)) }},
 		"a silent loss past the copies":   {NeverLess, func(r *Record) { addSpan(r, second(170)); r.MayLose = true }},
 		"a repeat that is marked a loss": {NeverMore, func(r *Record) {
 			markAll(r, "lost")
@@ -319,4 +320,11 @@ func TestDataAge(t *testing.T) {
 	if got := honest().ages(time.Time{})[cell{region: "r1", start: origin.UnixNano()}]; got != 92*time.Second {
 		t.Errorf("the worst age is %v", got)
 	}
+}
+
+// loseMarked has a span of second 5 missing from marked windows, after faults that destroyed what was taken since a time.
+func loseMarked(r *Record, since time.Time) {
+	addSpan(r, second(5))
+	markAll(r, "lost")
+	r.MayLose, r.Destroyed = true, []Period{{since, second(1000)}}
 }

@@ -2,7 +2,10 @@
 // promises and the manual, and uses public protocols only: it must not import the product's packages.
 package audit
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Rows that are no operations. A profile is recorded under samples.
 const (
@@ -22,7 +25,7 @@ const skewed = "auditor_skewed"
 type Terms struct {
 	Window, Grace time.Duration
 	MaxError      float64
-	// MayLose says that more fails than the copies cover. Data may then be missing, but only where the answer says so.
+	// MayLose says that more fails than the copies cover. Data may then be missing, but only where the answer says so, and in the end only if it was Destroyed.
 	MayLose bool
 	// Gentle says that only a link or one node at a time fails, with capacity to spare. That may mark and refuse nothing.
 	Gentle bool
@@ -40,10 +43,20 @@ type Record struct {
 	Recalls  []Recall
 	// Restores are the times at which the center was stopped, to be rebuilt or restored. Answers may go back there.
 	Restores []time.Time
+	// Destroyed has the times in which data may have been taken of which no copy survives.
+	Destroyed []Period `json:",omitempty"`
 	// LastFault is when the last fault ended, if that is known and recovery is to be timed.
 	LastFault time.Time `json:",omitzero"`
 	// Problems are broken promises that were plain at once, such as a malformed answer.
 	Problems []string
+}
+
+// Period is the time from one moment to another.
+type Period struct{ From, To time.Time }
+
+// mayBeDestroyed reports whether an edge can first have taken an item within Destroyed.
+func (r *Record) mayBeDestroyed(item *Item) bool {
+	return slices.ContainsFunc(r.Destroyed, func(p Period) bool { return !item.Sent.After(p.To) && !item.Acked.Before(p.From) })
 }
 
 // Item is one span, or the samples of one profile.

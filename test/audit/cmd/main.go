@@ -67,7 +67,9 @@ func (c runCommand) Run() error {
 	case <-interrupted.Done():
 	case <-time.After(c.Duration):
 	}
-	stop()
+	if stop(); c.MayLose { // this program is not told when
+		a.Destroyed(time.Time{})
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), c.Wait)
 	defer cancel()
 	record := a.Finish(ctx)
