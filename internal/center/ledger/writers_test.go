@@ -306,3 +306,15 @@ func must(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+// The region took over the spools of two histories, which had each read the same segment.
+func TestSecondModelsOfOneDeliveryAreCheckedAgainstEachOther(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.send(sealedBy("present", nil, c.chain(0, "a", c.idle(0, 3)...))...)
+		c.send(slices.Concat(sealedBy("one", nil, c.chain(0, "b", by("old", c.window(0, 0)))),
+			sealedBy("other", nil, c.chain(1, "c", by("old", c.window(1, 0)))))...)
+		if calls := c.calls(); calls != 1 {
+			t.Errorf("one call counts as %d", calls)
+		}
+	})
+}
