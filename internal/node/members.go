@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
+	"tracefold/internal/node/store"
 )
 
 const (
@@ -39,7 +41,11 @@ func (e Env) serveMembers() {
 		return struct{}{}, e.Cluster.Forget(ctx, name)
 	})
 	peer.HandleJSON(e.Peer, leftPath, func(ctx context.Context, name string) (int, error) {
-		return e.dependents(ctx, name, func(m coord.Member) bool { return m.Session != "" && !m.Draining }, safeCopies)
+		files, err := e.dependents(ctx, name, true)
+		if errors.Is(err, errUnproven) {
+			return files, nil
+		}
+		return files, err
 	})
 	peer.HandleJSON(e.Peer, readmitPath, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, e.Cluster.Readmit(ctx, name)
@@ -66,7 +72,7 @@ func (e Env) forget(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	files, err := e.dependents(ctx, name, func(coord.Member) bool { return true }, 1)
+	files, err := e.dependents(ctx, name, false)
 	if err != nil {
 		return err
 	}
@@ -80,30 +86,44 @@ func (e Env) forget(ctx context.Context, name string) error {
 // safeCopies is how many holders a file needs to outlast the loss of a disk.
 const safeCopies = 2
 
-// dependents counts the files that a member holds, and that have too few holders among the others that stay:
-// too few to be read, or fewer than copies although enough members stay.
-func (e Env) dependents(ctx context.Context, name string, stays func(coord.Member) bool, copies int) (files int, _ error) {
+// vouchWithin is how long one command has copies read. It is well within the command's own limit.
+const vouchWithin = 20 * time.Second
+
+var errUnproven = errors.New("the node that has the only other copy of some files has yet to read them all; repeat this command")
+
+// dependents counts the files that a member holds, and that have too few holders among the others to be read.
+// For a drain only live ones count that are not draining, and a file needs safeCopies if so many members stay, live or not.
+// A stored file's only other copy counts once its holder has read it.
+func (e Env) dependents(ctx context.Context, name string, drain bool) (files int, _ error) {
 	members, err := e.Cluster.Members(ctx)
-	if err != nil {
+	i := slices.IndexFunc(members, func(m coord.Member) bool { return m.Name == name })
+	if err != nil || i < 0 {
 		return 0, err
 	}
-	staying := slices.DeleteFunc(slices.Clone(members), func(m coord.Member) bool { return m.Name == name || !stays(m) })
-	copies = min(copies, len(staying))
+	leaver, copies := members[i].ID, 1
+	staying := slices.DeleteFunc(members, func(m coord.Member) bool { return m.Name == name || drain && m.Draining })
+	if drain {
+		copies = min(safeCopies, len(staying))
+		staying = slices.DeleteFunc(staying, func(m coord.Member) bool { return m.Session == "" })
+	}
 	holdings, err := e.holdings(ctx)
+	reading, cancel := context.WithTimeout(ctx, vouchWithin)
+	defer cancel()
 	for _, h := range holdings {
-		held, others := false, 0
-		for _, m := range members {
-			switch {
-			case !slices.Contains(h.Holders, m.ID):
-			case m.Name == name:
-				held = true
-			case stays(m):
-				others++
+		if !slices.Contains(h.Holders, leaver) || h.Needs <= 0 {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(staying), func(m coord.Member) bool { return !slices.Contains(h.Holders, m.ID) })
+		if len(others) < max(h.Needs, copies) {
+			files++
+		} else if len(others) == 1 && others[0].Session != "" && h.Name != "" {
+			if failure := e.Store.Vouch(reading, others[0], h.Name); failure != nil && !errors.Is(failure, store.ErrNotFound) {
+				files++
 			}
 		}
-		if held && h.Needs > 0 && others < max(h.Needs, copies) {
-			files++
-		}
+	}
+	if err == nil && files > 0 && reading.Err() != nil {
+		err = errUnproven
 	}
 	return files, err
 }

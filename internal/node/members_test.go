@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"strings"
@@ -96,6 +97,57 @@ func TestADrainedNodeMayGoOnlyOnceTheRestCanLoseADisk(t *testing.T) {
 		stopOther()
 		if _, err := next.Store.Get(ctx, "file"); err != nil {
 			t.Fatal(err)
+		}
+	})
+}
+
+// storeHistory names a file, and leaves time for all its copies to be made.
+func storeHistory(t *testing.T, e Env) {
+	t.Helper()
+	ref, err := e.Store.Stage(t.Context(), "file", []byte("history"))
+	if err == nil {
+		_, err = e.Cluster.Txn(t.Context(), nil, ref.Op())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Minute)
+}
+
+func TestADrainAsksForAsManyCopiesWhileANodeIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, start := t.Context(), newGroup(t)
+		old, _ := start("old", vfs.NewMem())
+		start("other", vfs.NewMem())
+		_, stop := start("new", vfs.NewMem())
+		stop()
+		storeHistory(t, old)
+		remote := Remote{Peer: old.Peer, addr: "old"}
+		err := remote.Drain(ctx, "old", true)
+		if left, failure := remote.Left(ctx, "old"); left != 1 {
+			t.Errorf("%d files are left to copy: %v", left, cmp.Or(err, failure))
+		}
+	})
+}
+
+func TestADamagedCopyLetsNoOtherHolderGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, start := t.Context(), newGroup(t)
+		disk := vfs.NewMem()
+		_, stop := start("old", vfs.NewMem())
+		next, _ := start("new", disk)
+		storeHistory(t, next)
+		stop()
+		for _, name := range disk.Files() {
+			data, _ := vfs.ReadFile(disk, name)
+			disk.Flip(name, int64(bytes.Index(data, []byte("history"))))
+		}
+		remote := Remote{Peer: next.Peer, addr: "new"}
+		if left, err := remote.Left(ctx, "old"); left != 1 {
+			t.Errorf("%d files are left to copy: %v", left, err)
+		}
+		if err := remote.Forget(ctx, "old"); err == nil || !strings.Contains(err.Error(), "--accept-loss") {
+			t.Errorf("forgetting the only sound holder: %v", err)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import "context"
 // Holding is what etcd says of one file that members keep copies of.
 type Holding struct {
 	File    string   // the path of a copy within a data directory
+	Name    string   // in the store, if it is a file of that
 	Holders []string // by Member.ID
 	// Needs is how many of the holders it takes to be sure of all the data.
 	Needs int

@@ -91,6 +91,17 @@ func (g group) targets(object uint64) []coord.Member {
 	return nodes
 }
 
+// voterFirst is targets with a voter at the front, if one is live and not draining.
+func (g group) voterFirst(object uint64) []coord.Member {
+	all := g.targets(object)
+	i := slices.IndexFunc(all, func(m coord.Member) bool { return m.Voter && !m.Draining })
+	if i < 0 {
+		return all
+	}
+	others := g.candidates(object, []string{all[i].ID})
+	return slices.Concat(all[i:i+1], others, all[1+len(others):])
+}
+
 // candidates orders the live nodes that could take another copy. Every node computes
 // the same order: emptiest zone first, then by a hash of the object and the node.
 func (g group) candidates(object uint64, holders []string) []coord.Member {

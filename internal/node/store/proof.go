@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -60,6 +61,38 @@ func (s *Store) serveVouch(ctx context.Context, req readRequest) ([]byte, error)
 		return nil, err
 	}
 	return nil, errNoCopy
+}
+
+// Vouch has a member read all of its copy of a named file, unless it has lately done so for this node.
+func (s *Store) Vouch(ctx context.Context, m coord.Member, name string) error {
+	s.mu.RLock()
+	r, named := s.records[name]
+	proof := vouched{m.Session, r.ID}
+	fresh := time.Since(s.vouched[proof]) < vouchedFor
+	s.mu.RUnlock()
+	if !named {
+		return ErrNotFound
+	}
+	if fresh {
+		return nil
+	}
+	if _, err := peer.CallBytes(ctx, s.node, m.Addr, vouchPath, readRequest{Name: name, Object: r.Object}); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.vouched[proof] = time.Now(); len(s.vouched) > 2*len(s.records) {
+		maps.DeleteFunc(s.vouched, func(v vouched, at time.Time) bool { return !s.named[v.object] || time.Since(at) >= vouchedFor })
+	}
+	return nil
+}
+
+// vouchedFor lets a command that is repeated get through more files than it can read in one go.
+const vouchedFor = time.Hour
+
+type vouched struct {
+	session string
+	object  uint64
 }
 
 // release deletes this node's copy, if so many other holders vouch for theirs.

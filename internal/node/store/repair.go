@@ -164,6 +164,8 @@ func (r *repairer) plan(name string, batch int64) (t task, delay time.Duration) 
 	switch spare := r.members.census(rec).live >= syncedCopies; {
 	case have && spare && r.over():
 		t.action = discard
+	case !have && r.lacksOther(rec.Object):
+		t.action = postpone
 	case have || r.fits(batch+rec.diskSize()):
 	case spare || !r.leavesRoom(batch+rec.diskSize()):
 		t.action = postpone

@@ -41,6 +41,30 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 
 // StageContent is StageLabelled for data that need not be in memory. The label may be nil.
 func (s *Store) StageContent(ctx context.Context, name string, data scratch.Content, label []byte) (Ref, error) {
+	return s.stage(ctx, name, data, label, rand.Uint64(), group.targets)
+}
+
+// StageBeside stores only a label, on disks that have another staged file, unless that is nil. While it has a name,
+// repair keeps to its holders too. So a disk that has the label and lacks the other file has deleted it.
+func (s *Store) StageBeside(ctx context.Context, name string, label []byte, other *Ref) (Ref, error) {
+	if other == nil {
+		return s.StageLabelled(ctx, name, nil, label)
+	}
+	return s.stage(ctx, name, nil, label, other.ID+1, func(g group, object uint64) []coord.Member { // see lacksOther
+		return slices.DeleteFunc(g.targets(object), func(m coord.Member) bool { return !slices.Contains(other.Holders, m.ID) })
+	})
+}
+
+// StageOnVoter is StageLabelled with one copy on a voter. So the file outlives all other nodes, as the group does.
+func (s *Store) StageOnVoter(ctx context.Context, name string, data, label []byte) (Ref, error) {
+	return s.stage(ctx, name, scratch.Content{scratch.Of(data)}, label, rand.Uint64(), group.voterFirst)
+}
+
+// KeepOrder has the staging of a labelled file wait a moment for its third copy.
+// A healthy disk then has its copies of all earlier files before it gets one of the next.
+func (s *Store) KeepOrder() { s.inOrder.Store(true) }
+
+func (s *Store) stage(ctx context.Context, name string, data scratch.Content, label []byte, object uint64, place func(group, uint64) []coord.Member) (Ref, error) {
 	if label != nil {
 		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
 	}
@@ -55,15 +79,18 @@ func (s *Store) StageContent(ctx context.Context, name string, data scratch.Cont
 		return Ref{}, fmt.Errorf("storing %s: %w", name, err)
 	}
 	s.mu.RLock()
-	ref := Ref{Name: name, Object: Object{rand.Uint64(), data.Len(), sum, int64(len(label))}, Ticket: s.tickets.newest()}
+	ref := Ref{Name: name, Object: Object{object, data.Len(), sum, int64(len(label))}, Ticket: s.tickets.newest()}
 	s.mu.RUnlock()
 
 	need := min(syncedCopies, s.cluster.Size())
+	awaited, targets := need, place(s.group(nil), object)
+	if label != nil && s.inOrder.Load() {
+		awaited = wantedCopies
+	}
 	req := putRequest{ref.Object, ref.Ticket}
-	targets := s.group(nil).targets(ref.ID)
 	ended := make(chan struct{})
 	defer close(ended)
-	holders, err := hedge(ctx, targets, wantedCopies, need, 5*patience(ref.Size), func(m coord.Member) (string, error) {
+	holders, err := hedgeUpTo(ctx, targets, wantedCopies, need, awaited, 5*patience(ref.Size), func(m coord.Member) (string, error) {
 		id, err := s.put(m, req, data)
 		go func() {
 			// A copy that is no longer wanted when it arrives would otherwise stay until its ticket expires.
@@ -78,6 +105,14 @@ func (s *Store) StageContent(ctx context.Context, name string, data scratch.Cont
 	}
 	ref.Holders = holders
 	return ref, nil
+}
+
+// lacksOther reports whether an object was staged beside a file that still has a name, and that this node does not hold.
+func (s *Store) lacksOther(o Object) bool {
+	s.mu.RLock()
+	named := s.named[o.ID-1]
+	s.mu.RUnlock()
+	return named && !s.copies.has(o.ID-1)
 }
 
 func sumOf(data scratch.Content) (uint64, error) {
@@ -166,6 +201,11 @@ func onDisk[T any](ctx context.Context, call func() (T, error)) (T, error) {
 // failure and each delay, until need have succeeded or all have ended. It returns
 // what succeeded, and the errors if that was too little. It leaves calls running.
 func hedge[T any](ctx context.Context, nodes []coord.Member, width, need int, delay time.Duration, call func(coord.Member) (T, error)) ([]T, error) {
+	return hedgeUpTo(ctx, nodes, width, need, need, delay, call)
+}
+
+// hedgeUpTo is hedge, but once need have succeeded it gives others a fifth of the delay, until want have.
+func hedgeUpTo[T any](ctx context.Context, nodes []coord.Member, width, need, want int, delay time.Duration, call func(coord.Member) (T, error)) ([]T, error) {
 	type result struct {
 		value T
 		err   error
@@ -188,15 +228,22 @@ func hedge[T any](ctx context.Context, nodes []coord.Member, width, need int, de
 	defer tick.Stop()
 	var values []T
 	var errs []error
+	var enough <-chan time.Time
 	for len(values)+len(errs) < started {
 		select {
 		case r := <-results:
 			if r.err != nil {
-				errs = append(errs, r.err)
-				start()
-			} else if values = append(values, r.value); len(values) == need {
+				if errs = append(errs, r.err); enough == nil {
+					start()
+				}
+			} else if values = append(values, r.value); len(values) == want {
 				return values, nil
+			} else if len(values) == need {
+				enough = time.After(delay / 5)
+				tick.Stop()
 			}
+		case <-enough:
+			return values, nil
 		case <-tick.C:
 			start()
 		case <-ctx.Done():

@@ -58,6 +58,7 @@ var (
 type Store struct {
 	lacking, short atomic.Int64 // see Filled and Short
 	share          atomic.Int64 // see SetShare
+	inOrder        atomic.Bool  // see KeepOrder
 
 	cluster *coord.Cluster
 	node    *peer.Node
@@ -77,9 +78,10 @@ type Store struct {
 	named   map[uint64]bool      // by object
 	fresh   map[uint64]time.Time // by object: when it was named, if that was lately
 	tickets tickets
-	dirty   map[string]time.Time // names to review, and since when
-	deleted []uint64             // objects whose names went
-	orphans map[uint64]Orphan    // by object
+	dirty   map[string]time.Time  // names to review, and since when
+	deleted []uint64              // objects whose names went
+	orphans map[uint64]Orphan     // by object
+	vouched map[vouched]time.Time // see Vouch
 	// unreadable counts records that did not decode. Any copy might be theirs.
 	unreadable map[string]bool
 }
@@ -90,7 +92,7 @@ func New(disk vfs.FS, cluster *coord.Cluster, node *peer.Node) *Store {
 	s := &Store{cluster: cluster, node: node, copies: newCopies(disk), ready: make(chan struct{}),
 		searched: make(chan struct{}), started: time.Now(), orphans: map[uint64]Orphan{},
 		records: map[string]record{}, named: map[uint64]bool{}, dirty: map[string]time.Time{}, unreadable: map[string]bool{}}
-	s.fresh = map[uint64]time.Time{}
+	s.fresh, s.vouched = map[uint64]time.Time{}, map[vouched]time.Time{}
 	s.discarded, _ = lru.New[uint64, struct{}](4096) // which fails only for a size below 1
 	s.lacking.Store(-1)
 	s.life, s.stop = context.WithCancel(context.Background())
@@ -177,13 +179,19 @@ func (s *Store) Stats() Stats {
 }
 
 // Away reports, from a cache, whether some of the named files has holders but no live one.
-func (s *Store) Away(names []string) bool {
+func (s *Store) Away(names []string) bool { return s.lacksLiveHolder(names, 1) }
+
+// Unavailable is Away, and also true of a file that has no holder left.
+func (s *Store) Unavailable(names []string) bool { return s.lacksLiveHolder(names, 0) }
+
+// lacksLiveHolder looks only at the files that have at least so many holders.
+func (s *Store) lacksLiveHolder(names []string, holders int) bool {
 	g := s.group(nil)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.ContainsFunc(names, func(name string) bool {
-		r := s.records[name]
-		return g.census(r).known > 0 && !slices.ContainsFunc(r.holders, func(id string) bool { return g.members[id].live })
+		r, named := s.records[name]
+		return named && g.census(r).known >= holders && !slices.ContainsFunc(r.holders, func(id string) bool { return g.members[id].live })
 	})
 }
 
