@@ -28,6 +28,7 @@ type digests struct {
 	finder  *dedup.Finder
 	holders *lru.Cache[digestSearch, []*cut.Digests]
 	further *rate.Limiter // of the files past sureDigestFiles
+	absent  *absentFingerprints
 }
 
 // digestSearch stands for the files that may have a tick, among the old ones up to some window.
@@ -39,16 +40,19 @@ type digestSearch struct {
 
 func newDigests(s *store.Store) digests {
 	holders, _ := lru.New[digestSearch, []*cut.Digests](1024) // fails only for a size of zero
-	return digests{s, dedup.NewFinder(), holders, rate.NewLimiter(digestFilesPerSecond, 4*mostDigestFiles)}
+	return digests{s, dedup.NewFinder(), holders, rate.NewLimiter(digestFilesPerSecond, 4*mostDigestFiles), &absentFingerprints{store: s}}
 }
 
-// counted reports whether the region has counted a batch. It fails if only a file that is away can tell.
+// counted reports whether the region has counted a batch. It fails if only a file that is away can tell, and the batch cannot wait for it.
 // If that file is lost, the batch counts, and its windows are marked like those of any data whose fingerprints are gone.
 func (r digests) counted(ctx context.Context, snap *cut.Snapshot, b *record.Batch) (counted bool, away error) {
 	d, ok := b.Digest()
-	files := r.mayHold(snap.OldDigests(), d.End)
-	if !ok || len(files) == 0 {
-		return false, nil
+	absent, files := r.absent.at(snap), snap.OldDigests()
+	if absent.young {
+		files = snap.Digests
+	}
+	if files, away = r.mayHold(files, d.End), absent.refusal(b); !ok || len(files) == 0 {
+		return false, away
 	}
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)

@@ -94,6 +94,7 @@ func New(env node.Env) *Edge {
 		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, ReserveRoom: e.reserveRoom, ReserveLimit: e.reserveLimit,
 		DropKeys: cfg.DropKeys, CacheBytes: int(e.budget.keysInUse), OpenWindow: e.openWindow,
 		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
+		Remake:   func(ctx context.Context, start time.Time) error { return leader.Remake(ctx, e.region(), start) },
 		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
 	})
 	e.admission.backfill.hasRoom = e.askForBackfill

@@ -211,6 +211,9 @@ func (s *session) pack() (*batch, error) {
 			break
 		}
 		file, err := s.spool.Model(s.ctx, it)
+		if errors.Is(err, store.ErrLost) && !it.Salvaged && s.cfg.Remake != nil && s.cfg.Remake(s.ctx, it.Start) == nil {
+			err = spool.ErrChanged
+		}
 		if errors.Is(err, store.ErrLost) {
 			slog.Error("every copy of a spooled model is lost; the center will show the window as lost", "window", it.Start)
 			headings = append(headings, heading{Entry: it.Entry, Lost: true})

@@ -112,6 +112,9 @@ func (s *Shipper) status() Status {
 	if s.cfg.OpenWindow != nil {
 		st.OpenWindow = s.cfg.OpenWindow()
 	}
+	if !st.OpenWindow.IsZero() {
+		st.History = strconv.FormatInt(s.cluster.Epoch(), 36)
+	}
 	if s.cfg.Detail != nil {
 		st.Detail = s.cfg.Detail()
 	}

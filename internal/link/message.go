@@ -25,6 +25,8 @@ type Status struct {
 
 	// OpenWindow is the start of the first window that is not committed, once the region has one.
 	OpenWindow time.Time `json:"open_window,omitzero"`
+	// History changes whenever the region's etcd may have lost data. It is set along with OpenWindow.
+	History string `json:"history,omitempty"`
 
 	// DropKeys is RegionDrops. It is nil only from a release that did not send it.
 	DropKeys []string `json:"drop_keys,omitzero"`

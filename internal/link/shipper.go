@@ -75,6 +75,8 @@ type Config struct {
 
 	// Withdraw, if set, empties a spooled window that the center cannot read.
 	Withdraw func(ctx context.Context, start time.Time) error
+	// Remake, if set, does so for a window whose model is lost.
+	Remake func(ctx context.Context, start time.Time) error
 
 	// Lane, if set, runs while this node is the shipper and a center answers.
 	// It must return when ctx ends.

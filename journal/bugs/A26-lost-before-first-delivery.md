@@ -11,6 +11,6 @@
 **Fix.** A heartbeat names the region's open window, and the center keeps the first that it hears. If the first delivered chain begins later, the windows between are lost, as at any rebuild.
 The time of the first heartbeat would not do: a region sends heartbeats before it has a window, and the two clocks may differ.
 
-**What is left.** A region that never reached the center leaves nothing by which its loss could be known. Nor does the center notice a rebuild that is over within the region's very first window, which is [L37](L37-rebuild-in-the-first-window.md).
+**What is left.** A region that never reached the center leaves nothing by which its loss could be known. A rebuild within the region's very first window was [L37](L37-rebuild-in-the-first-window.md).
 
 **Tests.** `TestARegionThatIsLostBeforeItsFirstDeliveryShowsTheLoss` in `test/sim`, which failed before.

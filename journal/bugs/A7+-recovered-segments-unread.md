@@ -1,11 +1,15 @@
 # A7+: some recovered segments are never read
 
-**Status:** open. It is what the fix of [A7](A7-intact-segments-unread.md) left. [M6](M6-old-fingerprints-after-lost-etcd.md), which was part of it, is fixed.
+**Status:** fixed. It is what the fix of [A7](A7-intact-segments-unread.md) left, as was [M6](M6-old-fingerprints-after-lost-etcd.md).
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** A recovered segment that is older than the fingerprints, or whose first frame is unreadable, goes to `segments.kept`. Its windows are marked.
+**How it showed.** A recovered segment that was older than the fingerprints went to `segments.kept`, though no model had its spans. Its windows were marked.
 
-**Likely cause.** The region may have told the center that it remembers all earlier models, so the center would not notice a replay. Recovery dates a copy by its first frame alone.
+**Cause.** Only fingerprints could tell which part of a segment had been counted, once etcd had lost its record.
+
+**Fix.** The last [receipt says](../progress-in-receipts.md) how much of each segment was committed. A copy with more than that is read, however old it is.
+
+**What no fix can change.** A copy that neither a receipt nor fingerprints speak for is the same whether or not it was counted. And the frames of a segment share a dictionary that begins in its first, so none can be decoded if every copy of that one is damaged. Both are kept, and their windows are marked.
 
 **Tests.** `TestASegmentThatIsOlderThanTheFingerprintsCounts` in `test/sim`.

@@ -6,6 +6,8 @@
 
 **How it shows.** On small disks, a prompt retry can so count twice. Its window is marked.
 
-**Likely cause.** In push-back, a resend is told by a sample of four spans.
+**Cause.** In push-back, a resend is told by a sample of four spans.
 
-**Tests.** None. It takes a long flood on small disks, and has not been reproduced.
+**What to try.** Look up all of a refused request's spans, and take it if any is known. Its new spans then add fingerprints to disks that are full, so that needs a bound. This has not been tried.
+
+**Tests.** `TestAResendAmongNewSpansIsTakenWhileTheDisksAreFull` in `test/sim` shows the refusal.

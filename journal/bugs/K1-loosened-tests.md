@@ -12,12 +12,12 @@ The first waits for the redesign of the region. The gate on pairs of values (T1)
 
 A later review found these checks too weak, and they still are:
 
-- `requireLoss` in `test` accepts any mark as proof of a loss, and the audit's `MayLose` lets any mark excuse any shortfall.
 - The audit's `Recovers` does nothing without `LastFault`, which only the drills set. Its calls may be 1% short, and absent in a flagged window.
 - The gate on bursts ignores keys with under 50 spans.
 - No test floods real processes past their CPU, and most scripts of `test/cases` are too long, or too sensitive to a busy machine, for CI.
 
 It also found that the test of a known bug could never fail, that CI ran no script of `test/cases`, and that tests on real captures were skipped there without their data. Those three are fixed.
+So are three checks that any mark satisfied. The audit and the simulation's oracle now excuse only what was taken in the time whose data a test destroyed, and `requireLoss` wants a short count.
 
 **Found by** a model's reading of the documents and the tests.
 
@@ -146,7 +146,6 @@ The same model was asked whether any system could fix these.
 |---|---|
 | `check`'s bound on calls | It is now the true count, since a server whose client was lost may be paired (V3). Each lost client can hide one call too many |
 | The audit's check of gaps | Profiles, totals and edges may show in a lost window that lists no spans (V5) |
-| The marks of L35 and L36 | Another loss in the same run of those two subtests |
 | `TestCallsAddUpToRequests` and the story of `center/query` | Their workloads avoid the rule of V2 |
 | `TestAClockThatStandsStillCostsBoundedReads` | A first look-up may take 8,080 reads, and not 64 (L40) |
 

@@ -13,6 +13,6 @@ It does not wait if it has records that were set aside, or recovered segments th
 
 **Cost.** Each of those commits first asks all nodes for their nameless files.
 
-**What is left.** Segments that come after that are still not read ([A7+](A7+-recovered-segments-unread.md)). Those that are read before their fingerprints return can lose late and early spans ([L33](L33-fingerprints-return-after-their-segments.md)).
+**What it left.** [A7+](A7+-recovered-segments-unread.md) and [L33](L33-fingerprints-return-after-their-segments.md), which are fixed too.
 
 **Tests.** `TestASegmentCountsThatReturnsWithTheMissingFingerprints` in `test/sim`.

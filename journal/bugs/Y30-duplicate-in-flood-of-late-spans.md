@@ -5,8 +5,8 @@
 **Found by** the model that fixed L40, from the code.
 
 **How it shows.** A span first comes after 8 other windows have had spans of the same seconds, and again after 32 more such windows are over 16 minutes old. If late spans or a clock that stands still have used up the shard's time for look-ups, it counts twice.
-Its window is marked, as is that of a late span that comes once at such a time. With windows of about 10 s or less and a fast clock, the mark can be missing.
+Its window is marked, as is that of a late span that comes once at such a time. The mark used to be missing with short windows and a fast clock.
 
-**Cause.** Each window has its own files, so the cost of a look-up grows with the windows that have the span's moment. Merging old fingerprints by their moments would end that. `markForgotten` marks only ends that are over 15 minutes old.
+**Cause.** Each window has its own files, so the cost of a look-up grows with the windows that have the span's moment. Merging old fingerprints by their moments would end that.
 
 **Tests.** `TestADuplicateIsFoundInAFloodOfLateSpans` in `internal/edge/dedup`.

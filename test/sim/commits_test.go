@@ -50,7 +50,8 @@ func (w *world) mixed(d time.Duration) {
 
 // haltAtWrite lets some machines make n writes, and then fails all of them. A write is a stored copy of a
 // file, or the first transaction after one. It returns once they halt, with the machine that stored the last copy.
-func (w *world) haltAtWrite(n int64, machines ...*machine) *machine {
+// It fails the test if there are more than all.
+func (w *world) haltAtWrite(n, all int64, machines ...*machine) *machine {
 	var last atomic.Pointer[machine]
 	last.Store(machines[0])
 	var writes atomic.Int64
@@ -88,6 +89,9 @@ func (w *world) haltAtWrite(n int64, machines ...*machine) *machine {
 	})
 	select {
 	case <-hit:
+		if n == all {
+			w.t.Errorf("there are over %d writes, so no crash follows the last", all)
+		}
 		synctest.Wait() // the copies that were begun are finished
 	case <-time.After(3 * time.Second):
 		if writes.Load() == 0 { // or else the crash follows the last
@@ -211,17 +215,14 @@ func crashAtEachWrite(t *testing.T, writes int64, usual map[string][]int64, of f
 				continue
 			}
 			t.Run(fmt.Sprint(name, "/", n), func(t *testing.T) {
-				if name == lateSpool && n == 16 {
-					testenv.KnownRace(t, "L36", `spans were acknowledged .*Start:2000-01-01 00:01:50 \+0000 UTC State:lost`)
-				}
 				exactly(t, 3, nil, func(w *world) {
 					w.mixed(14 * time.Second)
 					b := w.backUp()
-					if name == lateSpool {
+					if name == lateSpool && of(w)[0] != w.center { // a delivery needs the link
 						w.cutLink()
 					}
 					w.mixed(20 * time.Second) // until just before a seal
-					last := w.edges[max(slices.Index(w.edges, w.haltAtWrite(n, of(w)...)), 0)]
+					last := w.edges[max(slices.Index(w.edges, w.haltAtWrite(n, writes, of(w)...)), 0)]
 					crashAll(w.machines()...)
 					of(w)[0].etcd.SetFault(nil)
 					time.Sleep(5 * time.Second)
@@ -235,11 +236,11 @@ func crashAtEachWrite(t *testing.T, writes int64, usual map[string][]int64, of f
 	}
 }
 
-// A commit stores three copies each of three shards' fingerprints, the model and the receipt. Then comes its transaction, and the answer to that.
+// A commit stores three copies each of three shards' fingerprints, the digests, the keys, the model and the receipt. Then comes its transaction, and the answer to that.
 func TestACrashAfterAnyWriteOfACommitLosesNothing(t *testing.T) {
-	crashAtEachWrite(t, 17, map[string][]int64{
-		"nothing": {12, 15, 16}, "a disk": {10}, "the region's etcd": {9, 10, 12, 13, 15, 16}, "both etcds": {12},
-		"etcd and a disk": {10, 13}, "etcd, and a node is late": {10, 13}, "a backup is copied over": {10, 15}, lateSpool: {10, 16},
+	crashAtEachWrite(t, 23, map[string][]int64{
+		"nothing": {12, 15, 16, 23}, "a disk": {10}, "the region's etcd": {9, 10, 12, 13, 15, 16, 19, 22}, "both etcds": {12},
+		"etcd and a disk": {10, 13}, "etcd, and a node is late": {10, 13}, "a backup is copied over": {10, 15}, lateSpool: {10, 16, 22},
 	}, func(w *world) []*machine { return w.edges })
 }
 

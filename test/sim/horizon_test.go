@@ -31,6 +31,7 @@ func (w *world) takeAwayEveryFingerprint() {
 	time.Sleep(20 * time.Second) // the spool is empty
 	w.oracle.pace.Store(int64(5 * time.Second))
 	crashAll(gone...)
+	w.oracle.destroyed = time.Now() // if their disks never return
 	for _, m := range stay {
 		m.disk.SetFault(nil)
 	}

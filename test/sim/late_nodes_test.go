@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/testenv"
+	"tracefold/internal/edge/leader"
 )
 
 // The late node died before the center confirmed that model, so it is spooled again, behind the new chain's.
@@ -60,7 +60,6 @@ func (w *world) loseEtcdWithLateNodes() {
 }
 
 func TestSegmentsCountWholeThoughTheirFingerprintsReturnLater(t *testing.T) {
-	testenv.KnownBug(t, "L33", "spans were acknowledged and")
 	exactly(t, 6, nil, func(w *world) {
 		refuseWrites("store/", w.edges[:3]...)
 		refuseWrites("segments/", w.edges[3:]...)
@@ -70,7 +69,6 @@ func TestSegmentsCountWholeThoughTheirFingerprintsReturnLater(t *testing.T) {
 }
 
 func TestAGapInARecoveredSpoolIsNotBlamedOnTheCenter(t *testing.T) {
-	testenv.KnownBug(t, "L34", "windows say that the center was restored")
 	exactly(t, 6, nil, func(w *world) {
 		w.cutLink()
 		for _, without := range [][]*machine{w.edges[:3], w.edges[3:]} {
@@ -82,6 +80,55 @@ func TestAGapInARecoveredSpoolIsNotBlamedOnTheCenter(t *testing.T) {
 		w.loseEtcdWithLateNodes()
 		if n := marked(w.windowsNow(), "the center was restored"); n > 0 {
 			w.t.Fatalf("%d windows say that the center was restored", n)
+		}
+	})
+}
+
+// startWithoutTheStoredFiles has three edges with all segments start a new etcd, which has never heard of the three with all stored files.
+func (w *world) startWithoutTheStoredFiles() {
+	first, late := w.edges[:3], w.edges[3:]
+	refuseWrites("store/", first...)
+	refuseWrites("segments/", late...)
+	w.mixed(30 * time.Second)
+	w.cutLink()
+	w.mixed(30 * time.Second)
+	crashAll(w.edges...)
+	emptyEtcd(first...)
+	for _, m := range late {
+		m.etcd = first[0].etcd
+	}
+	w.startAllBut(late...)
+	w.mixed(20 * time.Second)
+}
+
+func TestRecoveredSegmentsAwaitEdgesThatEtcdHasForgotten(t *testing.T) {
+	exactly(t, 6, minuteWindows, func(w *world) {
+		w.startWithoutTheStoredFiles()
+		if time.Sleep(13 * time.Minute); marked(w.windowsNow(), "away") == 0 {
+			w.t.Error("no window says that data is away")
+		}
+		w.startAllBut()
+	})
+}
+
+func TestRecoveredSegmentsCountOnceAbsentEdgesAreDeclaredLost(t *testing.T) {
+	simulate(t, 86, 6, nil, func(w *world) {
+		w.oracle.lossy = true
+		w.oracle.finish()
+		time.Sleep(time.Minute)
+		refuseWrites("segments/", w.edges[3:]...)
+		time.Sleep(40 * time.Second)
+		s := spanAt(1, time.Now())
+		w.oracle.add(s)
+		crashAll(w.edges...)
+		emptyEtcd(w.edges[:3]...)
+		w.startAllBut(w.edges[3:]...)
+		time.Sleep(10 * time.Second)
+		_, err := leader.DeclareLost(w.t.Context(), w.edges[0].peer, w.holder(leader.Role).cfg.Peer)
+		w.must(err)
+		time.Sleep(time.Minute)
+		if win := w.windowAt(s.end); win.Spans != 1 || win.marked("away") {
+			w.t.Errorf("one span was acknowledged for %+v", win)
 		}
 	})
 }

@@ -79,7 +79,6 @@ func TestAnEdgeThatLacksADroppedKeyCostsNoOtherDetail(t *testing.T) {
 
 // The span is in no model. Its holders return after the region has lost the fingerprints of that time.
 func TestASegmentThatIsOlderThanTheFingerprintsCounts(t *testing.T) {
-	testenv.KnownBug(t, "A7+", "spans were acknowledged and")
 	exactly(t, 6, nil, func(w *world) {
 		stay, gone := w.edges[:3], w.edges[3:]
 		refuseWrites("segments/", stay...)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -34,7 +35,7 @@ type sentSpan struct {
 	failed            bool
 	collector         string            // an attribute of its batch's resource, if set
 	odd               func(ptrace.Span) // changes what must not change its count
-	acked             time.Time         // first; zero if never
+	offered, acked    time.Time         // first; zero if never
 }
 
 // oracle sends spans as real senders do, remembers every one, and holds the
@@ -45,10 +46,12 @@ type oracle struct {
 
 	finish, abort context.CancelFunc // stop new traces; stop everything
 	senders       sync.WaitGroup
-	// lossy is set by a scenario that destroys more than the copies cover.
+	// lossy is set by a scenario after which the system cannot know that it has all. Windows may then say so, and must still be exact.
 	lossy bool
-	pace  atomic.Int64 // the most time between two traces
-	began time.Time    // of the first trace
+	// destroyed is when a scenario last destroyed every copy of some data. Only what was first offered before then may be missing.
+	destroyed time.Time
+	pace      atomic.Int64 // the most time between two traces
+	began     time.Time    // of the first trace
 
 	mu       sync.Mutex
 	shown    map[time.Time]window
@@ -150,6 +153,11 @@ func (o *oracle) offer(ctx context.Context, m *machine, spans []*sentSpan) (acke
 		panic(err)
 	}
 	defer batch.Release()
+	o.mu.Lock()
+	for _, s := range spans {
+		s.offered = cmp.Or(s.offered, time.Now())
+	}
+	o.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	if e.Append(ctx, ticket, batch) != nil {
@@ -212,6 +220,11 @@ func (w window) lostOnlyTraits() bool {
 
 func (w window) marked(reason string) bool {
 	return slices.ContainsFunc(w.Incomplete, func(r string) bool { return strings.Contains(r, reason) })
+}
+
+// awaitsData reports whether the window has the one mark that goes when its data turns up.
+func (w window) awaitsData() bool {
+	return slices.Contains(w.Incomplete, "acknowledged data may be on nodes that were away at the seal")
 }
 
 func (o *oracle) fetch(path string) ([]byte, error) {
@@ -358,8 +371,11 @@ func (o *oracle) checkFinal(w window) int {
 	least, acked := o.tally(w.Start, func(s *sentSpan) bool { return !s.acked.IsZero() })
 	most, _ := o.tally(w.Start, anySpan)
 	admits := w.State == "lost" || w.marked("lost")
-	if w.State == "pending" || w.marked("away") || admits && !o.lossy {
+	if w.State == "pending" || w.awaitsData() || admits && !o.lossy {
 		t.Errorf("%+v: the faults are over, and the copies covered them", w)
+	}
+	if admits = admits && !o.destroyed.IsZero(); admits {
+		least, _ = o.tally(w.Start, func(s *sentSpan) bool { return !s.acked.IsZero() && s.offered.After(o.destroyed) })
 	}
 	var answer struct {
 		Operations []struct {
@@ -383,7 +399,7 @@ func (o *oracle) checkFinal(w window) int {
 	}
 	for name := range most {
 		for i, what := range []string{"spans", "errors"} {
-			if n := got[name][i]; n < least[name][i] && !admits || n > most[name][i] && !o.mayCountTwice(w) {
+			if n := got[name][i]; n < least[name][i] || n > most[name][i] && !o.mayCountTwice(w) {
 				t.Errorf("%+v: %s has %d %s; %d were acknowledged, and %d sent", w, name, n, what, least[name][i], most[name][i])
 			}
 		}

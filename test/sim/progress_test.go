@@ -325,7 +325,7 @@ func TestLosingWhatWasSetAsideIsMarked(t *testing.T) {
 		w.oracle.add(&sentSpan{trace: 1 << 40, id: 1, name: "late", start: old.start, end: old.end})
 		storeOn(second)
 		crashAll(second...)
-		w.oracle.lossy = true
+		w.oracle.lossy, w.oracle.destroyed = true, time.Now()
 		for _, m := range second {
 			m.replaceDisk(vfs.NewMem())
 		}

@@ -12,7 +12,6 @@ import (
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
-	"tracefold/internal/node/coord"
 	"tracefold/internal/span"
 	"tracefold/internal/testenv"
 )
@@ -167,6 +166,7 @@ func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
 				time.Sleep(time.Minute)
 				gone := w.edges[3:]
 				crashAll(gone...)
+				w.oracle.destroyed = time.Now()
 				after := time.Now().Add(5 * time.Second) // the loss, and any request that was under way
 				w.pause(time.Minute)
 				if seed%2 == 0 {
@@ -231,12 +231,7 @@ func TestSpooledModelsOutliveTheRegionsEtcd(t *testing.T) {
 		w.cutLink()
 		time.Sleep(2 * time.Minute)
 		sealed := w.edges[0].edge.Load().Status().NextWindow
-		crashAll(w.edges...)
-		empty := coord.NewMem(len(w.edges))
-		for _, m := range w.edges {
-			m.etcd = empty
-			m.start()
-		}
+		w.loseEtcd()
 		w.cutLink()
 		time.Sleep(time.Hour / 3) // past the time for which nameless files are kept
 		for _, win := range w.settle() {

@@ -140,3 +140,25 @@ func TestALeaderThatIsCutOffFromTwoEdgesGivesWay(t *testing.T) {
 		w.settle()
 	})
 }
+
+// The horizon runs while the disks are full, so such a resend must be taken before its fingerprint goes.
+func TestAResendAmongNewSpansIsTakenWhileTheDisksAreFull(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	testenv.KnownBug(t, "C7+", "a resend among new spans is still refused")
+	simulateNow(t, 50, 3, func(c *config.Node) { c.DiskBytes, c.RecallBytes = 2<<20, 1 }, func(w *world) {
+		w.oracle.finish()
+		time.Sleep(time.Minute)
+		unanswered := w.oracle.newSpans(1)
+		w.oracle.resend(unanswered)
+		time.Sleep(time.Minute)
+		for _, m := range w.edges {
+			free, size, _ := m.disk.Space()
+			m.disk.SetCapacity(size - free + int64(m.cfg.DiskBytes)/10 - 20<<10)
+		}
+		time.Sleep(10 * time.Second)
+		w.retryUntilTaken("a resend by itself", time.Minute, func() []*sentSpan { return unanswered })
+		batch := append(w.oracle.newSpans(9), unanswered...)
+		w.retryUntilTaken("a resend among new spans", time.Minute, func() []*sentSpan { return batch })
+	})
+}

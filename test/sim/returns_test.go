@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/testenv"
 )
@@ -63,9 +66,7 @@ func TestTracesThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost(t *test
 	testenv.Long(t)
 	for _, late := range []time.Duration{0, 25 * time.Second} {
 		t.Run(fmt.Sprint(late), func(t *testing.T) {
-			if t.Parallel(); late > 0 {
-				testenv.KnownRace(t, "L35", `344 spans were acknowledged .* Spans:343 `)
-			}
+			t.Parallel()
 			returnWithoutFingerprints(t, late, 14)
 		})
 	}
@@ -110,5 +111,51 @@ func returnWithoutFingerprints(t *testing.T, late time.Duration, longest int) {
 		}
 		time.Sleep(time.Minute)
 		w.requireAllCounted()
+	})
+}
+
+func TestTheSameRequestCountsOnceThoughItsYoungFingerprintsAreDeclaredLost(t *testing.T) {
+	t.Parallel()
+	resendWithoutFingerprints(t, false)
+}
+
+func TestTheSameRequestCountsOnceThoughItsFingerprintsGoJustAfterIt(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, "L51", `two spans were acknowledged for .* Spans:3 `)
+	resendWithoutFingerprints(t, true)
+}
+
+// resendWithoutFingerprints sends one request again while its fingerprints are away, or also just before they go, and another once they are declared lost.
+func resendWithoutFingerprints(t *testing.T, justBefore bool) {
+	simulateNow(t, 94, 6, nil, func(w *world) {
+		w.oracle.lossy = true
+		w.oracle.finish()
+		stay, gone := w.edges[:3], w.edges[3:]
+		refuseWrites("store/", stay...)
+		time.Sleep(30 * time.Second)
+		early, late := spanAt(1, time.Now()), spanAt(2, time.Now())
+		w.oracle.add(early)
+		w.oracle.add(late)
+		time.Sleep(30 * time.Second)
+		if justBefore {
+			w.oracle.resend([]*sentSpan{early})
+		}
+		crashAll(w.edges...)
+		for _, m := range gone { // the digests have a copy elsewhere
+			for _, name := range m.disk.Files() {
+				if data, _ := vfs.ReadFile(m.disk, name); bytes.Contains(data, []byte(cut.DigestsDir)) {
+					w.must(vfs.WriteAtomic(stay[0].disk, name, data))
+				}
+			}
+		}
+		w.startAllBut(gone...)
+		time.Sleep(40 * time.Second)
+		w.oracle.resend([]*sentSpan{early})
+		_, err := leader.DeclareLost(w.t.Context(), stay[0].peer, w.holder(leader.Role).cfg.Peer)
+		w.must(err)
+		w.oracle.resend([]*sentSpan{late})
+		if time.Sleep(time.Minute); w.windowAt(early.end).Spans != 2 {
+			w.t.Errorf("two spans were acknowledged for %+v", w.windowAt(early.end))
+		}
 	})
 }

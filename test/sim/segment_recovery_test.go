@@ -26,12 +26,12 @@ func (w *world) requireCountedInTime() {
 		}
 		due := func(s *sentSpan) bool { return !s.acked.IsZero() && s.acked.Before(latest.Start.Add(w.cfg.Window)) }
 		for _, win := range windows {
-			if _, acked := w.oracle.tally(win.Start, due); win.Spans < acked && !win.marked("away") {
+			if _, acked := w.oracle.tally(win.Start, due); win.Spans < acked && !win.awaitsData() {
 				w.t.Fatalf("%d spans were acknowledged in time for %+v", acked, win)
 			}
 		}
 	}
-	if latest.marked("away") {
+	if latest.awaitsData() {
 		w.t.Errorf("%+v: every node is back", latest)
 	}
 }

@@ -83,6 +83,7 @@ func TestADamagedEntryOfAHeldModelStopsNoCommit(t *testing.T) {
 		_, err := w.edges[0].member.Load().Txn(w.t.Context(), nil, coord.Put(key, []byte("damaged")))
 		w.must(err)
 		synctest.Wait() // as in spoilNextModel
+		w.oracle.destroyed = time.Now()
 		w.center.heal()
 		time.Sleep(4 * time.Minute)
 		w.settle()

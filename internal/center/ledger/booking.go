@@ -53,8 +53,9 @@ func (b *booking) book(a *arrival) {
 		if a.First.Before(a.Start) {
 			b.head.Epoch++
 			b.breakChain(rec, "the center was rebuilt")
-		} else if p := b.before.Pulse; p != nil && !p.Began.IsZero() && p.Began.Before(a.Start) {
-			b.head.First, b.head.Next, b.head.Epoch = p.Began, p.Began, 2
+		} else if p := b.before.Pulse; p.showsRebuild(a.Start) {
+			b.head.First = clock.Earlier(p.Began, b.head.First)
+			b.head.Next, b.head.Epoch = b.head.First, 2
 			b.breakChain(rec, "the region was rebuilt or restored from a backup")
 		}
 	case a.Prev == b.head.Hash && a.Start.After(b.head.Next): // the region left out windows in which no span can count
@@ -65,7 +66,7 @@ func (b *booking) book(a *arrival) {
 		if !skipped || !a.Follows(b.head.Sealer, b.head.Next) {                                           // or the region may have been restored too
 			b.restart(a)
 		}
-		if skipped {
+		if skipped && !a.Salvaged {
 			b.centerRestored(Period{b.head.Next, rec.Start})
 			b.breakChain(rec, "the center was restored from a backup")
 		} else {

@@ -149,7 +149,7 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 		return "", err
 	}
 	pulse := Pulse{At: l.Now(), Center: l.cluster.Self().Name, Status: status, Dropped: dropped, Sightings: l.Cached().sightings[region]}
-	if pulse.Began, err = l.began(ctx, region, status.OpenWindow); err != nil {
+	if pulse.Began, pulse.BeganIn, err = l.began(ctx, region, status); err != nil {
 		return "", err
 	}
 	if _, err := l.cluster.Txn(ctx, nil, coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))); err != nil {

@@ -102,6 +102,8 @@ type Pulse struct {
 	Dropped span.Dropped `json:"dropped,omitzero"`
 	// Began is the first open window that the region named. It is kept only until the region delivers.
 	Began time.Time `json:"began,omitzero"`
+	// BeganIn is the Status.History that came with it.
+	BeganIn string `json:"began_in,omitempty"`
 	// Sightings is those that the center node had of the region.
 	Sightings []Sighting `json:"sightings,omitempty"`
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/link"
 	"tracefold/internal/span"
 )
 
@@ -14,16 +15,21 @@ import (
 // duplicates out. Instead, only one side adds to each window: the earlier one if the window lies
 // before the restart, and the later one otherwise. That holds only between models that may have the same data.
 
-// began returns Pulse.Began, given the open window that a heartbeat names. It shows a rebuild before the region's first delivery.
-func (l *Ledger) began(ctx context.Context, region string, open time.Time) (time.Time, error) {
+// began returns Pulse.Began and Pulse.BeganIn, given a heartbeat. They show a rebuild before the region's first delivery.
+func (l *Ledger) began(ctx context.Context, region string, status link.Status) (time.Time, string, error) {
 	if r := l.Cached().Region(region); r != nil && r.Epoch > 0 {
-		return time.Time{}, nil
+		return time.Time{}, "", nil
 	}
 	r, err := l.region(ctx, region)
 	if err != nil || r.Pulse == nil || r.Pulse.Began.IsZero() {
-		return open, err
+		return status.OpenWindow, status.History, err
 	}
-	return r.Pulse.Began, nil
+	return r.Pulse.Began, r.Pulse.BeganIn, nil
+}
+
+// showsRebuild reports whether the region had run before it began the chain whose first window starts at a time.
+func (p *Pulse) showsRebuild(first time.Time) bool {
+	return p != nil && !p.Began.IsZero() && (p.Began.Before(first) || p.BeganIn != "" && p.Status.History != "" && p.Status.History != p.BeganIn)
 }
 
 // ReplayedAcross reports whether the region restarted between two windows, and may then have replayed data.

@@ -24,6 +24,7 @@ type Snapshot struct {
 	Digests      []*Digests      // likewise
 	Consumed     []*Consumed     // likewise
 	Checkpoints  []*Checkpoint
+	Former       *Former // nil unless etcd has lost data
 	// Heard is when this node saw the last cut being made. It is zero if the cut
 	// was already there when the node began to follow.
 	Heard time.Time
@@ -171,7 +172,7 @@ func (v *View) Follow(ctx context.Context, kv coord.KV) error {
 			next.State, next.StateRev = old.State, old.StateRev
 			next.Cuts, next.Fingerprints = slices.Clone(old.Cuts), slices.Clone(old.Fingerprints)
 			next.Digests, next.Checkpoints = slices.Clone(old.Digests), slices.Clone(old.Checkpoints)
-			next.Consumed = slices.Clone(old.Consumed)
+			next.Consumed, next.Former = slices.Clone(old.Consumed), old.Former
 		}
 		if failure = cmp.Or(failure, next.apply(changed)); failure != nil {
 			stop()
@@ -194,6 +195,10 @@ func (s *Snapshot) apply(changed []coord.Entry) error {
 		case e.Key == stateKey:
 			s.State, s.StateRev = new(State), e.Rev
 			err = s.State.decode(e.Value)
+		case e.Key == formerKey:
+			if s.Former = nil; e.Value != nil {
+				err = format.UnwrapJSON(e.Value, &s.Former)
+			}
 		case strings.HasPrefix(e.Key, cutPrefix):
 			s.Cuts, err = update(s.Cuts, e)
 		case strings.HasPrefix(e.Key, fingerprintPrefix):

@@ -118,10 +118,12 @@ func (c *commit) counted(since int64) {
 
 // updateSkips ends the skips that this model makes up for, and adds its own.
 func (c *commit) updateSkips() {
-	skips := map[segment.ID]cut.Skip{}
+	skips, offsets := map[segment.ID]cut.Skip{}, c.snap.Offsets(len(c.snap.Cuts))
 	for id, skip := range c.snap.State.Skipped {
-		if !cutAgain(c.snap, id, c.seal.Seq) {
+		if to, ok := cutAgain(c.snap, id, c.seal.Seq); !ok {
 			skips[id] = skip
+		} else if u, _ := unsure(c.seal, id); u.Lost && to < offsets[id] { // it is lost from there on, unless a holder returns
+			skips[id] = cut.Skip{From: to, Since: skip.Since}
 		}
 	}
 	for _, r := range c.results {

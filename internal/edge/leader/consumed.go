@@ -22,6 +22,14 @@ func (c *commit) consumed() *cut.Consumed {
 	return all
 }
 
+// committed returns the offset before which all of a segment is committed, once this commit is.
+func (c *commit) committed(id segment.ID) int64 {
+	if skip, ok := c.state.Skipped[id]; ok {
+		return min(skip.From, c.state.Base[id])
+	}
+	return c.state.Base[id]
+}
+
 // byteRangesOf returns the ranges of some cuts, with those that follow each other joined.
 func byteRangesOf(positions []*cut.Cut) (all []cut.ByteRange) {
 	latest := map[segment.ID]int{}
@@ -55,7 +63,10 @@ func (c *commit) updateConsumed() (ops []coord.Op) {
 	for _, r := range slices.Backward(append(slices.Clip(c.snap.Consumed), c.consumed())) {
 		awaits := slices.Contains(c.snap.State.AwaitLost, r.Window) || slices.ContainsFunc(lost, r.Overlaps)
 		// If the next model is withdrawn, the cuts that it began with are read again.
-		mayWithdraw := c.window-r.Window <= (holdFor+1)*int64(c.schedule.Window) && len(r.Partly) > 0
+		follows := func(h cut.Held) bool {
+			return h.Window >= r.Window && h.Window-r.Window <= (holdFor+1)*int64(c.schedule.Window)
+		}
+		mayWithdraw := (follows(cut.Held{Window: c.window}) || slices.ContainsFunc(c.snap.State.Held, follows)) && len(r.Partly) > 0
 		keep := kept < mostConsumed && (awaits || mayWithdraw || slices.ContainsFunc(again, r.Overlaps))
 		switch {
 		case keep && r.Window == c.window:

@@ -34,3 +34,18 @@ func TestARecordOfConsumedBytesStaysWhileTheyMayBeReadAgain(t *testing.T) {
 		t.Errorf("lost segments hold %v, want %v", c.state.AwaitLost, want)
 	}
 }
+
+// The cuts had named 30 bytes, and the copy that is left has 20.
+func TestWhatALostSegmentLacksStaysUncommitted(t *testing.T) {
+	snap := &cut.Snapshot{
+		State: &cut.State{Next: second(1000), Base: map[segment.ID]int64{"lost": 30}, Skipped: map[segment.ID]cut.Skip{"lost": {From: 10, Since: second(900)}}},
+		Cuts: []*cut.Cut{{
+			Seq: 1, Since: second(1000), Time: second(1016),
+			Ranges: []cut.Range{{Segment: "lost", From: 10, To: 20, Since: second(900), Again: true}}, Unsure: []cut.Unsure{{Segment: "lost", Lost: true}},
+		}},
+	}
+	snap.State = &newCommit(schedule, snap, nil, nil, nil).state
+	if from, _ := unreadOf(snap, "lost"); from != 20 {
+		t.Errorf("a copy that turns up would be read from %d", from)
+	}
+}

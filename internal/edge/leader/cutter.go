@@ -125,17 +125,24 @@ func toCutAgain(snap *cut.Snapshot, id segment.ID) (cut.Skip, bool) {
 		return cut.Skip{}, false
 	}
 	skip, ok := snap.State.Skipped[id]
-	return skip, ok && !cutAgain(snap, id, math.MaxUint64)
+	_, done := cutAgain(snap, id, math.MaxUint64)
+	return skip, ok && !done
 }
 
-// cutAgain reports whether a cut since the last model's seal, and up to a given one, has all that was skipped of a segment.
-func cutAgain(snap *cut.Snapshot, id segment.ID, upTo uint64) bool {
-	skip := snap.State.Skipped[id]
-	return slices.ContainsFunc(snap.Cuts, func(c *cut.Cut) bool {
-		return c.Seq > snap.State.Sealed && c.Seq <= upTo && slices.ContainsFunc(c.Ranges, func(r cut.Range) bool {
-			return r.Again && r.Segment == id && r.From <= skip.From && r.Since != 0 && r.Since <= skip.Since
-		})
-	})
+// cutAgain reports whether a cut since the last model's seal, and up to a given one, has what is left of a segment's skipped part. It returns where that ends.
+func cutAgain(snap *cut.Snapshot, id segment.ID, upTo uint64) (to int64, ok bool) {
+	skip, skipped := snap.State.Skipped[id]
+	for _, c := range snap.Cuts {
+		if !skipped || c.Seq <= snap.State.Sealed || c.Seq > upTo {
+			continue
+		}
+		for _, r := range c.Ranges {
+			if r.Again && r.Segment == id && r.From <= skip.From && r.Since != 0 && r.Since <= skip.Since {
+				return r.To, true
+			}
+		}
+	}
+	return 0, false
 }
 
 func unsure(c *cut.Cut, id segment.ID) (cut.Unsure, bool) {

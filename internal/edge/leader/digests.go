@@ -28,7 +28,7 @@ func (l *leader) stageDigests(ctx context.Context, c *commit) ([]coord.Op, error
 	if err := background.With(ctx, background.Due, func() { data, d.File = dedup.EncodeDigests(name, lists...) }); err != nil {
 		return nil, err
 	}
-	ref, err := l.Store.StageLabelled(ctx, name, data, d.File.Label())
+	ref, err := l.Store.StageOnVoter(ctx, name, data, d.File.Label())
 	if err != nil {
 		return nil, fmt.Errorf("store the digests of a window's requests: %w", err)
 	}

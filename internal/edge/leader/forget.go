@@ -31,7 +31,7 @@ func (c *commit) markForgotten() {
 		if r.Blind {
 			before = max(before, c.schedule.End(c.added.Newest))
 		}
-		if tick, ok := r.Unchecked.Last(c.window-int64(span.MaxLate), c.window-int64(spool.Horizon)); ok {
+		if tick, ok := r.Unchecked.Last(c.window-int64(span.MaxLate), c.window-int64(spool.Horizon-span.MaxEarly)); ok {
 			before = max(before, tick.End())
 		}
 	}

@@ -60,7 +60,7 @@ func TestFingerprintsThatDataWaitsForLeaveOthersToMakeRoom(t *testing.T) {
 }
 
 func TestLateSpansThatWereNotLookedForEverywhereAreMarked(t *testing.T) {
-	for end, want := range map[int64]bool{minutes(2000): true, minutes(2499): false, 0: false} {
+	for end, want := range map[int64]bool{minutes(2000): true, minutes(2490): true, minutes(2499): false, 0: false} {
 		tick := dedup.TickOf(end)
 		snap := remembering(2500, 1)
 		got := newCommit(schedule, snap, []shard.Result{{Unchecked: dedup.Ticks{{tick, tick}}}}, nil, nil).marks.Forgotten

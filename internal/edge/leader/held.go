@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/merge"
 	"tracefold/internal/edge/segment"
@@ -90,6 +91,30 @@ func (l *leader) stillHeld(ctx context.Context, st *cut.State, merges *merge.Mer
 // Withdraw empties a spooled model that the center cannot decode, and has its raw data cut again as late data.
 // It fails if that is no longer held. Any node may call it, as it writes only over the State that it read.
 func Withdraw(ctx context.Context, r Region, start time.Time) error {
+	return r.withdraw(ctx, start, false)
+}
+
+// Remake is Withdraw for a model of which no copy is left. It also fails if a part of the raw data is on no live node, as the model may yet turn up whole.
+func Remake(ctx context.Context, r Region, start time.Time) error {
+	for {
+		if err := r.withdraw(ctx, start, true); !errors.Is(err, errOutdated) || !clock.Sleep(ctx, cut.Every) {
+			return err
+		}
+	}
+}
+
+// atHand fails unless each of some segments has a live holder.
+func (r Region) atHand(ctx context.Context, segments map[segment.ID]cut.Skip) error {
+	for id := range segments {
+		holders, err := r.Segments.Holders(ctx, id)
+		if !slices.ContainsFunc(r.Cluster.Live(), func(m coord.Member) bool { return slices.Contains(holders, m.ID) }) {
+			return cmp.Or(err, errors.New("some of its raw data is on no live node"))
+		}
+	}
+	return nil
+}
+
+func (r Region) withdraw(ctx context.Context, start time.Time, lost bool) error {
 	snap, err := r.View.Await(ctx, func(s *cut.Snapshot) bool { return s.State != nil })
 	if err != nil {
 		return err
@@ -112,7 +137,11 @@ func Withdraw(ctx context.Context, r Region, start time.Time) error {
 		since = min(since, skip.Since)
 	}
 	// The data takes a while to be cut again. New tenures forget the fingerprints that they have in memory.
-	st.Plain = &cut.Plain{Window: r.Schedule.End(r.Schedule.Of(snap.Last().Time)), Whole: true}
+	if !lost {
+		st.Plain = &cut.Plain{Window: r.Schedule.End(r.Schedule.Of(snap.Last().Time)), Whole: true}
+	} else if err := r.atHand(ctx, h.Segments); err != nil {
+		return err
+	}
 	reissue(&st, func(cut.Tenure) bool { return true })
 	ops := append(it.Withdraw(empty, spool.Recount{Since: time.Unix(0, since).UTC(), Until: time.Unix(0, st.Next).UTC()}), st.Put())
 	ops = append(ops, withdrawConsumed(snap, h.Window)...)
@@ -124,6 +153,6 @@ func Withdraw(ctx context.Context, r Region, start time.Time) error {
 	if ok, err := r.Cluster.Txn(ctx, []coord.Cond{snap.Unchanged(), unchanged}, ops...); !ok {
 		return cmp.Or(err, errOutdated)
 	}
-	slog.Error("A model was withdrawn. Its spans will be counted again, with only counts and percentiles", "window", start)
+	slog.Error("A model was withdrawn. Its spans will be counted again", "window", start, "only_counts_and_percentiles", !lost)
 	return nil
 }

@@ -16,7 +16,8 @@ type heritage struct {
 	records [][]coord.Op // each names a window's files
 	whole   []*receipt   // those whose fingerprints are all there
 	state   cut.State
-	aside   []coord.Op // go with state
+	ops     []coord.Op // go with state
+	final   bool       // state vouches for more commits than before
 	// partial says that nodes may yet bring more fingerprints. So state neither vouches for the commits nor gives up on any,
 	// and whole is empty: the receipts stay nameless, to be judged again.
 	partial bool
@@ -48,14 +49,23 @@ func (m *remains) inherit(receipts []*receipt, patient bool) *heritage {
 			h.whole, records = append(h.whole, r), append(records, r.Record)
 		}
 	}
-	if len(h.whole) == 0 {
+	if len(receipts) == 0 {
 		return h
 	}
 	st, latest := &h.state, receipts[len(receipts)-1]
+	vouched := m.chain.Remembers(latest.Sealer, latest.end()) || st.Inherited.Sealers[latest.Sealer] >= latest.end().Unix()
+	if len(h.whole) == 0 && (vouched || latest.Progress == nil) {
+		return h
+	}
+	joinSealers(sealers, st.Inherited.Sealers)
+	former := formerOf(m.snap.Former, latest, sealers)
+	if former != m.snap.Former {
+		h.ops = append(h.ops, former.Put())
+	}
 	h.file(records, latest.Record.Window)
 	h.fileDigests(latest.Record.Window)
 	// To give up on fingerprints is to give up on the segments that come with them. That is worth it only for data which the others cover.
-	covered := len(latest.Aside) > 0 || slices.ContainsFunc(m.snap.Cuts, hasRecovered) && oldestUncommitted(m.snap) >= missing.Sealed
+	covered := len(latest.Aside) > 0 || slices.ContainsFunc(m.snap.Cuts, hasRecovered) && oldestUncommitted(m.snap, former) >= missing.Sealed
 	if h.partial = patient && missing != (unlisted{}) && !covered; h.partial {
 		h.whole = nil
 		return h
@@ -64,14 +74,34 @@ func (m *remains) inherit(receipts []*receipt, patient bool) *heritage {
 		st.ForgottenFrom = cmp.Or(st.ForgottenGood().From, other.Reach-int64(cut.LongestMemory+span.MaxLate))
 		st.Forgotten = other.Reach
 	}
-	joinSealers(sealers, st.Inherited.Sealers)
-	st.Inherited = cut.Inherited{Since: max(st.Inherited.Since, other.Sealed), Sealers: sealers}
+	st.Inherited, h.final = cut.Inherited{Since: max(st.Inherited.Since, other.Sealed), Sealers: sealers}, true
 	for _, f := range latest.Aside {
 		if o, there := m.files[f.Name]; there {
-			st.Aside, h.aside = append(slices.Clip(st.Aside), f), append(h.aside, o.Op())
+			st.Aside, h.ops = append(slices.Clip(st.Aside), f), append(h.ops, o.Op())
 		}
 	}
 	return h
+}
+
+// formerOf returns the later of the region's Former and a receipt's, or nil if that does not speak for some runs' models.
+// Those are then of two histories, and each may have read segments of the other.
+func formerOf(former *cut.Former, latest *receipt, sealers map[string]int64) *cut.Former {
+	if window := (cut.Period{From: latest.Record.Window, To: latest.end().UnixNano()}); latest.Progress != nil && (former == nil || former.Window.To < window.To) {
+		former = &cut.Former{Progress: *latest.Progress, Window: window, Sealers: latest.Sealers}
+	}
+	if former == nil {
+		return nil
+	}
+	oldest := former.Window.To
+	for _, end := range former.Sealers { // it lists only the last few
+		oldest = min(oldest, end)
+	}
+	for run, end := range sealers {
+		if end >= oldest && end > former.Sealers[run] {
+			return nil
+		}
+	}
+	return former
 }
 
 func joinSealers(all, more map[string]int64) {

@@ -72,6 +72,7 @@ type leader struct {
 
 // Run stands for election, and leads whenever it wins, until ctx ends.
 func Run(ctx context.Context, r Region) {
+	r.Store.KeepOrder()
 	var inOffice atomic.Pointer[leader]
 	peer.HandleJSON(r.Peer, declareLostPath, func(ctx context.Context, _ struct{}) (Lost, error) {
 		if l := inOffice.Load(); l != nil {
@@ -155,7 +156,7 @@ func (l *leader) observe(ctx context.Context) observation {
 	}
 	if st := obs.snap.State; st != nil {
 		snap := obs.snap
-		l.keeper.SetHorizon(st.Forgotten)
+		l.keeper.SetHorizon(st.Forgotten, snap.Former.Register())
 		l.keeper.SetUnread(func(id segment.ID) (from, since int64) { return unreadOf(snap, id) })
 	}
 	var wg sync.WaitGroup

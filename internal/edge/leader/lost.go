@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"slices"
 
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/peer"
@@ -31,7 +32,9 @@ func (l *leader) declareLost(ctx context.Context) (lost Lost, err error) {
 			lost.Nodes = append(lost.Nodes, m.Name)
 		}
 	}
-	for _, id := range l.View.Current().Awaited() {
+	awaited := slices.Concat(l.View.Current().Awaited(), l.keeper.Waiting())
+	slices.Sort(awaited)
+	for _, id := range slices.Compact(awaited) {
 		if err := l.keeper.Abandon(ctx, id); err != nil {
 			return lost, err
 		}

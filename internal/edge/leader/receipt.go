@@ -33,11 +33,20 @@ type receipt struct {
 	Previous []string
 	// Earlier describes all models before this one, and Other those of them that had no receipt left.
 	Earlier, Other unlisted
-	Aside          []cut.Aside `json:",omitempty"` // all that are still to be counted
+	Aside          []cut.Aside   `json:",omitempty"` // all that are still to be counted
+	Progress       *cut.Progress `json:",omitempty"` // version 1 has none
 }
 
 // A receipt is compressed, as it would otherwise take a good part of a small region's room for fingerprints.
-var receiptEncoder, receiptDecoder = codec.Zstd(zstd.SpeedDefault, 1<<16, 16<<20)
+var receiptEncoder, receiptDecoder = codec.ZstdWith(zstd.SpeedDefault, 1<<16, 16<<20, receiptWords)
+
+// receiptWords is part of the format, and must not follow the fields.
+const receiptWords = `{"Record":{"window":000000000,"accepting":,"newest":000000000,"files":[{"name":"fingerprints/","directory":,"size":,` +
+	`"groups":"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA","ends":[[]],"partitions":[18446744073709551615,0,0]},{"name":"fingerprints/]}],` +
+	`"receipt":"fingerprints/-receipt-","seal":{"term":,"time":}},"Length":60000000000,"Cut":,"Staged":"20Z","Sealer":"","Sealers":{"},` +
+	`"Previous":["fingerprints/"],"Earlier":{"Reach":000000000,"Sealed":000000000},"Other":{"Reach":0,"Sealed":0},` +
+	`"Progress":{"segments":{"latest":{"},"offsets":{":0}},"consumed":[{"window":000000000,"partly":[{"segment":"","from":0,"to":},{"segment":"}],` +
+	`"tenures":[{"partitions":[],"choice":{"left":[null,null],"taken":null}},{"partitions":[`
 
 func (r *receipt) encode() []byte {
 	text, _ := json.Marshal(r) // it is plain data
@@ -91,6 +100,11 @@ func (l *leader) makeReceipt(ctx context.Context, c *commit) ([]byte, error) {
 	if r.Sealer, r.Sealers, err = l.Spool.Sealers(ctx, time.Unix(0, c.state.Next)); err != nil {
 		return nil, err
 	}
+	register, err := l.Segments.Register(ctx, c.snap.Former.Register(), c.committed)
+	if err != nil {
+		return nil, err
+	}
+	r.Progress = cut.NewProgress(register, append(c.snap.AllConsumed(c.schedule), c.consumed()))
 	if forgotten := c.state.Forgotten; forgotten > 0 {
 		r.Other = unlisted{forgotten, forgotten + int64(c.schedule.Grace)}
 	}
@@ -107,8 +121,8 @@ func (l *leader) makeReceipt(ctx context.Context, c *commit) ([]byte, error) {
 }
 
 // stageReceipt stores a receipt by itself. Its model must be stored already.
-func (l *leader) stageReceipt(ctx context.Context, name string, label []byte) (store.Ref, error) {
-	ref, err := l.Store.StageLabelled(ctx, name, nil, label)
+func (l *leader) stageReceipt(ctx context.Context, name string, label []byte, beside *store.Ref) (store.Ref, error) {
+	ref, err := l.Store.StageBeside(ctx, name, label, beside)
 	if err != nil {
 		return ref, fmt.Errorf("store the receipt of a window's fingerprints: %w", err)
 	}

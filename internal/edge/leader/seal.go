@@ -21,6 +21,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
+	"tracefold/internal/node/store"
 )
 
 const (
@@ -173,14 +174,17 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 }
 
 // stageModel stages a commit's model and then its receipt, and returns the operations that name them.
+// A receipt by itself says that the center has the model, so it goes only to disks that have the model.
 func (l *leader) stageModel(ctx context.Context, c *commit, w spool.Window) (ops []coord.Op, err error) {
 	if w.Receipt, err = l.makeReceipt(ctx, c); err != nil {
 		return nil, err
 	}
+	var file *store.Ref
+	w.Stored = func(ref store.Ref) { file = &ref }
 	if ops, err = l.Spool.Stage(ctx, w); err != nil || w.Receipt == nil {
 		return ops, err
 	}
-	ref, err := l.stageReceipt(ctx, c.added.Receipt, w.Receipt)
+	ref, err := l.stageReceipt(ctx, c.added.Receipt, w.Receipt, file)
 	c.added.ReceiptBytes = ref.Size
 	return append(ops, ref.Op()), err
 }

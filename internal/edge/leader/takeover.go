@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -53,11 +55,17 @@ func replayed(schedule cut.Schedule, snap *cut.Snapshot) (all cut.Replayed, more
 	return all, all.Before > snap.State.Replayed.Before || len(all.Writers) > len(snap.State.Replayed.Writers)
 }
 
-// oldestUncommitted returns the earliest that any data arrived which later models may hold.
-func oldestUncommitted(snap *cut.Snapshot) int64 {
-	since := append(slices.Concat(waits(snap.State, snap.Last(), nil), waited(snap.Cuts)), snap.Last().Time)
-	for i, c := range snap.Cuts {
-		if len(c.Ranges) > 0 && (i > 0 || c.Seq > snap.State.Sealed) { // the first was begun in the last window, whose model has it
+// oldestUncommitted returns the earliest that any data arrived which later models may hold, and of which only fingerprints can tell whether a forgotten one does.
+func oldestUncommitted(snap *cut.Snapshot, former *cut.Former) int64 {
+	known, st, last := former.Register().Knows, *snap.State, *snap.Last()
+	st.Skipped = maps.Clone(st.Skipped)
+	maps.DeleteFunc(st.Skipped, func(id segment.ID, _ cut.Skip) bool { return known(id) })
+	last.Unsure = slices.DeleteFunc(slices.Clone(last.Unsure), func(u cut.Unsure) bool { return known(u.Segment) })
+	since := append(waits(&st, &last, nil), last.Time)
+	for i, whole := range snap.Cuts {
+		c := *whole
+		c.Ranges = slices.DeleteFunc(slices.Clone(c.Ranges), func(r cut.Range) bool { return known(r.Segment) })
+		if since = append(since, waited([]*cut.Cut{&c})...); len(c.Ranges) > 0 && (i > 0 || c.Seq > snap.State.Sealed) { // the first was begun in the last window, whose model has it
 			since = append(since, c.Since)
 		}
 	}
@@ -84,7 +92,7 @@ func (l *leader) takeOver(ctx context.Context, snap *cut.Snapshot) error {
 		}
 	}
 	st := *snap.State
-	if st.Inherited.Sealers == nil || oldestUncommitted(snap) < st.Inherited.Since {
+	if st.Inherited.Sealers == nil || oldestUncommitted(snap, snap.Former) < st.Inherited.Since {
 		return nil
 	}
 	remember, err := l.Spool.Inherit(ctx, st.Inherited.Sealers)
@@ -108,7 +116,7 @@ func (l *leader) adoptRemains(ctx context.Context, snap *cut.Snapshot) (changed 
 		if err := l.completeCommits(ctx, m, receipts); err != nil {
 			return false, err
 		}
-		if h = m.inherit(receipts, time.Since(l.began) < awaitMissing); h.partial {
+		if h = m.inherit(receipts, time.Since(l.began) < awaitMissing || len(l.keeper.Waiting()) > 0); h.partial {
 			l.found.Store(true)
 		}
 		if ok, err := coord.Split(ctx, l.Cluster, conds, h.records); !ok {
@@ -118,11 +126,11 @@ func (l *leader) adoptRemains(ctx context.Context, snap *cut.Snapshot) (changed 
 			return false, err
 		}
 	}
-	if h.state.Replayed, changed = replayed(l.Schedule, snap); !changed && len(h.whole)+len(h.records) == 0 {
+	if h.state.Replayed, changed = replayed(l.Schedule, snap); !changed && !h.final && len(h.ops)+len(h.records) == 0 {
 		return false, nil
 	}
 	reissue(&h.state, func(cut.Tenure) bool { return true })
-	if err := l.write(ctx, snap, nil, append(h.aside, h.state.Put())); err != nil {
+	if err := l.write(ctx, snap, nil, append(h.ops, h.state.Put())); err != nil {
 		return false, err
 	}
 	l.awaitChange(ctx, snap)
@@ -143,7 +151,7 @@ func (l *leader) adoptRemains(ctx context.Context, snap *cut.Snapshot) (changed 
 func (l *leader) completeCommits(ctx context.Context, m *remains, receipts []*receipt) error {
 	for _, r := range receipts {
 		if name := r.Record.Receipt; m.files[name].Name == "" {
-			ref, err := l.stageReceipt(ctx, name, r.encode())
+			ref, err := l.stageReceipt(ctx, name, r.encode(), nil)
 			if err != nil {
 				return err
 			}
@@ -177,6 +185,9 @@ func (r Region) tendOrphans(ctx context.Context) {
 		m, err := r.search(ctx, snap, r.Store.OwnOrphans)
 		if err != nil || m == nil {
 			continue
+		}
+		if len(snap.Awaited()) > 0 { // the nodes that are away may have the rest of a commit
+			began, offered = time.Now(), 0
 		}
 		if offered == 0 && time.Since(began) >= takeOverTime {
 			offered = snap.Now()

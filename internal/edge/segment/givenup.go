@@ -26,7 +26,7 @@ func (k *Keeper) SetUnread(unread func(ID) (from, since int64)) {
 // dropping returns the writes that drop a closed segment.
 func (k *Keeper) dropping(t *tracked) []coord.Op {
 	key := recordKey(t.id)
-	if !t.Lost && !t.GivenUp {
+	if !t.Lost && !t.GivenUp && !k.former.Knows(t.id) { // no horizon keeps another copy of the last kind from being read
 		return []coord.Op{coord.Delete(key)}
 	}
 	r := t.record

@@ -44,6 +44,7 @@ type Keeper struct {
 	spent       map[ID]record // see givenup.go
 	unread      func(ID) (from, since int64)
 	horizon     int64
+	former      Register
 	heardAll    bool
 	registering bool
 }
@@ -212,10 +213,12 @@ func (k *Keeper) node(id string) *watched {
 
 // question names the copies that n had before etcd was last read, and that
 // etcd does not list. A copy is made only after its segment is registered.
+// Some are judged by their lengths, so n must have given those lately, and they must be final.
 func (k *Keeper) question(n *watched) statusRequest {
 	req := statusRequest{Holder: n.ID}
-	for id := range n.Copies {
+	for id, c := range n.Copies {
 		switch _, doubted := n.Doubted[id]; {
+		case k.silent(n) || k.spent[id].Spent && !c.Final:
 		case n.arrived >= k.round || k.segments[id] != nil || k.recoverable(n, id) || k.unjudged(n, id):
 		case !doubted || k.hasRead(n, id):
 			req.Dropped = append(req.Dropped, id)
@@ -275,6 +278,9 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 // bounds returns how much of an open segment is known to be synced on a quorum,
 // and the most that can have been acknowledged before this round.
 func (k *Keeper) bounds(t *tracked) (synced, bound int64) {
+	if k.waits(t) {
+		return 0, unbounded
+	}
 	var intact []int64
 	answers := map[string]copyState{}
 	for _, id := range t.Holders {

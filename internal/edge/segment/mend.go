@@ -44,7 +44,7 @@ type mend struct {
 
 // tend starts to close or repair t, if that is due.
 func (k *Keeper) tend(t *tracked) {
-	if t.busy || k.clock < t.retry {
+	if t.busy || k.clock < t.retry || k.waits(t) {
 		return
 	}
 	switch {
@@ -125,9 +125,7 @@ func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
 			m.gone = append(m.gone, id)
 		}
 	}
-	if t.Since != 0 && !t.GivenUp && k.clock-t.tended < k.opts.Patience/2 { // after that, a longer copy is read when it turns up
-		m.witnesses = k.cluster.Size() - quorum + 1
-	}
+	m.witnesses = k.witnesses(t)
 	repair := t.Closed
 	t.busy = true
 	k.spawn(func(ctx context.Context) {

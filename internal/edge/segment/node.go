@@ -72,6 +72,7 @@ type Node struct {
 	writer *writer
 	holder *holder
 	short  atomic.Int64 // see Filled; -1 until it is known
+	size   atomic.Int64 // see sizeFile
 }
 
 // New returns a Node that keeps its copies in the directory "segments" of fs,
@@ -96,7 +97,12 @@ func (n *Node) Run(ctx context.Context) error {
 	if err := n.findDoubted(); err != nil {
 		return err
 	}
+	sizeFiles, err := n.recallSize()
+	if err != nil {
+		return err
+	}
 	close(n.holder.loaded)
+	n.spawn(func(ctx context.Context) { n.rememberSize(ctx, sizeFiles) })
 	startedEmpty := n.Bytes() == 0
 	n.spawn(func(ctx context.Context) { n.catchUp(ctx, startedEmpty) })
 	n.spawn(n.writer.stock)

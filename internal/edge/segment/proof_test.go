@@ -166,3 +166,33 @@ func TestADeletedDirectoryIsMadeAgain(t *testing.T) {
 	}
 	f.Close()
 }
+
+// The Keeper last heard of the copies when they were empty.
+func TestFramesThatCameAfterTheLastPollOutliveBeingGivenUp(t *testing.T) {
+	simulate(t, 4, Options{}, func(r *region) {
+		leader, holders := r.leader()
+		if err := leader.running().cluster.SetDraining(r.Context(), leader.name, true); err != nil { // so that it gets no copy
+			r.Fatal(err)
+		}
+		time.Sleep(10*time.Second + 100*time.Millisecond)
+		r.mustSend(holders[0], 1)
+		id, _ := r.active(holders[0])
+		for _, m := range holders {
+			m.kill()
+		}
+		r.oracle.allowLoss()
+		if err := r.oracle.keeper().Abandon(r.Context(), id); err != nil {
+			r.Fatal(err)
+		}
+		r.awaitState(10*time.Second, id, "lost", func(s State) bool { return s.Lost })
+		locked(r.oracle, func() any { c := r.oracle.segments[id]; c.dropped, c.givenUp = true, true; return nil })
+		if err := r.oracle.keeper().Drop(r.Context(), id); err != nil {
+			r.Fatal(err)
+		}
+		time.Sleep(5 * time.Second)
+		for _, m := range holders {
+			m.start()
+		}
+		r.awaitState(10*time.Second, id, "readable", func(s State) bool { return s.Closed && s.Readable > 0 })
+	})
+}

@@ -70,12 +70,12 @@ func (n *Node) began(c *localCopy, size int64) int64 {
 	return 0
 }
 
-// SetHorizon says that duplicates which arrived before t would not be noticed.
-// Copies that old are not registered again, but moved to keptDirectory.
-func (k *Keeper) SetHorizon(t int64) {
+// SetHorizon says that duplicates which arrived before t would not be noticed. Copies that old are not
+// registered again, but moved to keptDirectory, unless former tells which part of them is new.
+func (k *Keeper) SetHorizon(t int64, former Register) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.horizon = t
+	k.horizon, k.former = t, former
 }
 
 // HeardAll reports whether every live node has answered, so that the last Poll has all segments that they hold.
@@ -87,7 +87,11 @@ func (k *Keeper) HeardAll() bool {
 
 // recoverable reports whether n has a copy of id that must be registered again.
 func (k *Keeper) recoverable(n *watched, id ID) bool {
-	return (n.Doubted[id] > k.horizon || k.spent[id].Spent) && k.segments[id] == nil && !k.hasRead(n, id)
+	horizon := k.horizon
+	if offset, known := k.former.Committed(id); known && n.Copies[id].Intact > offset {
+		horizon = 0
+	}
+	return (n.Doubted[id] > horizon || k.spent[id].Spent) && k.segments[id] == nil && !k.hasRead(n, id)
 }
 
 // unjudged reports whether n's copy may have what was never counted, and an I/O error leaves that open.

@@ -298,7 +298,7 @@ func (r *region) drain() {
 	r.await(20*time.Second, "only the spares' files are left", func() bool {
 		files, bytes := 0, int64(0)
 		for _, m := range r.machines {
-			files, bytes = files+len(m.disk.Files()), bytes+m.running().Bytes()
+			files, bytes = files+len(m.disk.Files())-1, bytes+m.running().Bytes() // all but its sizeFile
 		}
 		return files == spareCount*len(r.machines)*min(copies, len(r.machines)) && bytes == int64(files*markSize)
 	})

@@ -32,6 +32,8 @@ type status struct {
 	Copies  map[ID]copyState `json:"copies,omitempty"`
 	// Doubted has the copies whose records may have been lost, with the arrival of their first frames, or 0, or undated.
 	Doubted map[ID]int64 `json:"doubted,omitempty"`
+	// Size is how many members the node remembers its region to have.
+	Size int `json:"size,omitempty"`
 }
 
 type source struct {
@@ -88,7 +90,7 @@ func (n *Node) serveStatus(ctx context.Context, req statusRequest) (status, erro
 			n.removeAll(ctx, req.Unlisted, true)
 		})
 	}
-	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}, Doubted: map[ID]int64{}}
+	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}, Doubted: map[ID]int64{}, Size: int(n.size.Load())}
 	for id, c := range n.holder.all() {
 		if s.Copies[id], _ = c.snapshot(); c.doubted {
 			s.Doubted[id] = c.began.Load()

@@ -127,6 +127,20 @@ func (a *assembler) takeChoice() (c cut.Choice) {
 	return c
 }
 
+// consumedOf returns the records that say what commits have taken of some ranges, in this history or in a former one.
+func (w *worker) consumedOf(ranges []cut.Range) []*cut.Consumed {
+	if w.former == nil {
+		return w.consumed
+	}
+	before := &cut.Consumed{Tenures: []cut.ConsumedBy{{Partitions: record.AllPartitions()}}}
+	for _, r := range ranges {
+		if offset, _ := w.former.Segments.Committed(r.Segment); offset > r.From {
+			before.Whole = append(before.Whole, cut.ByteRange{Segment: r.Segment, To: offset})
+		}
+	}
+	return append(slices.Clip(w.consumed), before)
+}
+
 // divide splits ranges at the bounds that the records name, so that each record treats each resulting range in one way.
 func divide(ranges []cut.Range, records []*cut.Consumed) (pieces []cut.Range) {
 	for _, r := range ranges {

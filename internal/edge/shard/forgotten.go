@@ -13,14 +13,18 @@ const mostDigests = 4 << 20
 type remembrance struct {
 	forgotten *cut.ForgottenTimes
 
-	digests   dedup.Digests
-	badClocks cut.Readings // of what the window counts at its arrival
-	repeated  *cut.Period  // see Result.Repeated
+	digests   map[int64]dedup.Digests // by the window whose commit is sure to have all of the request
+	badClocks cut.Readings            // of what the window counts at its arrival
+	repeated  *cut.Period             // see Result.Repeated
 }
 
-// addDigest notes a request. A replay may note it again for a later window, which does no harm.
-func (m *remembrance) addDigest(d record.Digest) {
-	m.digests = m.digests.Add(dedup.SpanKey(d.End, d.Fingerprint))
+// addDigest notes a request. One that came after the open window's end may have spans for the next, and a resend must not pass for counted without those.
+func (a *assembler) addDigest(d record.Digest) {
+	if a.digests == nil {
+		a.digests = map[int64]dedup.Digests{}
+	}
+	window := max(a.window, a.schedule.Of(a.now))
+	a.digests[window] = a.digests[window].Add(dedup.SpanKey(d.End, d.Fingerprint))
 }
 
 // noteClock notes new data whose clock is bad, or for which forgotten.WasEarly holds. It counts at some time, and was sent with some end.
@@ -45,7 +49,8 @@ func (m *remembrance) noteRepeat(clock uint64, sent, counts int64, bad bool) {
 }
 
 // moveTo puts all of the open window in the result of a tenure that has that share of the region.
-func (m *remembrance) moveTo(r *Result, share float64) {
-	r.Digests, r.BadClocks, r.Repeated = m.digests.First(int(mostDigests*share)), m.badClocks.List(), m.repeated
-	*m = remembrance{forgotten: m.forgotten}
+func (m *remembrance) moveTo(r *Result, window int64, share float64) {
+	r.Digests, r.BadClocks, r.Repeated = m.digests[window].First(int(mostDigests*share)), m.badClocks.List(), m.repeated
+	delete(m.digests, window)
+	*m = remembrance{forgotten: m.forgotten, digests: m.digests}
 }

@@ -71,9 +71,10 @@ func (p *puller) ask(ctx context.Context, c pacedCut) {
 		return
 	}
 	maps.DeleteFunc(p.writers, func(_ string, w *writer) bool { return c.Seq > w.used+keepDecoder })
-	p.asked, p.rounds = c.Seq, rounds(divide(c.Ranges, p.consumed))
+	consumed := p.consumedOf(c.Ranges)
+	p.asked, p.rounds = c.Seq, rounds(divide(c.Ranges, consumed))
 	for _, r := range slices.Concat(p.rounds...) {
-		r.omit = consumedIn(r.Stretch(), p.consumed, p.node.cfg.Schedule)
+		r.omit = consumedIn(r.Stretch(), consumed, p.node.cfg.Schedule)
 	}
 	if len(p.rounds) > 0 {
 		p.start(ctx, p.rounds[0], c.Seq, c.spread)

@@ -46,6 +46,7 @@ type worker struct {
 	assembler assembler
 	fit       *fit
 	consumed  []*cut.Consumed // what commits have taken of the segments
+	former    *cut.Former     // likewise
 	unread    []unread        // of the cuts that a commit may still speak of
 	resumed   map[string]bool // the Aside files that it has read
 	noRoom    bool            // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
@@ -226,7 +227,7 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 		w.sealed[0].scratch.Close()
 	}
 	w.mu.Unlock()
-	w.unheard, w.consumed = false, snap.Consumed
+	w.unheard, w.consumed, w.former = false, snap.AllConsumed(w.node.cfg.Schedule), snap.Former
 	w.unread = slices.DeleteFunc(w.unread, func(u unread) bool { return u.seq < snap.State.Replay })
 	maps.DeleteFunc(w.resumed, func(name string, _ bool) bool {
 		return !slices.ContainsFunc(snap.State.Aside, func(f cut.Aside) bool { return f.Name == name })
@@ -322,7 +323,7 @@ func (w *worker) seal() {
 	s.fingerprints.MostProfiles = mostProfiles * w.tenure.Partitions.Len() / record.Partitions
 	s.result.Blind, s.result.Unchecked = s.fingerprints.Failure != nil, s.fingerprints.Unchecked
 	s.result.Writers = a.takeWriters()
-	a.moveTo(&s.result, w.tenure.Share())
+	a.moveTo(&s.result, a.window, w.tenure.Share())
 	if writers := a.aside.writers; w.noRoom {
 		left := a.aside.leave()
 		for _, skip := range left {

@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/model"
+	"tracefold/internal/node/store"
 )
 
 // Horizon is how long, in time spent accepting data, a region is sure to recognise a duplicate.
@@ -99,6 +100,8 @@ type Window struct {
 	Taken       model.Totals // by the shards
 	Dropped     []string     // see Item
 	Receipt     []byte       // see Orphan
+	// Stored, if set, is told of the model's file. An empty model may have none.
+	Stored func(store.Ref)
 	Marks
 	Origin
 	// MaySkip allows a gap before the window. The center takes it for an outage, since the chain is whole.
@@ -136,6 +139,8 @@ type Entry struct {
 	// Replaces is the Hash that the entry had before its model was withdrawn, if it was.
 	Replaces string  `json:",omitempty"`
 	Recount  Recount `json:",omitzero"`
+	// Salvaged says that the region had forgotten the entry, and so may have lost those before it.
+	Salvaged bool `json:",omitempty"`
 
 	Marks
 	Origin

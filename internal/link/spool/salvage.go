@@ -63,7 +63,7 @@ func (s *Spool) TakeOver(ctx context.Context, list []*Orphan, conds []coord.Cond
 	}
 	var pieces [][]coord.Op
 	for _, o := range list {
-		if h.Hash != "" || o.Start.Before(h.Next) {
+		if o.Salvaged = true; h.Hash != "" || o.Start.Before(h.Next) {
 			h.Queued++
 			o.Queued = h.Next.Add(time.Duration(h.Queued) - time.Second)
 		} else {

@@ -34,7 +34,7 @@ func TestOnlyTheRegionsOwnModelsAreSalvaged(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				disk := vfs.NewMem()
 				it := &Item{Entry: Entry{Start: time.Now().UTC(), Length: time.Minute}, Inline: make([]byte, 2*inlineBytes)}
-				if _, err := onEmptyEtcd(t, disk, owner).stage(t.Context(), nil, it, nil); err != nil {
+				if _, err := onEmptyEtcd(t, disk, owner).stage(t.Context(), nil, it, Window{}); err != nil {
 					t.Fatal(err)
 				}
 				s := onEmptyEtcd(t, disk.Clone(), "eu")

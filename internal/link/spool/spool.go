@@ -166,7 +166,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.Withheld {
 			reserving.Go(func() (err error) { reserveOps, err = s.stageReserve(ctx, it.Entry, w); return err })
 		}
-		ops, err = s.stage(ctx, ops, it, w.Receipt)
+		ops, err = s.stage(ctx, ops, it, w)
 		if err = cmp.Or(err, reserving.Wait()); err != nil {
 			return nil, err
 		}
@@ -176,15 +176,17 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 }
 
 // stage appends the operations that spool an item, and moves its model to the store unless that is empty.
-func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item, receipt []byte) ([]coord.Op, error) {
+func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item, w Window) ([]coord.Op, error) {
 	if len(it.Inline) > inlineBytes || !it.Oldest.IsZero() {
 		it.File = fmt.Sprintf("%s%s-%d-%s", FilePrefix, s.region, it.Start.Unix(), rand.Text())
-		label := Orphan{Item: Item{Entry: it.Entry, KeyBytes: it.KeyBytes}, Receipt: receipt}
+		label := Orphan{Item: Item{Entry: it.Entry, KeyBytes: it.KeyBytes}, Receipt: w.Receipt}
 		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(label))
 		if err != nil {
 			return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
 		}
-		it.Inline, ops = nil, append(ops, ref.Op())
+		if it.Inline, ops = nil, append(ops, ref.Op()); w.Stored != nil {
+			w.Stored(ref)
+		}
 	}
 	return append(ops, coord.Put(it.key(), format.WrapJSON(it))), nil
 }
@@ -206,7 +208,11 @@ func (s *Spool) Model(ctx context.Context, it *Item) ([]byte, error) {
 	}
 	data, err := s.files.Get(ctx, it.File)
 	if errors.Is(err, store.ErrLost) { // so that a copy which turns up does not pass for that of a confirmed model
-		if _, err := s.kv.Txn(ctx, nil, coord.Put(lostPrefix+it.File, format.WrapJSON(it.Start))); err != nil {
+		now, unchanged, err := s.Find(ctx, it.Place())
+		if now != nil && now.File == it.File { // or else it was withdrawn, and must not count
+			_, err = s.kv.Txn(ctx, []coord.Cond{unchanged}, coord.Put(lostPrefix+it.File, format.WrapJSON(it.Start)))
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

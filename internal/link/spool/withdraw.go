@@ -39,7 +39,7 @@ func (it *Item) Withdraw(empty []byte, r Recount) []coord.Op {
 	next.ModelHash, next.ModelBytes, next.Withheld, next.Taken = Hash(empty), int64(len(empty)), false, model.Totals{}
 	ops := []coord.Op{coord.Put(it.key(), format.WrapJSON(next))}
 	if it.File != "" {
-		ops = append(ops, store.DeleteOp(it.File))
+		ops = append(ops, store.DeleteOp(it.File), coord.Delete(lostPrefix+it.File))
 	}
 	return ops
 }

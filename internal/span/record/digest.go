@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -92,4 +93,15 @@ func (d *Decoder) eachDigest(sections [][]byte) error {
 			d.OnDigest(Digest{span.Fingerprint{Hash: load(key), Check: uint16(load(key[8:]))}, int64(load(body))})
 		}
 	})
+}
+
+// Ends yields that of each span.
+func (b *Batch) Ends() iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for i := range b.spans {
+			if !yield(int64(b.spans[i].end)) {
+				return
+			}
+		}
+	}
 }
