@@ -9,3 +9,16 @@ So a shard records a finding in the hidden dimension `tracefold.nested`, and `mo
 The price is that a finding about two spans needs both in one batch ([W31](bugs/W31-layers-in-different-pieces.md)).
 
 Renderings are written by a model from the conventions. The public captures caught a mistake that none of them had ([W3](bugs/W3-requests-vanish-as-nested.md)).
+
+## Restarts, rules and folding
+
+`TestEachCallCountsOnceThroughRestartsAndNewSums`, `TestARuleReadsEachCallOnce` and `TestEachCallOfFoldedRowsCountsOnceOrIsFlagged` put the same renderings through more. Rules are compared only where no span is late.
+Folding found three wrong answers with no flag: a folded caller lost the service at its address, a folded namesake had no namespace, and the evidence for a process without consumer spans was split among its rows.
+
+## How often the graph is marked
+
+Each public capture was replayed in 30 s into one edge with windows of 3 s. We asked `edges?peers=true` for every window with calls, once whole and once for each caller. No answer was flagged as coarsened.
+
+| Capture | Marked in c298602d | Marked now |
+|---|---|---|
+MARKS

@@ -186,6 +186,14 @@ var renderings = map[string]rendering{
 		e.called("shop>login.example", false)
 		e.span(e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank"), 11, 14, false, "shop POST client"+httpTo+"login.example")
 	}},
+	"a token from a local agent": {draw: func(e *event) {
+		e.called("shop>maps.example", e.failed)
+		e.called("shop>localhost:8200", e.failed)
+		e.span(e.span(e.request(), 10, 10*e.took, e.failed, "shop GET client"+httpTo+"maps.example"), 11, 15, e.failed, "shop GET client"+httpTo+"localhost:8200")
+	}},
+	"a balancer that reads a long response": {draw: func(e *event) {
+		e.call(e.span(e.request(), 9, 800, e.failed, "shop pay client"+httpTo+"bank"), 10, e.failed, "GET client"+httpTo+"10.0.0.7", "bank")
+	}},
 	"a cached token for an outside host": {draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)
 		e.called("shop>redis", false)
@@ -227,6 +235,11 @@ var renderings = map[string]rendering{
 		e.call(e.request(), 10, false, "GET client"+httpTo+"bank", "bank")
 		s := e.spans[2]
 		s.Parent, s.Start, s.End = unsent.ID, s.Start+2e9, s.End+2e9
+	}},
+	"a silent proxy at a longer name, before a clock that is behind": {bugs: whenApart(apartBehindAProxy), draw: func(e *event) {
+		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank.prod", "bank")
+		s := e.spans[2]
+		s.Parent, s.Start, s.End = unsent.ID, s.Start-7e6, s.End-7e6
 	}},
 	"a lost client beside another call": {draw: func(e *event) {
 		e.call(e.request(), 10, false, "GET client"+httpTo+"bank", "bank")

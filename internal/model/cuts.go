@@ -194,10 +194,10 @@ func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]
 			continue
 		}
 		by, own := host, f.layers.span(&spans[top])
-		client, ok := callerAmong(open[own.Service], spans, top)
+		client, ok := f.callerAmong(open[firstLabel(own.Service)], spans, top)
 		if ok {
 			by = client
-		} else if own.Kind == span.KindServer && f.layers.span(&spans[host]).Names(own) {
+		} else if own.Kind == span.KindServer && f.layers.span(&spans[host]).MayName(own) {
 			continue // or the center would take the host for that client
 		}
 		stamp := stitch.AnchorStamp(spans[by].Kind, spans[by].End)

@@ -178,6 +178,8 @@ func (v Verdicts) Anchor(root, node uint32, cut func(path int32) Cut) Cut {
 	}
 	if c.Open = v.open[leadShape] && !is.loose; c.Open { // a loose one is withdrawn only as a Below
 		c.Place = lead - uint32(c.Group)
+	} else if v.open[leadShape] {
+		c.OpenBelow = lead + 1
 	}
 	return anchor
 }

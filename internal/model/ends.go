@@ -29,7 +29,9 @@ type Cut struct {
 	// Bucket, of a hist.Histogram, is dealt from the durations of like spans, whoever called them. Only a Top, Twin, Root or Inner has one, and a Below or Placed with a Caller.
 	Bucket uint16
 	Timed  bool // an anchor has its own Bucket, and its Lead has the same
-	Lead   *Cut // of an anchor that is Led
+	// OpenBelow, of a Loose anchor or its Lead, is one more than its place if it is an open call.
+	OpenBelow uint32
+	Lead      *Cut // of an anchor that is Led
 	// Caller is the From of the Edge of a Placed, or of a Below in another service.
 	// Of a client's Anchor that is not Open, it is any child that serves or is in another service, or the client itself if those are in several.
 	Caller *span.Row

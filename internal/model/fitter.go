@@ -133,7 +133,7 @@ func NewFitter(cfg Config) *Fitter {
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
-	return &Fitter{cfg: cfg, direct: directPaths{}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 7 / 16}, traitRoom: room{limit: cfg.MemoryBytes / 4},
+	return &Fitter{cfg: cfg, direct: directPaths{}, layers: layers{consumers: consumers{}}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 7 / 16}, traitRoom: room{limit: cfg.MemoryBytes / 4},
 		names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
 		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
@@ -144,7 +144,7 @@ func (f *Fitter) Next() *Fitter {
 	f.traits.Next()
 	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next(), f.traits)
 	next.novel.before, next.sharers, next.direct = f.novel.now, f.sharers, f.direct.next()
-	next.own, next.sent = f.own, f.sent[:0]
+	next.own, next.sent, next.layers.consumers = f.own, f.sent[:0], f.layers.consumers.age()
 	next.timer.cutoff = f.timer.slowness.cutoff(2 * f.timer.spans) // or it would log all times until it had its part
 	if next.names.Epoch == f.names.Epoch && f.serial < math.MaxUint16 {
 		next.epoch, next.sent, next.serial = f.epoch, f.sent, f.serial+1

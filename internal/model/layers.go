@@ -20,6 +20,8 @@ type layers struct {
 	epoch uint64       // of its catalog
 	rows  []*call.Span // by their numbers there
 
+	consumers consumers // may be nil
+
 	// Of the trace at hand.
 	spans    []span.Skeleton
 	parents  []int32 // the place of each one's, or -1
@@ -105,6 +107,7 @@ func (l *layers) judge() {
 		case s.Kind == span.KindConsumer:
 			l.judgeRequest(i)
 			l.judgeMessage(i)
+			l.consumers.add(l.batch.Row(s.Row))
 		case s.Kind != span.KindClient:
 		case own.Target == call.Database:
 			queries = true
@@ -280,12 +283,15 @@ func (l *layers) judgeWrapper(server int32) bool {
 // judgeTransport finds a call that spells its peer otherwise than the request under it, but had no time left to make another.
 func (l *layers) judgeTransport(i int32) {
 	outer := l.above(i)
-	if outer < 0 || l.at(i).To == l.at(outer).To || !l.takesMost(i, outer) {
+	if outer < 0 || l.at(i).To == l.at(outer).To {
 		return
 	}
 	const moment = 2e6
 	in, out := &l.spans[i], &l.spans[outer]
-	if l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (out.End-in.End <= max(moment, out.Duration()/100) || l.sameRequest(i, outer)) {
+	if 4*(in.End-out.Start) < out.Duration() && l.at(outer).MayBeAside(l.at(i)) && !l.sameRequest(i, outer) {
+		l.find(i, call.Aside)
+	}
+	if l.takesMost(i, outer) && l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (out.End-in.End <= max(moment, out.Duration()/100) || l.sameRequest(i, outer)) {
 		l.find(outer, call.Again)
 	}
 }
@@ -382,6 +388,8 @@ func (l *layers) judgeReceive(i int32) {
 		l.find(i, call.Apart)
 	case count != nil || l.attr(i, "messaging.message.id") != nil:
 		l.find(i, call.Full)
+	case l.spans[i].Kind == span.KindConsumer && l.spans[i].Parent == 0 && len(l.children(i)) == 0 && l.consumers.has(l.batch.Row(l.spans[i].Row)):
+		l.find(i, call.Empty)
 	}
 }
 

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
 
@@ -53,7 +53,7 @@ func (f *Fitter) pathOf(client *span.Skeleton) uint64 {
 // noteDirect learns from the trace at hand.
 func (f *Fitter) noteDirect(spans []span.Skeleton) {
 	for i, p := range f.linker.Parent {
-		if p >= 0 && spans[i].Kind == span.KindServer && f.layers.span(&spans[p]).Names(f.layers.span(&spans[i])) {
+		if p >= 0 && spans[i].Kind == span.KindServer && f.layers.span(&spans[p]).MayName(f.layers.span(&spans[i])) {
 			f.direct.set(f.pathOf(&spans[p]), pathSeen{direct: true})
 		}
 	}
@@ -84,7 +84,7 @@ type openClient struct {
 	answered   bool // by a fragment
 }
 
-// openClients returns those of the trace at hand in order of start, by the service that they name.
+// openClients returns those of the trace at hand in order of start, by the first label of their peer.
 func (f *Fitter) openClients(spans []span.Skeleton) map[string][]openClient {
 	open, top := map[string][]openClient{}, int32(0)
 	for _, i := range f.linker.Order {
@@ -92,7 +92,7 @@ func (f *Fitter) openClients(spans []span.Skeleton) map[string][]openClient {
 			top = i
 		}
 		if s := f.layers.span(&spans[i]); s.Kind == span.KindClient && s.To != "" && !s.Stores() && f.unanswered(spans, i) {
-			service, _ := call.ServiceAt(s.To)
+			service := firstLabel(s.To)
 			open[service] = append(open[service], openClient{place: i, top: top})
 		}
 	}
@@ -102,10 +102,15 @@ func (f *Fitter) openClients(spans []span.Skeleton) map[string][]openClient {
 	return open
 }
 
+func firstLabel(name string) string {
+	label, _, _ := strings.Cut(name, ".")
+	return label
+}
+
 // callerAmong returns the client that most likely called a server, and notes that it has one.
-// A client that failed may never have arrived, so it must have been running when the server began. Any other may have a clock that is off:
+// A client that failed otherwise than the server may never have arrived, so it must have been running when the server began. Any other may have a clock that is off:
 // by a little, or by so much that no other span of its piece can have made the call either.
-func callerAmong(clients []openClient, spans []span.Skeleton, server int32) (int32, bool) {
+func (f *Fitter) callerAmong(clients []openClient, spans []span.Skeleton, server int32) (int32, bool) {
 	s := &spans[server]
 	if s.Kind != span.KindServer {
 		return 0, false
@@ -118,7 +123,8 @@ func callerAmong(clients []openClient, spans []span.Skeleton, server int32) (int
 		c := &spans[clients[i].place]
 		off, top := gap(c, s), &spans[clients[i].top]
 		mayHaveCaller := gap(top, s) == 0 || top.Parent != 0 && !called(top)
-		if clients[i].top == server || off > 0 && (failed(c) || clients[i].answered) || off > usualSkew && mayHaveCaller {
+		mayNotHaveArrived := failed(c) && (!failed(s) && f.batch.Row(c.Row).Value(span.DimHTTPStatus) != cmp.Or(f.batch.Row(s.Row).Value(span.DimHTTPStatus), "none") || off > usualSkew)
+		if clients[i].top == server || !f.layers.span(c).MayName(f.layers.span(s)) || off > 0 && (mayNotHaveArrived || clients[i].answered) || off > usualSkew && mayHaveCaller {
 			continue
 		}
 		cost := [...]int64{int64(bit(clients[i].answered)), off, int64(bit(failed(c) != failed(s))), max(c.End-s.End, s.End-c.End) + s.Start - c.Start}

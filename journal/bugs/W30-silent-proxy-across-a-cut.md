@@ -10,6 +10,7 @@
 
 **Cause.** Only a shard that has both spans can pair them. The center finds ends by the key of a span, and the server has only the proxy's.
 
-**Not built.** A second key, of the trace and the callee's name, for each unanswered client and each server without a parent. Every call between regions would pay for it on the link.
+**What failed.** A second key, of the callee's name and the 24 bits of the trace that the center has. Open clients put it into the reserve. Asking for it always would double the keys on the link, so the center asked only for services with many orphans.
+That mended one of nine cut renderings. It missed small models, paths with direct calls and clocks that are off. It also gave a wrapper's latency to a call with no proxy, and was taken out.
 
 **Tests.** Expected to fail: "a silent proxy" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, when it is cut.

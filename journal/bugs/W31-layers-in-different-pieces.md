@@ -6,7 +6,7 @@
 
 **How it shows.** Each of these is right if the two spans are fitted together, and wrong with no mark if they are not.
 
-| The spans | Apart, they count as |
+| The spans | Apart, they counted as |
 |---|---|
 | A call and its transport, with unrelated names for their peer | Two calls. c298602d had one |
 | An SDK's span and the request beside it; a mapper's and its driver's, with a span between | Two calls |

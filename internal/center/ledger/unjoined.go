@@ -52,12 +52,32 @@ func (r *Region) UncutUntil(from time.Time) time.Time {
 	return r.Next
 }
 
+// lateUnjoined returns the windows in a range with late spans, in any region, whose joins are held up.
+func (v *View) lateUnjoined(from, to time.Time) (late []Range) {
+	const missedBeat = 3 * time.Second
+	away := slices.ContainsFunc(v.Regions, func(r *Region) bool {
+		_, due := v.unanswered(r)
+		return due && r.Pulse != nil && r.now().Sub(r.Pulse.At) > missedBeat
+	})
+	for _, r := range v.Regions {
+		for _, rec := range r.Records[firstAfter(r.Records, v.Joined(r)):] {
+			if !rec.asks() || !away && r.now().Sub(rec.End) < 2*r.Length+answerWait {
+				continue
+			}
+			for share := range rec.Shares(from, clock.Earlier(to, rec.Start)) {
+				late = append(late, Range{Start: share.Window, End: share.Window.Add(rec.Length), Reason: notJoinedYet})
+			}
+		}
+	}
+	return late
+}
+
 // Unjoined returns the runs of r's windows in an aligned range that may lack some calls, to r or from it.
 func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 	if start, end := clock.Later(v.Joined(r), from), clock.Earlier(r.Next, to); start.Before(end) {
 		runs = append(runs, Range{r.Name, start, end, Applied, notJoinedYet})
 	}
-	causes := v.withoutKeys(r, from, to)
+	causes := append(v.withoutKeys(r, from, to), v.lateUnjoined(from, clock.Earlier(to, v.Joined(r)))...)
 	for _, other := range v.Regions {
 		for _, m := range other.asked.Missed {
 			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) || onlyTrailing(m) || onlyOrphans(m) {

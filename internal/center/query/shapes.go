@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
@@ -212,6 +213,7 @@ func (c *census) read(m Model, service *model.Service, number int) (*found, erro
 	own := func(path int32) bool {
 		return path >= 0 && service.FirstRow <= g.Paths[path].Row && g.Paths[path].Row < service.EndRow
 	}
+	spans, entered := make([]call.Span, len(g.Paths)), make([]call.Serving, len(g.Paths)) // of its own paths
 	for i, p := range g.Paths {
 		under := p.Parent >= 0 && g.roles[p.Parent] != outside
 		if !under && !own(int32(i)) {
@@ -223,6 +225,12 @@ func (c *census) read(m Model, service *model.Service, number int) (*found, erro
 		}
 		g.ops[i] = row.Op
 		entry := !own(p.Parent) || c.Operation != "" && !under
+		if spans[i] = call.Of(row); own(p.Parent) {
+			entered[i] = entered[p.Parent].With(&spans[p.Parent]).Enter(&spans[p.Parent], &spans[i])
+		}
+		if c.Kind == Served {
+			entry = !entered[i].Nests(&spans[i])
+		}
 		if own(int32(i)) && entry && m.Keep(m.Model.Start(windows[i])) && c.takes(row) {
 			g.roles[i], g.weights[i] = top, row.Weight()
 		} else if under {

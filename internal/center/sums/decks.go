@@ -135,6 +135,13 @@ func EncodeAnswers(callers []model.Cut, encodedDecks []byte, numbers map[stitch.
 	if err != nil {
 		return nil, err
 	}
+	if len(ds) > 0 && codec.VersionOf(encodedDecks) == 1 { // its sums have no model.Below by which to withdraw these
+		for i := range callers {
+			if c := &callers[i]; c.OpenBelow > 0 {
+				c.Open, c.Place = true, c.OpenBelow-1
+			}
+		}
+	}
 	slices.SortStableFunc(callers, func(a, b model.Cut) int {
 		return cmp.Or(cmp.Compare(numbers[a.Key], numbers[b.Key]), cmp.Compare(a.Key, b.Key))
 	})

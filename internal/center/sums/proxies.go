@@ -29,7 +29,7 @@ func pairsOf(ends model.Ends) map[route]pairs {
 	}
 	for i := range ends.Callees {
 		top := &ends.Callees[i]
-		if c := fosters[top.Key]; c != nil && top.Role == model.Top && new(call.Of(c.Row)).Names(new(call.Of(top.Row))) {
+		if c := fosters[top.Key]; c != nil && top.Role == model.Top && new(call.Of(c.Row)).MayName(new(call.Of(top.Row))) {
 			p := all[routeOf(c.Row)]
 			if p.traces == nil {
 				p.traces = map[stitch.Tag]bool{}

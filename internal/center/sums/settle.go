@@ -165,7 +165,7 @@ func (s *settling) findParent(f *fragment) {
 func (s *settling) foster(all []*fragment) (doubtful []*end) {
 	answered := map[openCall]bool{}
 	for _, f := range all {
-		if f.parent != nil && f.named.Span.Kind.Serves() && f.parent.Span.Names(&f.named.Span) {
+		if f.parent != nil && f.named.Span.Kind.Serves() && f.parent.Span.MayName(&f.named.Span) {
 			answered[openCall{f.parent.id(), f.parent.Place}] = true
 		}
 	}
@@ -175,7 +175,7 @@ func (s *settling) foster(all []*fragment) (doubtful []*end) {
 		}
 		for _, a := range s.callers[f.top.key] {
 			switch {
-			case a.party != f.top.party || !a.check.Agrees(f.top.check) || !a.Span.Names(&f.top.Span) || answered[openCall{a.id(), a.Place}]:
+			case a.party != f.top.party || !a.check.Agrees(f.top.check) || !a.Span.MayName(&f.top.Span) || answered[openCall{a.id(), a.Place}]:
 			case a.Role == model.Foster:
 				f.parent = a
 			case a.Role == model.Doubtful:
@@ -206,6 +206,12 @@ func (e *end) longest() time.Duration { return time.Duration(hist.Value(e.Longes
 // takesMost reports whether a fragment's top may have taken most of the time of an open call that it is directly under.
 func (f *fragment) takesMost(lead *end) bool {
 	return lead.Open && f.top.since(f.parent).Abs() <= stitch.Tick && 2*f.top.longest() > lead.duration()
+}
+
+// aside reports whether a fragment's top may be call.Aside to an open call that it is under.
+func (f *fragment) aside(m making) bool {
+	return f.top != nil && m.Span != nil && m.Lead.Open && m.Span.MayBeAside(&f.top.Span) && !call.Crosses(m.Span, &f.top.Span) &&
+		4*f.top.longest() < m.Lead.duration() && 4*(stitch.Tick-f.top.since(f.parent)) > 3*m.Lead.duration()
 }
 
 // apart reports whether a fragment began after the request above it had ended, as far as stamps show. See call.Apart.
@@ -335,7 +341,9 @@ func (s *settling) correct(c correction) {
 // place corrects what a fragment's parent changes in it, and what it changes above the cut.
 func (s *settling) place(f *fragment) {
 	m := s.making(f.parent)
-	s.answer(m, f.named, false)
+	if !f.aside(m) {
+		s.answer(m, f.named, false)
+	}
 	for _, a := range s.callers[f.named.key] { // a client is answered though the parent is the server that shares its id
 		if a != f.parent && holds(a, f.named) {
 			s.answer(s.making(a), f.named, false)

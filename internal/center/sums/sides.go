@@ -99,7 +99,7 @@ func (s *side) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(s.Under))
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
 	dst = codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
-	dst = binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded)), uint64(s.Longest))
+	dst = binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded, s.Span.Aside)), uint64(s.Longest))
 	return codec.AppendBytes(dst, s.Span.At)
 }
 
@@ -123,7 +123,7 @@ func readSide(in *codec.Reader) *side {
 	if in.Len() > 0 { // since version 4
 		flags := in.Byte()
 		s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
-		s.Longest, s.Span.At = uint16(in.Uvarint()), string(in.Bytes())
+		s.Span.Aside, s.Longest, s.Span.At = flags&16 != 0, uint16(in.Uvarint()), string(in.Bytes())
 	}
 	return s
 }

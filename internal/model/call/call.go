@@ -29,13 +29,13 @@ const (
 
 // Span is all that the rules need of a span.
 type Span struct {
-	Service, Namespace     string
-	Kind                   span.Kind
-	Target                 Target
-	To                     string // its name
-	At                     string // a database's server
-	Apart, Carried, Around bool   // see the findings of those names
-	Responded              bool   // it has the error of a remote procedure that was reached
+	Service, Namespace            string
+	Kind                          span.Kind
+	Target                        Target
+	To                            string // its name
+	At                            string // a database's server
+	Apart, Carried, Around, Aside bool   // see the findings of those names
+	Responded                     bool   // it has the error of a remote procedure that was reached
 }
 
 // The findings of a shard, which are the values of span.DimNested. They are stored.
@@ -45,6 +45,8 @@ const (
 	// Apart is a server, consumer or query that began after the one above it had ended, or a client that calls a procedure,
 	// or a consumer span that failed to receive.
 	Apart = "apart"
+	// Aside is a request under another that had hardly begun when it ended.
+	Aside = "aside"
 	// Carried is a query under which each request goes to its database, and none fetches a token or runs in a callback.
 	Carried = "carried"
 	// Empty is a receive span that brought no message, or none that lacks a consumer span beside it.
@@ -90,6 +92,8 @@ func Of(row *span.Row) Span {
 		s.Target = Request
 	case finding == Carried:
 		s.Carried = true
+	case finding == Aside:
+		s.Aside = true
 	case finding == Around:
 		s.Apart, s.Around = true, true
 	case finding != Again:
@@ -139,6 +143,12 @@ func (s *Span) Names(other *Span) bool {
 	return !s.Stores() && service == other.Service
 }
 
+// MayName is Names in any domain.
+func (s *Span) MayName(other *Span) bool {
+	rest, ok := strings.CutPrefix(s.To, other.Service)
+	return ok && !s.Stores() && (rest == "" || rest[0] == '.')
+}
+
 // NamesNothing reports whether a span says nothing of what it calls.
 func (s *Span) NamesNothing() bool { return s.To == "" && !s.Stores() }
 
@@ -146,6 +156,11 @@ func (s *Span) NamesNothing() bool { return s.To == "" && !s.Stores() }
 // HTTP carries an RPC's error as a success.
 func (s *Span) Wraps(inner *Span, sameOutcome bool) bool {
 	return s.Target == Request && inner.Target == Request && inner.To != "" && (sameOutcome || s.Responded)
+}
+
+// MayBeAside reports whether only their times can tell a request under another from its transport, as one has a name and the other an address.
+func (s *Span) MayBeAside(inner *Span) bool {
+	return s.Target == Request && inner.Target == Request && s.To != "" && inner.To != "" && !span.OnePeer(s.To, inner.To) && span.MayBeOnePeer(s.To, inner.To)
 }
 
 // CarriedBy reports whether a client under a query goes to the query's database, given whether it took most of the query's time.
@@ -236,7 +251,7 @@ func (m Making[T]) carriedBy(child *Span, failed bool) bool {
 	switch lead := m.Span; {
 	case lead.Target == None, child.To == lead.To, !child.Stores() && span.OnePeer(lead.To, child.To):
 		return true
-	case m.leadFailed && !failed:
+	case child.Aside, m.leadFailed && !failed:
 		return false
 	case lead.Target == Host:
 		return true

@@ -14,7 +14,7 @@ func showRow(s *span.Span) {
 	if again.Derive(); again.Row.Hash == s.Row.Hash {
 		return
 	}
-	shown := map[string]bool{span.DimSampling: true, span.DimAdded: true} // one is in the trace state, and the other is no attribute
+	shown := map[string]bool{span.DimSampling: true, span.DimAdded: true, span.DimNested: true} // one is in the trace state, and the others are no attributes
 	// missing returns the row's value for a placeholder, or nil if the row has no need of it.
 	missing := func(p *span.Pair) *span.Pair {
 		if !p.Opaque {

@@ -1,0 +1,107 @@
+package center_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tracefold/internal/center/api"
+	"tracefold/internal/center/query"
+	"tracefold/internal/span"
+	"tracefold/internal/testenv"
+)
+
+func TestNoRegeneratedSpanShowsAShardsFinding(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(3, "shop get client 5ms server.address=s3.example rpc.method=Get")
+		s.deliver("r1")
+		if body := s.get("/tracefold/v1/export?from=0", http.StatusOK, nil); !strings.Contains(body, "s3.example") || strings.Contains(body, span.DimNested) {
+			t.Error(body)
+		}
+	})
+}
+
+func TestCallTreesBeginAtTheRequestsServed(t *testing.T) {
+	for name, service := range map[string]string{"polls by the old conventions": "mail", "a context that leaks between requests": "bank", "nested server spans": "bank"} {
+		withSite(t, func(s *site) {
+			from := s.window.Add(time.Minute)
+			want := s.play(renderings[name], cuttings["whole"], hardship{}).requests[service].n
+			got, err := s.Shapes(s.t.Context(), query.ShapeQuery{Filter: query.Filter{Service: service, Kind: query.Served, From: from, To: from.Add(time.Minute)}})
+			if err != nil || got.Trees != want {
+				t.Errorf("%s: %+v for %d requests: %v", name, got, want, err)
+			}
+		})
+	}
+}
+
+const emptyPoll = "mail poll consumer 1s messaging.operation=receive messaging.destination.name=orders"
+
+func TestEmptyPollsAreNoRequestsInATimeline(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(20, process)
+		s.send(80, emptyPoll)
+		began := s.window.Unix()
+		s.deliver("r1")
+		var answer struct{ Timeline []struct{ Count int } }
+		body, n := s.get(fmt.Sprintf("/tracefold/v1/timeline?service=mail&kind=served&from=%d&to=%d", began, began+60), http.StatusOK, &answer), 0
+		for _, tick := range answer.Timeline {
+			n += tick.Count
+		}
+		if n != 20 {
+			t.Errorf("20 messages: %s", body)
+		}
+	})
+}
+
+func TestEmptyPollsBeforeAShardsFirstMessageAreNoRequestsInAnExport(t *testing.T) {
+	testenv.KnownBug(t, "W86", `a poll is exported`)
+	withSite(t, func(s *site) {
+		s.send(8, emptyPoll)
+		s.send(2, process)
+		s.deliver("r1")
+		if strings.Contains(s.get("/tracefold/v1/export?from=0&service=mail&kind=served&min_duration=500ms", http.StatusOK, nil), "poll") {
+			t.Error("a poll is exported as a slow request")
+		}
+	})
+}
+
+func TestALateCalleesWindowIsMarkedWhileItsJoinsAreHeldUp(t *testing.T) {
+	withSite(t, func(s *site) {
+		began, n := s.window.Unix()+60, 0
+		lateServers := func(_, _ place) place { n++; return map[int]place{0: {1, 2}}[n%3] }
+		s.play(renderings["HTTP"], lateServers, hardship{after: func(window int, _ *truth) {
+			if window < 3 {
+				s.settle()
+				return
+			}
+			time.Sleep(3 * time.Minute)
+			var answer api.Edges
+			body := s.get(fmt.Sprintf("/tracefold/v1/edges?from=%d&to=%d", began, began+60), http.StatusOK, &answer)
+			if !strings.Contains(body, "caller not seen") || len(answer.Incomplete) == 0 {
+				t.Errorf("before its keys come: %s", body)
+			}
+		}})
+	})
+}
+
+func TestSharedIDsThroughAnotherRegionKeepTheirCallers(t *testing.T) {
+	testenv.KnownBug(t, "W88", `shop>ledger`)
+	withSite(t, func(s *site) {
+		window, n := s.window.Add(time.Minute), 0
+		s.requireTruth(window, s.play(rendering{draw: func(e *event) {
+			first := e.call(e.request(), 10, false, "GET client", "bank")
+			e.spans[2].ID, e.spans[2].Parent = first.ID, first.Parent
+			e.arrived("bank", "ledger", false, 4, 2)
+			second := e.span(first, 16, 20, false, "bank GET client")
+			e.span(first, 17, 19, false, "ledger serve server").ID = second.ID
+		}}, func(_, _ place) place {
+			if n++; slices.Contains([]int{3, 4}, n%5) { // bank's spans
+				return place{region: 1}
+			}
+			return place{}
+		}, hardship{}))
+	})
+}

@@ -1,0 +1,39 @@
+package model
+
+import (
+	"maps"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/span"
+)
+
+// consumers has the deployments that have lately processed messages from a topic, and for how many more windows that is believed.
+// Their lone receive spans are empty polls. The center knows that too, but only what a shard finds reaches timelines and traces.
+type consumers map[uint64]uint8
+
+func consumerOf(row *span.Row) uint64 {
+	hash := row.Op.ServiceHash
+	for _, key := range [...]string{span.DimTopic, span.DimNamespace, span.DimEnvironment, span.DimVersion} {
+		hash = xxh3.HashStringSeed(row.Value(key), hash)
+	}
+	return hash
+}
+
+func (cs consumers) add(row *span.Row) {
+	const windows, most = 255, 1 << 15
+	if key := consumerOf(row); cs != nil && (len(cs) < most || cs[key] > 0) {
+		cs[key] = windows
+	}
+}
+
+func (cs consumers) has(row *span.Row) bool { return cs[consumerOf(row)] > 0 }
+
+// age ends a window.
+func (cs consumers) age() consumers {
+	for key := range cs {
+		cs[key]--
+	}
+	maps.DeleteFunc(cs, func(_ uint64, windows uint8) bool { return windows == 0 })
+	return cs
+}
