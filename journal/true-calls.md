@@ -21,4 +21,9 @@ Each public capture was replayed in 30 s into one edge with windows of 3 s. We a
 
 | Capture | Marked in c298602d | Marked now |
 |---|---|---|
-MARKS
+| astronomy-shop | 0 of 73 | 2 of 70 |
+| hotel-reservation | 0 of 18 | 0 of 18 |
+| trainticket | 0 of 148 | 0 of 145 |
+| zipkin-production | 0 of 23 | 0 of 26 |
+
+The numbers of answers differ because windows fall differently in each replay. The two marks are for four failed calls of the shop's proxy that name no peer. They now count for `frontend`, as a guess.

@@ -152,7 +152,7 @@ func whenApart(bug func(*testing.T)) bugs {
 }
 
 func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not seen\)>bank`) }
-func failsApart(t *testing.T)        { testenv.KnownBug(t, "W63", `got map\[orders>mail.* shop>mail`) }
+
 func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
 
 var renderings = map[string]rendering{
@@ -397,7 +397,7 @@ var renderings = map[string]rendering{
 	"messages that fail after they are processed": {draw: func(e *event) {
 		e.span(e.message(nil, 0, e.failed, "mail poll consumer"+onOrders+"=receive"), 1, 9, false, "mail process consumer"+onOrders+"=process")
 	}},
-	"messages under their producers that fail after they are processed": {bugs: bugs{"by span": failsApart}, draw: func(e *event) {
+	"messages under their producers that fail after they are processed": {draw: func(e *event) {
 		e.span(e.message(e.publish(), 40, e.failed, "mail poll consumer"+onOrders+"=receive"), 41, 49, false, "mail process consumer"+onOrders+"=process")
 	}},
 	"a routing key with a colon": {draw: func(e *event) {

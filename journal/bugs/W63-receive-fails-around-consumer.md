@@ -1,6 +1,6 @@
 # W63: a receive span's failure is lost if a consumer span is under it
 
-**Status:** partly fixed. Every failure counts. If a failed `receive` span is under its producer and is fitted apart from its handler, the graph with topics draws that message from the producer.
+**Status:** fixed.
 
 **Found by** an independent test of the service graph's fixes against c298602d, run by a model.
 
@@ -8,6 +8,7 @@
 
 **Cause.** Since the fix of [W3](W3-requests-vanish-as-nested.md), the outer span is taken for the poll of a batch.
 
-**Fix.** A `receive` span of the kind consumer that fails is a request, unless a message under it failed too. It then counts in place of one of its messages, in a shard or at a join. As in c298602d, a poll of that kind which fails is a failed request.
+**Fix.** A `receive` span of the kind consumer that fails is a request, unless a message under it failed too. It then counts in place of one of its messages, in a shard or at a join. With topics, the graph draws it from its topic, like the messages beside it, and without them from its producer.
+As in c298602d, a poll of that kind which fails is a failed request.
 
-**Tests.** "messages that fail after they are processed" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`. The same under their producers is expected to fail when it is cut by span.
+**Tests.** "messages that fail after they are processed" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, and the same under their producers.

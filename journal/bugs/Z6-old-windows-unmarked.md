@@ -8,4 +8,4 @@
 
 **Likely cause.** No answer says which release made a window.
 
-**Tests.** None. It has not been reproduced.
+**Tests.** Expected to fail: `ledger/old_window_keeps_its_error` in `test/cases`, where 0 of 100 failed calls show.

@@ -13,18 +13,20 @@ func (s *settling) pairMessages(all []*fragment) {
 		if f.parent == nil || f.top == nil || !f.parent.Span.Brings(&f.top.Span) {
 			continue
 		}
-		switch receive, own := f.parent, s.fragments[f.parent.id()]; {
-		case receive.row.Status == span.StatusError:
-			if last := replaced[receive.id()]; receive.Span.Apart && (last == nil || !last.Failed) {
-				replaced[receive.id()] = f.top
-			}
+		receive, own := f.parent, s.fragments[f.parent.id()]
+		failed := receive.row.Status == span.StatusError
+		if last := replaced[receive.id()]; failed && receive.Span.Apart && (last == nil || !last.Failed) {
+			replaced[receive.id()] = f.top
+		}
+		switch {
+		case failed && !receive.Span.Apart: // it is nested itself
 		case receive.target.name != "":
 			s.correct(correction{what: polled, span: receive, failed: receive.Failed})
 		case own == nil || own.top == nil || own.top.Span != receive.Span: // its model has judged it
 		case own.parent != nil && call.Counts(&own.parent.Span, &own.top.Span):
 			m := s.making(own.parent)
 			s.correct(correction{polled, own.top, m.Caller(own.parent), m.Failed})
-		default:
+		case !failed:
 			s.correct(correction{what: nested, span: own.top})
 			s.correct(correction{what: adopted, span: own.top})
 		}
@@ -34,16 +36,20 @@ func (s *settling) pairMessages(all []*fragment) {
 	}
 }
 
-// addPoll makes a receive span no request, and its call one that also counts as from its topic.
+// addPoll makes a receive span's call one that also counts as from its topic. It counts so itself if it failed, and is otherwise no request.
 func (j *Joins) addPoll(c correction, undo Marks) {
 	own := *c.span.side
 	e, from, more := &end{side: &own, bucket: c.span.bucket}, own.target, own.sampling
-	if own.Failed = false; c.other != nil {
+	if own.Failed = own.row.Status == span.StatusError; c.other != nil {
 		from, more = c.other.node, more.With(CallerRegion, c.other.party.Region)
 	}
-	j.addCall(e, from, more, c.failed, false, undo^Withdrawn)
-	j.addSpan(e, false, undo^Withdrawn, new(e.value(e.bucket)))
+	v := e.value(e.bucket)
+	if j.addCall(e, from, more, c.failed, false, undo^Withdrawn); own.Failed {
+		j.calls.add(edge{e.window, node{name: e.Span.To, kind: ToTopic}, e.node, e.sampling, undo}, &v)
+	} else {
+		j.addSpan(e, false, undo^Withdrawn, &v)
+		j.addSpan(e, true, undo, &v)
+	}
 	own.Span.Target = call.Polls
 	j.addCall(e, from, more, c.failed, false, undo)
-	j.addSpan(e, true, undo, new(e.value(e.bucket)))
 }
