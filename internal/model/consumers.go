@@ -10,7 +10,12 @@ import (
 
 // consumers has the deployments that have lately processed messages from a topic, and for how many more windows that is believed.
 // Their lone receive spans are empty polls. The center knows that too, but only what a shard finds reaches timelines and traces.
-type consumers map[uint64]uint8
+type consumers map[uint64]consumed
+
+type consumed struct {
+	windows uint8
+	op      uint64 // the hash of the last that did
+}
 
 func consumerOf(row *span.Row) uint64 {
 	hash := row.Op.ServiceHash
@@ -22,18 +27,23 @@ func consumerOf(row *span.Row) uint64 {
 
 func (cs consumers) add(row *span.Row) {
 	const windows, most = 255, 1 << 15
-	if key := consumerOf(row); cs != nil && (len(cs) < most || cs[key] > 0) {
-		cs[key] = windows
+	if key := consumerOf(row); cs != nil && (len(cs) < most || cs[key].windows > 0) {
+		cs[key] = consumed{windows, row.Op.Hash}
 	}
 }
 
-func (cs consumers) has(row *span.Row) bool { return cs[consumerOf(row)] > 0 }
+// has reports whether another operation processes the messages of a receive span.
+func (cs consumers) has(row *span.Row) bool {
+	c := cs[consumerOf(row)]
+	return c.windows > 0 && c.op != row.Op.Hash
+}
 
 // age ends a window.
 func (cs consumers) age() consumers {
-	for key := range cs {
-		cs[key]--
+	for key, c := range cs {
+		c.windows--
+		cs[key] = c
 	}
-	maps.DeleteFunc(cs, func(_ uint64, windows uint8) bool { return windows == 0 })
+	maps.DeleteFunc(cs, func(_ uint64, c consumed) bool { return c.windows == 0 })
 	return cs
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -26,7 +27,7 @@ type learning struct {
 	turn chan struct{} // has one slot. It is held across reads, and waiting for a mutex would stop a simulation's clock
 	sums.Known
 	read  map[string]bool // the files that it has taken in
-	tried string          // the regions' ends when it last had nothing more that it could read
+	tried atomic.Value    // the regions' ends when it last had nothing more that it could read
 }
 
 // Learn brings Known up to a query's view.
@@ -91,20 +92,20 @@ func (l *Ledger) scanCalls(ctx context.Context, p *Piece, x *sums.Index, service
 // learn takes in the regions' sums. A file that cannot be read is left for the next window, or a call with again set, as the next window's mostly says the same.
 func (l *Ledger) learn(ctx context.Context, regions []*Region, again bool) {
 	k, read := &l.learning, map[string]bool{}
+	var ends []byte
+	var newest time.Time
+	for _, r := range regions {
+		newest, ends = clock.Later(newest, r.Next), fmt.Appendln(ends, r.Name, r.Next.UnixMilli())
+	}
+	if !again && k.tried.Load() == string(ends) {
+		return
+	}
 	select {
 	case k.turn <- struct{}{}:
 	case <-ctx.Done():
 		return
 	}
 	defer func() { <-k.turn }()
-	var ends []byte
-	var newest time.Time
-	for _, r := range regions {
-		newest, ends = clock.Later(newest, r.Next), fmt.Appendln(ends, r.Name, r.Next.UnixMilli())
-	}
-	if !again && k.tried == string(ends) {
-		return
-	}
 	progress := false
 	for _, r := range regions {
 		for _, p := range r.JoinedPieces(Floor(clock.Later(newest.Add(-knownFor), r.First), time.Hour), r.Next, 0) {
@@ -118,7 +119,7 @@ func (l *Ledger) learn(ctx context.Context, regions []*Region, again bool) {
 		}
 	}
 	if k.read = read; ctx.Err() == nil || !progress && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		k.tried = string(ends)
+		k.tried.Store(string(ends))
 	}
 	k.Forget(newest.Add(-knownFor - time.Hour))
 }
