@@ -82,6 +82,9 @@ func (r row) run(t *testing.T, env []string) (failed bool, output string) {
 	if needsRelease.MatchString(source) {
 		env = append(env, "TRACEFOLD_732BADBD="+testenv.BuildRelease(t, root, "732badbd"))
 	}
+	if strings.Contains(source, "TRACEFOLD_2416FF7") {
+		env = append(env, "TRACEFOLD_2416FF7="+testenv.BuildRelease(t, root, "2416ff7"))
+	}
 	if strings.Contains(source, "OTELCOL") {
 		env = append(env, "OTELCOL="+testenv.Program(t, "otelcol"))
 	}
