@@ -67,6 +67,7 @@ type Node struct {
 	mu           sync.Mutex
 	open, handed *batch // handed is kept until the center has it
 	fresh        *pool  // not yet mirrored
+	log          waitingLog
 }
 
 // batch is the sample of what arrived since some time, and the later spans of exemplars.
@@ -97,13 +98,13 @@ func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 // RingBytes returns the size of the ring.
 func (n *Node) RingBytes() int64 { return n.ring.Size() }
 
-// Run writes the ring and the list of followed traces, and mirrors the sample until ctx ends. It then saves the sample.
+// Run writes the ring, the waiting sample and the list of followed traces, and mirrors the sample until ctx ends.
 func (n *Node) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	defer n.saveWaiting()
 	defer wg.Wait()
 	wg.Go(func() { n.ring.Run(ctx) })
 	wg.Go(func() { n.mirror(ctx) })
+	wg.Go(func() { n.logWaiting(ctx) })
 	wg.Go(func() { n.following.save(ctx, n.fs) })
 	n.roll.run(ctx)
 }
@@ -160,13 +161,16 @@ func (n *Node) take(b *record.Batch) {
 			piece.Marks = exact.Cut
 		}
 		if t := n.following.get(id); t != nil {
-			n.open.later.add(laterBytes, t.piece(piece))
+			later := t.piece(piece)
+			n.open.later.add(laterBytes, later)
+			n.log.add(later, n.waitingLimit())
 		}
 		if !level.Keeps(id) {
 			return
 		}
 		n.open.add(piece)
 		n.fresh.add(piece)
+		n.log.add(piece, n.waitingLimit())
 		select {
 		case n.sampled <- struct{}{}:
 		default:
@@ -216,6 +220,7 @@ func (n *Node) serveCollect(_ context.Context, c collection) ([]byte, error) {
 		out.later.add(min(c.Bytes/4, laterBytes), part.later.pieces...)
 	}
 	n.handed = out
+	n.log.renew()
 	n.begin(c.Level, time.Now().UnixNano())
 	n.mu.Unlock()
 

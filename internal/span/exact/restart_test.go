@@ -6,7 +6,6 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/span/exact"
-	"tracefold/internal/testenv"
 )
 
 // restartAll restarts every node of a region whose link is cut. With sudden, none gets to write anything as it stops.
@@ -37,10 +36,7 @@ func restartAll(t *testing.T, sudden bool) {
 
 func TestTheSampleOutlivesARestartOfAllNodes(t *testing.T) { restartAll(t, false) }
 
-func TestTheSampleOutlivesACrashOfAllNodes(t *testing.T) {
-	testenv.KnownBug(t, "L61", `0 of \d+ sampled traces are whole`)
-	restartAll(t, true)
-}
+func TestTheSampleOutlivesACrashOfAllNodes(t *testing.T) { restartAll(t, true) }
 
 // V36: release 2416ff7 reads only version 1.
 func TestTheCentersRepliesAreOfTheFirstVersion(t *testing.T) {
