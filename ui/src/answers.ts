@@ -64,6 +64,8 @@ export interface Stats {
   error_share: number;
   p50_ns: number;
   p99_ns: number;
+  /** The share of its spans that the percentiles leave out. */
+  untimed?: number;
   /** Whether all but the counts are weighted by sampling rates. */
   estimated?: boolean;
   coarsened?: boolean;
@@ -321,7 +323,9 @@ export interface Finding {
   all_spans?: boolean;
   slowdown?: number;
   /** Whether some of its spans count as no slower, since their models did not find it slow. */
-  at_least?: boolean;
+  /** If only some models found it slow: the share of its spans in those, and their slowdown. */
+  slow_share?: number;
+  when_slow?: number;
   p99_ns?: number;
   evidence: number;
 }
@@ -347,6 +351,7 @@ export interface Profile {
   cores: number;
   cores_before: number;
   hot: FunctionTime | null;
+  coarsened: boolean;
   without: string[];
   root: Frame;
   functions: FunctionTime[];

@@ -54,14 +54,14 @@ func (s server) totals(ctx context.Context, q query.SumsQuery) ([]total, query.C
 			sampled[series.Labels] = &totals[i]
 		}
 	}
-	if q.Weighted = true; len(sampled) > 0 {
-		weighted, err := s.Sums(ctx, q)
+	if len(sampled) > 0 {
+		estimates, err := s.Estimates(ctx, q)
 		if err != nil {
 			return nil, query.Coverage{}, err
 		}
-		for _, series := range weighted.Series {
-			if t := sampled[series.Labels]; t != nil {
-				t.Estimate = new(SpansOf(&series.Points[0].Value))
+		for _, e := range estimates {
+			if t := sampled[e.Labels]; t != nil {
+				t.Estimate = new(SpansOf(e.Rounded()))
 			}
 		}
 	}

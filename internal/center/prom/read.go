@@ -223,7 +223,7 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 	}
 	for t, less := range withdrawn {
 		if n := len(t.points); n > 0 {
-			t.points[n-1].AddTimes(&less.Value, -1)
+			t.points[n-1].Withdraw(&less.Value)
 		}
 	}
 	if s.positive {

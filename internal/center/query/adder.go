@@ -25,11 +25,11 @@ type target struct {
 	sign  int64 // of its calls, if they have a doubt
 }
 
-// share is the rows of a series whose spans count so many times. Withdrawn ones count negatively.
+// share is the rows of a series whose spans count alike.
 type share struct {
 	Labels
-	times   float64
-	excused bool // their errors do not count
+	withdrawn bool // they count negatively
+	excused   bool // their errors do not count
 }
 
 // tally is a series in the making.
@@ -223,7 +223,7 @@ func (a *adder) target(region, service string, k sums.Key) *tally {
 			return nil
 		}
 	}
-	s, judged := share{a.labels(region, service, k), 1, a.CalleeSide && k.Marks&sums.CallerFailed != 0}, true
+	s, judged := share{a.labels(region, service, k), k.Marks&sums.Withdrawn != 0 != a.Withdrawals, a.CalleeSide && k.Marks&sums.CallerFailed != 0}, true
 	for key, takes := range a.filters {
 		value, known := a.dimension(region, k, key)
 		if judged = judged && known; known && !takes(value) {
@@ -233,13 +233,8 @@ func (a *adder) target(region, service string, k sums.Key) *tally {
 	if !judged {
 		s.Labels = Labels{Region: a.region, Unjudged: true}
 	}
-	if a.Weighted {
-		s.times = k.Dimensions.Weight()
-	} else if a.By&ByWeight != 0 && judged {
+	if a.By&ByWeight != 0 && judged {
 		s.Weight = k.Dimensions.Weight()
-	}
-	if k.Marks&sums.Withdrawn != 0 != a.Withdrawals {
-		s.times = -s.times
 	}
 	if s == a.last && a.lastTally != nil { // neighbouring rows mostly go together
 		return a.lastTally
@@ -338,10 +333,9 @@ func (a *adder) finish() ([]*Series, error) {
 		return nil, err
 	}
 	all, byLabels := make([]*Series, 0, len(a.series)), map[Labels]*Series{}
-	excess := a.excess()
 	for _, withdrawn := range []bool{false, true} {
 		for sh, t := range a.series {
-			if sh.times < 0 != withdrawn {
+			if sh.withdrawn != withdrawn {
 				continue
 			}
 			s := byLabels[sh.Labels]
@@ -354,9 +348,7 @@ func (a *adder) finish() ([]*Series, error) {
 				if sh.excused {
 					v.Errors = 0
 				}
-				over := max(excess[sh.Labels], 1)
-				v.MayBeLow = v.MayBeLow || over > 1
-				s.add(a.timeOf(t.steps[i].start), v, sh.times/over)
+				s.add(a.timeOf(t.steps[i].start), v, withdrawn)
 			}
 		}
 	}
@@ -373,24 +365,6 @@ func (a *adder) finish() ([]*Series, error) {
 	return append(a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), a.doubts()...), nil
 }
 
-// maxEstimate is the most that a weighted series counts. One that would pass it is scaled down whole, which keeps its shares and percentiles.
-const maxEstimate = 1 << 62
-
-// excess returns how many times maxEstimate each series has, if the query is weighted.
-func (a *adder) excess() map[Labels]float64 {
-	if !a.Weighted {
-		return nil
-	}
-	excess := map[Labels]float64{}
-	for sh, t := range a.series {
-		for i := range t.steps {
-			v, _ := a.rows.Finish(&t.steps[i].Sum) // it is settled
-			excess[sh.Labels] += max(sh.times, 0) * float64(v.Count) / maxEstimate
-		}
-	}
-	return excess
-}
-
 func (l *Labels) flags() (bits int) {
 	for i, set := range [...]bool{l.Nested, l.Refused, l.Unknown, l.Unjudged} {
 		if set {
@@ -400,19 +374,21 @@ func (l *Labels) flags() (bits int) {
 	return bits
 }
 
-// add adds v so many times to the point at start, and may keep it.
-func (s *Series) add(start time.Time, v *sums.Value, times float64) {
+// add adds v to the point at start, or takes it away. It may keep it.
+func (s *Series) add(start time.Time, v *sums.Value, withdrawn bool) {
 	i, found := len(s.Points), false
 	if i > 0 && !s.Points[i-1].Start.Before(start) {
 		i, found = slices.BinarySearchFunc(s.Points, start, func(p Point, start time.Time) int { return p.Start.Compare(start) })
 	}
 	if !found {
-		if s.Points = slices.Insert(s.Points, i, Point{Start: start}); times == 1 {
+		if s.Points = slices.Insert(s.Points, i, Point{Start: start}); !withdrawn {
 			s.Points[i].Value = *v
 			return
 		}
 	}
-	if s.Points[i].AddTimes(v, times); times < 0 && s.Points[i].Count == 0 && s.Points[i].Errors == 0 {
+	if !withdrawn {
+		s.Points[i].Add(v)
+	} else if s.Points[i].Withdraw(v); s.Points[i].Count == 0 && s.Points[i].Errors == 0 {
 		s.Points = slices.Delete(s.Points, i, i+1)
 	}
 }

@@ -99,7 +99,9 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 				v, err := e.valuesOf(ctx, m, f.Service)
 				a.table, a.rows = v.together, v.rows
 				if err == nil && a.table != nil && f.Kind == Served {
-					a.nesting, _, _, err = e.nesting(ctx, m, f, m.Keep)
+					var all nesting
+					all, err = e.nesting(ctx, m, f, func(w time.Time) (time.Time, bool) { return time.Time{}, m.Keep(w) })
+					a.nesting = all.shares[time.Time{}]
 				}
 				some := slices.ContainsFunc(a.rows, func(row *span.Row) bool { return !wanted(&a, row) })
 				if err == nil && a.table != nil && ((some || v.divided) && len(a.table.Causes()) > 0 || values.IsQuiet(a.table)) {

@@ -55,6 +55,11 @@ func (e *Engine) Pprof(ctx context.Context, q ProfileQuery, comments func(Covera
 // CoarseStacks is the reason on the windows in which a profile's service gave up stacks.
 const CoarseStacks = "stacks were coarsened, so light functions may be missing"
 
+// CoarsenedStacks returns the runs of a filter's windows in which its service gave up stacks.
+func (e *Engine) CoarsenedStacks(ctx context.Context, f Filter) ([]ledger.Range, error) {
+	return run(ctx, e, f, func(ctx context.Context, s *selection) ([]ledger.Range, error) { return s.coarsenedStacks(ctx) })
+}
+
 // coarsenedStacks returns the runs of windows in which the selected service, or else any, gave up stacks.
 // That includes those that add nothing to the profile, as its version may have been folded there.
 func (s *selection) coarsenedStacks(ctx context.Context) (runs []ledger.Range, _ error) {

@@ -21,10 +21,16 @@ type opKey struct {
 // nestedShare is an operation's spans in a model, and those of them that are nested. Each is by whether they failed.
 type nestedShare struct{ all, nested [2]uint64 }
 
-// nesting returns the shares of the operations' spans that f takes, in some windows of a model. Whatever f takes, it also returns
-// the model's operations with nested spans, and how many of those its service has in such windows of the answer.
-func (e *Engine) nesting(ctx context.Context, m Model, f Filter, has func(window time.Time) bool) (shares map[opKey]nestedShare, ops map[opKey]bool, inRange uint64, err error) {
-	shares, ops = map[opKey]nestedShare{}, map[opKey]bool{}
+// nesting is what a model's sums say of its nested spans.
+type nesting struct {
+	shares  map[time.Time]map[opKey]nestedShare // of the spans that a filter takes, by part
+	ops     map[opKey]bool                      // those with nested spans, whatever the filter takes
+	inRange uint64                              // how many of those are in the answer's windows
+}
+
+// nesting reads that of f's service. partOf names the part that a window belongs to, if any.
+func (e *Engine) nesting(ctx context.Context, m Model, f Filter, partOf func(window time.Time) (time.Time, bool)) (all nesting, err error) {
+	all = nesting{shares: map[time.Time]map[opKey]nestedShare{}, ops: map[opKey]bool{}}
 	s := &scanner{Engine: e, region: m.Region, table: sums.Operations, service: f.Service}
 	if len(f.Dimensions) > 0 {
 		s.table = sums.Rows
@@ -33,25 +39,29 @@ func (e *Engine) nesting(ctx context.Context, m Model, f Filter, has func(window
 		return func(r *sums.Row) {
 			op, n := opKey{string(r.Name), r.Kind}, r.Value(false).Count
 			nested := r.Marks&sums.Nested != 0
-			if ops[op] = ops[op] || nested; !has(r.Window) {
+			part, ok := partOf(r.Window)
+			if all.ops[op] = all.ops[op] || nested; !ok {
 				return
 			}
 			if nested && m.Keep(r.Window) {
-				inRange += n
+				all.inRange += n
 			}
 			for key, want := range f.Dimensions {
 				if r.Key().Dimensions.Value(key) != want {
 					return
 				}
 			}
-			share := shares[op]
+			if all.shares[part] == nil {
+				all.shares[part] = map[opKey]nestedShare{}
+			}
+			share := all.shares[part][op]
 			if share.all[failed(r.Status)] += n; nested {
 				share.nested[failed(r.Status)] += n
 			}
-			shares[op] = share
+			all.shares[part][op] = share
 		}
 	})
-	return shares, ops, inRange, err
+	return all, err
 }
 
 // addRequests adds the requests that some operations' spans served. A request has its outer span's value,

@@ -28,7 +28,7 @@ const (
 	ByServed // the Kind is that of sums.Key.Brief
 	ByNested
 	ByRefused
-	ByWeight  // for a caller that weights sampled spans itself, without rounding
+	ByWeight  // see Engine.Estimates
 	ByVersion // in Dimensions, as far as the table that the rest calls for has it: sums.Brief and sums.Rows do
 )
 
@@ -85,8 +85,6 @@ type SumsQuery struct {
 	CalleeSide bool
 	// CallerSide adds up the callers' spans in place of the calls. They are in the caller's region and window.
 	CallerSide bool
-	// Weighted counts a sampled span as all those that it stands for. A Value is then an estimate if it is Sampled.
-	Weighted bool
 	// Withdrawals counts by how much joins have withdrawn more than there is. They can, if ModelsFrom leaves out the model that had the calls.
 	Withdrawals bool
 	// ModelsFrom and ModelsTo, if set, narrow the answer to what the models of those windows brought.
@@ -274,7 +272,7 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 		names = e.ledger.Known().Version()
 	}
 	key := answerKey(fmt.Sprintf("sums %q %q %q %q %q %q %v", q.Service, q.Kind, q.Dimensions, q.ByDimensions, q.callerRegions, q.MatchKey,
-		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Weighted, q.Withdrawals, names}), slices.Concat(pieces...))
+		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Withdrawals, names}), slices.Concat(pieces...))
 	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
 		if own, err = add(); err != nil {
 			return nil, 0, err

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -29,7 +30,19 @@ type modelValues struct {
 	rows          []*span.Row
 	parts         []valuePart   // those in the answer, in order
 	together      values.Reader // those parts as one, or nil if they are left out
+	byWindow      bool          // each part is one window
 	divided       bool          // it has spans outside any one part
+	// These are read only to count requests. nestedKey means that it is divided, and some of its nested spans may have the key.
+	nesting
+	nestedKey bool
+}
+
+// partOf returns the start of the part that would have a window.
+func (v *modelValues) partOf(window time.Time) (time.Time, bool) {
+	if v.byWindow {
+		return window, true
+	}
+	return v.parts[0].start, true
 }
 
 // valuesOf returns a service's values in a model.
@@ -67,10 +80,14 @@ func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v model
 		v.parts = []valuePart{whole}
 		return v, nil
 	}
-	for _, w := range windows {
-		own := table.Within(func(window int64) bool { return m.Model.Start(window).Equal(w) })
-		v.parts = append(v.parts, valuePart{own, w, w.Equal, spans[w], true})
+	byStart, none := map[int64]*values.Table{}, table.Within(func(int64) bool { return false })
+	for window, own := range table.Windows() {
+		byStart[m.Model.Start(window).UnixNano()] = own
 	}
+	for _, w := range windows {
+		v.parts = append(v.parts, valuePart{Reader: cmp.Or(byStart[w.UnixNano()], none), start: w, has: w.Equal, spans: spans[w], exact: true})
+	}
+	v.byWindow = true
 	v.together = table.Within(func(window int64) bool { return m.Keep(m.Model.Start(window)) })
 	v.divided = out > 0 || len(windows) > 1
 	return v, nil

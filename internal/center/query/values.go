@@ -87,13 +87,19 @@ func (c *valueCounter) addModel(ctx context.Context, m Model) error {
 			c.keys[k] = true
 		}
 	}
+	if c.Kind == Served && c.key != "" && v.together != nil {
+		if v.nesting, err = c.nesting(ctx, m, c.Filter, v.partOf); err != nil {
+			return err
+		}
+		c.nested[m.Region], v.nestedKey = c.nested[m.Region]+v.inRange, v.divided && c.anyHasKey(&v, v.ops)
+	}
 	for i := 0; i < len(v.parts) && c.key != ""; i++ {
 		found := ModelValues{Region: m.Region, Start: v.parts[i].start, Values: map[string]ValueCount{}}
 		if v.parts[i].Reader != nil {
 			err = c.count(ctx, m, &v, &v.parts[i], &found)
 		}
 		const valueBytes = 100
-		if err = cmp.Or(err, m.Take(int64(len(found.Values)+1)*valueBytes)); err != nil {
+		if err = cmp.Or(err, ctx.Err(), m.Take(int64(len(found.Values)+1)*valueBytes)); err != nil {
 			return err
 		}
 		c.found = append(c.found, found)
@@ -138,18 +144,13 @@ func (c *valueCounter) count(ctx context.Context, m Model, v *modelValues, part 
 	if c.Kind != Served {
 		return nil
 	}
-	shares, nested, inRange, err := c.nesting(ctx, m, c.Filter, part.has)
-	if err != nil {
-		return err
-	}
-	c.nested[m.Region] += inRange
 	inner := innerValues{keyReader: reader, has: part.has, takes: func(row *span.Row) bool { takes, _ := c.takes(row); return takes }}
-	inner.counted, inner.requests = found.addRequests(byOperation, shares)
+	inner.counted, inner.requests = found.addRequests(byOperation, v.shares[part.start])
 	// A request that takes its value from a nested span may have ended in another window than that did.
-	if v.divided && inner.requests.Spans > 0 && c.anyHasKey(v, nested) {
+	if v.nestedKey && inner.requests.Spans > 0 {
 		found.Exact = false
 	}
-	return inner.add(ctx, m, c.Service, found, nested)
+	return inner.add(ctx, m, c.Service, found, v.ops)
 }
 
 // anyHasKey reports whether any span of some operations has the key, in any window of a model.

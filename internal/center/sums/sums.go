@@ -98,25 +98,12 @@ func (v *Value) Add(other *Value) {
 	v.Sampled = v.Sampled || other.Sampled
 }
 
-// AddTimes adds other as if each of its spans came so many times. A negative number takes spans away, down to none.
-func (v *Value) AddTimes(other *Value, times float64) {
-	scale := func(n uint64) uint64 { return uint64(math.Round(float64(n) * math.Abs(times))) }
-	scaled := *other
-	scaled.Count, scaled.Errors, scaled.Durations = scale(other.Count), scale(other.Errors), nil
-	var seen uint64 // rounding the running total keeps every rank within half a span
-	for _, b := range other.Durations {
-		if n := scale(seen+b.Count) - scale(seen); n > 0 {
-			scaled.Durations = append(scaled.Durations, hist.Bucket{Index: b.Index, Count: n})
-		}
-		seen += b.Count
-	}
-	if times >= 0 {
-		v.Add(&scaled)
-		return
-	}
-	v.Count -= min(scaled.Count, v.Count)
-	v.Errors -= min(scaled.Errors, v.Errors) // more than Count may be left of a change, as when a join finds that a call failed
-	v.Durations = without(v.Durations, scaled.Durations)
+// Withdraw takes away the spans of other, down to none.
+func (v *Value) Withdraw(other *Value) {
+	v.Add(&Value{Error: other.Error, Coarsened: other.Coarsened, MayBeLow: other.MayBeLow, Sampled: other.Sampled})
+	v.Count -= min(other.Count, v.Count)
+	v.Errors -= min(other.Errors, v.Errors) // more than Count may be left of a change, as when a join finds that a call failed
+	v.Durations = without(v.Durations, other.Durations)
 }
 
 // without returns h less other, in the memory of h.

@@ -3,12 +3,10 @@ package webui
 import (
 	"cmp"
 	"context"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
@@ -83,8 +81,7 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 	if q.MatchSpan != nil { // which only the role of calls made sets
 		kinds = []string{query.KindNames[span.KindClient], query.KindNames[span.KindProducer]}
 	}
-	index := map[cellOf]int{}
-	var weighted [][2]float64 // each point's spans and errors, which are rounded only once they are added up
+	index := map[query.Cell]int{}
 	for _, q.Kind = range kinds {
 		counts, err := a.counts(ctx, q.Filter, a.operation, a.key)
 		if err != nil {
@@ -98,17 +95,15 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 				if n.Opaque { // a value that other models keep may be among these
 					a.inexact.Store(true)
 				}
-				c := cellOf{Labels: query.Labels{Region: m.Region, Name: name}}
+				c := query.Cell{Labels: query.Labels{Region: m.Region, Name: name}}
 				if q.Step > 0 {
-					c.start = m.Start
+					c.Start = m.Start
 				}
 				if _, ok := index[c]; !ok {
-					index[c], all = len(all), append(all, point{Labels: c.Labels, start: c.start})
-					weighted = append(weighted, [2]float64{})
+					index[c], all = len(all), append(all, point{Labels: c.Labels, start: c.Start})
 				}
-				p, w := &all[index[c]], &weighted[index[c]]
-				w[0], w[1], p.received, p.failed = w[0]+n.Weighted, w[1]+n.WeightedErrors, p.received+n.Spans, p.failed+n.Errors
-				p.Value = sums.Value{Count: uint64(math.Round(w[0])), Errors: uint64(math.Round(w[1])), Sampled: p.Sampled || n.Weighted > float64(n.Spans)}
+				received := sums.Value{Count: n.Spans, Errors: n.Errors, Sampled: n.Weighted > float64(n.Spans)}
+				all[index[c]].Add(&sums.Estimate{Value: received, Spans: n.Weighted, Failures: n.WeightedErrors})
 			}
 			for value, n := range m.Values {
 				count(hasValue+value, n)
@@ -119,11 +114,6 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 		}
 	}
 	return all, nil
-}
-
-type cellOf struct {
-	query.Labels
-	start time.Time
 }
 
 // hasValue comes before the value in the Name of an attribute's point. So an empty value differs from none.

@@ -44,13 +44,36 @@ func (s *server) splitCalls(f query.Filter, table sums.Table) split {
 	f.Kind, f.Dimensions = "", maps.Clone(f.Dimensions)
 	maps.DeleteFunc(f.Dimensions, func(key, _ string) bool { return !slices.Contains(sums.EndDimensions, key) })
 	q := query.SumsQuery{Filter: f, Table: table, By: query.ByRegion | query.ByName | query.ByKind, ByDimensions: []string{sums.CallerRegion}, Peers: true}
-	return split{q, s.points, func(l query.Labels) rowKey {
+	return split{q, s.calls, func(l query.Labels) rowKey {
 		key := rowKey{Name: l.Name, Role: peerNames[l.Kind]}
 		if from := l.Dimensions.Value(sums.CallerRegion); from != l.Region {
 			key.From, key.To = from, l.Region
 		}
 		return key
 	}}
+}
+
+// calls is the source of calls. Their durations are the callee's, or if no span of that answered any of them, the caller's.
+func (s *server) calls(ctx context.Context, q query.SumsQuery) ([]point, error) {
+	all, err := s.points(ctx, q)
+	untimed := map[query.Labels]*point{}
+	for i, p := range all {
+		if len(p.Durations) == 0 && !q.CountsOnly {
+			untimed[p.Labels] = &all[i]
+		}
+	}
+	if len(untimed) == 0 {
+		return all, err
+	}
+	q.CallerSide = true
+	sent, err := s.points(ctx, q)
+	for _, own := range sent {
+		if p := untimed[own.Labels]; p != nil && p.Count == own.Count && p.Errors == own.Errors { // or other regions answered some
+			own.Coarsened, own.MayBeLow = own.Coarsened || p.Coarsened, own.MayBeLow || p.MayBeLow
+			p.tally = own.tally
+		}
+	}
+	return all, err
 }
 
 // part is one region's rows in one range.
@@ -195,11 +218,11 @@ func harmed(shifts []shift, was, is *tally) (n float64) {
 			slow = max(slow, is.shareFrom(limit)-was.shareFrom(limit))
 		}
 	}
-	return (n + slow) * float64(is.Count)
+	return (n + slow) * is.Spans
 }
 
 // shareFrom is the share of spans in a bucket or a higher one.
 func (t *tally) shareFrom(bucket uint16) float64 {
 	i, _ := slices.BinarySearchFunc(t.Durations, bucket, func(b hist.Bucket, bucket uint16) int { return cmp.Compare(b.Index, bucket) })
-	return share(t.Durations[i:].Count(), t.Count)
+	return share(t.SpansIn(t.Durations[i:]), t.Spans)
 }

@@ -195,9 +195,9 @@ func unrated(all []delivery, i interval) []string {
 func (d delivery) tallies(ctx context.Context, read source, q query.SumsQuery) (map[query.Labels]*tally, error) {
 	q.Filter = d.only(q.Filter)
 	points, err := read(ctx, q)
-	all, rated := map[query.Labels]*tally{}, map[query.Labels]uint64{}
+	all, rated := map[query.Labels]*tally{}, map[query.Labels]float64{}
 	for i, p := range points {
-		all[p.Labels], rated[p.Labels] = &points[i].tally, p.Count
+		all[p.Labels], rated[p.Labels] = &points[i].tally, p.Spans
 	}
 	q.CountsOnly = true
 	unrated := d.lost
@@ -208,7 +208,7 @@ func (d delivery) tallies(ctx context.Context, read source, q query.SumsQuery) (
 		q.Filter = unrated[i].in(q.Filter)
 		points, err = read(ctx, q)
 		for _, p := range points {
-			rated[p.Labels] -= min(rated[p.Labels], p.Count)
+			rated[p.Labels] -= min(rated[p.Labels], p.Spans)
 		}
 	}
 	for labels, t := range all {

@@ -179,3 +179,38 @@ func TestAProfileHasAllItsFunctions(t *testing.T) {
 		t.Errorf("it has %d of %d", got, functions)
 	}
 }
+
+// The tenant is far quicker than the others for most of the range, which no model records.
+func TestAValueThatIsSlowAtTimesHasTheSlowdownOfThoseTimes(t *testing.T) {
+	const minutes = 26
+	s := newSite(t)
+	s.playWindows(minutes, func(minute int) (flows []flow) {
+		for id := range 5 {
+			flows = append(flows, slowTenant(id, 40, id == 0 && minute < 6))
+		}
+		if minute >= 6 {
+			flows[0].Takes /= 10
+		}
+		return flows
+	})
+	if _, slow := s.suspects(minutes); len(slow) == 0 || slow[0].Value != "t0" || !near(slow[0].WhenSlow, 10, 0.1) || !near(slow[0].SlowShare, 6.0/minutes, 1e-9) {
+		t.Errorf("the slow values are %+v", slow)
+	}
+}
+
+func TestCallsThatNoSpanAnsweredHaveTheirCallersDurations(t *testing.T) {
+	s := newSite(t)
+	s.play("r1", 8, func(m float64) []flow {
+		call := flow{Service: "shop", Operation: "charge", Kind: span.KindClient, Takes: 400 * ms, Failing: 1, Attrs: map[string]string{"peer.service": "pay"}}
+		if m < 4 {
+			call.Takes, call.Failing, call.Calls = ms, 0, []flow{{Service: "pay", Operation: "charge", Takes: 20 * ms}}
+		}
+		return []flow{{Service: "shop", Operation: "GET /", PerSecond: 2, Takes: ms, Calls: []flow{call}}}
+	})
+	if r := get[table](s, against("breakdown", 4, 8, "by", "callee")).Rows[0]; r.Name != "pay" || r.Role != "" || !near(float64(r.P50), 400e6, 0.1) {
+		t.Errorf("timeouts of 400 ms read as %+v", r)
+	}
+	if r := get[table](s, route("breakdown", 0, 8, "service", "shop", "by", "callee")).Rows[0]; r.Untimed != 0.5 {
+		t.Errorf("half of the calls were answered: %+v", r)
+	}
+}

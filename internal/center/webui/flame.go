@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/stacks"
 )
@@ -72,6 +73,8 @@ type flame struct {
 	CoresBefore float64  `json:"cores_before"`
 	Versions    []string `json:"versions"`
 	Without     []string `json:"without"`
+	// Coarsened means that some windows gave up stacks or names, so functions or whole versions may be missing.
+	Coarsened bool `json:"coarsened"`
 }
 
 // profile is a service's flame graph. The baseline is another range, another version, or both.
@@ -97,6 +100,8 @@ func (s *server) profile(r *http.Request, f query.Filter) (any, error) {
 		}
 		maps.Copy(versions, before.Versions)
 	}
+	coarse, err := s.engine.CoarsenedStacks(ctx, p.now)
+	folded := slices.ContainsFunc(now.Incomplete, func(r ledger.Range) bool { return r.Reason == query.FoldedAway })
 	stacks.ShareTitles(now.Merger, before.Merger)
 	root, moved := &frame{Name: f.Service}, movesOf(now.Merger, before.Merger)
 	now.Stacks(func(st stacks.Stack) {
@@ -117,7 +122,8 @@ func (s *server) profile(r *http.Request, f query.Filter) (any, error) {
 	return flame{
 		Type: now.Type, Root: root, Functions: list(all), Hot: hottest(all, root, before, now),
 		Cores: now.cores, CoresBefore: before.cores, Versions: list(slices.Sorted(maps.Keys(versions))), Without: p.without,
-	}, nil
+		Coarsened: folded || len(coarse) > 0,
+	}, err
 }
 
 // functions puts first those with the most time, and those whose time changed most.

@@ -104,8 +104,8 @@ func (r *reading) add(o *reading) {
 	r.count, r.errors, r.refused, r.received = r.count+o.count, r.errors+o.errors, r.refused+o.refused, r.received+o.received
 }
 
-func readingOf(v *tally, refused uint64) reading {
-	r := reading{count: float32(v.Count), errors: float32(v.Errors), refused: float32(refused), received: float32(v.received)}
+func readingOf(v *tally, refused float64) reading {
+	r := reading{count: float32(v.Spans), errors: float32(v.Failures), refused: float32(refused), received: float32(v.Count)}
 	for i, p := range percentiles {
 		if lo, hi, ok := windowSigmas.percentileBounds(v, p.q); ok {
 			l, bucket := &r.latency[i], hist.Index(v.Durations.Quantile(p.q))
@@ -277,11 +277,11 @@ func (s *server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 		window int
 	}
 	windowOf := func(p *point) int { return min(max(int(p.start.Sub(from)/length), 0), n-1) }
-	tallies, refused, values := map[cell]*tally{}, map[cell]uint64{}, map[cell][]valueReading{}
+	tallies, refused, values := map[cell]*tally{}, map[cell]float64{}, map[cell]valueReadings{}
 	for i, p := range points {
 		c := cell{subject{p.Service, p.Name, p.Kind.Serves()}, windowOf(&p)}
-		if values[c] = addValue(values[c], cause{span.DimVersion, p.Dimensions.Value(span.DimVersion)}, &p); p.Refused {
-			refused[c] += p.Count
+		if values[c] = values[c].with(cause{span.DimVersion, p.Dimensions.Value(span.DimVersion)}, &p); p.Refused {
+			refused[c] += p.Spans
 		}
 		if tallies[c] == nil {
 			tallies[c] = &points[i].tally
@@ -289,16 +289,16 @@ func (s *server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 			tallies[c].add(&p.tally)
 		}
 	}
-	maps.DeleteFunc(values, func(_ cell, versions []valueReading) bool { return len(versions) < 2 })
+	maps.DeleteFunc(values, func(_ cell, versions valueReadings) bool { return len(versions.list) < 2 })
 	for _, p := range suspects {
 		key, value := sums.SuspectOf(p.Name)
 		c := cell{subject{service: p.Service, served: true}, windowOf(&p)}
 		c.served = tallies[c] != nil
-		values[c] = addValue(values[c], cause{key, value}, &p)
+		values[c] = values[c].with(cause{key, value}, &p)
 	}
 	windows := make([][]entry, n)
 	for c, t := range tallies {
-		windows[c.window] = append(windows[c.window], entry{unique.Make(c.subject), readingOf(t, refused[c]), values[c]})
+		windows[c.window] = append(windows[c.window], entry{unique.Make(c.subject), readingOf(t, refused[c]), values[c].list})
 	}
 	return windows, err
 }

@@ -119,7 +119,7 @@ func (c *contrast) restated(old shift) (s shift, known, shows bool) {
 		}
 		known, shows = known && is.failing >= 0, moreErrors.passed(s.Before, s.After)
 	case refusedShare:
-		s.Before, s.After = share(was.refused, was.Count), share(is.refused, is.Count)
+		s.Before, s.After = share(was.refused, was.Spans), share(is.refused, is.Spans)
 		shows = moreRefused.passed(s.Before, s.After)
 	default:
 		s, shows = c.slowdown(old)
@@ -144,7 +144,7 @@ func (c *contrast) slowdown(old shift) (s shift, shows bool) {
 // totals is some spans in one range.
 type totals struct {
 	tally
-	refused uint64
+	refused float64
 	failing float64 // the error share, or that of the spans with a change's cause; -1 if none has it
 }
 
@@ -159,10 +159,10 @@ func (s *server) totalsOf(ctx context.Context, q selection, f query.Filter, c ca
 		sum.seconds = max(sum.seconds, p.whole.seconds())
 		for key, t := range p.rows {
 			if sum.add(t); key.Role == fmt.Sprint(true) {
-				sum.refused += t.Count
+				sum.refused += t.Spans
 			}
 			if c == (cause{span.DimVersion, key.Name}) {
-				own = append(own, sample{value: t.errorShare(), weight: float64(t.Count)})
+				own = append(own, sample{value: t.errorShare(), weight: t.Spans})
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )
@@ -106,11 +107,11 @@ func (g grid) line(d delivery, points []point) line {
 		if s.seconds = d.whole.within(g.at(i)).seconds(); s.seconds > 0 {
 			short = short.within(interval{d.First, d.Next})
 		}
-		if s.Count > 0 && len(short) > 0 {
+		if s.Spans > 0 && len(short) > 0 {
 			s.seconds, s.partial = s.seconds+short.seconds(), true
 		}
 		if s.seconds > 0 {
-			s.rate = float64(s.Count) / s.seconds
+			s.rate = s.Spans / s.seconds
 		}
 	}
 	return l
@@ -141,8 +142,8 @@ func (l line) curve() curve {
 		if s.seconds > 0 {
 			c.Rate[i], c.Partial[i] = new(float32(s.rate)), s.partial
 		}
-		if s.Count > 0 {
-			c.Errors[i] = new(float32(s.Errors) / float32(s.Count))
+		if s.Spans > 0 {
+			c.Errors[i] = new(float32(s.errorShare()))
 			c.P50[i], c.P99[i] = new(float32(s.Durations.Quantile(0.5))), new(float32(s.Durations.Quantile(0.99)))
 		}
 	}
@@ -151,7 +152,7 @@ func (l line) curve() curve {
 
 // heat counts each step's spans in rows of half an octave.
 type heat struct {
-	Edges  []int64    `json:"edges_ns"` // one more than there are rows
+	Edges  []int64     `json:"edges_ns"` // one more than there are rows
 	Counts [][]uint64 `json:"counts"`   // by step, then row
 }
 
@@ -172,9 +173,12 @@ func (l line) heat() heat {
 		h.Edges = append(h.Edges, edge)
 	}
 	for i, s := range l.steps {
-		h.Counts[i] = make([]uint64, hi-lo+1)
-		for _, b := range s.Durations {
-			h.Counts[i][max(hist.Whole(b.Index)>>shift, lo)-lo] += b.Count
+		spans := make([]float64, hi-lo+1)
+		for j, b := range s.Durations {
+			spans[max(hist.Whole(b.Index)>>shift, lo)-lo] += s.SpansIn(s.Durations[j : j+1])
+		}
+		for _, n := range spans {
+			h.Counts[i] = append(h.Counts[i], (&sums.Estimate{Spans: n}).Rounded().Count)
 		}
 	}
 	return h

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/hist"
@@ -60,17 +61,24 @@ func (s *server) listServices(ctx context.Context, f query.Filter) (any, error) 
 	}
 	rows, scratch := []row{}, new(hist.Dense)
 	for _, service := range slices.Sorted(maps.Keys(parts)) {
-		key, sum := rowKey{Name: service, Role: allSpans}, &tally{}
+		key, sum, sampled := rowKey{Name: service, Role: allSpans}, &tally{}, &tally{}
 		if slices.ContainsFunc(parts[service], func(p *packed) bool { return p.served }) {
 			key.Role = servedSpans
 		}
 		for _, p := range parts[service] {
-			if p.served == (key.Role == servedSpans) {
-				sum.add(&p.tally)
+			if p.served != (key.Role == servedSpans) {
+				continue
+			}
+			if t := p.tally; t.Sampled {
+				t.Durations = hist.Read(codec.NewReader(p.durations), nil)
+				sampled.add(&t)
+			} else {
+				sum.add(&t)
 				scratch.AddEncoded(p.durations) // period wrote it
 			}
 		}
 		sum.Durations = scratch.Take(nil)
+		sum.add(sampled)
 		rows = append(rows, row{rowKey: key, stats: sum.stats()})
 	}
 	earlier, err := s.earlierServices(ctx, f)

@@ -54,9 +54,9 @@ func (z sigmas) percentileBounds(t *tally, q float64) (lo, hi int64, ok bool) {
 	// The mix of quick and slow requests drifts, however many there are, and between two modes a percentile then leaps.
 	// That drift is no matter of chance, so it is as wide for every z, and a table shows what a change does.
 	const mostBeyond = 300
-	n := min(float64(t.received), mostBeyond/(1-q)*float64(z*z/(windowSigmas*windowSigmas)))
+	n := min(float64(t.Count), mostBeyond/(1-q)*float64(z*z/(windowSigmas*windowSigmas)))
 	least, most := z.shareBounds(q, max(n, 1))
-	return t.Durations.Quantile(least), t.Durations.Quantile(most), (1-most)*n >= 1
+	return t.Durations.Quantile(least), t.Durations.Quantile(most), (1-most)*n >= 1 && len(t.Durations) > 0
 }
 
 // shifts returns what differs, either way, by more than chance and by enough to matter.
@@ -85,8 +85,8 @@ func (z sigmas) shifts(before, after *tally) []shift {
 }
 
 func (z sigmas) failsMore(low, high *tally) bool {
-	_, most := z.shareBounds(low.errorShare(), float64(low.received))
-	least, _ := z.shareBounds(high.errorShare(), float64(high.received))
+	_, most := z.shareBounds(low.errorShare(), float64(low.Count))
+	least, _ := z.shareBounds(high.errorShare(), float64(high.Count))
 	return least > most && moreErrors.passed(low.errorShare(), high.errorShare())
 }
 

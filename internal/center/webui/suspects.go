@@ -33,15 +33,25 @@ type valueReading struct {
 	count, errors, received float32
 }
 
-// addValue adds a point to the readings of its subject and window.
-func addValue(all []valueReading, c cause, p *point) []valueReading {
-	handle := unique.Make(c)
-	i := slices.IndexFunc(all, func(r valueReading) bool { return r.cause == handle })
-	if i < 0 {
-		i, all = len(all), append(all, valueReading{cause: handle})
+// valueReadings is those of one subject and window.
+type valueReadings struct {
+	list   []valueReading
+	places map[cause]int // of all but the first, which most subjects have alone
+}
+
+// with adds a point.
+func (all valueReadings) with(c cause, p *point) valueReadings {
+	i := all.places[c]
+	if len(all.list) == 0 || all.list[i].cause.Value() != c {
+		if i = len(all.list); i == 1 {
+			all.places = map[cause]int{}
+		}
+		if all.list = append(all.list, valueReading{cause: unique.Make(c)}); i > 0 {
+			all.places[c] = i
+		}
 	}
-	r := &all[i]
-	r.count, r.errors, r.received = r.count+float32(p.Count), r.errors+float32(p.Errors), r.received+float32(p.received)
+	r := &all.list[i]
+	r.count, r.errors, r.received = r.count+float32(p.Spans), r.errors+float32(p.Failures), r.received+float32(p.Count)
 	return all
 }
 

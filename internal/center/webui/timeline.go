@@ -2,7 +2,6 @@ package webui
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"tracefold/internal/center/ledger"
@@ -43,8 +42,6 @@ func (s *server) timeline(ctx context.Context, q selection, coarse grid, lines [
 	for _, l := range lines {
 		steps[l.name] = l.steps
 	}
-	// Counts are in parts of a span, since weights and flat windows give fractions.
-	const parts = 1 << 16
 	var points []point
 	stepOf := func(in query.Interval) *step {
 		if at := int(in.Start.Sub(coarse.start) / coarse.length); at >= 0 && at < len(steps[in.Region]) {
@@ -62,20 +59,17 @@ func (s *server) timeline(ctx context.Context, q selection, coarse grid, lines [
 		// The timeline knows neither sampling rates, nor which spans a join found to be nested. So it only spreads a step's counts, the failed and the others apart.
 		if step := stepOf(in); step != nil {
 			all := counted[step]
-			passed := (spans - errors) * share(step.Count-step.Errors, all.Count-all.Errors)
-			errors *= share(step.Errors, all.Errors)
+			passed := (spans - errors) * share(step.Spans-step.Failures, float64(all.Count-all.Errors))
+			errors *= share(step.Failures, float64(all.Errors))
 			spans = passed + errors
 		}
 		t.Flat = t.Flat || in.NoDetail && in.End.Sub(in.Start) > model.Tick
 		for from := in.Start; from.Before(in.End); from = ledger.Floor(from, model.Tick).Add(model.Tick) {
-			part := parts * min(model.Tick, in.End.Sub(from)).Seconds() / in.End.Sub(in.Start).Seconds()
-			points = append(points, point{query.Labels{Region: in.Region}, from, exactly(sums.Value{Count: uint64(math.Round(spans * part)), Errors: uint64(math.Round(errors * part))})})
+			part := min(model.Tick, in.End.Sub(from)).Seconds() / in.End.Sub(in.Start).Seconds()
+			points = append(points, point{query.Labels{Region: in.Region}, from, tally{Estimate: sums.Estimate{Spans: spans * part, Failures: errors * part}}})
 		}
 	}
 	curveOf := func(l line) curve {
-		for i := range l.steps {
-			l.steps[i].rate /= parts
-		}
 		c := l.curve()
 		c.P50, c.P99 = []*float32{}, []*float32{}
 		return c

@@ -29,8 +29,10 @@ type Finding struct {
 	// Only from Slow: how many times as long its spans took as others of their operations, and their p99 to 5%.
 	Slowdown float64 `json:"slowdown,omitempty"`
 	P99      int64   `json:"p99_ns,omitempty"`
-	// AtLeast means that some of its spans are in models that did not find it slow, and count as no slower than the others.
-	AtLeast bool `json:"at_least,omitempty"`
+	// A model has the durations only of values that it found slow. If only some did, SlowShare of the value's spans are in those,
+	// and WhenSlow is their slowdown. Slowdown then only orders values, as it assumes that the rest were like the others.
+	SlowShare float64 `json:"slow_share,omitempty"`
+	WhenSlow  float64 `json:"when_slow,omitempty"`
 	// Evidence orders the findings. It is minus the logarithm of the odds that chance alone did this.
 	Evidence float64 `json:"evidence"`
 }
@@ -224,16 +226,19 @@ func (c *Comparison) usualErrorRate(v *compared) (rate float64) {
 func (c *Comparison) Slow() []Finding {
 	return c.rank(func(c *Comparison, v *compared, f *Finding) float64 {
 		slower, slowShare := v.slowOctaves/v.count(), v.slowSpans/v.count()
-		f.Evidence, f.AtLeast = v.evidenceOfSlowness(), slowShare < 0.99
+		partly := slowShare < 0.99
+		f.Evidence = v.evidenceOfSlowness()
 		if slowShare > 0.02 { // the slowest hundredth of all its spans is among those
 			f.P99 = v.durations.Quantile(1 - 0.01/slowShare)
 		}
 		if octaves, between := c.quiet.slow(v.quiet); between >= leastEvidence && v.mostlyQuiet() {
-			if f.Evidence = max(f.Evidence, between); f.AtLeast {
-				slower, f.AtLeast = octaves, false
+			if f.Evidence = max(f.Evidence, between); partly {
+				slower, partly = octaves, false
 			}
 		}
-		f.Slowdown = math.Exp2(slower)
+		if f.Slowdown = math.Exp2(slower); partly && slowShare > 0 {
+			f.SlowShare, f.WhenSlow = slowShare, math.Exp2(v.slowOctaves/v.slowSpans)
+		}
 		return max(slower, 0.1) // a slow tail barely moves the mean
 	})
 }

@@ -294,6 +294,20 @@ func (t *Table) Within(keep func(window int64) bool) *Table {
 	return &within
 }
 
+// Windows returns the table of each window's spans, as Within would, but not for a Comparison.
+func (t *Table) Windows() map[int64]*Table {
+	all := map[int64]*Table{}
+	for i, c := range t.classes {
+		own := all[c.window]
+		if own == nil {
+			own = new(*t)
+			own.classes, own.order, all[c.window] = nil, nil, own
+		}
+		own.classes, own.order = append(own.classes, c), append(own.order, t.order[i])
+	}
+	return all
+}
+
 // Keys implements Reader.
 func (t *Table) Keys() (keys []string) {
 	for _, k := range t.keys {

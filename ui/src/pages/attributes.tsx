@@ -13,7 +13,10 @@ export const findingFilter = (f: Finding): Params => ({ ...valueFilter(f.key, f.
 /** Shows one of a finding's shares, marked if it is an estimate. */
 export const weighted = (f: Finding, share: number) => (f.estimated ? "≈ " : "") + percent(share);
 
-export const slowdown = (f: Finding) => `${f.at_least ? "≥ " : ""}${f.slowdown?.toFixed(1)}×`;
+export const slowdown = (f: Finding) => `${(f.when_slow ?? f.slowdown)?.toFixed(1)}×`;
+
+/** Says which spans a slowdown is of, unless it is of them all. */
+export const slowPart = (f: Finding) => (f.slow_share ? ` in ${percent(f.slow_share)} of its spans` : "");
 
 /** A link to the spans that a finding counts. Those of a slow value are its slow ones. */
 const examples = (c: Comparison, f: Finding) =>
@@ -102,10 +105,10 @@ function Findings({ c }: { c: Comparison }) {
                 {
                   title: "Slowdown",
                   hint: "Against other spans of the same operations",
-                  by: (f) => f.slowdown ?? 1,
+                  by: (f) => f.when_slow ?? f.slowdown ?? 1,
                   cell: (f) => (
                     <Meter level="bad" share={Math.log2(f.slowdown ?? 1) / 4}>
-                      {slowdown(f)}
+                      {slowdown(f) + slowPart(f)}
                     </Meter>
                   ),
                 },
@@ -136,6 +139,7 @@ function Ranking({
     <Table
       rows={findings}
       size={8}
+      most={100}
       columns={[
         {
           title: "Attribute",

@@ -153,6 +153,7 @@ function Changes() {
           ) : (
             <Table
               rows={changes}
+              most={100}
               size={8}
               columns={[
                 {

@@ -44,6 +44,11 @@ function Profiles({ c }: { c: Comparison }) {
           Download pprof
         </a>
       </div>
+      {answer.data?.coarsened && (
+        <Notice level="warn">
+          Some of these profiles were coarsened, so light functions or whole versions may be missing.
+        </Notice>
+      )}
       <Await answer={answer}>
         {(p) =>
           p.root.value === 0 ? (

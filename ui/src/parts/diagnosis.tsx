@@ -4,7 +4,7 @@ import { useRef } from "preact/hooks";
 import type { CallTrees, Change, Finding, Row, Shift, Spot } from "../answers";
 import { useApi, type Answer } from "../api";
 import { clock, duration, few, percent, plural, seconds, signed, valueText } from "../format";
-import { findingFilter, isCause, leading, slowdown, weighted } from "../pages/attributes";
+import { findingFilter, isCause, leading, slowdown, slowPart, weighted } from "../pages/attributes";
 import { encode, here, link, param, params, type Params } from "../url";
 import { useView } from "../view";
 import { Name } from "./panel";
@@ -201,7 +201,7 @@ function Value({ f, other, change }: { f: Finding; other?: Finding; change?: Cha
           <span>Some are slow{!!f.p99_ns && `: p99 ${duration(f.p99_ns)}`}</span>
         ) : f.slowdown ? (
           <span>
-            <b class="up">{slowdown(f)}</b> as slow as the rest
+            <b class="up">{slowdown(f)}</b> as slow as the rest{slowPart(f)}
           </span>
         ) : (
           <span>
@@ -209,7 +209,7 @@ function Value({ f, other, change }: { f: Finding; other?: Finding; change?: Cha
             fail, against {weighted(f, f.usual_error_rate)}
           </span>
         )}
-        {!!f.slowdown && f.all_spans && ", in all its spans"}
+        {!!f.slowdown && f.all_spans && ", counting spans of every role"}
         <span class="muted"> · {weighted(f, f.share)} of spans</span>
       </span>
       {other && (other.key !== f.key || other.value !== f.value) && (

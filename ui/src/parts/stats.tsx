@@ -98,7 +98,7 @@ export function statsColumns<T extends Row>(counts = true): (Column<T> | false)[
     by: (r: T) => value(r) ?? -1,
     cell(r: T) {
       const now = value(r);
-      if (now === null || (r.count === 0 && of !== "rate")) return "–";
+      if (now === null || (r.count === 0 && of !== "rate") || (r.untimed === 1 && of.startsWith("p"))) return "–";
       return (
         <>
           {r.short && of === "rate" && <span title={aboutShort}>≥ </span>}
@@ -129,6 +129,11 @@ export function Flags({ row: r }: { row: Row }) {
   return (
     <>
       <Coarsened stats={r} />
+      {!!r.untimed && r.untimed >= 0.01 && r.untimed < 1 && (
+        <Badge kind="incomplete" title="No span of the callee answered these calls, so p50 and p99 leave them out">
+          {percent(r.untimed)} unanswered
+        </Badge>
+      )}
       {r.rate === null && (
         <Badge kind="pending" title="No window of this range is complete">
           not delivered

@@ -20,12 +20,14 @@ interface Props<T> {
   sort?: string;
   /** How many rows show at first. */
   size?: number;
+  /** The most rows that the center lists. */
+  most?: number;
   selected?: (row: T) => boolean;
   /** The URL's parameter that holds the order. A minus before the title reverses it. */
   kept?: string;
 }
 
-export function Table<T>({ rows, columns: given, sort, size = 15, selected, kept }: Props<T>) {
+export function Table<T>({ rows, columns: given, sort, size = 15, most, selected, kept }: Props<T>) {
   const [own, setOwn] = useState("");
   const chosen = kept ? param(kept) : own;
   const choose = (order: string) => (kept ? go(here({ [kept]: order }), true) : setOwn(order));
@@ -72,6 +74,7 @@ export function Table<T>({ rows, columns: given, sort, size = 15, selected, kept
           Show more ({whole(shown)} of {whole(rows.length)})
         </button>
       )}
+      {rows.length === most && <p class="muted">Only the first {most} are listed. There may be more.</p>}
     </div>
   );
 }
