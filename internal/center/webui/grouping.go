@@ -61,7 +61,7 @@ func withoutGrowth(changes []*change, leads map[*change]finding, tracks []*track
 			endsAlike := lasts(c) == lasts(earlier) && (lasts(c) || c.End.Sub(earlier.End).Abs() <= c.window)
 			return plain(c) && plain(earlier) && endsAlike && c.isLike(earlier) && !adds &&
 				!slices.ContainsFunc(tracks, func(t *track) bool {
-					return slices.Contains(c.Regions, t.region) && !t.onlyGrew(leads[c].measure, leads[earlier].track, earlier, c)
+					return slices.Contains(c.Regions, t.region) && !t.onlyGrew(leads[c].measure, leads[earlier].track, tracks, earlier, c)
 				})
 		})
 		if i < 0 {
@@ -76,18 +76,29 @@ func withoutGrowth(changes []*change, leads map[*change]finding, tracks []*track
 }
 
 // onlyGrew reports whether a track has a good part of an earlier change, whose worst track is given, and no step where a later one begins.
-func (t *track) onlyGrew(m *measure, worst *track, earlier, later *change) bool {
+func (t *track) onlyGrew(m *measure, worst *track, tracks []*track, earlier, later *change) bool {
 	parts := func(t *track) (usual, level, run samples) {
 		all := m.samples(t)
 		at := func(when time.Time) int { return all.from(t.index(when)) }
 		return all[:at(earlier.Start)], all[at(earlier.Start):at(later.Start)], all[at(later.Start):at(later.seen)]
 	}
 	usual, level, run := parts(t)
-	if len(usual) == 0 || len(level) == 0 || len(run) == 0 || m.worsens(level, run, t.window.Seconds()) {
+	if len(usual) == 0 || len(level) == 0 || len(run) == 0 {
 		return false
 	}
+	third, window := (len(run)+2)/3, t.window.Seconds()
+	early, late := run[:third], run[len(run)-third:]
+	grows := m.t(run.jitter(), early, late) >= knownT
+	if m.worsens(level, run, window) { // on a ramp that is chance, if it only takes the track to where another came without a step
+		return grows && slices.Contains(earlier.Regions, t.region) && slices.ContainsFunc(tracks, func(o *track) bool {
+			_, before, after := parts(o)
+			return len(before) > 0 && len(after) > 0 && rise(before, after) > rise(level, run)/2 && !m.worsens(before, after, window) && m.t(run.jitter(), after, run) < knownT
+		})
+	}
 	worstUsual, worstLevel, _ := parts(worst)
-	return slices.Contains(earlier.Regions, t.region) || rise(usual, level) > max(rise(worstUsual, worstLevel), 0)/3
+	// The first windows of a ramp differ too little from the usual to show that a region lacks it.
+	mayHave := grows && rise(early, late) > rise(usual, early)/2 && len(worstLevel) > 0 && m.t(usual.variance(), level, worstLevel) < edgeT
+	return mayHave || slices.Contains(earlier.Regions, t.region) || rise(usual, level) > max(rise(worstUsual, worstLevel), 0)/3
 }
 
 // withoutNewInstrumentation is for spans that are not requests. A release may add or drop some of those,

@@ -39,13 +39,7 @@ func TestTroubleThatGrowsAlikeEverywhereIsOneChange(t *testing.T) {
 		d[service] = map[string][]sent{}
 		for _, region := range drawnRegions {
 			for minute := range minutes {
-				w := sent{spans: spans, weight: 1, takes: ms}
-				for range spans {
-					if random.Float64() < 0.01+0.025*float64(max(minute-10, 0)) {
-						w.failed++
-					}
-				}
-				d[service][region] = append(d[service][region], w)
+				d[service][region] = append(d[service][region], ramp(random, spans, minute))
 			}
 		}
 	}
@@ -55,4 +49,15 @@ func TestTroubleThatGrowsAlikeEverywhereIsOneChange(t *testing.T) {
 			t.Errorf("%s has %q", service, told(found))
 		}
 	}
+}
+
+// ramp returns a window of errors that grow steadily from minute 11.
+func ramp(random *rand.Rand, spans, minute int) sent {
+	w := sent{spans: spans, weight: 1, takes: ms}
+	for range spans {
+		if random.Float64() < 0.01+0.025*float64(max(minute-10, 0)) {
+			w.failed++
+		}
+	}
+	return w
 }

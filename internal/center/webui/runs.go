@@ -100,19 +100,32 @@ func (m *measure) samples(t *track) (all samples) {
 // It is by how much their number varies from one window to the next, beyond chance, once the subject has begun.
 func (t *track) burstSize(first int) float64 {
 	const most = 40 // past that, it is more likely the traffic itself that varies
-	var squares, sum float64
+	const step = 40 // times the median change is one of the traffic itself
+	var changes samples
 	for i := first + 1; i < len(t.readings); i++ {
-		a, b := float64(t.readings[i-1].received), float64(t.readings[i].received)
-		squares, sum = squares+(a-b)*(a-b), sum+a+b
+		if a, b := float64(t.readings[i-1].received), float64(t.readings[i].received); a+b > 0 {
+			changes = append(changes, sample{value: (a - b) * (a - b) / (a + b), weight: a + b})
+		}
 	}
-	return min(max(squares/max(sum, 1), 1), most)
+	if len(changes) == 0 {
+		return 1
+	}
+	if size, _ := changes.mean(); size > 2 && len(changes) >= 4*mostRuns {
+		usual := max(changes.median(func(s sample) float64 { return s.value }), 0.5)
+		if rest := slices.DeleteFunc(slices.Clone(changes), func(s sample) bool { return s.value > step*usual }); len(changes)-len(rest) <= mostRuns+1 {
+			changes = rest
+		}
+	}
+	size, _ := changes.mean()
+	return min(max(size, 1), most)
 }
 
 // t is by how many standard errors high exceeds low, given the variance of a sample of weight 1.
 func (m *measure) t(variance float64, low, high samples) float64 {
 	a, wa := low.mean()
 	b, wb := high.mean()
-	return (b - a) / math.Sqrt(max(variance, m.noise(a))/wa+max(variance, m.noise((a+b)/2))/wb)
+	// One more event keeps a few requests that had none from passing for certain.
+	return (b - a) / math.Sqrt(max(variance, m.noise(a+1/wa))/wa+max(variance, m.noise((a+b)/2))/wb)
 }
 
 // runs returns the stretches that stand out from the usual samples, and those. Each is judged
@@ -139,13 +152,25 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 	if len(run) == 1 { // one burst is seldom news
 		least *= 2
 	}
-	variance := usual.variance()
+	t := m.t(usual.variance(), usual, run)
 	if len(run) > len(usual) { // a few usual windows may be alike by chance
 		before, _ := usual.mean()
 		after, _ := run.mean()
-		variance = max(variance, run.jitter()-max(m.noise(after)-m.noise(before), 0)) // less what only its higher level brings
+		// The run's jitter may exceed chance by a sum or by a factor. Taken as a sum, its own error can swamp a low usual level.
+		jitter := run.jitter()
+		bySum, byFactor := m.t(jitter-max(m.noise(after)-m.noise(before), 0), usual, run), m.t(0, usual, run)
+		if jitter > m.noise(after) {
+			byFactor *= math.Sqrt(m.noise(after) / jitter)
+		}
+		if support(usual, run, after-before) < 4*leastEvidence { // too few bursts to tell a factor
+			byFactor = 0
+		}
+		t = min(t, max(bySum, byFactor))
 	}
-	if m.t(variance, usual, run) < least {
+	if t < least {
+		if len(run) == 1 && to == len(all) && 2*t >= least { // it may be how another change begins, and no part of the noise
+			return runs, usual
+		}
 		return nil, all
 	}
 	if _, harm := m.harm(usual, run, window); harm == 0 {
@@ -231,6 +256,16 @@ func (m *measure) findings(t *track) (found []finding) {
 	})
 	slices.SortFunc(runs, func(a, b samples) int { return a[0].window - b[0].window })
 	bounds := func(run samples) (from, to int) { return all.from(run[0].window), all.from(run[len(run)-1].window + 1) }
+	for i := 1; i < len(runs); i++ { // a few mild windows between two levels are no recovery
+		_, end := bounds(runs[i-1])
+		if start, to := bounds(runs[i]); end < start && start-end < leastAfter {
+			gap := all[end:start]
+			rest := slices.DeleteFunc(slices.Clone(usual), func(s sample) bool { return slices.Contains(gap, s) })
+			if len(rest) >= leastBefore && rise(rest, gap) >= rise(rest, runs[i])/3 && m.t(rest.variance(), rest, gap) >= knownT {
+				runs[i], usual = all[end:to], rest
+			}
+		}
+	}
 	for i := len(runs) - 2; i >= 0; i-- { // a brief level is only how the next began
 		_, end := bounds(runs[i])
 		if next, _ := bounds(runs[i+1]); next == end && len(runs[i]) < leastBefore {
@@ -259,6 +294,9 @@ func (m *measure) findings(t *track) (found []finding) {
 		}
 		variance := max(usual.variance(), run.jitter())
 		for f.doubt+1 < from && m.t(variance, all[from-f.doubt-1:from], run) < edgeT {
+			if f.doubt >= leastBefore && rise(usual, all[from-f.doubt-1:from]) < f.rise/3 { // so many are plainly usual
+				break
+			}
 			f.doubt++
 		}
 		// It is over if several usual windows follow, or fewer that differ from it by clearly more than either varies.

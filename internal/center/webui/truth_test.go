@@ -225,6 +225,9 @@ func (how load) check(t *testing.T, random *rand.Rand) {
 	read(drawnFirst)
 	d.play(s, drawnFirst, drawnMinutes)
 	read(drawnMinutes)
+	if got := get[struct{ Failing, Slow []suspect }](s, route("attributes", 0, drawnMinutes, "service", "steady")); len(got.Failing)+len(got.Slow) > 0 {
+		t.Errorf("in steady traffic with like tenants, these are blamed: %+v", got)
+	}
 	for service, later := range read(turn) {
 		if !slices.Equal(later, early[service]) {
 			t.Errorf("%s up to minute %d had %q, and later %q", service, turn, early[service], later)
@@ -235,7 +238,7 @@ func (how load) check(t *testing.T, random *rand.Rand) {
 func TestChangesAreTheTruthOfTheirRegionsAndTime(t *testing.T) {
 	testenv.Long(t)
 	for seed := range *truthSeeds {
-		for i, how := range []load{{errorShare, 150, false}, {errorShare, 50, false}, {errorShare, 80, true}, {"p", 60, false}, {traffic, 150, true}} {
+		for i, how := range []load{{errorShare, 150, false}, {errorShare, 50, false}, {errorShare, 80, true}, {"p", 60, false}, {traffic, 150, true}, {"p", 600, true}} {
 			t.Run(fmt.Sprint(seed, how), func(t *testing.T) {
 				t.Parallel()
 				how.check(t, rand.New(rand.NewPCG(seed, uint64(i))))
