@@ -152,7 +152,7 @@ func (l line) curve() curve {
 
 // heat counts each step's spans in rows of half an octave.
 type heat struct {
-	Edges  []int64     `json:"edges_ns"` // one more than there are rows
+	Edges  []int64    `json:"edges_ns"` // one more than there are rows
 	Counts [][]uint64 `json:"counts"`   // by step, then row
 }
 
