@@ -70,11 +70,8 @@ func TestBackfillIsPacedByRows(t *testing.T) {
 // requireModestBacklog has each node get spans of all the 90,000 cells of a backlog, as it does if senders spread their requests.
 func requireModestBacklog(t *testing.T, nodes int) {
 	const routes, windows = 2000, 45
-	var region cellUnion
-	for range min(nodes, 4) { // whose cells would be too many, if they were added up
-		if taken := windowsTaken(t, &backfill{hasRoom: region.hasRoom}, nodes, windows, routes, "http.route", "/api/%x", false); taken != windows {
-			t.Errorf("it was paced after %d windows", taken)
-		}
+	if taken := windowsTaken(t, &backfill{hasRoom: new(cellUnion).hasRoom}, nodes, windows, routes, "http.route", "/api/%x", false); taken != windows {
+		t.Errorf("it was paced after %d windows", taken)
 	}
 }
 

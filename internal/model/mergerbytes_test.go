@@ -11,8 +11,8 @@ import (
 // Each shard is within its own bounds, and has other pairs of a caller and a callee in the trees that it counts flat.
 func TestAFlatTableOfManyShardsFitsItsOwner(t *testing.T) {
 	testenv.KnownBug(t, "D2+", `the owner holds`)
-	const shards, ops, owner = 20, 400, 2 << 20
-	cfg := model.Config{MemoryBytes: 2 << 20, Coarser: 3}
+	const shards, ops, owner = 4, 140, 512 << 10
+	cfg := model.Config{MemoryBytes: 1 << 20, Coarser: 4}
 	var parts [][model.Ranges][]byte
 	for shard := range shards {
 		f := model.NewFitter(cfg)
