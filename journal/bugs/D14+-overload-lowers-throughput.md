@@ -1,11 +1,39 @@
 # D14+: an overloaded region falls well below its capacity
 
-**Status:** open. It is what the fix of [D14](D14-behind-stays-behind.md) left. It was also reported as S1+, V21, M21 and D105.
+**Status:** partly fixed: the work that was repeated is gone, but broken traces still lower the rate. It is what the fix of [D14](D14-behind-stays-behind.md) left. It was also reported as S1+, V21, M21 and D105.
 
-**Found by** a model's reading of the code and the documents.
+**Found by** a model's reading of the code and the documents, and a stress test that a model ran.
 
-**How it shows.** It took 40 to 70% of it, and data was 343 s old. On separate machines it did not recover.
+**How it showed.** One edge of one core and 2 GiB carried 91,000 spans/s, and was then offered 546,000 by senders that retry. Its minutes took 187, 144, 89, 77 and 41 thousand a second, and a commit took 114 s.
+Three edges of 1 GiB that shared a core fell to 33,000 a second, and were still falling behind two minutes after the flood, at a load that had taken 60% of that core.
 
-**Likely cause.** Intake competes with the commit for the CPU.
+**Causes, and their fixes.** Seconds are of one core's minute, from CPU profiles of those runs.
 
-**Tests.** None. It needs real processes that are flooded past their CPU for minutes.
+| Cause | Fix | What it gained by itself |
+|---|---|---|
+| Refused spans come late, and are looked for in more blocks of fingerprints than the cache holds. Each second decoded them all again, which made the spans later still | A block that leaves the cache leaves a filter, an eighth of its size | From 17 s for 41,000 spans/s to 7 s for 85,000 |
+| Senders tried again 4,000 times a second, at 50 µs each | Past 200 refusals a second for each core, answers are held for up to 4 s | 1,750 tries a second, and 8 s for 14 |
+| A flood is quick to read. Its fitting comes 15 s later and its merge a minute later, so the measured speed let minutes of work in | The limit also goes by a byte's CPU time, with the work that is still to come | The flood's first commit took 61 s, and 99 s without it. In the pace's own test, 33 s and 112 s |
+| A node over its memory budget merged every slot twice, though those held little | It drops them only if they hold half of the merge's share | Not measured by itself. The second merge had taken 4 to 8 s, and with a large flat table it still takes 2 to 4 |
+| A full window stopped intake until its worker's next turn, which on one core came after the merge | The seal ends that | No more stops of 20 s |
+
+**Where it stands.** Each figure is from one run, on a shared AMD EPYC VM with a load average of 50 to 190 on 32 cores. Rates are thousands of spans a second, by minute of the flood.
+
+| | Before | Now |
+|---|---|---|
+| That one edge | 187, 144, 89, 77, 41; commits of up to 114 s | 200, 147, 130, 104, 85; commits of up to 53 s, and one of 71 s just after |
+| One edge that got two thirds of its core | 187, 131, 106, 52 | 178, 106, 82, 62 |
+| Three edges of 2 GiB on one core | Not run | 148, 116, 90, 53; commits of up to 93 s |
+
+**What is left.** A sender's refused requests come back in any order, so each trace arrives in pieces over a minute or more. A span then costs a shard and the merge about twice as much, a model has 40 MB for 17, and the center has millions of calls to join.
+So the rate still falls for as long as a flood lasts, and data can pass three minutes. A steady sender that has queued meanwhile keeps that going for some minutes afterwards.
+
+We would next admit a sender with a long queue in bursts of about 20 s, so that its requests stay in order. Both limits assume an even rate, so they would have to change with it. That was not tried.
+
+**Wrong at first.** We took the pace for the main cause. With only the pace, the holds and the merge mended, the one edge did worse than before: 191, 96, 63, 45 and 22.
+The look-ups cost nearly the same however few spans came, so a pace that saw their cost only lowered the limit further.
+
+**Cost.** The filters take up to 64 MiB for each shard, only while late spans need them. In a flood, an SDK that gives up after 10 s has two tries, where it had three or four.
+
+**Tests.** In `internal/edge`: `TestLateSpansDoNotReadAFileAgainAndAgain`, `TestOnlyAFloodOfRefusalsIsHeldForLonger`, `TestAFloodThatIsQuickToReadIsTakenAtTheCapacity`, `TestALoadThatACoreCanCarryIsNotRefused`,
+`TestAnOwnerOverItsBudgetMergesSmallSlotsOnce` and `TestAFullWindowStopsIntakeOnlyUntilItsSeal`. Expected to fail: `limits/flood_on_one_core --flat` in `test/cases`, on real processes.

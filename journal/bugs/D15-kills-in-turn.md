@@ -31,4 +31,7 @@ But its shards read a cut in the same time whatever their share. With time by sh
 We had blamed the evening out of tenures at each commit. But that keeps every tenure unless the number of live nodes has changed.
 By arithmetic a new tenure reads 80 s of data up to the next seal, and a node that keeps half a share more reads the like of 90. So we left it.
 
+The fixes of [D14+](D14+-overload-lowers-throughput.md) do not make the test below pass, and the plan of faults was not run again with them. In that test every shard is 128 s behind half a minute after the last kill, and gains 12 s a minute.
+Data is fresh after 180 s only because senders are refused meanwhile. So no limit can meet both bounds: a replay would have to outlast its node.
+
 **Tests.** `TestARegionWithLittleToSpareRecoversFromKillsInTurn` in `test/sim` shows what is left, and is expected to fail. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestALateCommitLeavesTheDecodingToTheCenterThoughDisksAreShort`, `TestACheckpointThatCannotBeReadIsReplayed`, `TestCheckpointsAreMadeThoughEtcdFailsAtFirst` and `TestEdgesThatKeepCrashingDoNotStopCommits`.

@@ -14,7 +14,7 @@ A later review found these checks too weak, and they still are:
 
 - The audit's `Recovers` does nothing without `LastFault`, which only the drills set. Its calls may be 1% short, and absent in a flagged window.
 - The gate on bursts ignores keys with under 50 spans.
-- No test floods real processes past their CPU, and most scripts of `test/cases` are too long, or too sensitive to a busy machine, for CI.
+- No test in CI floods real processes past their CPU, and most scripts of `test/cases` are too long, or too sensitive to a busy machine, for CI.
 
 It also found that the test of a known bug could never fail, that CI ran no script of `test/cases`, and that tests on real captures were skipped there without their data. Those three are fixed.
 So are three checks that any mark satisfied. The audit and the simulation's oracle now excuse only what was taken in the time whose data a test destroyed, and `requireLoss` wants a short count.
