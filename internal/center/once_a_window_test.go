@@ -215,3 +215,23 @@ func TestARulerWithADelaySeesLateSpansOnANodeThatIsNewToIt(t *testing.T) {
 		t.Errorf("it saw %v of 3 failures", n)
 	}
 }
+
+// It asks as soon as each window has come, which is by turns a little sooner and later. So it looks much like a ruler with a delay.
+func TestAScriptThatAsksAboutEachNewWindowGetsOnlyThat(t *testing.T) {
+	for nodes := 1; nodes <= 3; nodes++ {
+		withSite(t, func(s *site) {
+			all := []*site{s, siteOf(s.t, s.Center), siteOf(s.t, s.Center)}
+			for i := range 8 {
+				s.send(20-i, "shop get server 5ms")
+				var window held
+				window.seal(s, "r1")
+				s.deliver()
+				time.Sleep(time.Duration(i%2) * time.Second)
+				window.heal(s, "r1")
+				if got := all[i%nodes].rule(`sum(increase(`+spans+`[1m]))`, time.Second); got != float64(20-i) {
+					t.Errorf("on %d nodes, window %d has %v of its %d spans", nodes, i, got, 20-i)
+				}
+			}
+		})
+	}
+}

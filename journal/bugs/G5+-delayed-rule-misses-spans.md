@@ -13,6 +13,8 @@ A node remembers its answers' moments (`prom/runs.go`), so it also knows when th
 
 **Cost.** A script that asks about each window's end on a fixed schedule is taken for a rule, and gets late spans when they come. A range query still gets exactly its windows.
 
+**What failed first.** The first version gave such a script two windows if it asked just after a delivery. A question about a delivered window now gets the one before only if this node's last answer lacked it, or it was over 5 s slower. `TestAScriptThatAsksAboutEachNewWindowGetsOnlyThat` shows that.
+
 **What is left.** [W102](W102-delayed-rule-on-a-new-node.md).
 
 **Tests.** `TestARuleThatRunsOnceAWindowSeesEverySpanAndCallOnce` in `internal/center`, which failed before, and `remainders/delayed_rule_misses_spans` in `test/cases`.

@@ -1,10 +1,10 @@
-# W102: a ruler with a delay can miss spans in its first run on a node
+# W102: a ruler with a delay can miss spans when it changes nodes
 
 **Status:** open. It is what the fix of [G5+](G5+-delayed-rule-misses-spans.md) left.
 
 **Found by** the test of that fix, written by a model.
 
-**How it shows.** A rule that asked about each window's end, each time on a node that had just started, never saw three late failures. It can also miss a window that was under 5 s slower than the next.
+**How it shows.** A rule that asked about each window's end, each time on a node that had just started, never saw three late failures. If another node answered its last run, it can also miss a window that was under 5 s slower than the next.
 
 **Cause.** Its request is the same as a question about that window, which must get exactly that window. Only its earlier runs tell them apart, and each node remembers only those that it answered.
 

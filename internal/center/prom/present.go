@@ -135,13 +135,11 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 		return st, false
 	}
 	last := src.lastRun(r)
-	then, delivered := src.seen(r, last.Moment), src.delivered(s, r)
-	had, healed := had{models: then.Next, joins: r.Next}, false
+	had, delivered, healed := src.had(s, r, last.Moment), src.delivered(s, r), false
 	if s.readsEdges() {
-		had.models, had.joins = then.Joined, r.JoinedSince(then)
-		// A ruler with a delay of its own, if it is not known for one, reaches the calls that waited for a region that much later.
+		// A ruler with a delay of its own, unless this node answered its last run, reaches the calls that waited for a region that much later.
 		asked := ledger.Moment{At: last.At.Add(-max(src.now.Sub(src.instant), 0)), Rev: last.Rev}
-		if healed = !last.regular && !src.instant.After(delivered) && src.healed(asked); healed {
+		if healed = (!last.regular || last.remembered == nil) && !src.instant.After(delivered) && src.healed(asked); healed {
 			had.joins = r.JoinedSince(src.seen(r, asked))
 		}
 	}
@@ -153,7 +151,7 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 	from := to.Add(-s.windows(r))
 	// A question that names a delivered window gets exactly that, unless it is a rule's. A time inside the newest one names none.
 	isRule := last.regular || src.instant.After(delivered.Add(-r.Length)) && !src.instant.Equal(delivered)
-	missed := seen.Before(from) && (src.instant.After(delivered) || isRule && last.remembered || last.regular ||
+	missed := seen.Before(from) && (src.instant.After(delivered) || isRule && src.lacked(s, r, last.remembered, from) ||
 		healed || delay(r, from) > delay(r, to)+slowDelivery)
 	if missed {
 		from = seen
@@ -168,7 +166,7 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 		st = stretch{from: from, to: to, byDelivery: true, partial: true, lateBefore: from, modelsTo: to}
 		if s.readsEdges() {
 			st.modelsTo = clock.Later(to, src.joinedBy(r, to))
-			if st.had = had; src.onTime(r) { // if it has nothing new, its last range stands
+			if st.had = had; src.onTime(r) || s.windows(r) > r.Length { // if it has nothing new, its last range stands
 				st.had.models = clock.Earlier(had.models, to.Add(-r.Length))
 			}
 		}
@@ -190,6 +188,23 @@ func (src *source) joinedBy(r *ledger.Region, end time.Time) time.Time {
 		}
 	}
 	return r.NextAt(last.Add(slack(r)))
+}
+
+// lacked reports whether a run that this node answered, if any, had less than all that there is of the models before a time.
+func (src *source) lacked(s *selector, r *ledger.Region, run *ledger.Moment, end time.Time) bool {
+	if run == nil {
+		return false
+	}
+	had := src.had(s, r, *run)
+	return had.models.Before(end) || had.joins.Before(end)
+}
+
+func (src *source) had(s *selector, r *ledger.Region, run ledger.Moment) had {
+	then := src.seen(r, run)
+	if s.readsEdges() {
+		return had{then.Joined, r.JoinedSince(then)}
+	}
+	return had{then.Next, r.Next}
 }
 
 // healed reports whether a region that was overdue at a moment has delivered since.

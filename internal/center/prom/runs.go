@@ -51,9 +51,9 @@ func (l *runLog) add(text string, latest run, since time.Time) []run {
 
 // lastRun is what is known of the query's run one window ago.
 type lastRun struct {
-	ledger.Moment      // it was no earlier
-	remembered    bool // this node answered it
-	regular       bool // most runs that asked about this point of a window came as long after it, so they are a ruler's
+	ledger.Moment                // it was no earlier
+	remembered    *ledger.Moment // exactly, if this node answered it
+	regular       bool           // most runs that asked about this point of a window came as long after it, so they are a ruler's
 }
 
 func (src *source) lastRun(r *ledger.Region) lastRun {
@@ -71,10 +71,10 @@ func (src *source) lastRun(r *ledger.Region) lastRun {
 			scheduled, votes = true, votes+1
 		}
 		if apart == r.Length && (exact || ranOff <= runJitter) && ranOff < nearest {
-			last.Moment, last.remembered, nearest = ledger.Moment{At: clock.Earlier(e.At, due), Rev: e.Rev}, true, ranOff
+			last.Moment, last.remembered, nearest = ledger.Moment{At: clock.Earlier(e.At, due), Rev: e.Rev}, &e.Moment, ranOff
 		}
 	}
-	if scheduled && !last.remembered && !src.instant.After(src.now) {
+	if scheduled && last.remembered == nil && !src.instant.After(src.now) {
 		last.At = clock.Later(last.At, src.instant.Add(-r.Length-clockSkew))
 	}
 	last.regular = votes > 0
