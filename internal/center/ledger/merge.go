@@ -135,7 +135,7 @@ func (v *View) mergedRecord(r *Region, run []*Record) *Record {
 	first, last := run[0], run[len(run)-1]
 	rec := &Record{
 		name: first.name, Start: first.Start, End: last.End, Length: first.Length, Epoch: first.Epoch, Hash: last.Hash, AppliedAt: last.AppliedAt,
-		Fresh: first.Fresh, ReplaysFrom: first.ReplaysFrom, Resumed: first.Resumed, Merged: new(Merged),
+		Fresh: first.Fresh, ReplaysFrom: first.ReplaysFrom, Resumed: first.Resumed, Knew: knewAll(run), Merged: new(Merged),
 	}
 	var members []byte
 	var shares, joins, ends, late []Share

@@ -154,6 +154,8 @@ type Record struct {
 	// Sealer is the entry's, and Stamps spans those of all its writers. Releases up to c298602d kept neither.
 	Sealer string       `json:",omitempty"`
 	Stamps spool.Stamps `json:",omitzero"`
+	// Knew is part of the entry's Earlier. See repeats.go.
+	Knew map[string]int64 `json:",omitempty"`
 	// ReplaysFrom is the first window whose model may have the same data, if this one is not Fresh and that is known.
 	ReplaysFrom time.Time `json:",omitzero"`
 	// With is set for a second model that counts. It is the window that was next when the model came.

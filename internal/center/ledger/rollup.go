@@ -57,6 +57,9 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 			first = clock.Later(from, r.mergedTo())
 		}
 		for _, rec := range r.models {
+			if !rec.delivered().Before(r.Next) { // a second model that no roll-up can take yet
+				continue
+			}
 			var last time.Time
 			weight := 1
 			if rec.Merged != nil {

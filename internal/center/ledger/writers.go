@@ -107,21 +107,21 @@ func (b *booking) noteWriters(a *arrival) {
 	if rec.Fresh = rec.second() || !b.head.Writers.replays(&a.Entry); rec.Oldest.IsZero() {
 		return
 	}
-	rec.Sealer, rec.Stamps = a.Sealer, spool.StampsAt(a.Stamps, 0)
-	for _, stamps := range a.Stamps {
-		rec.Stamps = rec.Stamps.Join(stamps)
-	}
+	rec.Sealer, rec.Stamps, rec.Knew = a.Sealer, allStamps(&a.Entry), lately(&a.Entry)
 	if !rec.Fresh && rec.Stamps != (spool.Stamps{}) {
 		rec.ReplaysFrom = b.before.Next
-		if i := slices.IndexFunc(b.before.Records, func(old *Record) bool {
-			remembered := counted{Sealer: old.Sealer, End: old.End}.rememberedBy(&a.Entry)
-			earlier := old.Stamps == spool.Stamps{} && !old.Trimmed && a.Arrived.After(clock.Later(old.AppliedAt, old.End))
-			return !old.Oldest.IsZero() && old.Stamps.Overlaps(rec.Stamps) && !remembered && !earlier
-		}); i >= 0 {
+		if i := slices.IndexFunc(b.before.Records, func(old *Record) bool { return old.mayBeReplayedBy(&a.Entry) }); i >= 0 {
 			rec.ReplaysFrom = b.before.Records[i].Start
 		}
 	}
 	b.head.Writers = b.head.Writers.with(&a.Entry, rec, b.head.Broke)
+}
+
+// mayBeReplayedBy reports whether e's model may have some of r's data, and was made without r's fingerprints.
+func (r *Record) mayBeReplayedBy(e *spool.Entry) bool {
+	remembered := counted{Sealer: r.Sealer, End: r.End}.rememberedBy(e)
+	earlier := r.Stamps == spool.Stamps{} && !r.Trimmed && e.Arrived.After(clock.Later(r.AppliedAt, r.End))
+	return !r.Oldest.IsZero() && r.Stamps.Overlaps(allStamps(e)) && !remembered && !earlier
 }
 
 // with returns ws after the model of e was counted as rec. broke is Head.Broke.
