@@ -83,3 +83,15 @@ func TestASearchDoesNotDenyAValueThatMayBeOnAnException(t *testing.T) {
 		t.Error("the search denies the value")
 	}
 }
+
+func TestASearchOfOneRegionDoesNotDoubtAnothersExceptions(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(3, "shop order server 5ms")
+		s.send(9, "shop order server 5ms otel.event.name=exception @r2")
+		s.deliver("r1", "r2")
+		s.deliver("r1", "r2")
+		if got := s.search(query.TraceQuery{Tags: map[string]string{"cloud.region": "r1"}}); len(got.Traces) != 3 || len(got.Unknown) > 0 {
+			t.Errorf("the search finds %d traces, and says %q", len(got.Traces), got.Unknown)
+		}
+	})
+}

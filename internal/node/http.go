@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -37,6 +38,10 @@ func ServeHTTP(ctx context.Context, ln net.Listener, h http.Handler) error {
 			if beat.NoteRequest(c.conn); time.Now().After(c.expiry) { // only with an answer, so that no request is lost
 				w.Header().Set("Connection", "close")
 			}
+			if r.ProtoMajor == 2 && strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
+				refuseGRPC(w, r, ln)
+				return
+			}
 			h.ServeHTTP(w, r)
 		}),
 	}
@@ -56,6 +61,17 @@ func ServeHTTP(ctx context.Context, ln net.Listener, h http.Handler) error {
 	}
 	<-stopped
 	return nil
+}
+
+// refuseGRPC has a sender with the wrong port try again. After a 404, a Collector would drop what it has confirmed.
+func refuseGRPC(w http.ResponseWriter, r *http.Request, ln net.Listener) {
+	const unavailable, why = "14", "this port is for HTTP: send gRPC to the otlp_grpc port of an edge"
+	if ln, ok := ln.(interface{ Rejected(from string, err error) }); ok {
+		ln.Rejected(r.RemoteAddr, errors.New(why))
+	}
+	w.Header().Set("Content-Type", "application/grpc")
+	w.Header().Set("Grpc-Status", unavailable)
+	w.Header().Set("Grpc-Message", why)
 }
 
 // Routes returns what every node serves about itself: /healthz and /readyz to

@@ -57,6 +57,7 @@ func TestAPprofSaysWhatItsOwnCountsAre(t *testing.T) {
 		isTime     bool
 	}{
 		{"cpu", 0, true}, {"cpu-clock", 0, true}, {"cpu-cycles_sample", 0, true}, {"events", 1e7, true},
+		{"cpu_all_threads", 0, true}, {"cpu_per_goroutine", 0, true}, {"threadcreate", 1e7, false}, {"goroutines", 1e7, false},
 		{"cpu-cycles", 0, false}, {"cpu_migrations", 0, false}, {"cpu-cycles", 1e7, false}, {"alloc_samples", 1e7, false},
 		{"events", 0, false}, {"events", 1, false}, {"exception", 1e7, false},
 	} {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -55,7 +56,28 @@ func (s *Server) Handler() http.Handler {
 	for path, err := range refused {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) { answerOTLP(w, r, err) })
 	}
-	return mux
+	return s.boundStreams(mux)
+}
+
+// maxStreams is how many requests over HTTP/2 may be open. One connection can bring hundreds,
+// and they hold memory before they are admitted, and after they are refused.
+const maxStreams = 4096
+
+func (s *Server) boundStreams(next http.Handler) http.Handler {
+	streams := semaphore.NewWeighted(maxStreams)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor == 2 {
+			if !streams.TryAcquire(1) {
+				if s.allowed(r.Header.Get("Authorization"), r.TLS) == nil { // or a stranger could mark windows
+					_ = s.noteBusy(errBusy)
+				}
+				Unavailable(w, r, errBusy)
+				return
+			}
+			defer streams.Release(1)
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func mediaType(r *http.Request) string {

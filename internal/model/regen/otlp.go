@@ -20,7 +20,7 @@ const (
 	KeyFragment  = "tracefold.fragment"  // on a top span whose parent no model holds
 	KeyRegion    = "tracefold.region"    // on every resource: the region that received the spans
 	// KeyCloudRegion is KeyRegion too, on a resource that was sent without it.
-	KeyCloudRegion = "cloud.region"
+	KeyCloudRegion = values.KeyCloudRegion
 
 	keyService = "service.name"
 )

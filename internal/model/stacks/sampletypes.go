@@ -37,12 +37,15 @@ func (types SampleTypes) standardName(name string) string {
 // isOtherUnit reports whether a sender's units are of something other than time.
 func isOtherUnit(units string) bool { return units != "" && units != "samples" && nanosPer[units] == 0 }
 
-var otherWord = regexp.MustCompile(`(^|[^a-z])(cycle|instruction|branch|miss|fault|migration|switch|alloc|inuse|heap|memory|object|byte|exception|lock|block|mutex|contention|goroutine|thread)`)
+var otherWord = regexp.MustCompile(`(^|[^a-z])(cycle|instruction|branch|miss|fault|migration|switch|alloc|inuse|heap|memory|object|byte|exception|lock|block|mutex|contention)`)
 
 // countsOther reports whether the name of a pprof's counts says that they are not samples of time, as "cpu-cycles" does.
 // Those that perf took by such events, named like "cpu-cycles_sample", are.
 func countsOther(name string) bool {
-	return otherWord.MatchString(name) && (timeType(name) < 0 || !strings.Contains(name, "sample"))
+	if timeType(name) >= 0 {
+		return otherWord.MatchString(name) && !strings.Contains(name, "sample")
+	}
+	return otherWord.MatchString(name) || strings.Contains(name, "thread") || strings.Contains(name, "goroutine")
 }
 
 // timeType returns Wall if the sender shows its plain counts of samples as wall time, and otherwise "".

@@ -186,6 +186,9 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 
 const keyScopeVersion = "otel.scope.version"
 
+// KeyCloudRegion is on every regenerated resource, whether or not it was sent.
+const KeyCloudRegion = "cloud.region"
+
 // notModelled reports whether a class's spans may have had a key where models keep none: as their scope's version or past its cap,
 // or on their events. A key that the service has on spans or resources is not looked for on conventionalEvents, unless it is an
 // exception's: models keep only the type of the last one.
@@ -197,7 +200,7 @@ func (s *Search) notModelled(c *Class, key string) bool {
 	if key == keyScopeVersion || ofScopes >= span.MaxScopeAttrs {
 		return true
 	}
-	ofSpans := slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
+	ofSpans := key == KeyCloudRegion || slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
 	events := Tag{Key: span.KeyEventName}
 	if ofSpans && !strings.HasPrefix(key, "exception.") {
 		events.Value = unconventional

@@ -33,12 +33,19 @@ func (s *scanner) printed(c char) bool {
 	return true
 }
 
-var startOfBlock = regexp.MustCompile(`^((?:[|>][-+\d]*)?[ +]*\r?)\n`)
+var (
+	startOfBlock = regexp.MustCompile(`^((?:[|>][-+\d]*)?[ +]*\r?)\n`)
+	startOfStack = regexp.MustCompile(`^[\s+]+(?:at|File)[ +]`)
+)
 
 // block blanks the lines that belong to a key of YAML, and reports whether any follow c.
 func (s *scanner) block(c char) bool {
-	if !c.in("|>\r\n") {
+	if !c.in("|>\r\n") || s.match(startOfStack, c.from) >= 0 {
 		return false
+	}
+	column := s.column
+	if s.char(s.at).in(quotes) { // the key is in them
+		column = s.quoteAt
 	}
 	from, to := -1, s.match(startOfBlock, c.from)
 	for end := s.char(max(to, 0)); to >= 0 && end.c == '\n'; {
@@ -49,7 +56,7 @@ func (s *scanner) block(c char) bool {
 		if first.c == '-' && s.char(first.to).in(" +") {
 			first, indent = s.past(first.to, " +"), indent+1
 		}
-		if first.c != '\n' && indent <= s.column {
+		if first.c != '\n' && indent <= column {
 			break
 		}
 		for end = first; end.c != 0 && end.c != '\n' && !s.closes(end) && (end.percent >= c.percent || end.c != '&'); {
@@ -91,6 +98,8 @@ func (s *scanner) children(name string, c char) {
 var (
 	// valueBelow matches the middle of a variable of Kubernetes, whose name and value each have a line.
 	valueBelow = regexp.MustCompile(`^["']?\r?\n[ +]+value:[ +]+`)
+	// endOfCaption matches the closing tags of HTML whose text only describes a credential.
+	endOfCaption = regexp.MustCompile(`^/(?:label|a|button)>`)
 	// comparison matches the operators of SQL, but for "=".
 	comparison = regexp.MustCompile(`^(?i)(?:(?:NOT[\s+]+)?(?:IN[\s+]*\(|I?LIKE)|!=|<>)[\s+]*`)
 )
@@ -103,7 +112,7 @@ func (s *scanner) apart(next, after char) {
 			s.bare(from, "\r\n", after.percent)
 		}
 	case after.c == '>' && next.in(quotes): // <property name="password">
-		if end := s.until(after.to, after.to+reach, "<", after.percent); s.char(end.to).c == '/' {
+		if end := s.until(after.to, after.to+reach, "<", after.percent); s.char(end.to).c == '/' && s.match(endOfCaption, end.to) < 0 {
 			s.blank(after.to, end.from)
 		}
 	case !s.sql:
@@ -121,6 +130,7 @@ type row struct {
 	place   [4]uint8  // in the present list, by its depth
 	open    [4]uint64 // the quotes that were open at its start
 	depth   int       // of the list of columns
+	values  bool      // the lists from here on are rows
 	columns uint64    // a bit for each that is a credential
 }
 
@@ -135,12 +145,22 @@ func (r *row) take(s *scanner, c char) {
 	}
 }
 
+// word heeds only those between the lists. A text may have any word, and brackets too.
+func (r *row) word(s *scanner, word string) {
+	if s.nesting >= r.depth || s.open != r.open[r.depth%len(r.place)] {
+		return
+	}
+	if r.values = isOneOf(word, "values", "value", "row"); isOneOf(word, "insert") {
+		r.columns = 0
+	}
+}
+
 func (r *row) noteColumn(nesting int) {
-	r.depth, r.columns = nesting, r.columns|1<<r.place[nesting%len(r.place)]
+	r.depth, r.values, r.columns = nesting, true, r.columns|1<<r.place[nesting%len(r.place)]
 }
 
 // isCredential reports whether a text that starts here is in such a column.
 func (r *row) isCredential(s *scanner) bool {
 	at := r.depth % len(r.place)
-	return s.nesting >= r.depth && s.open == r.open[at] && r.columns>>r.place[at]&1 != 0
+	return r.values && s.nesting >= r.depth && s.open == r.open[at] && r.columns>>r.place[at]&1 != 0
 }

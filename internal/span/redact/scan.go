@@ -25,6 +25,8 @@ type scanner struct {
 	nesting int    // of brackets
 	colon   char   // the first since a space or a quote, if any
 	column  int    // in the line, or in the quotes
+	quoteAt int    // the column of the last quote
+	inURL   bool
 	sql     bool
 	row     row
 	program *program
@@ -60,8 +62,12 @@ func (s *scanner) scanTo(end int) {
 		switch b := s.text[from]; {
 		case inWord[b]:
 			s.at = s.wordEnd(from + 1)
-			if word := s.text[from:s.at]; (len(word) < shortestToken || !s.token(word, from)) && (b == '-' || mayMatter(word)) {
+			word := s.text[from:s.at]
+			if (len(word) < shortestToken || !s.token(word, from)) && (b == '-' || mayMatter(word)) {
 				s.word(word, from)
+			}
+			if s.row.columns != 0 {
+				s.row.word(s, word)
 			}
 			s.before, s.lead, s.column = 'a', 'a', s.column+s.at-from
 		case startsEscape(b):
@@ -82,6 +88,7 @@ func (s *scanner) mark(c char) {
 	if c.in("=>") { // a document may start here
 		s.column = 0
 	}
+	s.inURL = s.inURL && c.in("/:")
 	switch c.c {
 	case '+': // a space in a form
 		return
@@ -91,6 +98,7 @@ func (s *scanner) mark(c char) {
 		return
 	case '"', '\'', '`':
 		s.quote(c, afterWord)
+		s.quoteAt = s.column - 1
 		fallthrough
 	case '\n':
 		s.column = 0
@@ -102,7 +110,9 @@ func (s *scanner) mark(c char) {
 	case '}', ']', ')':
 		s.nesting = max(s.nesting-1, 0)
 	case ':':
-		if !s.urlLogin(c) && s.colon.c == 0 {
+		if s.urlLogin(c) {
+			s.inURL = true
+		} else if s.colon.c == 0 {
 			s.colon = c
 		}
 	case '@':
@@ -163,7 +173,7 @@ func (s *scanner) word(word string, from int) {
 	for i := range len(word) {
 		folded[i] = lower(word[i])
 	}
-	if p := programs[string(folded[:len(word)])]; p != nil && !followsChoice(s.text[:from]) {
+	if p := programs[string(folded[:len(word)])]; p != nil && (s.program == nil || !s.inURL) && !followsChoice(s.text[:from]) {
 		s.program = p.after(s.program)
 	}
 	if k, ok := keywords[string(folded[:len(word)])]; ok {

@@ -13,13 +13,14 @@ import (
 // handOver is a listener for the connections that turn out to speak HTTP/2, as some proxies' do.
 type handOver struct {
 	net.Listener // for its address
+	server       *Server
 	conns        chan net.Conn
 	open         context.Context
 	close        context.CancelFunc
 }
 
-func newHandOver(ln net.Listener) *handOver {
-	h := &handOver{Listener: ln, conns: make(chan net.Conn)}
+func newHandOver(s *Server, ln net.Listener) *handOver {
+	h := &handOver{Listener: ln, server: s, conns: make(chan net.Conn)}
 	h.open, h.close = context.WithCancel(context.Background())
 	return h
 }
@@ -36,6 +37,13 @@ func (h *handOver) Accept() (net.Conn, error) {
 func (h *handOver) Close() error {
 	h.close()
 	return nil
+}
+
+// Rejected is for a client that turns out to speak another protocol over HTTP/2.
+func (h *handOver) Rejected(from string, err error) {
+	if h.server.Rejected != nil {
+		h.server.Rejected(from, "", err)
+	}
 }
 
 // take reports whether c has another owner now.

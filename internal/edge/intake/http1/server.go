@@ -51,7 +51,7 @@ type Server struct {
 
 // Serve returns when ln fails or ctx ends, and all requests have finished. It closes ln.
 func (s *Server) Serve(ctx context.Context, ln net.Listener) error {
-	others := newHandOver(ln)
+	others := newHandOver(s, ln)
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	ctx, stop := context.WithCancel(ctx)

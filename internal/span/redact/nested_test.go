@@ -1,0 +1,51 @@
+package redact
+
+import (
+	"testing"
+
+	"tracefold/internal/testenv"
+)
+
+func TestOnlyARowOfValuesIsReadByItsColumns(t *testing.T) {
+	for _, text := range []string{
+		"SELECT * FROM a JOIN b USING (token) WHERE (b.state = 'open' AND b.kind = 'web')",
+		`SELECT * FROM "a" INNER JOIN "b" ON ("a"."t_id" = "b"."token") WHERE ("b"."state" = 'open')`,
+		"INSERT INTO d (os, token) VALUES ('ios', '«a»') ON CONFLICT (token) DO UPDATE SET at = timezone('utc', now())",
+		"INSERT INTO d (token, os) SELECT t, os FROM e WHERE os IN ('ios')",
+		"INSERT INTO d (token) VALUES ('«a»')\nINSERT INTO e (os) VALUES ('ios')",
+		"INSERT INTO d (os, token) OUTPUT INSERTED.[id] VALUES ('ios', '«a»'), ('web', '«b»')",
+		"INSERT INTO d (os, token) VALUES ROW('ios', '«a»'), ROW('web', '«b»')",
+		"INSERT INTO d (action, token) VALUES ('insert', '«a»')",
+		"INSERT INTO d (os, token) (SELECT 'ios', '«a»')",
+	} {
+		checkMarked(t, text)
+	}
+}
+
+func TestAStackTraceIsNoBlockOfYAML(t *testing.T) {
+	for _, text := range []string{
+		"InvalidToken: \n    at verify (/app/auth.js:10:5)\n    at next (/app/r.js:1:1)",
+		"Missing field 'token':\n  at a.b (c.js:1)",
+		"NoCredentials:\n  File \"a.py\", line 1",
+		"failed to read \"secret\":\n    main.load\n        /app/main.go:12",
+		"db:\n  \"password\":\n    «a»\n  user: b",
+		"password: |\n  «at noon»",
+	} {
+		checkMarked(t, text)
+	}
+}
+
+func TestANameInAURLOrOfALabelHasNoCredential(t *testing.T) {
+	for _, text := range []string{
+		"curl https://a.test/login -o a && mkdir -p out", "curl https://a.test/mysql -o a; tar -pxf a",
+		"curl https://a.test/login -u bob:«a»", "curl https://a.test/b | /usr/bin/mysql -p«a»", "curl https://a.test/b|/usr/bin/mysql -p«a»",
+		`<label for="password">Your password</label>`, `<a href="/reset/password">Reset it</a>`, `<entry key="db/password">«a»</entry>`,
+	} {
+		checkMarked(t, text)
+	}
+}
+
+func TestALaterCommandKeepsItsArguments(t *testing.T) {
+	testenv.KnownBug(t, "W114", "a:REDACTED")
+	checkMarked(t, "curl -s x | sort -u a:b")
+}
