@@ -25,6 +25,9 @@ Three edges of 1 GiB that shared a core fell to 33,000 a second, and were still 
 | One edge that got two thirds of its core | 187, 131, 106, 52 | 178, 106, 82, 62 |
 | Three edges of 2 GiB on one core | Not run | 148, 116, 90, 53; commits of up to 93 s |
 
+In the second of those, `check` found 56 million spans counted once. One window's data was 193 s old, push-back ended 150 s after the flood, and the two windows after that were still coarsened.
+The edge took at most 1,836 MiB, and a center of 2 GiB took 2,186. Counts were not checked in the other runs.
+
 **What is left.** A sender's refused requests come back in any order, so each trace arrives in pieces over a minute or more. A span then costs a shard and the merge about twice as much, a model has 40 MB for 17, and the center has millions of calls to join.
 So the rate still falls for as long as a flood lasts, and data can pass three minutes. A steady sender that has queued meanwhile keeps that going for some minutes afterwards.
 
