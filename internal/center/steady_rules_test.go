@@ -175,6 +175,7 @@ func requireMarked(t *testing.T, spans, late int, want ...int) {
 func TestAnOutageMarksTheWindowsWhoseLateSpansItTurnedAway(t *testing.T) {
 	requireMarked(t, 40, 0, 9, 10)
 	requireMarked(t, 40, 1, 8, 9, 10)
+	requireMarked(t, 12, 1, 8, 9, 10)
 	requireMarked(t, 40, 4, 5, 6, 9, 10)
 }
 

@@ -8,6 +8,8 @@
 
 **Cause.** Its request is the same as a question about that window, which must get exactly that window. Only its earlier runs tell them apart, and each node remembers only those that it answered.
 
+**What was tried.** Treating every such request on a schedule as a rule's, with 3 s to spare, gave two windows to a script that asked about one. No answer to the request alone can suit both.
+
 **What a fix needs.** The nodes would have to share every rule's runs. That has not been tried.
 
 **Tests.** `TestARulerWithADelaySeesLateSpansOnANodeThatIsNewToIt` in `internal/center`.

@@ -4,10 +4,11 @@
 
 **Found by** the test of that fix, written by a model.
 
-**How it shows.** 12 of each window's 112 spans came four windows late. An outage turned them away, and their windows show as complete. No acknowledged span is lost.
+**How it shows.** 12 of each window's 112 spans came four windows late, in five models. An outage turned them away, and their windows show as complete. No acknowledged span is lost.
 
-**Cause.** The ledger knows lateness only for a whole region. It takes under 100 spans a window for chance, unless they are a quarter of all, or stragglers would have every outage mark the ten minutes before it.
+**Cause.** The ledger knows lateness only for a whole region. It takes under 10 spans a window for chance, and under 100 too until eight models have had them, unless they are a quarter of all.
+A lower bar would have stragglers mark the ten minutes before every outage. Spans that never came leave no other evidence.
 
-**What a fix needs.** It needs each service's lateness when an outage is booked. That has not been tried.
+**What was tried.** The rule of eight models narrowed the bug, which at first took any number under 100. Each service's own lateness might narrow it further, but the ledger would have to read sums to book an outage.
 
 **Tests.** `TestAnOutageMarksTheWindowsOfAQuietLateService` in `internal/center`.
