@@ -430,6 +430,22 @@ func TestARestoreHidesNoEarlySpansThatTheRegionRemembers(t *testing.T) {
 }
 
 func TestASpooledModelCountsThoughASnapshotReplayedPartOfIt(t *testing.T) {
-	testenv.KnownBug(t, "L30", "spans were acknowledged and")
 	exactly(t, 3, nil, func(w *world) { w.runFromOlderSnapshot(0) })
+}
+
+// The snapshot runs within the window in which it was made, so its model has new spans too.
+func TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore(t *testing.T) {
+	testenv.KnownBug(t, "L30", `3 spans were acknowledged and 3 sent for .* Spans:2 `)
+	exactly(t, 3, minuteWindows, func(w *world) {
+		w.oracle.add(spanAt(1, time.Now()))
+		older := w.backUp()
+		w.oracle.add(spanAt(2, time.Now()))
+		for i, b := range []backup{older, w.backUp()} {
+			crashAll(w.edges...)
+			w.restore(b, true)
+			w.startAllBut()
+			w.oracle.add(spanAt(3+i, time.Now()))
+			time.Sleep(75 * time.Second)
+		}
+	})
 }

@@ -93,7 +93,7 @@ func (r *Record) sumsBytes() int64 {
 // goTogether reports whether a record may be merged with the next. Apart must say the same of both.
 func (r *Region) goTogether(a, b *Record) bool {
 	return b.mergeable() && a.End.Equal(b.Start) && a.Length == b.Length && a.Epoch == b.Epoch && a.Fresh == b.Fresh &&
-		(a.Merged == nil) == (b.Merged == nil) && b.Resumed.IsZero() && !r.Restarted(a.Start, b.Start) &&
+		(a.Merged == nil) == (b.Merged == nil) && b.Resumed.IsZero() && !r.Restarted(a.Start, b.Start) && !r.gaveWay(a.Start) && !r.gaveWay(b.Start) &&
 		!slices.ContainsFunc(r.replaying, func(rec *Record) bool { return rec == a || rec == b || rec.ReplaysFrom.Equal(b.Start) }) &&
 		!slices.ContainsFunc(r.seconds, func(rec *Record) bool { return rec.With.Equal(b.Start) })
 }

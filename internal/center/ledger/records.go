@@ -160,6 +160,9 @@ type Record struct {
 	ReplaysFrom time.Time `json:",omitzero"`
 	// With is set for a second model that counts. It is the window that was next when the model came.
 	With time.Time `json:",omitzero"`
+	// LeftBy is the model's writers, if it has only what they left before its sealer started. InPlace is set for a second model that counts in place of such a one.
+	LeftBy  []string `json:",omitempty"`
+	InPlace bool     `json:",omitempty"`
 	// Resumed is when the run that sealed the window started, if that run's first window had begun by then.
 	Resumed time.Time `json:",omitzero"`
 
@@ -272,6 +275,8 @@ type Rollup struct {
 	Profiles bool `json:",omitempty"`
 	// WithLost means that it has the spans of windows whose own model is lost. Releases up to 732badbd left those out.
 	WithLost bool `json:",omitempty"`
+	// Replaced is how many models with data for it had given way to others.
+	Replaced int `json:",omitempty"`
 	// TooLarge means that it has no file, as none could hold it. Queries read its pieces.
 	TooLarge bool `json:",omitempty"`
 }

@@ -52,6 +52,8 @@ func (r *Region) Adds(rec *Record, window time.Time) bool {
 func (r *Region) Apart(sealed, window time.Time) bool {
 	restarted := r.Restarted(sealed, window)
 	switch {
+	case r.gaveWay(sealed):
+		return true
 	case restarted && sealed.Before(window):
 		return r.restartedBlindly(sealed, window) || r.replayedInto(window, sealed)
 	case !restarted && len(r.seconds) == 0:

@@ -82,7 +82,9 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 				need = max(8, int(r.Next.Sub(old.end())/r.Length/4))
 			}
 			if counts[start] >= need {
-				return &Rollup{Start: time.Unix(0, start).UTC(), Length: length, Through: r.Next, Profiles: profiles, WithLost: true}
+				u := &Rollup{Start: time.Unix(0, start).UTC(), Length: length, Through: r.Next, Profiles: profiles, WithLost: true}
+				u.Replaced = r.replacedIn(u)
+				return u
 			}
 		}
 	}
@@ -101,13 +103,16 @@ func (r *Region) rolledUp(rec *Record, length time.Duration) bool {
 
 // outdated reports whether a roll-up no longer agrees with the windows that it was made of. Queries then do without it.
 func (r *Region) outdated(u *Rollup) bool {
-	if !u.WithLost && r.showsLost(r.Records, u.Start, u.end()) {
+	if !u.WithLost && r.showsLost(r.Records, u.Start, u.end()) || r.replacedIn(u) > u.Replaced {
 		return true
 	}
 	// A model that replays data takes the place of any early spans from before the restart.
-	return slices.ContainsFunc(r.replaying, func(rec *Record) bool {
-		return !rec.Start.Before(u.Through) && rec.Oldest.Before(u.end()) && !rec.Newest.Before(u.Start)
-	})
+	return slices.ContainsFunc(r.replaying, func(rec *Record) bool { return !rec.Start.Before(u.Through) && rec.reaches(u) })
+}
+
+// reaches reports whether r, which may be nil, can have data for a window of u.
+func (r *Record) reaches(u *Rollup) bool {
+	return r != nil && r.Oldest.Before(u.end()) && !r.Newest.Before(u.Start)
 }
 
 // buildRollup makes u from the pieces that a query would read, and swaps it in.

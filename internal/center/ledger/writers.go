@@ -107,7 +107,7 @@ func (b *booking) noteWriters(a *arrival) {
 	if rec.Fresh = rec.second() || !b.head.Writers.replays(&a.Entry); rec.Oldest.IsZero() {
 		return
 	}
-	rec.Sealer, rec.Stamps, rec.Knew = a.Sealer, allStamps(&a.Entry), lately(&a.Entry)
+	rec.Sealer, rec.Stamps, rec.Knew, rec.LeftBy = a.Sealer, allStamps(&a.Entry), lately(&a.Entry), leftBy(&a.Entry)
 	if !rec.Fresh && rec.Stamps != (spool.Stamps{}) {
 		rec.ReplaysFrom = b.before.Next
 		if i := slices.IndexFunc(b.before.Records, func(old *Record) bool { return old.mayBeReplayedBy(&a.Entry) }); i >= 0 {

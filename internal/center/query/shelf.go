@@ -120,7 +120,7 @@ func (s *shelf) Near(of regen.Source) ([]regen.Source, error) {
 			reach := stitch.Reach + max(own.Length, rec.Length)
 			near := rec.Start.Sub(own.Start).Abs() <= reach ||
 				home.Sub(rec.Newest) <= reach && rec.Oldest.Sub(home) <= reach && busiest(rec).Sub(home).Abs() <= reach
-			if near && rec.Model.Name != "" && !rec.Oldest.IsZero() && !r.ReplayedAcross(rec.Start, own.Start) && !own.region.ReplayedAcross(rec.Start, own.Start) {
+			if near && rec.Model.Name != "" && !rec.Oldest.IsZero() && !r.Replaced(rec) && !r.ReplayedAcross(rec.Start, own.Start) && !own.region.ReplayedAcross(rec.Start, own.Start) {
 				found = append(found, shelved{r, rec})
 			}
 		}
