@@ -132,3 +132,25 @@ func TestRecoveredSegmentsCountOnceAbsentEdgesAreDeclaredLost(t *testing.T) {
 		}
 	})
 }
+
+// The backup's segments have their records, and are read late because their holders start late.
+func TestLateSpansCountBesideABackupsSegmentsThatAreReadLate(t *testing.T) {
+	exactly(t, 6, nil, func(w *world) {
+		refuseWrites("segments/", w.edges[:3]...)
+		refuseWrites("store/", w.edges[3:]...)
+		w.everyFewSeconds(35 * time.Second)
+		counted := time.Now()
+		w.oracle.add(spanAt(1, counted))
+		b := w.backUp()
+		time.Sleep(30 * time.Second)
+		crashAll(w.edges...)
+		w.restore(b, true)
+		w.startAllBut(w.edges[3:]...)
+		for n := range 15 {
+			w.oracle.add(spanAt(2e6+n, counted))
+			if time.Sleep(2 * time.Second); n == 7 {
+				w.startAllBut()
+			}
+		}
+	})
+}

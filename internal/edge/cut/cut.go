@@ -144,7 +144,7 @@ type Range struct {
 	// if that is before the cut's Since.
 	Since int64 `json:"since,omitempty"`
 	Again bool  `json:"again,omitempty"` // cut before, when some shard could not read it
-	// Recovered means that etcd had lost the segment's record, so models that the region has forgotten may hold its data.
+	// Recovered means that etcd had lost the segment's record, or other data since it was written, so models that the region has forgotten may hold its data.
 	Recovered bool `json:"recovered,omitempty"`
 }
 

@@ -50,7 +50,7 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 		delete(offsets, s.ID)
 		before, wasUnsure := unsure(last, s.ID)
 		before.Since = cmp.Or(s.Since, before.Since)
-		r.Since, r.Recovered = before.Since, s.Since != 0
+		r.Since, r.Recovered = before.Since, s.Since != 0 || s.Inherited
 		end := r.To
 		if s.Lost { // cuts may have named more than is left
 			end = s.Length

@@ -29,7 +29,7 @@ const (
 	awaitMissing = takeOverTime / 2
 )
 
-// recovered returns the cuts of snap that have a segment whose record was lost.
+// recovered returns the cuts of snap that have a segment from before etcd lost data.
 // The region's first cut counts as one, since a region that has lost all of etcd's data may have no segments.
 func recovered(snap *cut.Snapshot) []*cut.Cut {
 	return slices.DeleteFunc(slices.Clone(snap.Cuts), func(c *cut.Cut) bool { return c.Seq != 1 && !hasRecovered(c) })
@@ -40,17 +40,22 @@ func hasRecovered(c *cut.Cut) bool {
 }
 
 // replayed returns the State's Replayed with the recovered segments of snap, and whether that is more than the shards know of.
-func replayed(schedule cut.Schedule, snap *cut.Snapshot) (all cut.Replayed, more bool) {
+// Cuts from before a break cannot say that their segments are recovered, so current tells those of the present epoch.
+func replayed(schedule cut.Schedule, snap *cut.Snapshot, current func(segment.ID) bool) (all cut.Replayed, more bool) {
 	all = snap.State.Replayed
+	writers := slices.Clone(all.Writers)
 	for _, c := range snap.Cuts {
 		for _, r := range c.Ranges {
 			// A range goes into the first window that its cut leaves unsealed, at the latest, unless it was begun after that one.
-			if before := schedule.End(schedule.Of(max(c.Time-int64(schedule.Grace), r.Since))); r.Recovered && before > snap.State.Next {
-				if all.Before = max(all.Before, before); !slices.Contains(all.Writers, r.Writer) {
-					all.Writers = append(slices.Clip(all.Writers), r.Writer)
-				}
+			if before := schedule.End(schedule.Of(max(c.Time-int64(schedule.Grace), cmp.Or(r.Since, c.Since)))); r.Recovered && before > snap.State.Next {
+				all.Before, writers = max(all.Before, before), append(writers, r.Writer)
+			} else if !current(r.Segment) {
+				writers = append(writers, r.Writer)
 			}
 		}
+	}
+	if slices.Sort(writers); all.Before > snap.State.Next {
+		all.Writers = slices.Compact(writers)
 	}
 	return all, all.Before > snap.State.Replayed.Before || len(all.Writers) > len(snap.State.Replayed.Writers)
 }
@@ -126,7 +131,7 @@ func (l *leader) adoptRemains(ctx context.Context, snap *cut.Snapshot) (changed 
 			return false, err
 		}
 	}
-	if h.state.Replayed, changed = replayed(l.Schedule, snap); !changed && !h.final && len(h.ops)+len(h.records) == 0 {
+	if h.state.Replayed, changed = replayed(l.Schedule, snap, l.Segments.OfThisEpoch); !changed && !h.final && len(h.ops)+len(h.records) == 0 {
 		return false, nil
 	}
 	reissue(&h.state, func(cut.Tenure) bool { return true })

@@ -146,7 +146,7 @@ func (k *Keeper) track(began time.Time, entries []coord.Entry) error {
 		}
 		if t.Spent {
 			spent[id], k.inherited[id] = t.record, t.Length
-		} else if segments[id] = t; !k.ofThisEpoch(id) {
+		} else if segments[id] = t; !k.OfThisEpoch(id) {
 			k.inherit(t)
 		}
 	}
@@ -261,6 +261,7 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 		ID: t.id, Writer: t.Writer, Seq: t.Seq, Length: t.length, Closed: t.Closed,
 		Current: t.covers.Equal(began), Covers: t.covers, Lost: t.Lost, Since: t.Since, Counted: t.Counted, Dropped: t.Dropped,
 	}
+	_, s.Inherited = k.inherited[t.id]
 	s.Holders, s.Readable = k.rank(t)
 	if writing && !t.Fenced && !t.Closed {
 		// The holders may have answered just before they synced what the writer reports.

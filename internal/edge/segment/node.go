@@ -122,7 +122,8 @@ func (e *env) shutDown() {
 // epochPrefix begins the ID of every segment that this node registers in the group's present epoch.
 func (e *env) epochPrefix() string { return strconv.FormatInt(e.cluster.Epoch(), 36) + "_" }
 
-func (e *env) ofThisEpoch(id ID) bool { return strings.HasPrefix(string(id), e.epochPrefix()) }
+// OfThisEpoch reports whether a segment was registered in that epoch.
+func (e *env) OfThisEpoch(id ID) bool { return strings.HasPrefix(string(id), e.epochPrefix()) }
 
 // spawn runs task in the background, unless Run has ended. Run waits for it.
 func (e *env) spawn(task func(context.Context)) {

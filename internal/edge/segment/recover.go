@@ -32,7 +32,7 @@ func (n *Node) findDoubted() error {
 		}
 	}
 	for id, c := range h.all() {
-		if !n.ofThisEpoch(id) || passedOver[string(id)+suffix] {
+		if !n.OfThisEpoch(id) || passedOver[string(id)+suffix] {
 			c.doubted = true
 			n.date(c)
 		}

@@ -44,7 +44,7 @@ func (n *Node) Register(ctx context.Context, former Register, committed func(ID)
 		case known && r.Spent:
 		case known:
 			now.Latest[r.Writer] = former.Latest[r.Writer]
-		case n.ofThisEpoch(id) && (r.Since == 0 || r.GivenUp):
+		case n.OfThisEpoch(id) && (r.Since == 0 || r.GivenUp):
 			now.Latest[r.Writer] = max(now.Latest[r.Writer], r.Seq)
 		default:
 			unknown[r.Writer] = true

@@ -34,6 +34,8 @@ type State struct {
 	Holders []string // Member.ID, best to read from first
 	// Since is set if etcd lost the segment's record: when its first frame arrived, in Unix nanoseconds.
 	Since int64
+	// Inherited says that the segment is from before etcd may have lost data, whether or not it kept its record.
+	Inherited bool
 	// Counted is set if the segment was dropped as Lost and has turned up again: the offset before which all was committed by then.
 	Counted int64
 	// Dropped is the writer's Options.Dropped, as far as that is known.
