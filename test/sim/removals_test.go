@@ -20,7 +20,7 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// custodian fails the test when an edge removes or renames data that is neither counted nor on another disk.
+// custodian fails the test when a node removes or renames data that is neither counted nor on another disk.
 // The link must be cut, so that every spooled model is still needed.
 type custodian struct {
 	*world
@@ -59,8 +59,9 @@ func (w *custodian) judge(from *vfs.Mem, name string) {
 			others = append(others, b)
 		}
 	}
-	if bytes.Contains(own, []byte("spool/r1-")) && !slices.ContainsFunc(others, func(b []byte) bool { return bytes.Equal(b, own) }) {
-		w.t.Errorf("%s is the last copy of a spooled model", name)
+	isModel := bytes.Contains(own, []byte("spool/r1-")) || bytes.Contains(own, []byte("model/r1-"))
+	if isModel && !slices.ContainsFunc(others, func(b []byte) bool { return bytes.Equal(b, own) }) {
+		w.t.Errorf("%s is the last copy of a model", name)
 	}
 	id, isSegment := strings.CutSuffix(path.Base(name), ".seg")
 	if !isSegment {
@@ -128,7 +129,7 @@ func TestNoEdgeRemovesDataThatIsNeitherCountedNorElsewhere(t *testing.T) {
 				w.sleep(30 * time.Second)
 				w.cutLink()
 				w.sleep(5 * time.Second)
-				for _, m := range w.edges {
+				for _, m := range w.machines() {
 					w.watch(m)
 				}
 				for range 3 {
