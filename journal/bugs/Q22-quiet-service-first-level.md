@@ -18,6 +18,6 @@
 
 **Result.** Of 8,800 drawn incidents, 73 were misjudged before, and 11 after. In 160,000 steady series, most of them with bursts or a wandering error rate, false changes went from 2,037 to 2,077.
 
-**What is left.** [Q30](Q30-chance-misjudges-quiet-services.md).
+**What is left.** [Q30](Q30-chance-misjudges-quiet-services.md), which includes one of the four draws above: that which is dated two windows late.
 
 **Tests.** `TestChanceSeldomHidesAQuietServicesIncident` and `TestAQuietServicesFirstTroubleIsFoundThoughItVariesByChance` in `internal/center/webui`. Both failed before.
