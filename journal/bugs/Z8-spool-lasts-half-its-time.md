@@ -12,4 +12,6 @@
 
 **Cost.** Before, the region refused spans so as to keep every key. Now it takes the spans, and may leave the calls that Z7 names unjoined and marked.
 
-**Tests.** `TestSpareKeysDoNotShortenTheSpool` in `test/sim`, which pushed back after 13 minutes without thinning. The reference load itself was not run for that long.
+**Tests.** `TestSpareKeysDoNotShortenTheSpool` in `test/sim`, which pushed back after 13 minutes without thinning.
+On real processes, at a twentieth of the reference load and of six 8 GiB disks, c298602d refused data after 16 minutes of a cut. The fix refused nothing in 21, and had used 53% of its spool.
+With half of that disk, c298602d refused data after 9 minutes even with no cut, and the fix after 7 with one. Both had used up the node's whole budget.
