@@ -20,4 +20,4 @@
 
 **What is left.** [Q30](Q30-chance-misjudges-quiet-services.md), which includes one of the four draws above: that which is dated two windows late.
 
-**Tests.** `TestChanceSeldomHidesAQuietServicesIncident` and `TestAQuietServicesFirstTroubleIsFoundThoughItVariesByChance` in `internal/center/webui`. Both failed before.
+**Tests.** `TestChanceSeldomHidesAQuietServicesIncident` and `TestAQuietServicesFirstTroubleIsFoundInEveryDraw` in `internal/center/webui`. Both failed before.

@@ -86,6 +86,6 @@ func TestChanceNeverHidesAQuietServicesIncident(t *testing.T) {
 	}
 }
 
-func TestAQuietServicesFirstTroubleIsFoundThoughItVariesByChance(t *testing.T) {
+func TestAQuietServicesFirstTroubleIsFoundInEveryDraw(t *testing.T) {
 	load{errorShare, 80, true}.check(t, rand.New(rand.NewPCG(1, 2)))
 }
