@@ -123,8 +123,8 @@ func LinkBudget(bitsPerSecond int64, window time.Duration) Budget {
 
 var (
 	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 6}
-	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 4}
-	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 4}
+	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 5}
+	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 5}
 	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 5}
 	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 6, Oldest: 2}
 )

@@ -284,7 +284,9 @@ func (m *Merger) Encode(planned []byte) ([]byte, error) {
 		return nil, ErrNoParts
 	}
 	t := m.finest
-	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool { return p.of(ref.Service).trees() > treesBanded || p.of(ref.Service).noTraits }) {
+	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool {
+		return p.of(ref.Service).trees() > treesBanded || p.of(ref.Service).detail > allDetail
+	}) {
 		m.reload()
 		t, m.finest = m.coarsenTrees(p), nil
 	} else if t == nil {

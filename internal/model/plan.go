@@ -21,7 +21,7 @@ type offer struct {
 	trees, flattened [treeRungs]uint64 // flattened is in spans
 	paths            [treeRungs]uint64 // of those trees
 	spans            uint64            // of the service's own
-	traits           uint64            // of those trees, which leaves them out
+	traits, extras   uint64            // of those trees, which leaves them out
 	crowding         uint64            // what its offending rows add to the trees of any entry, and trees leaves out
 	// At each level of folding. text is the part of names that the link caches, and flat is if all its spans were.
 	names, text, flat [names.Levels]uint64
@@ -39,7 +39,7 @@ func appendOffers(offers map[uint64]*offer, owned func(service uint64) bool) []b
 	b := binary.AppendUvarint(nil, uint64(len(offers)))
 	for service, o := range offers {
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, service), o.spans), o.crowding)
-		b = binary.AppendUvarint(b, o.traits)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, o.traits), o.extras)
 		for _, n := range slices.Concat(o.numbers()...) {
 			b = binary.AppendUvarint(b, n)
 		}
@@ -60,6 +60,7 @@ func addOffers(r *codec.Reader, offers map[uint64]*offer) {
 		o.spans += r.Uvarint()
 		o.crowding += r.Uvarint()
 		o.traits += r.Uvarint()
+		o.extras += r.Uvarint()
 		for _, numbers := range o.numbers() {
 			for i := range numbers {
 				numbers[i] += r.Uvarint()
@@ -89,11 +90,20 @@ type plan struct {
 	services map[uint64]*decision
 }
 
+// detail is how much a service's trees keep of what only gets the room that is left. See group.Options for the extras.
+type detail uint8
+
+const (
+	allDetail detail = iota
+	noExtras
+	noTraits // nor times
+)
+
 type decision struct {
-	step     int
-	least    treeRung // the rung of its trees whatever the step, for the sake of Budget.Paths
-	noTraits bool
-	fold     names.Fold
+	step   int
+	least  treeRung // the rung of its trees whatever the step, for the sake of Budget.Paths
+	detail detail
+	fold   names.Fold
 }
 
 func (d *decision) trees() treeRung { return max(ladder[d.step].trees, d.least) }
@@ -107,7 +117,7 @@ func (p *plan) encode() []byte {
 	b = binary.AppendUvarint(b, uint64(len(p.services)))
 	for _, service := range slices.Sorted(maps.Keys(p.services)) {
 		d := p.services[service]
-		b = d.fold.Append(append(binary.LittleEndian.AppendUint64(b, service), byte(d.step), byte(d.least), bit(d.noTraits)))
+		b = d.fold.Append(append(binary.LittleEndian.AppendUint64(b, service), byte(d.step), byte(d.least), byte(d.detail)))
 	}
 	return planFormat.Wrap(nil, b)
 }
@@ -118,7 +128,7 @@ func decodePlan(b []byte) (*plan, error) {
 		p.limit, p.weight = r.Uvarint(), stacks.ReadWeight(r)
 		for range r.Count() {
 			service := r.Uint64()
-			p.services[service] = &decision{min(int(r.Byte()), lastStep), min(treeRung(r.Byte()), treesNone), r.Byte() == 1, names.ReadFold(r)}
+			p.services[service] = &decision{min(int(r.Byte()), lastStep), min(treeRung(r.Byte()), treesNone), detail(r.Byte()), names.ReadFold(r)}
 		}
 	})
 }
@@ -161,7 +171,7 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	bids.makeRoomForTraits(hard)
 	bids.fitTraits(hard)
 	for _, b := range bids {
-		if d := (decision{b.step, b.least, b.noTraits, b.folds[ladder[b.step].fold]}); d.step > 0 || d.least > 0 || d.noTraits || !d.fold.Empty() {
+		if d := (decision{b.step, b.least, b.detail, b.folds[ladder[b.step].fold]}); d.step > 0 || d.least > 0 || d.detail > allDetail || !d.fold.Empty() {
 			p.services[b.service] = &d
 		}
 	}
@@ -197,7 +207,7 @@ type bid struct {
 	cached     [len(ladder)]float64 // what the file has besides, and the link does not carry
 	step       int
 	least      treeRung // see decision
-	noTraits   bool
+	detail     detail
 }
 
 func newBid(service uint64, o *offer, least treeRung, weight stacks.Weight, cached float64) *bid {
@@ -286,15 +296,22 @@ func (bs bids) makeRoomForTraits(budget size) {
 	}
 }
 
-// fitTraits gives the room that is left to traits, the smallest first.
+// fitTraits gives the room that is left to traits, and then to extras, the smallest first.
 func (bs bids) fitTraits(budget size) {
 	total := bs.total()
 	room := min(budget.link-total.link, budget.file-total.file)
 	for _, b := range slices.SortedStableFunc(slices.Values(bs), func(x, y *bid) int { return cmp.Compare(x.traits, y.traits) }) {
 		if max(ladder[b.step].trees, b.least) > treesBanded {
-			b.noTraits = true
-		} else if room -= float64(b.traits); room < 0 {
-			b.noTraits = b.traits > 0
+			b.detail = noTraits
+		} else if room -= float64(b.traits); room < 0 && b.traits > 0 {
+			b.detail, room = noTraits, room+float64(b.traits)
+		}
+	}
+	for _, b := range slices.SortedStableFunc(slices.Values(bs), func(x, y *bid) int { return cmp.Compare(x.extras, y.extras) }) {
+		if b.detail == allDetail && b.extras > 0 {
+			if room -= float64(b.extras); room < 0 {
+				b.detail = noExtras
+			}
 		}
 	}
 }

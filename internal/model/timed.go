@@ -16,9 +16,6 @@ import (
 // slownessScale is that of the buckets by which trees are ranked.
 const slownessScale = 3
 
-// A tree of over largeTree spans is always timed, and is not counted, as a few such would leave room for no other.
-const largeTree = 1 << 14
-
 // slowness counts the spans of the trees that could be timed, by their trees' rank.
 type slowness [hist.FineBuckets>>(hist.FineScale-slownessScale) + 1]uint64
 
@@ -79,7 +76,7 @@ func (f *Fitter) exactTimes(head *tree.Head, piece []int32, room bool) {
 	if uint64(last-first) >= tree.MaxExact {
 		return
 	}
-	if head.Rank = math.MaxUint16; len(piece) <= largeTree {
+	if head.Rank = math.MaxUint16; len(piece) <= group.LargeTree { // a few larger ones would leave room for no other, so they are not counted
 		head.Rank = max(f.records[piece[0]].Bucket, hist.Fine((last-first)/8)) >> (hist.FineScale - slownessScale)
 		t.slowness[head.Rank] += uint64(len(piece))
 		t.seen += int64(len(piece))

@@ -86,9 +86,9 @@ type counter struct {
 	cuts    tree.Cuts
 
 	// Of the entry at hand.
-	flattened  uint64 // spans
-	withTraits bool
-	traitBytes uint64
+	flattened              uint64 // spans
+	detail                 detail
+	traitBytes, extraBytes uint64
 }
 
 // countTrees counts the forest with each entry service at its planned rung plus
@@ -115,13 +115,13 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 	for _, pieces := range entries {
 		ref := c.ref(&pieces[0].Nodes[0])
 		service := ref.Service
-		if payer, ok := m.payers[ref.Template]; ok && offers == nil && (rung(payer) != rung(service) || p.of(payer).noTraits != p.of(service).noTraits) {
+		if payer, ok := m.payers[ref.Template]; ok && offers == nil && (rung(payer) != rung(service) || p.of(payer).detail != p.of(service).detail) {
 			var calling []*tree.Piece
 			calling, pieces = c.split(pieces, payer)
-			c.withTraits = !p.of(payer).noTraits
+			c.detail = p.of(payer).detail
 			c.count(calling, rung(payer), t.costOf(payer))
 		}
-		c.flattened, c.withTraits, c.traitBytes = 0, !p.of(service).noTraits, 0
+		c.flattened, c.detail, c.traitBytes, c.extraBytes = 0, p.of(service).detail, 0, 0
 		g, size := c.count(pieces, rung(service), t.costOf(service))
 		for r := treesBanded; offers != nil && c.flattened > 0 && r < treeRungs; r++ {
 			offerOf(offers, service).flattened[r] += c.flattened
@@ -131,6 +131,7 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 				m.payers[ref.Template], service = payer, payer
 			}
 			offerOf(offers, service).traits += c.traitBytes
+			offerOf(offers, service).extras += c.extraBytes
 			estimate(offerOf(offers, service), g, size-c.chargeOffenders(g, size, offers))
 		}
 	}
@@ -259,8 +260,9 @@ func (c *counter) compare(a, b *tree.Piece) int {
 // count encodes one entry's pieces, and returns the group, if any is left, and its bytes without its traits.
 // If that would take too much memory, it goes down the rungs until it does not.
 func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*group.Group, uint64) {
-	o := group.Options{Bands: rung == treesBanded, Traits: c.withTraits && rung == treesBanded, Slow: c.slow(),
-		Timed: c.withTraits && rung == treesBanded, Cutoff: c.cutoff, Scale: func(row uint32) uint8 { return c.scales[row] },
+	traits := c.detail < noTraits && rung == treesBanded
+	o := group.Options{Bands: rung == treesBanded, Traits: traits, NoExtras: !traits || c.detail == noExtras, Slow: c.slow(),
+		Timed: traits, Cutoff: c.cutoff, Scale: func(row uint32) uint8 { return c.scales[row] },
 		Links: &c.links, Withhold: c.withheld.add, MaxTag: math.MaxUint16, FirstPiece: c.pieces, MaxBytes: c.cfg.mergeBytes()}
 	if rung >= treesCommon {
 		o.MaxTag /= 8
@@ -283,16 +285,17 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 	if !o.Bands && len(pieces) > 1 {
 		cost.gaveUp |= lostBands
 	}
-	if !o.Traits && slices.ContainsFunc(pieces, needsTraits) {
+	if o.Bands && c.builder.LeftOut || !o.Traits && slices.ContainsFunc(pieces, needsTraits) {
 		cost.gaveUp |= lostTraits
 	}
 	// Times take the place of cells, which would have taken about two fifths of their bytes. The rest counts with the traits.
 	timed := c.coder.Encode(g) * 3 / 5
+	extra := stitch.FragmentBytes * c.builder.ExtraKeys
 	// An outline is encoded by Assemble, which takes about this much.
-	size := uint64(c.writer.Len() + c.links.Bytes() - before - timed + 5 + len(g.Paths)*3/4)
-	before = c.writer.Len()
+	size := uint64(c.writer.Len() + c.links.Bytes() - before - timed - extra - c.coder.ExtraBytes + 5 + len(g.Paths)*3/4)
+	before = c.writer.Len() - c.coder.ExtraBytes
 	_ = c.coder.Traits() // only reading fails
-	c.traitBytes = uint64(c.writer.Len() - before + timed)
+	c.traitBytes, c.extraBytes = uint64(c.writer.Len()-c.coder.ExtraBytes-before+timed), uint64(extra+c.coder.ExtraBytes)
 	c.outlines, c.groups, c.pieces, cost.bytes = g.Append(c.outlines), c.groups+1, c.pieces+g.Pieces, cost.bytes+size
 	c.countSpans(g)
 	if c.writer.Len() >= chunkBytes {

@@ -14,6 +14,10 @@ import (
 
 // Builder makes groups, and reuses its memory from one to the next. The zero value is ready.
 type Builder struct {
+	// Of the last group; see Options.NoExtras.
+	LeftOut   bool // it lacks some extras
+	ExtraKeys int
+
 	forest  *tree.Forest
 	members []member
 	paths   []uint32 // of all members' spans
@@ -89,7 +93,9 @@ type Options struct {
 	Slow   uint16 // from this fine bucket on, split them finely
 	Timed  bool   // the pieces whose Rank is Cutoff or more keep their times, if they have them
 	Cutoff uint16
-	Scale  func(row uint32) uint8 // of a row's buckets
+	// NoExtras leaves out what gives least for its bytes: guessed traits, the times of large trees, and the keys of fragments that have a claim.
+	NoExtras bool
+	Scale    func(row uint32) uint8 // of a row's buckets
 	// Links takes the cut edges of traces up to MaxTag, with pieces numbered from FirstPiece.
 	// Withhold takes the anchors among them that are stitch.Withheld, without that mark.
 	Links      *stitch.Links
@@ -102,6 +108,7 @@ type Options struct {
 // Build counts pieces that agree in window, in being fragments, and in their top
 // span's Call. The group is valid until the next Build. It is nil, and has added no links, if it would pass o.MaxBytes.
 func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *Group {
+	b.LeftOut, b.ExtraKeys = false, 0
 	spans := 0
 	for _, p := range pieces {
 		spans += len(p.Nodes)
@@ -109,8 +116,11 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	b.forest, b.members, b.paths = forest, slices.Grow(b.members[:0], len(pieces)), reuse.Resize(b.paths, spans)
 	for free := b.paths; len(b.members) < len(pieces); {
 		p := pieces[len(b.members)]
-		b.members = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket, step: p.Step,
-			timed: o.Timed && p.HasExact() && p.Rank >= o.Cutoff && len(p.Nodes) <= MaxTimed})
+		timed := o.Timed && p.HasExact() && p.Rank >= o.Cutoff && len(p.Nodes) <= MaxTimed
+		if timed && o.NoExtras && len(p.Nodes) > LargeTree {
+			timed, b.LeftOut = false, true
+		}
+		b.members = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket, step: p.Step, timed: timed})
 		free = free[len(p.Nodes):]
 	}
 	g := &Group{Outline: &Outline{Window: pieces[0].Window, Fragment: pieces[0].Fragment, Pieces: uint32(len(pieces))}}
@@ -142,7 +152,7 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 		}
 	}
 	if o.Traits && slices.ContainsFunc(pieces, (*tree.Piece).HasChanges) {
-		b.addTraits(g)
+		b.addTraits(g, o.NoExtras)
 	}
 	return g
 }

@@ -34,6 +34,7 @@ type Coder struct {
 	oldOps         []oldCell // like precedents
 	times          timeCoder
 	timedBytes     int
+	ExtraBytes     int // about how many of the last group's and its traits' Options.NoExtras would save
 	traits         traitCoder
 
 	// Of the group at hand.
@@ -98,9 +99,9 @@ func (c *Coder) Reset() *Coder {
 	return c
 }
 
-// Encode writes a group, but for its outline and its Traits. It returns about how many of its bytes are Times.
+// Encode writes a group, but for its outline and its Traits. It returns about how many of its bytes are Times, but for those of large trees.
 func (c *Coder) Encode(g *Group) (timedBytes int) {
-	c.timedBytes = 0
+	c.timedBytes, c.ExtraBytes = 0, 0
 	c.group(g)
 	return c.timedBytes
 }
@@ -140,7 +141,7 @@ func (c *Coder) group(g *Group) {
 		b := &g.Blocks[i]
 		c.shapes.roots(b, left)
 		if before := c.written(); c.timedBlock(b) {
-			c.timedBytes += c.written() - before
+			c.chargeTimes(b, c.written()-before)
 		} else {
 			c.cells(b)
 		}
@@ -149,6 +150,25 @@ func (c *Coder) group(g *Group) {
 	if c.steps > 0 && !c.failed() && len(g.Blocks) > 0 {
 		c.ends(g)
 	}
+}
+
+// chargeTimes divides the bytes of a timed block between its large trees and its others.
+func (c *Coder) chargeTimes(b *Block, bytes int) {
+	const binBytes = 2
+	if bytes == 0 {
+		return
+	}
+	spans, bins := 0, 0
+	for _, run := range b.Roots {
+		if size := int(c.g.Shapes[run.Shape].Size); size > LargeTree {
+			spans += size * int(run.Count)
+		}
+	}
+	for i := range b.Cells {
+		bins += len(b.Cells[i].Bins)
+	}
+	large := bytes * spans / len(b.Times)
+	c.timedBytes, c.ExtraBytes = c.timedBytes+bytes-large, c.ExtraBytes+large-min(large*2/5, binBytes*bins)
 }
 
 func (c *Coder) habit(p int32, op *precedent) {

@@ -68,7 +68,10 @@ func (b *Builder) link(m *member, piece uint32, o *Options) {
 		if m.Cuts(c); c.Claimed && c.Claim.Tag <= o.MaxTag {
 			o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: c.Claim, Piece: piece})
 		}
-		if (!c.Claimed || c.Check != 0) && c.Key.Tag() <= o.MaxTag {
+		if extra := c.Claimed && c.Check != 0; extra && o.NoExtras {
+			b.LeftOut = true
+		} else if (extra || !c.Claimed) && c.Key.Tag() <= o.MaxTag {
+			b.ExtraKeys += boolInt(extra)
 			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Check: c.Check, Stamp: c.Stamp, Piece: piece})
 		}
 		if c.Twinned && c.Twin.Tag() <= o.MaxTag {

@@ -17,6 +17,9 @@ import (
 // MaxTimed is the most spans of a tree in a timed block.
 const MaxTimed = 1 << 20
 
+// LargeTree is the most spans of a tree whose times are no extra; see Options.
+const LargeTree = 1 << 14
+
 // Time is the duration of one span, and where it lies in its parent.
 type Time struct {
 	// Distance is the nanoseconds by which it lies before the point that Mark names. It has few significant bits.

@@ -18,8 +18,8 @@ var (
 	colGrade    = entropy.NewColumn("traits/grades", 8*gradeDoubts)
 )
 
-// mostFamilies is how many the spans of one operation may change in a chunk.
-const mostFamilies = 64
+// mostFamilies is how many the spans of one operation may change in a chunk. Guesses get none past the first half.
+const mostFamilies = 128
 
 // traitCoder codes changes and grades. Each operation has the families that its spans have changed in the chunk, and each span has a symbol for each of those.
 type traitCoder struct {
@@ -50,6 +50,7 @@ type lineage struct {
 
 type familySlot struct {
 	family trait.Family // when writing
+	sure   bool         // likewise: it has had a change that was no guess
 	number uint32
 	idle   uint8 // for how many spans it has not changed, up to 2
 }
@@ -115,7 +116,7 @@ func (c *Coder) findOffers() {
 		t.sites = c.g.Sites(t.sites, &c.g.Blocks[i])
 		for _, change := range changes {
 			path := t.sites[change.Place].Path
-			if l := c.lineage(path); len(l.slots) < mostFamilies && !slices.ContainsFunc(l.slots, func(s familySlot) bool { return s.family == change.Family }) {
+			if l := c.lineage(path); len(l.slots) < mostFamilies>>boolInt(change.Guessed) && !slices.ContainsFunc(l.slots, func(s familySlot) bool { return s.family == change.Family }) {
 				l.slots, t.offers = append(l.slots, familySlot{family: change.Family}), append(t.offers, offered{path, change.Family})
 			}
 		}
@@ -163,22 +164,24 @@ func (c *Coder) changes(all *[]trait.Change) {
 		rest = rest[n:]
 		for i := range slots {
 			s, symbol, value := &slots[i], 0, trait.Value(0)
-			values := &t.families[s.number]
+			values, before, guessed := &t.families[s.number], c.written(), !s.sure
 			if at := slices.IndexFunc(own, func(c trait.Change) bool { return c.Family == s.family }); at >= 0 {
 				next := uint32(len(*values)) + 1
-				value = own[at].Value
+				value, guessed, s.sure = own[at].Value, own[at].Guessed, s.sure || !own[at].Guessed
 				symbol = 1 + int(t.valueNumbers.Add(uint64(s.number)<<32|uint64(value), next)%next)
 			}
 			switch symbol = c.below(colValue.In(3*min(halfLog2(uint32(len(*values))), 23)+int(s.idle)), symbol, len(*values)+2); {
 			case symbol == 0:
 				s.idle = min(s.idle+1, 2)
-				continue
 			case symbol > 1:
 				value = (*values)[symbol-2]
 			case c.reading():
 				value = trait.ValueOf(c.r.Bits(colNewValue, 32))
 			default:
 				c.w.Bits(colNewValue, uint64(value), 32)
+			}
+			if c.ExtraBytes += boolInt(guessed) * (c.written() - before); symbol == 0 {
+				continue
 			}
 			if s.idle = 0; symbol == 1 {
 				*values = append(*values, value)

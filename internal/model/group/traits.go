@@ -100,7 +100,7 @@ type traitMemory struct {
 }
 
 // addTraits gives a group whose members are in their final order their changes. It gives them grades and stands too, unless the spans of each path are alike.
-func (b *Builder) addTraits(g *Group) {
+func (b *Builder) addTraits(g *Group, noExtras bool) {
 	b.changes, b.grades, b.usual = b.changes[:0], reuse.Resize(b.grades, len(b.paths)), reuse.Zeroed(b.usual, len(g.Paths))
 	b.least, b.stands = reuse.Resize(b.least, len(g.Paths)), reuse.Resize(b.stands, len(b.paths))
 	members, grades, stands, alike := b.members, b.grades, b.stands, true
@@ -124,6 +124,11 @@ func (b *Builder) addTraits(g *Group) {
 			}
 			b.changes = m.AppendChanges(b.changes)
 			own := b.changes[from:]
+			if noExtras {
+				own = slices.DeleteFunc(own, func(c trait.Change) bool { return c.Guessed })
+				b.LeftOut = b.LeftOut || from+len(own) < len(b.changes) && (len(m.Nodes) > 1 || m.IsCut())
+				b.changes = b.changes[:from+len(own)]
+			}
 			alike = alike && b.likeOthers(m, own)
 			for k := range own {
 				own[k].Place = top + places[own[k].Place]

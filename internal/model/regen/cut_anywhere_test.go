@@ -16,7 +16,8 @@ import (
 // cutter fits traces as two regions' edges do, in two models each, and answers their asks as the center does.
 type cutter struct {
 	*rand.Rand
-	parts [2][2][][]span.Span // by region, model and trace
+	parts  [2][2][][]span.Span // by region, model and trace
+	budget model.Budget
 }
 
 // add adds a trace. where gives each span's region and model.
@@ -46,7 +47,7 @@ func (c *cutter) sources(t *testing.T) (sources []regen.Source) {
 				f.AddTrace(span.TraceID{1, byte(i), byte(i >> 8)}, spans)
 			}
 			next := f.Next()
-			file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
+			file, reserve, err := new(model.Link).Finish(cfg, c.budget, f.Seal())
 			check(err)
 			m, err := model.Open(file)
 			check(err)

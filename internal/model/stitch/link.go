@@ -228,7 +228,12 @@ type Links struct {
 }
 
 // Bytes estimates what the links take in a file.
-func (l *Links) Bytes() int { return 12*len(l.Fragments) + 13*len(l.Anchors) + 19*len(l.Claims) }
+func (l *Links) Bytes() int {
+	return FragmentBytes*len(l.Fragments) + 13*len(l.Anchors) + 19*len(l.Claims)
+}
+
+// FragmentBytes is what Links.Bytes counts for a fragment's key.
+const FragmentBytes = 12
 
 // Append appends the links for Merge.
 func (l *Links) Append(dst []byte) []byte {

@@ -147,6 +147,7 @@ func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size 
 				f.change(b, &k.held, u, k.family, place, place+size(i))
 			}
 			if k.digests += int(min(u>>32, 1)); !k.shared {
+				f.changes[len(f.changes)-1].Guessed = true
 				f.guessed++
 			}
 		})
@@ -166,7 +167,7 @@ func (f *Finder) change(b *span.Batch, held *use, u use, family Family, from, to
 	} else {
 		f.undo = append(f.undo, former{held, *held, to})
 	}
-	*held, f.changes = u, append(f.changes, Change{from, f.value(b, u), family})
+	*held, f.changes = u, append(f.changes, Change{Place: from, Value: f.value(b, u), Family: family})
 }
 
 func (f *Finder) value(b *span.Batch, u use) Value {

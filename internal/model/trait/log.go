@@ -13,6 +13,8 @@ type Log struct {
 	fresh   []byte        // those that no chunk has defined yet
 }
 
+const guessedFamily = 1 << 16
+
 // Append appends some changes, and returns about the memory that the Log has gained.
 func (l *Log) Append(dst []byte, changes []Change) (_ []byte, gained int) {
 	const valueCost = 64
@@ -21,9 +23,13 @@ func (l *Log) Append(dst []byte, changes []Change) (_ []byte, gained int) {
 	}
 	for _, c := range changes {
 		next := uint32(l.numbers.Len()) + 1
-		n := l.numbers.Add(uint64(c.Family)<<32|uint64(c.Value), next)
+		family := uint64(c.Family)
+		if c.Guessed {
+			family |= guessedFamily
+		}
+		n := l.numbers.Add(family<<32|uint64(c.Value), next)
 		if n == next {
-			l.fresh, gained = binary.LittleEndian.AppendUint32(binary.AppendUvarint(l.fresh, uint64(c.Family)), uint32(c.Value)), gained+valueCost
+			l.fresh, gained = binary.LittleEndian.AppendUint32(binary.AppendUvarint(l.fresh, family), uint32(c.Value)), gained+valueCost
 		}
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.Place)), uint64(n-1))
 	}
@@ -42,7 +48,8 @@ type Dictionary []Change
 // Read adds definitions.
 func (d *Dictionary) Read(r *codec.Reader) {
 	for in := codec.NewReader(r.Bytes()); in.Len() > 0; {
-		*d = append(*d, Change{Family: Family(in.Uvarint()), Value: Value(max(in.Uint32(), 1))})
+		family := in.Uvarint()
+		*d = append(*d, Change{Family: Family(family), Guessed: family&guessedFamily != 0, Value: Value(max(in.Uint32(), 1))})
 	}
 }
 
@@ -50,7 +57,7 @@ func (d *Dictionary) Read(r *codec.Reader) {
 func (d Dictionary) Decode(dst []Change, logged []byte, spans int) []Change {
 	for in := codec.NewReader(logged); in.Len() > 0; {
 		if place, n := in.Uvarint(), in.Uvarint(); place < uint64(spans) && n < uint64(len(d)) {
-			dst = append(dst, Change{uint32(place), d[n].Value, d[n].Family})
+			dst = append(dst, Change{uint32(place), d[n].Value, d[n].Family, d[n].Guessed})
 		}
 	}
 	return dst

@@ -29,9 +29,10 @@ type Family uint16
 
 // Change says that a span and those under it have a value, as far as they have its key and no Change of their own.
 type Change struct {
-	Place  uint32 // in preorder
-	Value  Value
-	Family Family
+	Place   uint32 // in preorder
+	Value   Value
+	Family  Family
+	Guessed bool // the key is not known to go with the trace. A model does not store that
 }
 
 // Scope stands for the changes at and above a span. 0 has none.
