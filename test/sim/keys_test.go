@@ -69,7 +69,15 @@ func pushBackKeys(t *testing.T, flags uint32, centerDisk config.Bytes) {
 }
 
 // The keys of spans that call nothing fill the disks' share in under 15 minutes, while the spool has room for hours.
-func TestSpareKeysDoNotShortenTheSpool(t *testing.T) {
+func TestSpareKeysDoNotShortenTheSpool(t *testing.T) { outlastACut(t, nil) }
+
+func TestServersWithoutSpanFlagsDoNotShortenTheSpool(t *testing.T) {
+	testenv.KnownBug(t, "W134", `the region pushes back: the keys that join calls`)
+	outlastACut(t, func(s ptrace.Span) { s.SetKind(ptrace.SpanKindServer) })
+}
+
+// outlastACut sends lone spans, which odd may change, to a region whose link is cut.
+func outlastACut(t *testing.T, odd func(ptrace.Span)) {
 	simulate(t, 70, 3, func(c *config.Node) { c.Window, c.DiskBytes = time.Minute, 1<<20 }, func(w *world) {
 		w.oracle.finish()
 		time.Sleep(3 * time.Minute)
@@ -78,6 +86,7 @@ func TestSpareKeysDoNotShortenTheSpool(t *testing.T) {
 			var spans []*sentSpan
 			for n := range 1500 {
 				spans = append(spans, spanAt(minute<<16+n, time.Now()))
+				spans[n].odd = odd
 			}
 			w.oracle.add(spans...)
 			time.Sleep(time.Minute)
