@@ -10,7 +10,7 @@
 
 **Fix.** The archive holds an entry for each 2 KiB of its room, up to 1,200,000, which last as long as the most models that the ledger holds. Its view is now changed in place of being sorted anew. An edge logs what the center does not have yet to a file, saves all of it when it stops, and takes it over when it starts.
 
-**Cost.** By arithmetic, 48 hours of 12 regions are 138,240 entries, in etcd and in each node's memory, and a look-up goes through them all. That was not timed. Each edge writes its sample to its disk about twice. The log is not synced, and is bounded, so a power cut of all edges, or their crash late in a long cut, still loses some. A trace from just before a restart still has its note, as another node may not have saved its part.
+**Cost.** By arithmetic, 48 hours of 12 regions are 138,240 entries, in etcd and in each node's memory, and a look-up goes through them all. That was not timed. Each edge writes its sample to its disk about twice. The first log did not outlast a power cut or a full disk, which is [L61](L61-power-cut-loses-the-sample.md). A trace from just before a restart still has its note, as another node may not have saved its part.
 
 **Considered.** Merging the files would save etcd's keys, but not the memory of their directories, which is the larger part.
 

@@ -163,14 +163,14 @@ func (n *Node) take(b *record.Batch) {
 		if t := n.following.get(id); t != nil {
 			later := t.piece(piece)
 			n.open.later.add(laterBytes, later)
-			n.log.add(later, n.waitingLimit())
+			n.log.add(later)
 		}
 		if !level.Keeps(id) {
 			return
 		}
 		n.open.add(piece)
 		n.fresh.add(piece)
-		n.log.add(piece, n.waitingLimit())
+		n.log.add(piece)
 		select {
 		case n.sampled <- struct{}{}:
 		default:
