@@ -40,6 +40,9 @@ func (l *Ledger) merge(ctx context.Context, fence coord.Cond) (more bool, failur
 	before := v.joining(u.single.cutoff(most))
 	for _, r := range v.Regions {
 		if run := r.dueMerge(before, u.lasting.total() > most/2, min(mergeBytes, l.workspace.most/4)); run != nil {
+			if prev := r.Record(run[0].Start.Add(-1)); prev != nil && prev.Lost != "" { // a forgottenMerge must still find its records
+				failures = errors.Join(failures, l.salvageLate(ctx, r.Name))
+			}
 			done, err := l.mergeRun(ctx, r.Name, run, fence)
 			more, failures = more || done, errors.Join(failures, ignoreReplaced(err))
 		}
@@ -263,21 +266,30 @@ func (v *View) judgedByEnds(rec *Record, f sums.File) bool {
 
 // merging returns the transaction that puts an arrival's record in the place of a run.
 func (r *Region) merging(run []*Record, a *arrival) *change {
+	all, _ := r.notesOf(run)
+	c, rec := r.replacing(run, a, all), a.record
+	for _, u := range r.rollups {
+		if !u.Profiles && (u.Length < rollupLengths[0] && u.Start.Before(rec.End) && coord.Fits(c.ops) || u.parts(run)) {
+			c.deleteRollup(u)
+		}
+	}
+	return c
+}
+
+// replacing is the part of merging that replaces the records and their notes.
+func (r *Region) replacing(run []*Record, a *arrival, all notes) *change {
 	c, rec := &change{r.Name, slices.Clone(a.files)}, a.record
 	c.replace(kindWindow, run[0], rec)
 	for _, old := range run[1:] {
 		c.replace(kindWindow, old, nil)
 	}
-	if all, names := r.notesOf(run); len(all) > 0 {
+	_, names := r.notesOf(run)
+	if len(all) > 0 {
 		c.put(kindNotes, rec.Hash, all)
-		for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == rec.Hash }) {
-			c.delete(kindNotes, name)
-		}
+		names = slices.DeleteFunc(names, func(name string) bool { return name == rec.Hash })
 	}
-	for _, u := range r.rollups {
-		if !u.Profiles && (u.Length < rollupLengths[0] && u.Start.Before(rec.End) && coord.Fits(c.ops) || u.parts(run)) {
-			c.deleteRollup(u)
-		}
+	for _, name := range names {
+		c.delete(kindNotes, name)
 	}
 	return c
 }

@@ -249,6 +249,14 @@ func TestAMergedRecordThatIsLostShowsAsLostUntilItTurnsUp(t *testing.T) {
 	})
 }
 
+func copyFiles(t *testing.T, from, to *vfs.Mem) {
+	for _, name := range from.Files() {
+		if data, err := vfs.ReadFile(from, name); err != nil || vfs.WriteAtomic(to, name, data) != nil {
+			t.Fatalf("cannot copy %s: %v", name, err)
+		}
+	}
+}
+
 // A node that was away during the merges still has the windows' own files.
 func TestTheFilesOfMergedWindowsDoNotCountAgain(t *testing.T) {
 	run(t, fewRecords, func(t *testing.T, c center) {
@@ -258,11 +266,7 @@ func TestTheFilesOfMergedWindowsDoNotCountAgain(t *testing.T) {
 		c.tell(parcels[119:])
 		want := c.history(100)
 		c.Stop()
-		for _, name := range old.Files() {
-			if data, err := vfs.ReadFile(old, name); err != nil || vfs.WriteAtomic(c.Disk, name, data) != nil {
-				t.Fatalf("cannot copy %s: %v", name, err)
-			}
-		}
+		copyFiles(t, old, c.Disk)
 		c = c.withoutEtcd(fewRecords)
 		c.tell(parcels[len(parcels)-8:])
 		time.Sleep(time.Hour)
@@ -271,6 +275,45 @@ func TestTheFilesOfMergedWindowsDoNotCountAgain(t *testing.T) {
 			t.Errorf("%d files are on the disk, and %d named", files, named)
 		}
 	})
+}
+
+// L62: a backup of a running center has etcd's data from before a merge, and the files from after it.
+func TestAMergeThatEtcdForgotIsFoundInItsFile(t *testing.T) {
+	tight := fewRecords
+	tight.RecordBytes = 16 << 10
+	for name, cfgs := range map[string][2]ledger.Config{"of single windows": {{}, fewRecords}, "of merged records": {fewRecords, tight}} {
+		before, after := cfgs[0], cfgs[1]
+		t.Run(name, func(t *testing.T) {
+			run(t, before, func(t *testing.T, c center) {
+				disk, etcd, backup := vfs.NewMem(), coord.NewMem(1), coord.NewMem(1)
+				restart := func(etcd *coord.Mem, cfg ledger.Config) {
+					c.Stop()
+					c = center{querytest.OnEtcd(t, disk, etcd, cfg), disk, t}
+				}
+				restart(etcd, before)
+				c.tell(c.story())
+				want := c.history(storyMinutes)
+				entries, err := etcd.Join(t.Context(), coord.Member{Name: "center"}).List(t.Context(), "")
+				must(t, err)
+				backup.Restore(entries)
+				old := disk.Clone()
+				for _, i := range []int{30, 80} { // the backup has all other files from before, too
+					rec := c.Ledger.Cached().Region("r1").Record(at(i))
+					if take(t, old, rec.Sums.Name); rec.Model.Name != "" {
+						take(t, old, rec.Model.Name)
+					}
+				}
+				restart(etcd, after)
+				c.tell(nil)
+				c.Stop()
+				copyFiles(t, old, disk)
+				restart(backup, after)
+				time.Sleep(time.Hour)
+				c.tell(nil)
+				c.expectHistory(storyMinutes, want)
+			})
+		})
+	}
 }
 
 func TestMergedRecordsExpire(t *testing.T) {

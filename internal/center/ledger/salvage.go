@@ -254,7 +254,7 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 // outlives reports whether the region has a labelled file's data elsewhere, or would have expired it.
 func (r *Region) outlives(lab label) bool {
 	if lab.ofMerged() {
-		return !lab.Entry.End().After(r.Horizon.Sums) || r.replaced(&lab.Entry)
+		return !lab.Entry.End().After(r.Horizon.Sums) || r.replaced(lab)
 	}
 	if lab.Kind != modelKind && lab.Kind != sumsKind { // its window has been applied with it, or without
 		return true

@@ -23,7 +23,7 @@ func (r *Region) lacks(lab label) bool {
 	case e.Start.Before(r.First):
 		return true
 	case lab.Kind == mergedKind:
-		return r.allLost(e)
+		return r.allLost(e) || r.forgottenMerge(lab) != nil
 	}
 	if own := r.recordOf(lab); own != nil {
 		return own.ModelLost && lab.Kind == modelKind
@@ -81,6 +81,8 @@ func (l *Ledger) salvageLate(ctx context.Context, region string) error {
 		switch rec := r.recordOf(w.label); {
 		case w.model != nil && rec != nil && rec.ModelLost:
 			err = l.restoreModel(ctx, r, rec, w.model)
+		case r.forgottenMerge(w.label) != nil:
+			err = l.mergeAgain(ctx, r, w)
 		case r.lacks(w.label):
 			err = l.applySecond(ctx, r, w)
 		}
