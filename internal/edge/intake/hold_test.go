@@ -48,3 +48,16 @@ func TestOnlyAFloodOfRefusalsIsHeldForLonger(t *testing.T) {
 		}
 	}
 }
+
+// Y60: Go's SDK waits for up to 7.5 s before its second try, and gives up after 10.
+func TestABriefFloodOfRefusalsLeavesSDKsTimeToRetry(t *testing.T) {
+	h, now := newHolds(refusalsPerCore), time.Now()
+	for range 2 {
+		for began := now; now.Sub(began) < 9*time.Second; now = now.Add(time.Second / (10 * refusalsPerCore)) {
+			if held := h.next(now); held != leastHold {
+				t.Fatalf("after %v, a refusal is held for %v", now.Sub(began), held)
+			}
+		}
+		now = now.Add(5 * time.Second)
+	}
+}
