@@ -40,3 +40,17 @@ func TestFillsThatBeginTogetherLeaveRoomForCommits(t *testing.T) {
 		})
 	}
 }
+
+// Y61: another program has taken half of the reserve.
+func TestAShortDiskStillHelpsToCloseASmallSegment(t *testing.T) {
+	const free = 400 << 10
+	for length, want := range map[int64]bool{free / 5: true, free / 3: false} {
+		disk := vfs.NewMem()
+		disk.SetCapacity(free)
+		h := newHolder(disk, Options{Reserve: 2 * free}.withDefaults())
+		nothing := func(int64) iter.Seq2[[]byte, error] { return func(func([]byte, error) bool) {} }
+		if _, err := h.fill(t.Context(), fillRequest{target: target{ID: "w-1"}, Length: length, Closing: true}, nothing); errors.Is(err, errFull) == want {
+			t.Errorf("a copy of %d bytes ended with %v", length, err)
+		}
+	}
+}

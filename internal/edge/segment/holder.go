@@ -130,9 +130,10 @@ func (h *holder) room(more int64) error {
 
 // roomToClose is room for a copy that a segment needs to be closed, since only a closed one is ever deleted. It ignores the budget,
 // and may take a sixth of the reserve. The rest is for etcd and for commits, without which nothing is deleted either.
+// A disk that is shorter than that still gives a quarter of what it has, as the segment's last frames count only with a second copy.
 func (h *holder) roomToClose(more int64) error {
 	free, _, err := h.fs.Space()
-	if err == nil && free-more < h.opts.Reserve/6*5 {
+	if err == nil && free-more < min(h.opts.Reserve/6*5, free/4*3) {
 		return errFull
 	}
 	return err
