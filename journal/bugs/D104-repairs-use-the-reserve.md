@@ -8,7 +8,7 @@
 
 **Cause.** A copy that closes a segment was not checked for room, and copies that were made side by side each found the same room free.
 
-**Fix.** The copies under way count as stored. One that closes a segment may still pass the node's budget, but takes only a sixth of the reserve.
+**Fix.** The copies under way count as stored. One that closes a segment may still pass the node's budget, but takes only a sixth of the reserve, or [a quarter of what is free](Y61-short-disk-keeps-segment-open.md).
 
 **Cost.** If no other disk has even that, a segment with one copy stays open until one has.
 
