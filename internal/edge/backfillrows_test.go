@@ -68,17 +68,19 @@ func TestBackfillIsPacedByRows(t *testing.T) {
 }
 
 // requireModestBacklog has each node get spans of all the 90,000 cells of a backlog, as it does if senders spread their requests.
-func requireModestBacklog(t *testing.T, nodes int) {
+func requireModestBacklog(t *testing.T, nodes int, hasRoom func(context.Context, cellSample) (bool, error)) {
 	const routes, windows = 2000, 45
 	if taken := windowsTaken(t, &backfill{hasRoom: new(cellUnion).hasRoom}, nodes, windows, routes, "http.route", "/api/%x", false); taken != windows {
 		t.Errorf("it was paced after %d windows", taken)
 	}
 }
 
-// Y21.
-func TestAModestBacklogIsNotPaced(t *testing.T) { requireModestBacklog(t, 3) }
+// Y21: three nodes need no answer from their leader.
+func TestAModestBacklogIsNotPaced(t *testing.T) { requireModestBacklog(t, 3, nil) }
 
-func TestAModestBacklogIsNotPacedInALargeRegion(t *testing.T) { requireModestBacklog(t, 30) }
+func TestAModestBacklogIsNotPacedInALargeRegion(t *testing.T) {
+	requireModestBacklog(t, 30, new(cellUnion).hasRoom)
+}
 
 func TestARegionsBackfillIsBoundedHoweverItIsSpread(t *testing.T) {
 	const nodes, rows, share = 6, 100, backfillRowCells / 6
