@@ -69,6 +69,10 @@ func TestEmptyPollsBeforeAShardsFirstMessageAreNoRequestsInAnExport(t *testing.T
 }
 
 func TestALateCalleesWindowIsMarkedWhileItsJoinsAreHeldUp(t *testing.T) {
+	requireLateCalleeMarked(t, 3*time.Minute)
+}
+
+func requireLateCalleeMarked(t *testing.T, after time.Duration) {
 	withSite(t, func(s *site) {
 		began, n := s.window.Unix()+60, 0
 		lateServers := func(_, _ place) place { n++; return map[int]place{0: {1, 2}}[n%3] }
@@ -77,7 +81,7 @@ func TestALateCalleesWindowIsMarkedWhileItsJoinsAreHeldUp(t *testing.T) {
 				s.settle()
 				return
 			}
-			time.Sleep(3 * time.Minute)
+			time.Sleep(after)
 			var answer api.Edges
 			body := s.get(fmt.Sprintf("/tracefold/v1/edges?from=%d&to=%d", began, began+60), http.StatusOK, &answer)
 			if !strings.Contains(body, "caller not seen") || len(answer.Incomplete) == 0 {
@@ -87,16 +91,16 @@ func TestALateCalleesWindowIsMarkedWhileItsJoinsAreHeldUp(t *testing.T) {
 	})
 }
 
-func TestSharedIDsThroughAnotherRegionKeepTheirCallers(t *testing.T) {
-	testenv.KnownBug(t, "W88", `shop>ledger`)
+// throughAnotherRegion plays calls from shop to bank to ledger, of which only bank is in the second region. Each server has its client's id.
+func throughAnotherRegion(t *testing.T, ofShop, ofLedger string) {
 	withSite(t, func(s *site) {
 		window, n := s.window.Add(time.Minute), 0
 		s.requireTruth(window, s.play(rendering{draw: func(e *event) {
-			first := e.call(e.request(), 10, false, "GET client", "bank")
+			first := e.call(e.request(), 10, false, "GET client "+ofShop, "bank")
 			e.spans[2].ID, e.spans[2].Parent = first.ID, first.Parent
 			e.arrived("bank", "ledger", false, 4, 2)
 			second := e.span(first, 16, 20, false, "bank GET client")
-			e.span(first, 17, 19, false, "ledger serve server").ID = second.ID
+			e.span(first, 17, 19, false, "ledger serve server "+ofLedger).ID = second.ID
 		}}, func(_, _ place) place {
 			if n++; slices.Contains([]int{3, 4}, n%5) { // bank's spans
 				return place{region: 1}
@@ -104,4 +108,20 @@ func TestSharedIDsThroughAnotherRegionKeepTheirCallers(t *testing.T) {
 			return place{}
 		}, hardship{}))
 	})
+}
+
+func TestZipkinsSharedIDsThroughAnotherRegionKeepTheirCallers(t *testing.T) {
+	for _, ofShop := range []string{"http.path=/book", "peer.service=bank", "server.address=10.0.0.7 http.path=/pay"} {
+		throughAnotherRegion(t, ofShop, "http.path=/book")
+	}
+}
+
+func TestSharedIDsThroughAnotherRegionKeepTheirCallers(t *testing.T) {
+	testenv.KnownBug(t, "W88", `shop>ledger`)
+	throughAnotherRegion(t, "", "")
+}
+
+func TestALateCalleesWindowIsRightOrMarkedAtOnce(t *testing.T) {
+	testenv.KnownBug(t, "W128", `before its keys come`)
+	requireLateCalleeMarked(t, 0)
 }

@@ -115,6 +115,8 @@ func TestADatabaseIsItsNameAndItsServer(t *testing.T) {
 		{postgres + "db.namespace=app server.address=users", postgres + "db.name=app server.address=orders", "app@orders app@users"},
 		{postgres + "db.namespace=users server.address=pg", postgres + "db.namespace=orders", "orders users@pg"},
 		{postgres + "db.name=app db.connection_string=Server=tcp:users,1433;Uid=a", postgres + "db.name=app db.connection_string=jdbc:postgresql://a:b@orders:5432/app", "app@orders:5432 app@users:1433"},
+		{postgres + "db.name=app db.connection_string=jdbc:sqlserver://users:1433;user=me@corp", postgres + "db.name=app db.connection_string=jdbc:postgresql://orders/app?user=me@corp", "app@orders app@users:1433"},
+		{postgres + "db.name=app db.connection_string=mysql://me@corp:1/2@users/app", postgres + "db.name=app db.connection_string=mysql://me:1;2@orders/app", "app@orders app@users"},
 		{postgres + "server.address=users.db", postgres + "server.address=orders.db", "postgresql@orders.db postgresql@users.db"},
 		{postgres + "server.address=pg-1.eu2", postgres + "server.address=pg-12.eu2", "postgresql@pg-*.eu2"},
 		{postgres + "server.address=10.0.0.1", postgres + "server.address=11.0.0.1", "postgresql@10.0.0.1 postgresql@11.0.0.1"},

@@ -78,6 +78,35 @@ func wrapsSlowly(outer, inner, host string) rendering {
 	}}
 }
 
+// sideCall is a call to a host that sends no spans, which first fetches a token from another.
+func sideCall(ends int, client, host string, open bugs) rendering {
+	return rendering{bugs: open, draw: func(e *event) {
+		e.called("shop>maps.example", e.failed)
+		e.called("shop>"+host, false)
+		outer := e.span(e.request(), 10, 800, e.failed, "shop GET client url.path=/route"+httpTo+"maps.example")
+		e.span(outer, 11, ends, false, "shop "+client+" url.path=/token server.address="+host)
+	}}
+}
+
+// besideANamesake is a page's two requests. One calls an outside host whose name begins with that of the other's service.
+func besideANamesake(service, client, server string, ends int) rendering {
+	return rendering{draw: func(e *event) {
+		e.called("shop>"+service+".partner.example", e.failed)
+		e.span(e.request(), 10, 200, e.failed, "shop GET client"+client+httpTo+service+".partner.example")
+		e.called("(caller not seen)>"+service, false)
+		e.served(service, false)
+		e.withRoot = e.span(unsent, 20, ends, false, service+" page server"+server)
+	}}
+}
+
+// failsToPoll is a message, and a poll that brings none and may fail.
+func failsToPoll(states string) rendering {
+	return rendering{draw: func(e *event) {
+		e.message(nil, 0, false, "mail process consumer"+onOrders+"=process")
+		e.span(nil, 100, 120, e.failed, "mail poll consumer"+states+onOrders+"=receive")
+	}}
+}
+
 func retries(wrapper, try string) rendering {
 	return rendering{before: answers(try, "bank"), draw: func(e *event) {
 		w := e.span(e.request(), 1, 800, e.failed, "shop "+wrapper)
@@ -133,6 +162,12 @@ func behindAGateway(toBank, toOther string) rendering {
 	}}
 }
 
+func fetchesBoth(e *event) {
+	e.call(e.request(), 10, false, "fetch client", "bank")
+	e.called("shop>(callee not seen)", e.failed)
+	e.span(e.spans[0], 200, 210+e.took, e.failed, "shop fetch client")
+}
+
 func servesBoth(e *event) {
 	e.failed = false
 	behindAGateway("GET client"+httpTo+"gateway", "GET client"+httpTo+"gateway").draw(e)
@@ -152,6 +187,12 @@ func whenApart(bug func(*testing.T)) bugs {
 }
 
 func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not seen\)>bank`) }
+
+func takenForAPoll(t *testing.T) { testenv.KnownBug(t, "W129", `got map\[tasks>mail`) }
+
+func sideCallApart(t *testing.T) {
+	testenv.KnownBug(t, "W126", `edges\s+got map\[shop>(10.0.0.7|login.example):\{60 `)
+}
 
 func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
 
@@ -194,6 +235,17 @@ var renderings = map[string]rendering{
 	"a balancer that reads a long response": {draw: func(e *event) {
 		e.call(e.span(e.request(), 9, 800, e.failed, "shop pay client"+httpTo+"bank"), 10, e.failed, "GET client"+httpTo+"10.0.0.7", "bank")
 	}},
+	"a balancer that reads a long response from an alias": {draw: func(e *event) {
+		e.call(e.span(e.request(), 9, 800, e.failed, "shop GET client"+httpTo+"pay.example"), 10, e.failed, "GET client"+httpTo+"10.0.0.7", "bank")
+	}},
+	"a balancer that reads a long response from an outside host": {draw: func(e *event) {
+		e.called("shop>10.0.0.7", e.failed)
+		e.span(e.span(e.request(), 9, 800, e.failed, "shop GET client"+httpTo+"files.example"), 10, 10+e.took, e.failed, "shop GET client"+httpTo+"10.0.0.7")
+	}},
+	"a token from an address":                  sideCall(15, "POST client http.request.method=POST", "10.0.0.7", nil),
+	"a token from another path at an address":  sideCall(15, "GET client http.request.method=GET", "10.0.0.7", bugs{"by span": sideCallApart}),
+	"a token that takes most of its call":      sideCall(780, "POST client http.request.method=POST", "login.example", nil),
+	"a token that differs only in its address": sideCall(780, "GET client http.request.method=GET", "login.example", bugs{"by span": sideCallApart}),
 	"a cached token for an outside host": {draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)
 		e.called("shop>redis", false)
@@ -208,8 +260,9 @@ var renderings = map[string]rendering{
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"gateway", "bank")
 		e.refused(e.spans[0], 200, "GET client http.response.status_code=502"+httpTo+"gateway", "gateway")
 	}},
-	"a gateway to an untraced procedure":            behindAGateway("Bank/Pay client"+grpcTo+"gateway", "Old/Get client"+grpcTo+"gateway"),
-	"a gateway that times out for an untraced host": behindAGateway("GET client"+httpTo+"gateway", "GET client"+httpTo+"gateway"),
+	"an operation with no peer that also goes to an untraced host": {settled: true, before: func(e *event) { e.failed = false; fetchesBoth(e) }, draw: fetchesBoth},
+	"a gateway to an untraced procedure":                           behindAGateway("Bank/Pay client"+grpcTo+"gateway", "Old/Get client"+grpcTo+"gateway"),
+	"a gateway that times out for an untraced host":                behindAGateway("GET client"+httpTo+"gateway", "GET client"+httpTo+"gateway"),
 	// Its spans are those of "a dead callee by alias", so both must be marked.
 	"a quiet gateway": {guess: "shop>bank", before: answers("GET client"+httpTo+"gateway", "bank"), draw: func(e *event) {
 		e.refused(e.request(), 10, "GET client"+httpTo+"gateway", "gateway")
@@ -254,6 +307,9 @@ var renderings = map[string]rendering{
 		e.served("bank", e.failed)
 		e.span(unsent, 300, 300+e.took, e.failed, "bank serve server")
 	}},
+	"an outside host with the caller's name":          besideANamesake("shop", "", "", 190),
+	"an outside host with another service's name":     besideANamesake("bank", "", "", 50),
+	"an outside host with its name, but another path": besideANamesake("bank", " url.path=/charges", " url.path=/cart", 190),
 	"a traced proxy": {draw: func(e *event) {
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "proxy")
 		e.arrived("proxy", "bank", e.failed, e.took-2, e.took-4)
@@ -431,6 +487,18 @@ var renderings = map[string]rendering{
 		e.span(nil, 0, 4, false, "mail poll client messaging.batch.message_count=0"+onOrders+".type=receive")
 		e.span(nil, 5, 9, false, "mail poll consumer messaging.batch.message_count=0"+onOrders+"=receive")
 	}},
+	"nested consumer spans": {draw: func(e *event) {
+		e.span(e.message(nil, 0, e.failed, "mail process consumer"+onOrders+"=process"), 1, 9, e.failed, "mail listen consumer"+onOrders+"=process")
+	}},
+	"a task of another queue under a message": {bugs: bugs{"": takenForAPoll}, draw: func(e *event) {
+		e.span(e.message(nil, 0, false, "mail poll consumer"+onOrders+"=receive"), 1, 9, false, "mail run consumer messaging.system=celery messaging.destination.name=tasks")
+	}},
+	"polls that fail": failsToPoll(""),
+	"polls that fail and say that they are empty": failsToPoll(" messaging.batch.message_count=0"),
+	"only receive spans after consumer spans": {
+		before: func(e *event) { e.message(nil, 0, false, "mail process consumer"+onOrders+"=process") },
+		draw:   func(e *event) { e.message(nil, 0, e.failed, "mail poll consumer"+onOrders+"=receive") },
+	},
 	"a new version's empty polls": {before: polls("client", ".type").draw, draw: func(e *event) {
 		e.span(nil, 0, 4, false, "mail poll client service.version=v2"+onOrders+".type=receive")
 	}},

@@ -20,6 +20,7 @@ import (
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 	"tracefold/internal/testenv"
 )
@@ -141,6 +142,7 @@ func TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut(t *testing.T) {
 // hardship is what else befalls the events.
 type hardship struct {
 	folds bool // each span has a route of its own, and models have room for few rows
+	thins bool // the regions have no room for spare keys
 	after func(window int, happened *truth)
 }
 
@@ -173,6 +175,22 @@ func TestEachCallCountsOnceThroughRestartsAndNewSums(t *testing.T) {
 		}
 		s.requireTruth(window, happened)
 	})
+}
+
+func playWithoutSpareKeys(t *testing.T, name string) {
+	withSite(t, func(s *site) {
+		window := s.window.Add(time.Minute)
+		s.requireTruth(window, s.play(renderings[name], cuttings["by span"], hardship{thins: true}))
+	})
+}
+
+func TestANestedConsumerCountsOnceWithoutSpareKeys(t *testing.T) {
+	playWithoutSpareKeys(t, "nested consumer spans")
+}
+
+func TestAReceiveKeepsItsFailureWithoutSpareKeys(t *testing.T) {
+	testenv.KnownBug(t, "Z7+", `(?s)given up some keys.*got map\[orders>mail:\{60 `)
+	playWithoutSpareKeys(t, "messages that fail after they are processed")
 }
 
 func (s *site) restart() {
@@ -270,7 +288,7 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 				add(f)
 			}
 			fitters[region] = f.Next()
-			s.deliverWithReserve(fmt.Sprint("r", 1+region), cfg, f)
+			s.deliverThinned(fmt.Sprint("r", 1+region), cfg, f, h.thins)
 		}
 		if s.window = s.window.Add(time.Minute); r.settled {
 			s.settle()
@@ -292,7 +310,25 @@ func (s *site) settle() {
 
 // deliverWithReserve hands the center a model, and its keys too.
 func (s *site) deliverWithReserve(region string, cfg model.Config, f *model.Fitter) {
+	s.deliverThinned(region, cfg, f, false)
+}
+
+func withoutSpares(reserve []byte) ([]byte, error) {
+	r, err := model.OpenReserve(int64(len(reserve)), func(at, n int64) ([]byte, error) { return reserve[at : at+n], nil })
+	if err != nil {
+		return nil, err
+	}
+	if thinned, err := r.Thin(stitch.NoSpares); thinned != nil || err != nil {
+		return thinned, err
+	}
+	return reserve, nil
+}
+
+func (s *site) deliverThinned(region string, cfg model.Config, f *model.Fitter, thins bool) {
 	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
+	if err == nil && thins && len(reserve) > 0 {
+		reserve, err = withoutSpares(reserve)
+	}
 	if err != nil {
 		s.t.Fatal(err)
 	}

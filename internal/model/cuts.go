@@ -245,9 +245,9 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64
 	return h
 }
 
-// needsKey reports whether a fragment may be a request that only follows its parent, or a message that its parent received. Only the parent's anchor tells, and a reserve has one for each span.
+// needsKey reports whether a fragment may be a request that only follows its parent. Only the parent's anchor tells, and a reserve has one for each span.
 func (f *Fitter) needsKey(s *span.Skeleton, parent *recalled) bool {
-	return f.cfg.Withhold && (called(s) && s.Start >= parent.end || s.Kind == span.KindConsumer && f.layers.span(s).Target == call.Topic) && parent.service == s.Service&stitch.ServiceBits
+	return f.cfg.Withhold && called(s) && s.Start >= parent.end && parent.service == s.Service&stitch.ServiceBits
 }
 
 // remember keeps a piece's span ids, for children that come late.
@@ -256,12 +256,18 @@ func (f *Fitter) remember(trace uint64, spans []span.Skeleton, head *tree.Head, 
 	f.words = reuse.Resize(f.words, len(piece))
 	f.places[top] = 0
 	for _, i := range piece {
-		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored || f.linker.Shadowed != nil && f.linker.Shadowed[i]) | spans[i].Service&stitch.ServiceBits
+		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.takesNoClaim(spans, i)) | spans[i].Service&stitch.ServiceBits
 		f.place(f.linker.Children(i), f.places[i]+1)
 	}
 	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: f.entry(top).claimed,
 		Shape: uint32(f.hashes[top].exact), Sketch: uint32(f.hashes[top].sketch % (1 << stitch.SketchBits)),
 		Bucket: f.records[top].Bucket, Step: stitch.ClaimedStep(head.Step), Name: stitch.OfFragment * uint32(bit(head.Fragment)), Linked: head.Fragment || len(head.Anchors) > 0}, spans[top].End, f.words)
+}
+
+// takesNoClaim reports whether a span's late children find it by its key. Only its anchor lets a join withdraw a receive span for its message.
+func (f *Fitter) takesNoClaim(spans []span.Skeleton, i int32) bool {
+	return f.records[i].Anchored || f.linker.Shadowed != nil && f.linker.Shadowed[i] ||
+		spans[i].Kind == span.KindConsumer && f.cfg.Withhold && f.batch.Row(spans[i].Row).Value(span.DimMessaging) == "receive"
 }
 
 // place gives siblings their places from next on, in the order of stitch.Claim.Node. It may reorder them.

@@ -67,6 +67,7 @@ type Facts struct {
 	// A Placed is Led if its parent is in a call.
 	Led, Loose bool
 	Between    bool         // of a Below: its parent is in its piece, and is no client or producer
+	FailedPoll bool         // of an anchor: it is a root of the kind consumer that failed to receive
 	Serving    call.Serving // of an anchor; or what a Top or Inner has entered in its piece
 	Place      uint32       // from its Group's, of an open call and of a Below that may be part of a call
 	// Under is one more than the Place of the nearest such Below, or 0. That is above a Below, and at or above a Loose anchor.
@@ -201,6 +202,7 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	f.addTwins(a, root, &anchor)
 	if anchor.Row.Op.Kind == span.KindConsumer {
 		f.noteProducer(a, root, &anchor)
+		f.noteFailedPoll(a, &anchor)
 	}
 	if f.Callers = append(f.Callers, anchor); anchor.Led {
 		anchor.Lead.Group = anchor.Group
@@ -232,6 +234,12 @@ func (f *endFinder) noteProducer(a stitch.End, root uint32, anchor *Cut) {
 	if parent := f.unpacked.Paths[path].Parent; f.spanOf(path).Target == call.Receives && parent >= 0 && call.Counts(f.spanOf(parent), f.spanOf(path)) {
 		m := f.paths[parent].making
 		anchor.Caller, anchor.Failed, anchor.Bucket = f.at(Cut{}, Anchor, m.Caller(parent)).Row, m.Failed, f.cardOf(a.Piece, path)
+	}
+}
+
+func (f *endFinder) noteFailedPoll(a stitch.End, anchor *Cut) {
+	if top := f.spanOf(0); a.Node == 0 && !f.unpacked.Fragment && anchor.Status == span.StatusError && anchor.Row.Value(span.DimMessaging) == "receive" && !top.Apart && top.Target != call.Polls {
+		anchor.FailedPoll, anchor.Bucket = true, f.topBucket(a.Piece)
 	}
 }
 

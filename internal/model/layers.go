@@ -166,9 +166,11 @@ func (l *layers) hasNext(i int32, test func(int32) bool) bool {
 }
 
 // attr returns a span's attribute, or nil.
-func (l *layers) attr(i int32, key string) *span.Pair {
-	at := l.spans[i].First
-	for _, v := range l.batch.Form(l.spans[i].Form) {
+func (l *layers) attr(i int32, key string) *span.Pair { return l.attrOf(&l.spans[i], key) }
+
+func (l *layers) attrOf(s *span.Skeleton, key string) *span.Pair {
+	at := s.First
+	for _, v := range l.batch.Form(s.Form) {
 		at += uint32(bit(v.Opaque()))
 		switch p := l.batch.Pair(v); {
 		case p.Key != key:
@@ -288,8 +290,10 @@ func (l *layers) judgeTransport(i int32) {
 	}
 	const moment = 2e6
 	in, out := &l.spans[i], &l.spans[outer]
-	if 4*(in.End-out.Start) < out.Duration() && l.at(outer).MayBeAside(l.at(i)) && !l.sameRequest(i, outer) {
-		l.find(i, call.Aside)
+	if 4*(in.End-out.Start) < out.Duration() && l.at(outer).MayBeAside(l.at(i)) {
+		if same, other := l.compareRequests(in, out); other || !same && !l.at(outer).MayBalance(l.at(i)) {
+			l.find(i, call.Aside)
+		}
 	}
 	if l.takesMost(i, outer) && l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (out.End-in.End <= max(moment, out.Duration()/100) || l.sameRequest(i, outer)) {
 		l.find(outer, call.Again)
@@ -299,14 +303,32 @@ func (l *layers) judgeTransport(i int32) {
 // sameRequest reports whether two clients state one method, and the inner one a host within the other's domain, or the same path.
 func (l *layers) sameRequest(inner, outer int32) bool {
 	in, out := l.batch.Row(l.spans[inner].Row), l.batch.Row(l.spans[outer].Row)
-	path := func(i int32) string {
-		if p := cmp.Or(l.attr(i, "url.full"), l.attr(i, "http.url"), l.attr(i, "url.path")); p != nil && !p.Opaque {
-			return span.PathOf(p.Value)
-		}
-		return ""
-	}
+	path := func(i int32) string { return l.path(&l.spans[i]) }
 	return in.Value(span.DimMethod) == out.Value(span.DimMethod) &&
 		(strings.HasSuffix(l.at(inner).To, "."+l.at(outer).To) && (path(inner) == "" || path(outer) == "") || len(path(inner)) > 1 && strings.HasSuffix(path(outer), path(inner)))
+}
+
+// path returns that of a span's request, or else its procedure, if it states one.
+func (l *layers) path(s *span.Skeleton) string {
+	for _, key := range [...]string{"url.full", "http.url", "url.path", "http.target", "http.path", "rpc.method"} {
+		if p := l.attrOf(s, key); p != nil && !p.Opaque {
+			return span.PathOf(p.Value)
+		}
+	}
+	return ""
+}
+
+// compareRequests reports whether the methods and paths of two spans show one request, or two. A proxy may add a prefix to a path, or strip one.
+func (l *layers) compareRequests(a, b *span.Skeleton) (same, other bool) {
+	if call.TwoMethods(l.batch.Row(a.Row).Value(span.DimMethod), l.batch.Row(b.Row).Value(span.DimMethod)) {
+		return false, true
+	}
+	p, q := l.path(a), l.path(b)
+	if len(p) <= 1 || len(q) <= 1 {
+		return false, false
+	}
+	same = strings.HasSuffix(p, q) || strings.HasSuffix(q, p)
+	return same, !same
 }
 
 // fills reports whether one span took most of another's time, and came to the same.
@@ -381,14 +403,17 @@ func (l *layers) judgeReceive(i int32) {
 	beside := l.hasNext(i, func(j int32) bool {
 		return l.at(j).Kind == span.KindConsumer && l.at(j).Target == call.Topic && l.at(j).To == l.at(i).To
 	})
+	s, none := &l.spans[i], count != nil && !count.Opaque && (count.Value == "0" || strings.Trim(count.Value, "\x00") == "")
+	full := !none && (count != nil || l.attr(i, "messaging.message.id") != nil)
+	lone, hasConsumers := s.Parent == 0 && len(l.children(i)) == 0, s.Kind == span.KindConsumer && l.consumers.polled(l.batch.Row(s.Row))
 	switch {
-	case beside, count != nil && !count.Opaque && !failed(&l.spans[i]) && (count.Value == "0" || strings.Trim(count.Value, "\x00") == ""):
+	case beside, none && !failed(s):
 		l.find(i, call.Empty)
-	case l.spans[i].Kind == span.KindConsumer && failed(&l.spans[i]) && (l.above(i) < 0 || l.spans[l.above(i)].Kind != span.KindConsumer):
+	case s.Kind == span.KindConsumer && failed(s) && (full || !lone) && (l.above(i) < 0 || l.spans[l.above(i)].Kind != span.KindConsumer):
 		l.find(i, call.Apart)
-	case count != nil || l.attr(i, "messaging.message.id") != nil:
+	case full:
 		l.find(i, call.Full)
-	case l.spans[i].Kind == span.KindConsumer && l.spans[i].Parent == 0 && len(l.children(i)) == 0 && l.consumers.has(l.batch.Row(l.spans[i].Row)):
+	case lone && hasConsumers:
 		l.find(i, call.Empty)
 	}
 }

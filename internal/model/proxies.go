@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
 
@@ -124,7 +125,7 @@ func (f *Fitter) callerAmong(clients []openClient, spans []span.Skeleton, server
 		off, top := gap(c, s), &spans[clients[i].top]
 		mayHaveCaller := gap(top, s) == 0 || top.Parent != 0 && !called(top)
 		mayNotHaveArrived := failed(c) && (!failed(s) && f.batch.Row(c.Row).Value(span.DimHTTPStatus) != cmp.Or(f.batch.Row(s.Row).Value(span.DimHTTPStatus), "none") || off > usualSkew)
-		if clients[i].top == server || !f.layers.span(c).MayName(f.layers.span(s)) || off > 0 && (mayNotHaveArrived || clients[i].answered) || off > usualSkew && mayHaveCaller {
+		if clients[i].top == server || off > 0 && (mayNotHaveArrived || clients[i].answered) || off > usualSkew && mayHaveCaller || !f.layers.mayReach(c, s) {
 			continue
 		}
 		cost := [...]int64{int64(bit(clients[i].answered)), off, int64(bit(failed(c) != failed(s))), max(c.End-s.End, s.End-c.End) + s.Start - c.Start}
@@ -137,6 +138,17 @@ func (f *Fitter) callerAmong(clients []openClient, spans []span.Skeleton, server
 	}
 	best.answered = true
 	return best.place, true
+}
+
+// mayReach reports whether a client's peer may mean a server's service. Outside hosts begin with "api" or "auth" too,
+// so a name in a domain needs a like request, and one with more than a namespace needs a sign that it is the same.
+func (l *layers) mayReach(client, server *span.Skeleton) bool {
+	c, s := l.span(client), l.span(server)
+	if c.Names(s) || !c.MayName(s) || !call.Crosses(c, s) {
+		return c.Names(s)
+	}
+	same, other := l.compareRequests(client, server)
+	return !other && (same || strings.Count(c.To[len(s.Service):], ".") == 1 || 2*server.Duration() > client.Duration())
 }
 
 func failed(s *span.Skeleton) bool { return s.Status == span.StatusError }

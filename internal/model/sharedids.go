@@ -22,7 +22,7 @@ func (f *Fitter) hasTwin(spans []span.Skeleton, i int32) bool {
 }
 
 // detachStrays makes a fragment of each span that seems to be under another service's client, but
-// may be under a server with that client's id: one that serves nothing, or whose service shares ids.
+// may be under a server with that client's id: one that serves nothing, or that may share its own id.
 func (f *Fitter) detachStrays(trace uint64, spans []span.Skeleton) {
 	var strays []int32
 	for i, p := range f.linker.Parent {
@@ -34,7 +34,7 @@ func (f *Fitter) detachStrays(trace uint64, spans []span.Skeleton) {
 			if len(f.sharers) < f.cfg.MaxServices {
 				f.sharers[s.Service] = true
 			}
-		case s.Service != client.Service && mayShare(client) && !f.queries(client) && (!called(s) || f.sharers[s.Service]):
+		case s.Service != client.Service && mayShare(client) && !f.queries(client) && (!called(s) || f.sharers[s.Service] || f.mayHaveTwinElsewhere(s, client)):
 			strays = append(strays, int32(i))
 			f.memory.Want(trace, stitch.KeyOf(trace, s.Parent))
 		}
@@ -42,6 +42,24 @@ func (f *Fitter) detachStrays(trace uint64, spans []span.Skeleton) {
 	if len(strays) > 0 {
 		f.linker.Detach(spans, strays)
 	}
+}
+
+// mayHaveTwinElsewhere reports whether a server under a client may share the id of another, though its service is not known to.
+// A shard never sees that if all the service's callers are in other regions.
+func (f *Fitter) mayHaveTwinElsewhere(s, client *span.Skeleton) bool {
+	if s.Kind != span.KindServer || !mayShare(s) || !f.fromZipkin(s) || f.fromJaeger(s) || f.layers.span(client).Names(f.layers.span(s)) {
+		return false
+	}
+	// A cut delays what the center learns of an address, so a call to one needs some sign.
+	_, other := f.layers.compareRequests(client, s)
+	return other || len(f.sharers) > 0 || f.layers.span(client).To == "" || f.layers.attrOf(client, "peer.service") != nil
+}
+
+// fromJaeger reports whether a span is of Jaeger's SDKs. Those send no scope either, but share no ids by default.
+func (f *Fitter) fromJaeger(s *span.Skeleton) bool {
+	return slices.ContainsFunc(f.batch.Resource(f.batch.Variables[s.First].Value()).Attrs, func(p *span.Pair) bool {
+		return p.Key == "jaeger.version" || p.Key == "opencensus.exporterversion"
+	})
 }
 
 // seeksTwin reports whether the top of a piece ships its own key, for the center to ask with.

@@ -397,8 +397,8 @@ func (f *facts) databaseServer() string {
 	return withPort(host, f.get(port))
 }
 
-// hostInConnection finds the server in a URL, or in the pairs of ADO.NET, ODBC and libpq.
-var hostInConnection = regexp.MustCompile(`(?i)(?:://(?:.*@)?|(?:^|[; ])(?:server|data source|host) *= *(?:tcp:)?)([a-z0-9_.\\-]+(?:[:,][0-9]+)?)(?:$|[;/?, ])`)
+// hostInConnection finds the server in a URL, or in the pairs of ADO.NET, ODBC and libpq. An "@" in a URL's parameters ends no user's name.
+var hostInConnection = regexp.MustCompile(`(?i)(?:://(?:[^;?]*(?:[;?][^=]*)?@)?|(?:^|[; ])(?:server|data source|host) *= *(?:tcp:)?)([a-z0-9_.\\-]+(?:[:,][0-9]+)?)(?:$|[;/?, ])`)
 
 // serverOf returns the server that a connection string names, if any.
 func serverOf(text string) string {
@@ -469,6 +469,13 @@ func MayBeOnePeer(a, b string) bool {
 // OnePeer reports whether two values of DimPeer are equal, or one only adds a domain or a port.
 func OnePeer(a, b string) bool {
 	return strings.HasPrefix(a+".", b+".") || strings.HasPrefix(b+".", a+".") || strings.HasPrefix(a, b+":") || strings.HasPrefix(b, a+":")
+}
+
+// IsRemoteAddress reports whether a value of DimPeer is an IP address, and neither the host's own nor a link-local one.
+func IsRemoteAddress(peer string) bool {
+	address, _ := netip.ParseAddr(peer)
+	withPort, _ := netip.ParseAddrPort(peer)
+	return address.IsGlobalUnicast() || withPort.Addr().IsGlobalUnicast()
 }
 
 func isAddress(host string) bool {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,12 +20,9 @@ type way struct {
 	peer, operation string
 }
 
-// anyRequest is the names that HTTP clients give to their requests, wherever those go.
-var anyRequest = []string{"", "GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "CONNECT", "TRACE", "QUERY"}
-
 // wayOf returns that of a span, which is the zero way if nothing says where it went. Without a peer, only its operation's name does.
 func wayOf(caller node, s *call.Span, operation string) way {
-	if slices.Contains(anyRequest, strings.TrimSpace(strings.TrimPrefix(strings.ToUpper(operation), "HTTP"))) {
+	if _, bare := call.AnyRequest(operation); bare {
 		operation = ""
 	}
 	if s.Stores() || s.To == "" && operation == "" {
@@ -100,11 +96,13 @@ func (g *graph) answerer(from way, row *span.Row) (node, bool) {
 		if w.operation == "" && g.succeeds[w.peer] && signs {
 			break
 		}
+		// An operation that is no procedure, such as "fetch", may go anywhere too.
+		byName := w.peer == "" && row.Value(span.DimRPCStatus) == ""
 		to, ok := g.soleAnswerer(w)
-		if !ok || w.operation == "" && g.past().hidesMore(w.peer, to.name) {
+		if !ok || byName && g.untraced[""] && len(g.answers[w]) > 0 || (byName || w.operation == "") && g.past().hidesMore(cmp.Or(w.peer, CalleeNotSeen), to.name) {
 			break
 		}
-		if w.operation == "" && !g.succeeds[w.peer] || w.peer == "" && row.Value(span.DimRPCStatus) == "" {
+		if w.operation == "" && !g.succeeds[w.peer] || byName {
 			to = to.doubted(Guessed)
 		}
 		return to, true

@@ -182,7 +182,11 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 			a.dimensions[p.Key] = true
 		}
 	}
-	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested || roots && a.onlyPolls(s.Row))
+	polls := roots && a.onlyPolls(s.Row)
+	if polls && v.Errors > 0 { // a join must know that; see side.idle
+		a.open[deckOf(endOf(s))] = &deck{durations: slices.Clone(s.Durations)}
+	}
+	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested || polls)
 	if roots {
 		keys[0].Marks, keys[1].Marks = keys[0].Marks|Root, keys[1].Marks|Root
 	}

@@ -104,6 +104,8 @@ func (j *Joins) add(c correction, undo Marks) {
 		}
 	case polled:
 		j.addPoll(c, undo)
+	case brought:
+		j.addBrought(e, undo)
 	case doubled:
 		j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, false, false)
 		j.calls.addOpen(edge{e.window, e.node, e.target.doubted(MayCountTwice), e.sampling, undo}, v, false, false)

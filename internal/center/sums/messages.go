@@ -20,6 +20,8 @@ func (s *settling) pairMessages(all []*fragment) {
 		}
 		switch {
 		case failed && !receive.Span.Apart: // it is nested itself
+		case receive.idle:
+			s.correct(correction{what: brought, span: receive})
 		case receive.target.name != "":
 			s.correct(correction{what: polled, span: receive, failed: receive.Failed})
 		case own == nil || own.top == nil || own.top.Span != receive.Span: // its model has judged it
@@ -34,6 +36,16 @@ func (s *settling) pairMessages(all []*fragment) {
 	for _, message := range replaced {
 		s.correct(correction{what: nested, span: message})
 	}
+}
+
+// addBrought makes a failed request of a receive span that was taken for a poll.
+func (j *Joins) addBrought(receive *end, undo Marks) {
+	own := *receive.side
+	own.Failed = true
+	v := own.value(receive.bucket)
+	j.calls.add(edge{own.window, node{name: own.Span.To, kind: ToTopic}, own.node, own.sampling, undo}, &v)
+	j.addSpan(receive, true, undo^Withdrawn, &v)
+	j.addSpan(receive, false, undo, &v)
 }
 
 // addPoll makes a receive span's call one that also counts as from its topic. It counts so itself if it failed, and is otherwise no request.

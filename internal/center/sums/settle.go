@@ -29,6 +29,7 @@ const (
 	closed                  // it is no open call. If other is set, that answered it from another service.
 	timed                   // other answered it, though it is part of another call
 	polled                  // it only received the message that other sent, or without that, its target
+	brought                 // it was taken for a poll that failed, but has a message
 	doubled                 // it stays an open call, and may also count from CallerNotSeen
 	unsure                  // it may be nested in a span that a claim did not find
 	orphan                  // it is the top of a fragment that has no parent
@@ -211,7 +212,13 @@ func (f *fragment) takesMost(lead *end) bool {
 // aside reports whether a fragment's top may be call.Aside to an open call that it is under.
 func (f *fragment) aside(m making) bool {
 	return f.top != nil && m.Span != nil && m.Lead.Open && m.Span.MayBeAside(&f.top.Span) && !call.Crosses(m.Span, &f.top.Span) &&
+		(!m.Span.MayBalance(&f.top.Span) || f.otherMethod(m.Lead)) &&
 		4*f.top.longest() < m.Lead.duration() && 4*(stitch.Tick-f.top.since(f.parent)) > 3*m.Lead.duration()
+}
+
+// otherMethod reports whether a fragment's top and an open call are named for different methods.
+func (f *fragment) otherMethod(lead *end) bool {
+	return call.TwoMethods(lead.operation, f.top.operation)
 }
 
 // apart reports whether a fragment began after the request above it had ended, as far as stamps show. See call.Apart.
@@ -352,7 +359,7 @@ func (s *settling) place(f *fragment) {
 	if f.top == nil {
 		return
 	}
-	if m.Span != nil && !call.Crosses(m.Span, &f.top.Span) && m.Span.Wraps(&f.top.Span, m.Lead.Failed == f.top.Failed) && f.takesMost(m.Lead) {
+	if m.Span != nil && !call.Crosses(m.Span, &f.top.Span) && m.Span.Wraps(&f.top.Span, m.Lead.Failed == f.top.Failed) && f.takesMost(m.Lead) && !f.otherMethod(m.Lead) {
 		s.close(m.Lead, nil)
 	}
 	if call.Counts(&f.parent.Span, &f.top.Span) {

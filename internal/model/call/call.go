@@ -163,6 +163,30 @@ func (s *Span) MayBeAside(inner *Span) bool {
 	return s.Target == Request && inner.Target == Request && s.To != "" && inner.To != "" && !span.OnePeer(s.To, inner.To) && span.MayBeOnePeer(s.To, inner.To)
 }
 
+// MayBalance reports whether a request may have looked up the address of one under it. Tokens mostly come from the host's own agents.
+func (s *Span) MayBalance(inner *Span) bool {
+	return span.IsRemoteAddress(inner.To) && !span.IsRemoteAddress(s.To)
+}
+
+// methods is those of HTTP.
+var methods = []string{"GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "CONNECT", "TRACE", "QUERY"}
+
+// AnyRequest reports whether a name is one that HTTP clients give to their requests, wherever those go, and returns any method in it.
+func AnyRequest(name string) (method string, _ bool) {
+	method = strings.TrimSpace(strings.TrimPrefix(strings.ToUpper(name), "HTTP"))
+	if slices.Contains(methods, method) {
+		return method, true
+	}
+	return "", method == ""
+}
+
+// TwoMethods reports whether two names are different methods of HTTP.
+func TwoMethods(a, b string) bool {
+	a, _ = AnyRequest(a)
+	b, _ = AnyRequest(b)
+	return a != b && a != "" && b != ""
+}
+
 // CarriedBy reports whether a client under a query goes to the query's database, given whether it took most of the query's time.
 func (s *Span) CarriedBy(client *Span, takesMost bool) bool {
 	unnamed := s.At == "" || client.To == ""
