@@ -1,6 +1,6 @@
 # W86: empty polls are requests in some answers only
 
-**Status:** partly fixed. It is left in searches of real traces, and for polls that a shard gets before any message of their service, or 255 windows after the last.
+**Status:** partly fixed. It is left in searches of real traces, and for polls that a shard gets before one has followed a message of their service in a window, or 255 windows after the last.
 
 **Found by** an independent test of the clients, run by a model.
 

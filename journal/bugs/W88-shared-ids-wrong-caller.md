@@ -1,6 +1,6 @@
 # W88: across regions, calls with shared ids count for their caller's caller
 
-**Status:** open.
+**Status:** partly fixed. Spans that look like Zipkin's keep their callers.
 
 **Found by** an independent test of the core, run by a model.
 
@@ -8,6 +8,12 @@
 
 **Cause.** The server of `c` has the parent id that the client of `a` has. A shard leaves that to the center only if it has once seen `c` share an id, which it never does if all callers of `c` are elsewhere.
 
-**Not tried.** The center could tell the regions which services share ids. Cutting every server that may come from Zipkin would put a key for each of their calls on the link.
+**Fix.** A shard also leaves to the center a server that has tags and no scope, is not from Jaeger, and is not named by the client above it. A replay of the real captures under faults then had every count exact.
 
-**Tests.** Expected to fail: `TestSharedIDsThroughAnotherRegionKeepTheirCallers` in `internal/center`.
+**Cost.** Each such call puts its keys on the link, even if no id is shared. That was not measured.
+
+**What failed.** Cutting every such call lost what a first window shows of who answers at an address, and blamed a gateway's failures on the service behind it. So a call to an address is cut only if the two spans state different requests, or the shard has seen a shared id.
+
+**What is left.** Those calls, and servers that have a scope or no tags. The center could tell the regions which services share ids, which has not been tried.
+
+**Tests.** `TestZipkinsSharedIDsThroughAnotherRegionKeepTheirCallers` in `internal/center`. `TestSharedIDsThroughAnotherRegionKeepTheirCallers` is expected to fail.
