@@ -177,6 +177,8 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 		return s.status(call, region, body)
 	case routeBusy:
 		return s.busy(region), nil
+	case routeWithdrawn:
+		return s.withdrawn(body), nil
 	case routeRace:
 		return nil, nil
 	case routeDeliver:

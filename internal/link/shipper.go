@@ -146,6 +146,7 @@ func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 	t := s.newTerm(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { t.checkLease(ctx, fence) })
+	tasks.Go(func() { s.learnWithdrawals(ctx) })
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)

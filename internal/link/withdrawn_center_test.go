@@ -1,9 +1,12 @@
 package link_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
@@ -11,7 +14,14 @@ import (
 	"tracefold/internal/node/pki"
 )
 
-func TestNothingIsSentToAWithdrawnCenter(t *testing.T) {
+func TestNothingIsSentToAWithdrawnCenter(t *testing.T) { withdrawCenter(t, true, 6*time.Second) }
+
+func TestARegionLearnsOfAWithdrawalFromAnotherCenterNode(t *testing.T) {
+	withdrawCenter(t, false, 2*time.Minute)
+}
+
+// withdrawCenter gives the list to the region, or else to a second center node.
+func withdrawCenter(t *testing.T, toRegion bool, within time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		w, got := linktest.NewWorld(t), &receiver{t: t, got: map[string][]link.Parcel{}}
 		must := func(err error) {
@@ -35,18 +45,29 @@ func TestNothingIsSentToAWithdrawnCenter(t *testing.T) {
 		l, err := w.Net.Host("center").Listen("center:link")
 		must(err)
 		go func() { _ = link.NewServer(center, got).Serve(t.Context(), l) }()
+		centers := []string{"center:link"}
+		if !toRegion {
+			var other *pki.Credentials
+			other, _, dir = onDisk(pki.Identity{Role: pki.Center, Name: "other"})
+			l, err := w.Net.Host("other").Listen("other:link")
+			must(err)
+			go func() {
+				_ = link.NewServer(other, &receiver{t: t, got: map[string][]link.Parcel{}}).Serve(t.Context(), l)
+			}()
+			centers = slices.Insert(centers, 1-int(xxh3.HashString("r1")%2), "other:link") // the region begins with the first
+		}
 		region := linktest.Region{Group: w.NewGroup(id, 1, func(n *linktest.Node) {
 			sp := spool.New(n.Cluster, n.Store, "r1", time.Minute)
 			n.Value = sp
 			n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
 			n.Tasks.Go(func() {
-				link.NewShipper(sp, n.Cluster, w.Net.Host(n.Name), edge, link.Config{Centers: []string{"center:link"}, BitsPerSecond: 20e6}).Run(n.Ctx)
+				link.NewShipper(sp, n.Cluster, w.Net.Host(n.Name), edge, link.Config{Centers: centers, BitsPerSecond: 20e6}).Run(n.Ctx)
 			})
 		})}
 		region.Seal(spool.Window{Start: epoch, Model: noise(t, 1, 1000)})
 		region.Drain(time.Minute)
 		must(w.Authority.Withdraw(dir, []string{stolen.Cert}))
-		time.Sleep(6 * time.Second)
+		time.Sleep(within)
 		region.Seal(spool.Window{Start: epoch.Add(time.Minute), Model: noise(t, 2, 1000)})
 		if time.Sleep(time.Minute); len(got.parcels("r1")) != 1 {
 			t.Errorf("the center got %d windows", len(got.parcels("r1")))

@@ -1,11 +1,15 @@
 # E4+: a region goes on sending to a withdrawn center
 
-**Status:** open. It is what the fix of [E4](E4-withdrawal-incomplete.md) left.
+**Status:** fixed. It is what the fix of [E4](E4-withdrawal-incomplete.md) left.
 
 **Found by** a model's reading of the code and the documents.
 
 **How it shows.** It does so until an operator gives that region the list too.
 
-**Likely cause.** A withdrawal spreads only within a group.
+**Cause.** A withdrawal spread only within a group.
 
-**Tests.** None. It has not been reproduced.
+**Fix.** Once a minute the shipper asks one center node for its signed lists, each node in turn. The reply to a heartbeat would not do, since the node that a region ships to may be the withdrawn one.
+
+**Cost.** One more connection a minute on the link. A region that reaches only the withdrawn node cannot learn of it, and must still be given the list.
+
+**Tests.** `TestARegionLearnsOfAWithdrawalFromAnotherCenterNode` in `internal/link`.
