@@ -26,6 +26,7 @@ type (
 		Flagged    []flagged `json:"coarsened_services"`
 		Incomplete []string  `json:"incomplete"`
 		AppliedAt  time.Time `json:"applied_at"`
+		SumsOnly   bool      `json:"sums_only"`
 	}
 	flagged struct {
 		Service string   `json:"service"`

@@ -79,7 +79,9 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 			return nil, fmt.Errorf("region %s: %w", name, err)
 		}
 	}
-	result.conclude()
+	if result.conclude(); result.Passed && result.unchecked != "" {
+		return nil, fmt.Errorf("region %s: every window of the records has expired at the center, so nothing can be compared", result.unchecked)
+	}
 	return result, nil
 }
 
@@ -122,13 +124,16 @@ func (c *checker) run(ctx context.Context, records map[string][]string) error {
 			}
 		}
 	}
+	if len(shown) == 0 {
+		c.unchecked = c.region
+	}
 	if len(shown) == len(c.want.windows) {
 		c.checkDrifting()
 	}
 	if err := c.checkEdges(ctx, shown); err != nil {
 		return err
 	}
-	return c.checkExport(ctx, shown)
+	return c.checkExport(ctx, slices.DeleteFunc(shown, c.sumsOnly))
 }
 
 // place names a window in a message.

@@ -207,6 +207,13 @@ func TestVerdicts(t *testing.T) {
 		{"a folded service short of a span", func(s *scene) { s.fold(true); s.spans = slices.Delete(s.spans, 2*perTurn, 2*perTurn+1) }, counts, "(all operations)"},
 		{"a flag where none is allowed", func(s *scene) { s.fold(true); s.cfg.DenyCoarsened = true }, []string{Percentiles}, "coarsened"},
 
+		{"models that have expired", func(s *scene) {
+			s.profiles, s.regenerated = nil, func([]fact) []fact { return nil }
+			for i := range s.windows {
+				s.windows[i].SumsOnly = true
+			}
+		}, nil, "only its sums"},
+		{"a dropped span in a window that has only sums", func(s *scene) { s.spans, s.windows[0].SumsOnly = s.spans[1:], true }, []string{Counts}, ""},
 		{"a dropped profile", func(s *scene) { s.profiles = s.profiles[1:] }, []string{Profiles}, "samples"},
 		{"a doubled profile", func(s *scene) { s.profiles = append(s.profiles, s.profiles[80]) }, []string{Profiles}, "nanoseconds"},
 		{"an invented profile", func(s *scene) { s.profiles = append(s.profiles, sent.Profile{Service: "new", End: first, Samples: 1}) }, []string{Profiles}, "of new"},
@@ -246,5 +253,12 @@ func TestNothingToCheckIsNoPass(t *testing.T) {
 	s.cfg.Regions = []string{"r9"}
 	if _, err := s.run(t); err == nil {
 		t.Error("a region that was never sent gave a result")
+	}
+	s = newScene()
+	for i := range s.windows {
+		s.windows[i].State = expired
+	}
+	if _, err := s.run(t); err == nil {
+		t.Error("windows that have all expired gave a result")
 	}
 }

@@ -25,6 +25,9 @@ type profileTotal struct {
 
 // checkProfiles compares each service's totals in a window, and the sums of the stacks of a few.
 func (c *checker) checkProfiles(ctx context.Context, start int64) error {
+	if c.sumsOnly(start) {
+		return nil
+	}
 	var answer struct{ Profiles []profileTotal }
 	if err := c.getJSON(ctx, "profiles", between(start, start+c.want.length), &answer); err != nil {
 		return err

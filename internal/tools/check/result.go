@@ -47,7 +47,8 @@ type Result struct {
 	RegeneratedError float64       `json:"regenerated_error"`
 	WorstAge         time.Duration `json:"worst_age_ns"`
 
-	mu sync.Mutex
+	mu        sync.Mutex
+	unchecked string // a region of which no window could be compared
 }
 
 func newResult() *Result {

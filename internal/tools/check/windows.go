@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,9 @@ func (c *checker) find(start int64) *window {
 	return nil
 }
 
+// sumsOnly reports whether a window that is shown has lost its models. One before the region's first goes with that.
+func (c *checker) sumsOnly(start int64) bool { return cmp.Or(c.find(start), &c.listed[0]).SumsOnly }
+
 // checkOrder holds the list of windows against itself.
 func (c *checker) checkOrder() {
 	var latest *window // that was applied
@@ -101,7 +105,7 @@ func (c *checker) checkState(start int64) bool {
 	switch {
 	case w == nil && len(c.listed) > 0 && start < c.listed[0].Start.Unix():
 		// Late spans can belong to windows before the region's first.
-		return true
+		return c.listed[0].State != expired
 	case w == nil:
 		return c.judge(Order, false, "%s: not listed, after a wait of %v", place, c.Wait)
 	case w.State == expired:
@@ -109,6 +113,9 @@ func (c *checker) checkState(start int64) bool {
 		return false
 	case !c.judge(Order, w.State == applied, "%s: %s, after a wait of up to %v", place, w.State, c.Wait):
 		return false
+	}
+	if w.SumsOnly {
+		c.note("%s has only its sums left, so its profiles and regenerated traces were not checked", place)
 	}
 	if len(w.Incomplete) > 0 {
 		c.note("%s is marked incomplete: %s", place, strings.Join(w.Incomplete, "; "))
