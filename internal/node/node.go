@@ -168,7 +168,7 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	defer stop()
 	room := &waitingRoom{env: e}
 	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Listen: cfg.Listen, Peer: e.Peer,
-		Seed: voters(cfg), RaftAddr: cfg.RaftAddr(), Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
+		Seed: voters(cfg), Peers: cfg.Peers, RaftAddr: cfg.RaftAddr(), Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
 	if cfg.Role == pki.Edge { // the center keeps its nameless files by itself, and takes each region's window from its models
 		group.Keep = []string{"segments", "store"}
 		group.DropKeys = cfg.DropKeys
@@ -211,6 +211,7 @@ func (e Env) Voters() int { return cmp.Or(len(e.Cluster.Voters()), len(e.Config.
 // until it fails or the node leaves its group.
 func (e Env) Serve(serve func(context.Context, Env) error) error {
 	e.Peer.SetTerm(e.Cluster.Term)
+	e.tokens, e.monitorTokens = withoutRetired(e.Cluster, "data", e.tokens), withoutRetired(e.Cluster, "monitor", e.monitorTokens)
 	e.Store = store.New(e.FS, e.Cluster, e.Peer)
 	e.serveMembers()
 	g, ctx := errgroup.WithContext(e.Cluster.Context())

@@ -60,6 +60,10 @@ func (n Node) Check() error {
 		p.address("a voter's peer", v.Peer)
 		p.address("a voter's raft", v.Raft)
 	}
+	for name, addr := range n.Peers {
+		p.name("a name under peers", name)
+		p.address("an address under peers", addr)
+	}
 	if n.Raft != "" {
 		p.address("raft", n.Raft)
 	}

@@ -35,6 +35,9 @@ type Node struct {
 	Raft    string  `yaml:"raft,omitempty"`   // see RaftAddr
 	TLS     TLS     `yaml:"tls"`
 
+	// Peers is the Peer of other nodes by name, for a new node whose Voters may be gone.
+	Peers map[string]string `yaml:"peers,omitempty"`
+
 	// Installation is the same on all nodes that `init` sets up together, and keeps other installations' data out.
 	Installation string `yaml:"installation,omitempty"`
 

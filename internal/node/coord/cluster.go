@@ -55,6 +55,9 @@ type Cluster struct {
 	view    view
 	known   []Member
 	changed chan struct{}
+
+	expected []string // see expect
+	joined   time.Time
 }
 
 var _ KV = (*Cluster)(nil)
@@ -112,12 +115,12 @@ func (c *Cluster) Members(ctx context.Context) ([]Member, error) {
 	return v.members(), err
 }
 
-// Size is the number of nodes that the group is meant to have: those known, and at
+// Size is the number of nodes that the group is meant to have: those known or awaited, and at
 // least its voters.
 func (c *Cluster) Size() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return max(c.size, len(c.view[votersKey].list.Voters), len(c.known))
+	return max(c.size, len(c.view[votersKey].list.Voters), len(c.known)+c.awaited())
 }
 
 // Voters returns the group's voters, from a cache. Mem has none.

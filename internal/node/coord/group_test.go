@@ -32,6 +32,7 @@ type group struct {
 	voters    []Voter           // that nodes are configured with
 	raft      map[string]string // by name
 	refused   chan error        // if set, gets the errors of nodes that cannot start
+	peers     map[string]string // that nodes are configured with
 	settings  string            // that nodes are started with
 
 	mu    sync.Mutex
@@ -121,7 +122,7 @@ func (g *group) launch(names ...string) {
 		var tasks, serving sync.WaitGroup
 		serving.Go(func() { _ = node.Serve(peerCtx, name+":1") })
 		p := &process{stop: func() { stopPeer(); serving.Wait(); cancel(); tasks.Wait() }} // no farewell, as in a crash
-		cfg := Config{Name: name, Dir: g.dataDir(name), Addr: name + ":1", RaftAddr: g.raftAddr(name), Seed: slices.Clone(g.voters), Peer: node, Keep: []string{"segments"}, Settings: g.settings}
+		cfg := Config{Name: name, Dir: g.dataDir(name), Addr: name + ":1", RaftAddr: g.raftAddr(name), Seed: slices.Clone(g.voters), Peer: node, Keep: []string{"segments"}, Settings: g.settings, Peers: g.peers}
 		tasks.Go(func() {
 			for ctx.Err() == nil {
 				c, err := Start(ctx, cfg)

@@ -215,6 +215,11 @@ func (n *node) spreadList(ctx context.Context) {
 				others.add(f.Voter)
 			}
 		}
+		for name, addr := range n.Peers {
+			if n.cluster.Self().Session == "" && !others.has(name) {
+				others.add(Voter{Name: name, Addr: addr})
+			}
+		}
 		var asks sync.WaitGroup
 		for _, v := range others.Voters {
 			if !l.has(v.Name) && v.Name != n.Name {

@@ -113,6 +113,9 @@ func (n *node) serveReport(_ context.Context, h hello) (report, error) {
 	if r.Gone {
 		return r, errors.New("the node is stopping")
 	}
+	if r.Phase == held && !r.sound() && !h.Alien && n.votes() {
+		n.cluster.expect(h.Name)
+	}
 	if h.Beat == 0 {
 		r.Seen, r.Leading = seen, r.Leading && server != nil && server.quorum.recent(func() bool { return server.hasQuorum(n.cluster.life) })
 	}
@@ -222,7 +225,7 @@ func (n *node) survey(ctx context.Context) survey {
 
 // checkDisk takes a new identity if a voter has seen this node further on than its
 // disk is. It also learns what they have seen of the others.
-func (n *node) checkDisk(s survey) error {
+func (n *node) checkDisk(ctx context.Context, s survey) error {
 	if err := n.checkOrigin(s); err != nil {
 		return err
 	}
@@ -236,6 +239,9 @@ func (n *node) checkDisk(s survey) error {
 	seen, own := s.seen(n.Name), n.disk.get().Beat
 	if seen <= own {
 		return nil
+	}
+	if err := n.checkNamesakes(ctx, s); err != nil {
+		return err
 	}
 	slog.Warn("the disk is empty or an old copy, so the node takes a new identity", "node", n.Name, "disk_beat", own, "group_beat", seen)
 	return n.disk.update(func(s *state) {

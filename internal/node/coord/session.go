@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -128,7 +129,7 @@ func (c *Cluster) register(first bool) (*session, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.extend(sent)
-	c.session, c.self.Session = s, s.Session
+	c.session, c.self.Session, c.joined = s, s.Session, cmp.Or(c.joined, time.Now())
 	c.notify()
 	return s, nil
 }

@@ -33,6 +33,8 @@ type Config struct {
 	Listen     string // where its raft port listens if its host is a name; see peer.ListenAddr
 	// Seed is the voters of a new group. Once there is one, it only says where to find them.
 	Seed []Voter
+	// Peers is the addresses of other nodes by name. They tell a new node its voters, if those of Seed are gone.
+	Peers map[string]string
 	// RaftAddr is this node's, should it become a voter that Seed does not list.
 	RaftAddr string
 	// Settings describes, for people, whatever else must be the same on every member.
@@ -179,7 +181,9 @@ func (n *node) join(ctx context.Context) error {
 		}
 	}
 	s := n.disk.get()
+	c.mu.Lock()
 	c.self.ID = s.ID
+	c.mu.Unlock()
 	c.join(!s.Joined)
 	if s.Joined || ctx.Err() != nil {
 		return nil
@@ -203,6 +207,7 @@ func (n *node) checkWelcome(ctx context.Context) error {
 func (n *node) handle() {
 	peer.HandleJSON(n.Peer, reportPath, n.serveReport)
 	peer.HandleJSON(n.Peer, withdrawnPath, n.serveWithdrawn)
+	peer.HandleJSON(n.Peer, namesakePath, n.serveNamesake)
 	peer.HandleJSON(n.Peer, admitPath, n.serveAdmit)
 	peer.HandleJSON(n.Peer, pledgePath, n.servePledge)
 	peer.HandleJSON(n.Peer, stopWaitingPath, n.serveStopWaiting)
@@ -218,7 +223,7 @@ func (n *node) awaitGroup(ctx context.Context) error {
 	if l.has(n.Name) {
 		return n.startOver("it is a voter")
 	}
-	if err := n.checkDisk(s); err != nil {
+	if err := n.checkDisk(ctx, s); err != nil {
 		return err
 	}
 	i := slices.IndexFunc(s, func(r report) bool { return r.Serving })

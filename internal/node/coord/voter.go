@@ -89,7 +89,7 @@ func (n *node) enter(ctx context.Context) error {
 	if !n.votes() {
 		return n.startOver("it is no voter")
 	}
-	if err := n.checkDisk(s); err != nil {
+	if err := n.checkDisk(ctx, s); err != nil {
 		return err
 	}
 	a := n.decide(s)

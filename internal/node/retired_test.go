@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tracefold/internal/node/coord"
+)
+
+func TestANewDiskRefusesTheTokensThatItsGroupRetired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, etcd := t.TempDir(), coord.NewMem(3)
+		stops, admitted := map[string]func(){}, map[string]func() []string{}
+		write := func(name, tokens string) {
+			if err := os.WriteFile(filepath.Join(dir, name), []byte(strings.ReplaceAll(tokens, " ", "\n")), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		expect := func(name, want string) {
+			t.Helper()
+			if got := strings.Join(admitted[name](), " "); got != want {
+				t.Errorf("%s admits %q, not %q", name, got, want)
+			}
+		}
+		start := func(name, disk, tokens, want string) {
+			t.Helper()
+			if stop := stops[name]; stop != nil {
+				stop()
+			}
+			write(name, tokens)
+			ctx, stop := context.WithCancel(t.Context())
+			c := etcd.Join(ctx, coord.Member{Name: name, ID: name + disk})
+			stops[name] = stop
+			admitted[name] = withoutRetired(c, "data", followTokens(ctx, filepath.Join(dir, name), tokens))
+			expect(name, want)
+		}
+		start("a", "1", "old", "old")
+		start("b", "1", "old", "old")
+		write("a", "new")
+		start("c", "1", "old", "old") // b still has it
+		stops["b"]()
+		stops["c"]()
+		start("b", "2", "old other", "other")
+		start("b", "2", "old other", "other")
+		write("b", "new")
+		expect("b", "new")
+		write("b", "new old") // on purpose
+		expect("b", "new old")
+		stops["b"]()
+		start("a", "1", "old", "old") // and so is this
+	})
+}
