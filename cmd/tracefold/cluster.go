@@ -44,6 +44,8 @@ type clusterUpCmd struct {
 	Centers  int           `default:"1" help:"Center nodes."`
 	Delay    time.Duration `help:"Delay of each link, each way."`
 	Settings settingsFlags `embed:""`
+
+	ingest cluster.Host // see cluster.Local
 }
 
 // with runs fn while the cluster is up. A signal to stop is no error.
@@ -54,7 +56,7 @@ func (c *clusterUpCmd) with(ctx context.Context, fn func(context.Context, *clust
 	}
 	r, err := cluster.Local{
 		Dir: c.Dir, Binary: self, Regions: c.Regions, Edges: c.Edges, Centers: c.Centers,
-		Delay: c.Delay, Settings: c.Settings.settings(),
+		Delay: c.Delay, Settings: c.Settings.settings(), Ingest: c.ingest,
 	}.Up(ctx)
 	if err == nil {
 		defer r.Stop()

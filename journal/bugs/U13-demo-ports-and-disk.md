@@ -1,11 +1,15 @@
 # U13: the demo's ports are random, and it can fill the disk
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model that followed the README.
 
 **How it shows.** The demo prints only the UI's address, so an SDK's defaults reach nothing. After six minutes it had written 1.1 GB.
 
-**Likely cause.** It chooses every port at random, and each of its nodes plans on the whole disk.
+**Cause.** It chose every port at random, and each of its nodes planned on the whole disk.
 
-**Tests.** None. That run used unreleased work, and the code here was only read.
+**Fix.** The first edge takes OTLP's usual ports on loopback if they are free, and the demo prints both addresses. Each of its seven nodes has a disk budget of 512 MiB.
+
+**Cost.** The demo keeps less history, and less for recalls.
+
+**Tests.** `TestTheFirstEdgeTakesTheGivenAddressesThatAreFree` in `internal/tools/cluster`.

@@ -1,11 +1,15 @@
 # U15: `init --serve-tls` writes no tokens for loopback hosts
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model that followed the manual.
 
 **How it shows.** It says that the tokens are in `clients/`, but the nodes take only client certificates.
 
-**Likely cause.** A node gets tokens only if its address is beyond loopback.
+**Cause.** A node got tokens only if its address was beyond loopback.
 
-**Tests.** `TestLoopbackNodesGetTokensOnlyIfTheyServeTLS` in `internal/tools/cluster`.
+**Fix.** It gets them whenever it serves TLS, also if a later `init --serve-tls` turns that on.
+
+**Cost.** None.
+
+**Tests.** `TestLoopbackNodesGetTokensOnlyIfTheyServeTLS` and `TestNodesThatBeginToServeTLSGetTokens` in `internal/tools/cluster`.

@@ -47,6 +47,17 @@ func (c *Claims) Free() (string, error) {
 	return "", errors.New("there are not enough free loopback ports")
 }
 
+// ifFree returns addr if nothing listens on it, and otherwise "".
+func ifFree(addr string) string {
+	if addr == "" {
+		return ""
+	}
+	if ln, err := net.Listen("tcp", addr); err != nil || ln.Close() != nil {
+		return ""
+	}
+	return addr
+}
+
 // Release gives the blocks up.
 func (c *Claims) Release() {
 	for _, ln := range c.held {

@@ -62,11 +62,7 @@ func Write(dir string, nodes []config.Node) (err error) {
 		if err := s.certify(written{n, home}); err != nil {
 			return err
 		}
-		token := "query.token"
-		if n.Role == pki.Edge {
-			token = "ingest-" + n.Region + ".token"
-		}
-		if err := errors.Join(s.copyToken(token, home, n.TokenFile), s.copyToken("monitor.token", home, n.MonitorTokenFile)); err != nil {
+		if err := s.copyTokens(written{n, home}); err != nil {
 			return err
 		}
 		n.TLS.Serve = n.TLS.Serve || !config.Loopback(n.HTTP) // as loading makes it, so that the file says what the node does
@@ -195,6 +191,14 @@ func (s issuer) certifyClients() (err error) {
 		err = errors.Join(err, s.issue(pki.Identity{Role: role, Name: role}, nil, s.clients(), role))
 	}
 	return err
+}
+
+func (s issuer) copyTokens(n written) error {
+	token := "query.token"
+	if n.Role == pki.Edge {
+		token = "ingest-" + n.Region + ".token"
+	}
+	return errors.Join(s.copyToken(token, n.home, n.TokenFile), s.copyToken("monitor.token", n.home, n.MonitorTokenFile))
 }
 
 // copyToken gives a node, in its file to, the token that clients find in their directory.

@@ -75,7 +75,12 @@ func Missing(dir string, nodes []config.Node) (missing []config.Node, err error)
 			continue
 		}
 		missing[i] = typical(n, group)
-		missing[i].Voters = grown(missing[i], added)
+		missing[i].Voters, missing[i].Peers = grown(missing[i], added), map[string]string{}
+		for _, old := range group {
+			if !slices.ContainsFunc(missing[i].Voters, func(v config.Voter) bool { return v.Name == old.Name }) {
+				missing[i].Peers[old.Name] = old.Peer
+			}
+		}
 	}
 	return missing, nil
 }
@@ -193,10 +198,8 @@ func Introduce(dir string, added []config.Node) (changed []string, err error) {
 				edits["voters"] = a.Voters
 			}
 		}
-		for key, value := range edits {
-			if err := config.Set(filepath.Join(n.home, ConfigFile), key, value); err != nil {
-				return nil, err
-			}
+		if err := n.edit(dir, edits); err != nil {
+			return nil, err
 		}
 		if len(edits) > 0 && !isNew(n) {
 			changed = append(changed, n.Name)

@@ -12,6 +12,8 @@ import (
 // ConfigFile is the name of each node's configuration, in its own directory.
 const ConfigFile = "node.yaml"
 
+const tokenFile, monitorTokenFile = "token", "monitor.token"
+
 // DefaultDataDir is where a node keeps its data, unless it or its group is given another place.
 const DefaultDataDir = "/var/lib/tracefold"
 
@@ -91,8 +93,8 @@ func group(template config.Node, prefix string, hosts []Host) (nodes []config.No
 		} else {
 			n.Link = h.Link
 		}
-		if !config.Loopback(n.HTTP) {
-			n.TokenFile, n.MonitorTokenFile = "token", "monitor.token"
+		if n.TLS.Serve || !config.Loopback(n.HTTP) {
+			n.TokenFile, n.MonitorTokenFile = tokenFile, monitorTokenFile
 		}
 		nodes = append(nodes, n)
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,8 @@ type Local struct {
 	Regions, Edges, Centers int
 	Delay                   time.Duration // of each link, each way
 	Settings                config.Node
+	// Ingest has the HTTP and OTLPGRPC addresses that the first edge takes, each if it is free.
+	Ingest Host
 }
 
 // ports is the addresses of a local cluster.
@@ -113,6 +116,8 @@ func (l Local) choosePorts(claims *Claims) (p ports, err error) {
 		}
 		p.Regions, p.Controls = append(p.Regions, r), append(p.Controls, free())
 	}
+	first := &p.Regions[0].Edges[0]
+	first.HTTP, first.OTLPGRPC = cmp.Or(ifFree(l.Ingest.HTTP), first.HTTP), cmp.Or(ifFree(l.Ingest.OTLPGRPC), first.OTLPGRPC)
 	return p, err
 }
 

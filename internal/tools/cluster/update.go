@@ -104,6 +104,10 @@ func (l Layout) Update(dir string, flags []string) (u Update, err error) {
 					edits[n.Name] = map[string]any{}
 				}
 				have[i], edits[n.Name][s.key] = n, s.field(&n.Node)
+				if s.key == "tls.serve" && n.TLS.Serve && n.TokenFile+n.MonitorTokenFile == "" {
+					have[i].TokenFile, have[i].MonitorTokenFile = tokenFile, monitorTokenFile
+					edits[n.Name]["token_file"], edits[n.Name]["monitor_token_file"] = tokenFile, monitorTokenFile
+				}
 				u.Keys = union(u.Keys, []string{s.key})
 				u.Together = u.Together || s.together && n.Role == pki.Edge
 			}
@@ -119,15 +123,26 @@ func (l Layout) Update(dir string, flags []string) (u Update, err error) {
 		return u, err
 	}
 	for _, n := range have {
-		for key, value := range edits[n.Name] {
-			if err := config.Set(filepath.Join(n.home, ConfigFile), key, value); err != nil {
-				return u, err
-			}
+		if err := n.edit(dir, edits[n.Name]); err != nil {
+			return u, err
 		}
 		u.Changed = append(u.Changed, n.Name)
 	}
 	u.Introduced, err = Introduce(dir, u.Added)
 	return u, err
+}
+
+// edit sets some keys in the file of a node under dir. One that gains token files gets its tokens too.
+func (n written) edit(dir string, keys map[string]any) (err error) {
+	if keys["token_file"] != nil {
+		err = issuer{dir: dir}.copyTokens(n)
+	}
+	for key, value := range keys {
+		if err == nil {
+			err = config.Set(filepath.Join(n.home, ConfigFile), key, value)
+		}
+	}
+	return err
 }
 
 func (l Layout) covers(s scope, n config.Node) bool {
