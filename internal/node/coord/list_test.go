@@ -16,7 +16,7 @@ func (g *group) leaveBehind() {
 	g.stop("a", "b", "c", "d")
 	g.launch("a")
 	g.configure("a")
-	g.stopWaiting("b", "c")
+	g.giveUp("b", "c")
 	g.configure("a", "b", "c")
 	g.put("a", "k", "second")
 }
@@ -114,7 +114,7 @@ func TestTheLaterOfTwoGivingUpsCounts(t *testing.T) {
 	g.stop("a")
 	g.launch("b")
 	g.configure("b")
-	g.stopWaiting("a", "c")
+	g.giveUp("a", "c")
 	g.put("b", "k", "third")
 	g.launch("a")
 	eventually(t, "a follows b", func() bool { c := g.joined("a"); return c != nil && !c.Self().Voter })

@@ -12,10 +12,14 @@ import (
 	"tracefold/internal/node/pki"
 )
 
-func (g *group) stopWaiting(want ...string) {
+func (g *group) stopWaiting(want ...string) { g.stopWaitingFor(want) }
+
+func (g *group) giveUp(names ...string) { g.stopWaitingFor(names, names...) }
+
+func (g *group) stopWaitingFor(want []string, remove ...string) {
 	operator := peer.New(g.network.Host("operator"), g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "a"}))
 	eventually(g.t, "the command is taken", func() bool {
-		given, err := StopWaiting(g.t.Context(), operator, "a:1", g.voters)
+		given, err := StopWaiting(g.t.Context(), operator, "a:1", g.voters, remove...)
 		return err == nil && slices.Equal(given.Voters, want)
 	})
 }

@@ -14,7 +14,7 @@ import (
 // The operator's way to start a group whose voters wait for some that will not return.
 
 const (
-	stopWaitingPath = "/coord/stop-waiting"
+	stopWaitingPath = "/coord/go-on" // a node of c298602d would take this request, on its own path, to give up every absent voter
 	listPath        = "/coord/list"
 )
 
@@ -22,18 +22,6 @@ const (
 type GivenUp struct {
 	Voters  []string // that did not answer
 	Removed bool     // they were a majority, so they are voters no more
-}
-
-// stopRequest is the operator's consent to go on without a majority, if it comes to that.
-type stopRequest struct {
-	Remove     []string // the voters that are gone for good
-	Configured []Voter  // in the file that the command was given
-}
-
-// givesUp reports whether the operator has said that a voter of l is gone. Taking it out of the file says so only
-// while the group has its first voters, as until then every file listed them all.
-func (r stopRequest) givesUp(l voterList, name string) bool {
-	return slices.Contains(r.Remove, name) || l.Version == 0 && !voterList{Voters: r.Configured}.has(name)
 }
 
 // StopWaiting lets the voters that answer start the group from the best of their logs, although the absent
@@ -50,7 +38,7 @@ func StopWaiting(ctx context.Context, from *peer.Node, addr string, configured [
 		}
 		asked = append(asked, v)
 		call, cancel := context.WithTimeout(ctx, callTimeout)
-		given, err := peer.CallJSON[stopRequest, GivenUp](call, from, v.Addr, stopWaitingPath, stopRequest{remove, configured})
+		given, err := peer.CallJSON[[]string, GivenUp](call, from, v.Addr, stopWaitingPath, remove)
 		if cancel(); err == nil {
 			return given, nil
 		}
@@ -61,12 +49,12 @@ func StopWaiting(ctx context.Context, from *peer.Node, addr string, configured [
 
 func (n *node) serveList(context.Context, struct{}) ([]Voter, error) { return n.list().Voters, nil }
 
-func (n *node) serveStopWaiting(ctx context.Context, req stopRequest) (GivenUp, error) {
+func (n *node) serveStopWaiting(ctx context.Context, remove []string) (GivenUp, error) {
 	l := n.list()
 	s, v := n.survey(ctx).where(func(r report) bool { return !r.Stuck || r.Unread }), voter{name: n.Name, group: l.names()}
 	given := GivenUp{Voters: v.unheard(s), Removed: len(s) < l.majority()}
 	kept := voterList{Voters: slices.DeleteFunc(slices.Clone(l.Voters), func(v Voter) bool {
-		return slices.Contains(given.Voters, v.Name) && req.givesUp(l, v.Name)
+		return slices.Contains(given.Voters, v.Name) && slices.Contains(remove, v.Name)
 	})}
 	switch {
 	case !l.has(n.Name):
@@ -75,7 +63,7 @@ func (n *node) serveStopWaiting(ctx context.Context, req stopRequest) (GivenUp, 
 		return given, errors.New("it is not waiting for other voters")
 	case len(s) < kept.majority():
 		return given, fmt.Errorf("%s. To go on without those for good, give --remove %s", v.objection(s, position{}), strings.Join(given.Voters, ","))
-	case len(req.Remove) > 0 && !given.Removed:
+	case len(remove) > 0 && !given.Removed:
 		return given, errors.New("most voters answer, so leave out --remove, and use `tracefold voters remove` once they run")
 	case given.Removed:
 		if err := n.removeWithoutQuorum(l, given.Voters, s); err != nil {
