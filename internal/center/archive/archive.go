@@ -75,6 +75,8 @@ type entry struct {
 	Recall *recall       `json:",omitempty"` // nil for a late answer, and in version 1
 	Notes  []string      // of a recall without Recall
 	layout
+	Epoch    int64 `json:",omitempty"` // the center's, when it was stored
+	Salvaged bool  `json:",omitempty"` // from its file's label
 
 	name string
 	rev  int64
@@ -108,6 +110,7 @@ func (a *Archive) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { a.cluster.Lead(ctx, "real-traces", a.retain) })
 	wg.Go(func() { a.readAhead(ctx) })
+	wg.Go(func() { a.tendOrphans(ctx) })
 	byName := map[string]*entry{}
 	a.cluster.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
 		old := a.view.Load()
@@ -118,12 +121,18 @@ func (a *Archive) Run(ctx context.Context) {
 			changed = slices.SortedStableFunc(slices.Values(changed), func(x, y coord.Entry) int { return cmp.Compare(x.Rev, y.Rev) })
 		}
 		gone := map[*entry]bool{}
+		var salvaged []*entry
 		for _, c := range changed {
 			if old := byName[strings.TrimPrefix(c.Key, entryKey)]; old != nil {
 				gone[old] = true
 			}
-			v.apply(c, byName)
+			if e := v.read(c, byName); e != nil && e.Salvaged {
+				salvaged = append(salvaged, e)
+			} else if e != nil {
+				v.add(e)
+			}
 		}
+		v.insert(salvaged)
 		v.remove(gone)
 		a.view.Store(v)
 		close(old.replaced)
@@ -146,8 +155,15 @@ func (v *view) remove(gone map[*entry]bool) {
 	}
 }
 
-// apply appends to lists that earlier views share, past the ends of theirs.
-func (v *view) apply(c coord.Entry, byName map[string]*entry) {
+// add appends to lists that earlier views share, past the ends of theirs.
+func (v *view) add(e *entry) {
+	if v.entries = append(v.entries, e); e.Bundle != nil {
+		v.bundles[e.Region] = append(v.bundles[e.Region], e)
+	}
+}
+
+// read takes in a change, and returns the entry that it adds, if any.
+func (v *view) read(c coord.Entry, byName map[string]*entry) *entry {
 	name, ok := strings.CutPrefix(c.Key, entryKey)
 	switch e := (&entry{name: name, rev: c.Rev}); {
 	case !ok:
@@ -158,15 +174,14 @@ func (v *view) apply(c coord.Entry, byName map[string]*entry) {
 		if err := entryFormat.UnwrapJSON(c.Value, e); err != nil {
 			slog.Error("An entry of real traces cannot be read", "key", c.Key, "error", err)
 			if errors.Is(err, codec.ErrVersion) {
-				return // it is left for a later build
+				return nil // it is left for a later build
 			}
 			*e = entry{name: name, rev: c.Rev} // and is so old that it is deleted
 		}
 		byName[name] = e
-		if v.entries = append(v.entries, e); e.Bundle != nil {
-			v.bundles[e.Region] = append(v.bundles[e.Region], e)
-		}
+		return e
 	}
+	return nil
 }
 
 // current returns a view with all that was stored before the call, on any node.
@@ -199,13 +214,13 @@ func (e *entry) file() string { return prefix + e.name }
 
 // put stores the pieces of some regions under a new entry.
 func (a *Archive) put(ctx context.Context, e *entry, parts []regionPieces) error {
-	e.At = time.Now().UnixNano()
+	e.At, e.Epoch = time.Now().UnixNano(), a.cluster.Epoch()
 	e.name = fmt.Sprintf("%016x-%08x", e.At, rand.Uint32())
 	var data []byte
 	data, e.layout = encodeFile(parts)
 	ops := []coord.Op{coord.Put(entryKey+e.name, entryFormat.WrapJSON(e)), coord.Put(tickKey, []byte{1})}
 	if len(data) > 0 {
-		ref, err := a.files.Stage(ctx, e.file(), data)
+		ref, err := a.files.StageLabelled(ctx, e.file(), data, entryFormat.WrapJSON(e))
 		if err != nil {
 			return err
 		}

@@ -205,7 +205,7 @@ func sampleLapses(bundles []*entry, t *Trace, when need) (lapses []exact.Lapse) 
 // exemplarLapses returns the times for which a region may have left out its spans of the exemplars of chosen.
 func exemplarLapses(bundles []*entry, chosen *entry) []exact.Lapse {
 	i := slices.IndexFunc(bundles, func(e *entry) bool {
-		return e == chosen || e.Region != chosen.Region && e.Bundle.Completed >= chosen.rev
+		return e == chosen || e.Region != chosen.Region && !chosen.Salvaged && e.Bundle.Completed >= chosen.rev
 	})
 	switch {
 	case i < 0:
