@@ -66,7 +66,7 @@ func newCenter(env node.Env) *center {
 	c.engine = query.New(c.ledger, env.Store, query.Limits{MemoryBytes: int64(cfg.MemoryBytes) / 4, CacheBytes: int64(cfg.MemoryBytes) / 4})
 	c.link = link.NewServer(env.Peer.Credentials(), c.ledger)
 	c.link.Now = c.clock.median
-	c.link.Busy = c.ledger.Summing
+	c.link.Busy, c.link.First = c.ledger.Summing, c.ledger.First
 	c.link.HandleAsks(c.ledger)
 	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys}, env.Cluster, env.Store, env.Peer, c.link)
 	return c

@@ -36,6 +36,8 @@ type queue struct {
 	base     []byte    // the last model packed that is worth referring to
 	baseHash string
 	whole    bool // the center could not patch, so the next batch holds files and no differences
+	// resumes excepts a large model, whose rest the center may still hold. It is off at every other refusal, in case that is at fault.
+	resumes bool
 }
 
 func (q *queue) list() []*batch {
@@ -231,9 +233,10 @@ func (s *session) pack() (*batch, error) {
 		if without := withoutDroppedKeys(it, file, h.Lacks); without != nil {
 			file, h.Sent, h.ModelBytes = without, spool.Hash(without), int64(len(without))
 		}
-		if room < 0 && !q.whole {
+		if room < 0 && (!q.whole || q.resumes) {
 			if b := s.split(it, h, file, base, baseHash); b != nil {
 				q.cursor, q.base, q.baseHash = it.Place(), file, it.ModelHash
+				b.rest.begun, q.whole = q.whole, false
 				return b, nil
 			}
 		}

@@ -28,6 +28,11 @@ type Status struct {
 	// History changes whenever the region's etcd may have lost data. It is set along with OpenWindow.
 	History string `json:"history,omitempty"`
 
+	// Confirmed is the start of the last window that a center confirmed while the shipper's node ran.
+	Confirmed time.Time `json:"confirmed,omitzero"`
+	// Since is the start of the first window that any center has listed for the region.
+	Since time.Time `json:"since,omitzero"`
+
 	// DropKeys is RegionDrops. It is nil only from a release that did not send it.
 	DropKeys []string `json:"drop_keys,omitzero"`
 

@@ -55,6 +55,8 @@ type Server struct {
 	Now func() time.Time
 	// Busy, if set before Serve, reports whether this node is summing models.
 	Busy func() bool
+	// First, if set before Serve, returns the start of a region's first window, or zero.
+	First func(region string) time.Time
 
 	creds    *pki.Credentials
 	tls      *tls.Config
@@ -179,6 +181,8 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 		return s.busy(region), nil
 	case routeWithdrawn:
 		return s.withdrawn(body), nil
+	case routeSince:
+		return s.since(region), nil
 	case routeRace:
 		return nil, nil
 	case routeDeliver:

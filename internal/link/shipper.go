@@ -36,6 +36,8 @@ const (
 
 	// stayFor is how long a region ignores advice after leaving a slow or refusing center node, as that may lead back.
 	stayFor = 30 * time.Minute
+	// consultWait is bounded, since a withdrawn center node may confirm nothing.
+	consultWait = 2 * time.Minute
 )
 
 var (
@@ -95,6 +97,7 @@ type Shipper struct {
 	moves   *rate.Limiter // see betweenWindows; they are bounded since no node may be better
 	gaveWay atomic.Int64  // times since this node last had a window confirmed
 	reading atomic.Pointer[reading]
+	since   atomic.Pointer[time.Time] // see Status
 
 	chunk    int // bytes
 	maxWidth int // chunks in flight
@@ -146,7 +149,7 @@ func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 	t := s.newTerm(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { t.checkLease(ctx, fence) })
-	tasks.Go(func() { s.learnWithdrawals(ctx) })
+	tasks.Go(func() { s.consult(ctx) })
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -160,6 +163,20 @@ func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 	select {
 	case <-ended:
 	case <-time.After(handOver): // it waits for a disk, and can send nothing more
+	}
+}
+
+// consult asks the center once a minute for what the region should keep, until ctx ends. It asks
+// the center's nodes in turn, since the one that it ships to may be withdrawn, and need not say so.
+func (s *Shipper) consult(ctx context.Context) {
+	s.loadSince(ctx)
+	for n := 0; clock.Sleep(ctx, time.Minute); n++ {
+		for began := time.Now(); time.Since(began) < consultWait; { // models go first
+			if _, waiting := s.spool.Usage(); waiting == 0 || !clock.Sleep(ctx, time.Second) {
+				break
+			}
+		}
+		s.try(ctx, n, maxPatience, func(to *session) error { return errors.Join(to.learnWithdrawals(), to.learnSince()) })
 	}
 }
 
@@ -245,7 +262,7 @@ func (t *term) run(ctx context.Context) {
 			t.queue = queue{}
 			clock.Sleep(ctx, time.Second)
 		case errors.Is(err, errNoBase):
-			t.queue = queue{whole: true}
+			t.queue = queue{whole: true, resumes: !t.queue.resumes}
 		case errors.As(err, new(refusal)):
 			if !s.staysAfter(err) {
 				next++

@@ -56,14 +56,7 @@ func withdrawCenter(t *testing.T, toRegion bool, within time.Duration) {
 			}()
 			centers = slices.Insert(centers, 1-int(xxh3.HashString("r1")%2), "other:link") // the region begins with the first
 		}
-		region := linktest.Region{Group: w.NewGroup(id, 1, func(n *linktest.Node) {
-			sp := spool.New(n.Cluster, n.Store, "r1", time.Minute)
-			n.Value = sp
-			n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
-			n.Tasks.Go(func() {
-				link.NewShipper(sp, n.Cluster, w.Net.Host(n.Name), edge, link.Config{Centers: centers, BitsPerSecond: 20e6}).Run(n.Ctx)
-			})
-		})}
+		region := loneShipper(w, edge, centers...)
 		region.Seal(spool.Window{Start: epoch, Model: noise(t, 1, 1000)})
 		region.Drain(time.Minute)
 		must(w.Authority.Withdraw(dir, []string{stolen.Cert}))
@@ -73,4 +66,16 @@ func withdrawCenter(t *testing.T, toRegion bool, within time.Duration) {
 			t.Errorf("the center got %d windows", len(got.parcels("r1")))
 		}
 	})
+}
+
+// loneShipper returns a region of one node.
+func loneShipper(w *linktest.World, edge *pki.Credentials, centers ...string) linktest.Region {
+	return linktest.Region{Group: w.NewGroup(edge.Identity(), 1, func(n *linktest.Node) {
+		sp := spool.New(n.Cluster, n.Store, "r1", time.Minute)
+		n.Value = sp
+		n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
+		n.Tasks.Go(func() {
+			link.NewShipper(sp, n.Cluster, w.Net.Host(n.Name), edge, link.Config{Centers: centers, BitsPerSecond: 20e6}).Run(n.Ctx)
+		})
+	})}
 }

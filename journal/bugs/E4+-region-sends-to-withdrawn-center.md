@@ -12,4 +12,7 @@
 
 **Cost.** One more connection a minute on the link. A region that reaches only the withdrawn node cannot learn of it, and must still be given the list.
 
+**What failed.** The first version asked at any time, and `TestTheCenterBeginsOnAModelThatIsStillCrossing` then failed: its last delivery already took 59.65 to 60 s of the 60 that it may.
+The question now waits up to two minutes for an empty spool. And that delivery wasted 16 s, as a model whose base was refused crossed again from its start. Its upload now resumes.
+
 **Tests.** `TestARegionLearnsOfAWithdrawalFromAnotherCenterNode` in `internal/link`.

@@ -10,6 +10,6 @@
 
 **Fix.** The first edge takes OTLP's usual ports on loopback if they are free, and the demo prints both addresses. Each of its seven nodes has a disk budget of 512 MiB.
 
-**Cost.** The demo keeps less history, and less for recalls.
+**Cost.** The demo keeps less history, and less for recalls. After six minutes it held 1.1 GB as before, with no window marked or coarsened. No run was long enough to fill the budgets.
 
 **Tests.** `TestTheFirstEdgeTakesTheGivenAddressesThatAreFree` in `internal/tools/cluster`.

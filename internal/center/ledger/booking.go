@@ -48,9 +48,9 @@ func (b *booking) book(a *arrival) {
 	}
 	switch {
 	case b.head.Epoch == 0:
-		b.head = Head{First: clock.Earlier(a.First, a.Start).UTC(), Epoch: 1, Writers: writers{}}
+		b.head = Head{First: b.before.firstListed(&a.Entry), Epoch: 1, Writers: writers{}}
 		b.head.Next = b.head.First
-		if a.First.Before(a.Start) {
+		if b.head.First.Before(a.Start) {
 			b.head.Epoch++
 			b.breakChain(rec, "the center was rebuilt")
 		} else if p := b.before.Pulse; p.showsRebuild(a.Start) {

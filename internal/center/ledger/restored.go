@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
 )
 
@@ -31,8 +34,26 @@ func (v *View) shareRestores() {
 	}
 }
 
+// First returns the start of a region's first window, or zero.
+func (l *Ledger) First(region string) time.Time {
+	return cmp.Or(l.Cached().Region(region), new(Region)).First
+}
+
+// firstListed returns where the history of a region begins, given the first entry that this ledger gets.
+func (r *Region) firstListed(e *spool.Entry) time.Time {
+	first := clock.Earlier(e.First, e.Start)
+	if r.Pulse != nil && !r.Pulse.Status.Since.IsZero() {
+		first = clock.Earlier(first, r.Pulse.Status.Since)
+	}
+	return first.UTC()
+}
+
 // markRestored calls mark for the windows that lack data if the region was restored together with the center.
+// Until a restored center books its loss, at the next delivery, it also marks those that the lost models may have added to.
 func (r *Region) markRestored(mark func(start, end time.Time, reason string)) {
+	if r.Epoch > 0 && r.Pulse != nil && !r.Pulse.Status.Confirmed.Before(r.Next) {
+		mark(r.Next.Add(-span.MaxLate), r.Next, "the center lacks later windows that it had confirmed, and those may have held some of its spans")
+	}
 	for _, restore := range r.centerRestores {
 		for _, rec := range r.resumed {
 			if !rec.Start.After(restore.To) && !rec.Resumed.Before(restore.From) {

@@ -1,0 +1,46 @@
+package ledger_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/link"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/testenv"
+)
+
+func TestARebuiltCenterListsHistoryFromBeforeTheRegionsChainAsLost(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		_, err := c.Ledger.Heard(t.Context(), "r1", link.Status{Since: at(0)})
+		must(t, err)
+		c.send(c.chain(2, "a", c.window(3, 3))...)
+		c.expect("l l l 1?")
+	})
+}
+
+// The center has gone back to before window 1, whose model had a late call for window 0.
+func TestARestoredCenterMarksItsWindowsOnceItHearsTheRegion(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.send(c.chain(0, "a", c.window(0, 0))...)
+		for confirmed, want := range []string{"1 p", "1? p"} {
+			_, err := c.Ledger.Heard(t.Context(), "r1", link.Status{Confirmed: at(confirmed)})
+			must(t, err)
+			synctest.Wait()
+			c.expect(want)
+		}
+	})
+}
+
+func TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion(t *testing.T) {
+	testenv.KnownBug(t, "L86", `the windows are \[1 p\]`)
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		r := c.recoverWith(ledger.Config{}, nil)
+		r.send(c.chain(0, "a", c.window(0, 0))...)
+		restored, _ := at(2).MarshalText()
+		_, err := r.etcd.Join(t.Context(), coord.Member{Name: "voter", ID: "voter"}).Txn(t.Context(), nil, coord.Put(coord.RestoredKey, restored))
+		must(t, err)
+		r.turnUp(nil)
+		r.expect("1? p")
+	})
+}
