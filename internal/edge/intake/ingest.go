@@ -104,6 +104,7 @@ func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 		return kept
 	}
 	cut := blanked(labels, cutAtComma)
+	u.sentService = cmp.Or(cut["service_name"], cut["service.name"], app)
 	u.meta.Labels, u.formerLabels = withService(labels, redact.Value), withService(cut, former.Value)
 	if text := query.Get("sampleRate"); text != "" {
 		hertz, err := strconv.ParseFloat(text, 64)

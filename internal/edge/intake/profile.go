@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
 
@@ -42,6 +43,7 @@ type upload struct {
 	meta    stacks.Meta
 	// formerLabels is meta.Labels as c298602d had them.
 	formerLabels map[string]string
+	sentService  string // before any blanking
 	// scopes has a hash of the labels, and of the times that came with the profile; and then any others that earlier releases made of them.
 	scopes []uint64
 	id     []byte // the push id, if there is one
@@ -107,6 +109,9 @@ func (g *gathered) add(u upload) error {
 		if was, err := u.compact(whole, u.meta.Without(g.dropKeys)); err == nil {
 			p.Route, p.Was = xxh3.HashString(was.Service), &record.Profile{Service: was.Service, Body: was.Body}
 		}
+	}
+	if sent := span.Shorten(u.sentService, span.MaxKeyBytes); sent != "" && sent != cmp.Or(p.Was, &p).Service {
+		p.Unblanked = xxh3.HashString(sent)
 	}
 	g.profiles = append(g.profiles, p)
 	return nil

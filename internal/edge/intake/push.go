@@ -139,7 +139,7 @@ func (g *gathered) addSeries(series []byte) error {
 	}
 	u := upload{compact: stacks.Compact, meta: stacks.Meta{Labels: blanked(labels, redact.Value)}}
 	u.meta.Type = u.meta.Labels["__name__"]
-	u.formerLabels = blanked(labels, former.Value)
+	u.formerLabels, u.sentService = blanked(labels, former.Value), cmp.Or(labels["service_name"], labels["service.name"])
 	u.scopes = scopes(labels, labels, func(labels map[string]string, blank blanker) uint64 { return hashLabels(blanked(labels, blank)) })
 	u.other = slices.Contains(stacks.OtherTypes, u.meta.Type)
 	return eachField(series, 2, func(sample []byte) (err error) {

@@ -68,6 +68,8 @@ type Profile struct {
 	Was *Profile
 	// Route gives the partition, and 0 stands for the hash of Service. A resend must go where its former identity is.
 	Route uint64
+	// Unblanked is the Route of releases up to 732badbd, if a later one blanked the service. It is not stored.
+	Unblanked uint64
 }
 
 func (p Profile) route() uint64 {

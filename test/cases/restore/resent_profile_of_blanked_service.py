@@ -1,0 +1,28 @@
+"""Profiles that are resent across an upgrade from 732badbd count twice, if their service's name is now blanked (X13).
+
+With --control the names have nothing to blank.
+"""
+import urllib.parse
+from lib import *
+
+site = Site(1, {"r1": 3}, binary=os.environ.get("TRACEFOLD_732BADBD") or harness("set TRACEFOLD_732BADBD"))
+site.start()
+site.ready()
+
+def post(path):
+    until("an acknowledgement", lambda: request(site.http("r1-edge-1"), path, b"a;b 10\n", headers={"Content-Type": "text/plain"})[0] == 200)
+
+sent = []
+for i in range(56):
+    name, t = "s%d%s" % (i, "" if CONTROL else "?token=b"), time.time()
+    sent.append("/ingest?format=folded&from=%d&until=%d&name=%s" % (t - 1, t, urllib.parse.quote(name)))
+    post(sent[-1])
+    time.sleep(0.25)
+site.stop(sig=signal.SIGINT)
+site.start(binary=NEW)
+site.ready()
+for path in sent:
+    post(path)
+site.settle()
+samples = sum(p["samples"] for p in site.get("profiles")["profiles"])
+verdict(samples != 10 * len(sent), "%d samples count, of %d" % (samples, 10 * len(sent)))
