@@ -152,7 +152,11 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 	if pulse.Began, pulse.BeganIn, err = l.began(ctx, region, status); err != nil {
 		return "", err
 	}
-	if _, err := l.cluster.Txn(ctx, nil, coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))); err != nil {
+	ops := []coord.Op{coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))}
+	if !status.Since.IsZero() && l.First(region).IsZero() { // the first delivery must see it
+		ops = append(ops, coord.Put(tickKey, []byte{1}))
+	}
+	if _, err := l.cluster.Txn(ctx, nil, ops...); err != nil {
 		return "", behind(err)
 	}
 	r, err := l.region(ctx, region)
