@@ -51,7 +51,7 @@ func (r tokenRecord) with(tokens []string) tokenRecord {
 // readTokens returns this node's record among those under a prefix, or the one that a new disk begins with.
 func readTokens(c *coord.Cluster, prefix string) (own tokenRecord, _ error) {
 	entries, err := c.List(c.Context(), prefix)
-	var retired, inUse []string
+	var retired, inUse, refused []string
 	for _, e := range entries {
 		var r tokenRecord
 		if err := tokensFormat.UnwrapJSON(e.Value, &r); err != nil {
@@ -60,12 +60,13 @@ func readTokens(c *coord.Cluster, prefix string) (own tokenRecord, _ error) {
 		if retired = append(retired, r.Retired...); e.Key == prefix+c.Self().Name {
 			own = r
 		} else if slices.ContainsFunc(c.Live(), func(m coord.Member) bool { return m.ID == r.Disk }) {
-			inUse = append(inUse, r.Held...)
+			inUse, refused = append(inUse, r.Held...), append(refused, r.Retired...)
 		}
 	}
 	if id := c.Self().ID; own.Disk != id {
 		own = tokenRecord{Disk: id, Stale: without(retired, inUse...), Retired: own.Retired}
 	}
+	own.Stale = without(own.Stale, without(inUse, refused...)...) // the group has taken those back
 	return own, err
 }
 
@@ -86,7 +87,13 @@ func withoutRetired(c *coord.Cluster, kind string, inFile func() []string) func(
 	go func() {
 		var saved []byte
 		for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = time.Second {
-			record.Store(new(record.Load().with(inFile())))
+			r := *record.Load()
+			if len(r.Stale) > 0 && saved != nil {
+				if now, err := readTokens(c, prefix); err == nil { // a failure is tried again
+					r.Stale = now.Stale
+				}
+			}
+			record.Store(new(r.with(inFile())))
 			if next := tokensFormat.WrapJSON(record.Load()); !slices.Equal(next, saved) {
 				if ok, _ := c.Txn(ctx, nil, coord.Put(prefix+c.Self().Name, next)); ok { // a failure is tried again
 					saved = next

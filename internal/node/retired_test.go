@@ -54,5 +54,15 @@ func TestANewDiskRefusesTheTokensThatItsGroupRetired(t *testing.T) {
 		expect("b", "new old")
 		stops["b"]()
 		start("a", "1", "old", "old") // and so is this
+
+		start("c", "2", "old", "old")
+		write("a", "new")
+		stops["c"]()
+		start("d", "1", "old", "")
+		start("c", "2", "old", "old") // it was down meanwhile
+		write("d", "old new")
+		expect("d", "new")
+		write("a", "old new")
+		expect("d", "old new")
 	})
 }

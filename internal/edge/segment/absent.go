@@ -63,10 +63,10 @@ func (k *Keeper) witnesses(t *tracked) int {
 	if t.Since == 0 || t.Closed || t.GivenUp || t.Abandoned {
 		return 0
 	}
-	size := k.cluster.Size()
+	size, gone := k.cluster.Size(), k.cluster.WrittenOff()
 	for _, n := range k.nodes {
 		if !k.silent(n) {
-			size = max(size, n.Size)
+			size = max(size, n.Size-gone)
 		}
 	}
 	return size - quorum + 1

@@ -230,11 +230,15 @@ func (c *Cluster) SetDraining(ctx context.Context, name string, draining bool) e
 // Its directory is refused from then on, but an empty one may join under its name.
 func (c *Cluster) Forget(ctx context.Context, name string, conds ...Cond) error {
 	e, err := c.record(ctx, name)
+	id := decode[Member](e).ID
+	if errors.Is(err, errNoNode) && c.gaveUp(name) {
+		e.Key, id, err = knownPrefix+name, unknownID, nil
+	}
 	if err != nil {
 		return err
 	}
 	ok, err := c.Txn(ctx, append(conds, Unchanged(e.Key, e.Rev), Unchanged(livePrefix+name, 0)),
-		Delete(e.Key), Delete(unheardPrefix+name), Put(forgottenKey(name, decode[Member](e).ID), []byte("{}")))
+		Delete(e.Key), Delete(unheardPrefix+name), Put(forgottenKey(name, id), []byte("{}")))
 	if err == nil && !ok {
 		err = fmt.Errorf("node %q is running; drain it and stop it first", name)
 	}
@@ -244,6 +248,35 @@ func (c *Cluster) Forget(ctx context.Context, name string, conds ...Cond) error 
 const forgottenPrefix = ownPrefix + "forgotten/"
 
 func forgottenKey(name, id string) string { return forgottenPrefix + name + "/" + id }
+
+var errNoNode = errors.New("the group has no node")
+
+// unknownID stands for that of a voter whose record went with etcd's data.
+const unknownID = "unknown"
+
+// gaveUp reports whether the voters went on without one, which has yet to be forgotten.
+func (c *Cluster) gaveUp(name string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for key := range c.view {
+		if strings.HasPrefix(key, forgottenKey(name, "")) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(c.view[votersKey].list.Former, func(f formerVoter) bool { return f.Name == name && f.ID == "" })
+}
+
+// WrittenOff returns how many nodes from before a loss of etcd's data were forgotten, and have not been members since.
+func (c *Cluster) WrittenOff() (count int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range c.view[votersKey].list.Former {
+		if c.view[forgottenKey(f.Name, unknownID)].rev != 0 && c.view[knownPrefix+f.Name].rev == 0 {
+			count++
+		}
+	}
+	return count
+}
 
 // Readmit lets the directory of a forgotten member join again, with a new ID.
 func (c *Cluster) Readmit(ctx context.Context, name string) error {
@@ -262,7 +295,7 @@ func (c *Cluster) Readmit(ctx context.Context, name string) error {
 func (c *Cluster) record(ctx context.Context, name string) (Entry, error) {
 	e, err := c.Get(ctx, knownPrefix+name)
 	if err == nil && e.Rev == 0 {
-		err = fmt.Errorf("the group has no node %q", name)
+		err = fmt.Errorf("%w %q", errNoNode, name)
 	}
 	return e, err
 }

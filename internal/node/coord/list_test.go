@@ -2,6 +2,7 @@ package coord
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -240,4 +241,24 @@ func TestAGroupThatGrewInAnEarlierReleaseKeepsItsVoters(t *testing.T) {
 	g.expect("a", "k", "first")
 	g.expectVoters("a", "a", "b", "c")
 	g.expectUnproven("a", 0, 0)
+}
+
+func TestVotersThatWereGivenUpCanBeForgottenThoughEtcdLostItsData(t *testing.T) {
+	testenv.Long(t)
+	g := newGroup(t, "a", "b", "c")
+	g.start("a", "b", "c")
+	g.awaitBeats("a", "b", "c")
+	g.stop("a", "b", "c")
+	check(t, os.RemoveAll(g.coordDir("a", "etcd")))
+	g.launch("a")
+	g.giveUp("b", "c")
+	g.put("a", "k", "v")
+	eventually(t, "b is forgotten", func() bool { return g.node("a").Forget(t.Context(), "b") == nil })
+	eventually(t, "b counts as written off", func() bool { return g.node("a").WrittenOff() == 1 })
+	if g.node("a").Forget(t.Context(), "stranger") == nil {
+		t.Error("a node that never was is forgotten")
+	}
+	g.wipe("b")
+	g.launch("b")
+	eventually(t, "b is back", func() bool { return g.node("a").WrittenOff() == 0 })
 }

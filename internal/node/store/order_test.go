@@ -65,3 +65,19 @@ func TestAVoterGetsTheFirstCopyAndOtherZonesTheRest(t *testing.T) {
 		}
 	}
 }
+
+func TestALabelFollowsItsOtherFileWithoutAwaitingATurn(t *testing.T) {
+	simulate(t, "aaaaaaaaaa", func(g *sim) {
+		for i := range 40 {
+			model := must(g.nodes[0].StageLabelled(g.t.Context(), "model"+strconv.Itoa(i), content(100), []byte("label")))
+			receipt := must(g.nodes[0].StageBeside(g.t.Context(), "receipt"+strconv.Itoa(i), []byte("label"), &model))
+			g.commit(0, model.Op(), receipt.Op()) // the receipt has two copies
+		}
+		time.Sleep(turnEvery)
+		for _, h := range must(Holdings(g.t.Context(), g.nodes[0].cluster)) {
+			if len(h.Holders) != wantedCopies {
+				g.t.Fatalf("%s has %d copies", h.Name, len(h.Holders))
+			}
+		}
+	})
+}

@@ -161,10 +161,14 @@ func (r *repairer) plan(name string, batch int64) (t task, delay time.Duration) 
 	if t.action, delay = r.members.decide(rec, have); t.action != join {
 		return t, delay
 	}
+	beside, hasOther := r.other(rec.Object)
+	if hasOther { // the candidates before it may not take a copy
+		delay = min(delay, settle)
+	}
 	switch spare := r.members.census(rec).live >= syncedCopies; {
 	case have && spare && r.over():
 		t.action = discard
-	case !have && r.lacksOther(rec.Object):
+	case !have && beside && !hasOther:
 		t.action = postpone
 	case have || r.fits(batch+rec.diskSize()):
 	case spare || !r.leavesRoom(batch+rec.diskSize()):

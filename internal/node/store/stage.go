@@ -50,7 +50,7 @@ func (s *Store) StageBeside(ctx context.Context, name string, label []byte, othe
 	if other == nil {
 		return s.StageLabelled(ctx, name, nil, label)
 	}
-	return s.stage(ctx, name, nil, label, other.ID+1, func(g group, object uint64) []coord.Member { // see lacksOther
+	return s.stage(ctx, name, nil, label, other.ID+1, func(g group, object uint64) []coord.Member { // see Store.other
 		return slices.DeleteFunc(g.targets(object), func(m coord.Member) bool { return !slices.Contains(other.Holders, m.ID) })
 	})
 }
@@ -107,12 +107,12 @@ func (s *Store) stage(ctx context.Context, name string, data scratch.Content, la
 	return ref, nil
 }
 
-// lacksOther reports whether an object was staged beside a file that still has a name, and that this node does not hold.
-func (s *Store) lacksOther(o Object) bool {
+// other reports whether an object was staged beside a file that still has a name, and whether this node holds that.
+func (s *Store) other(o Object) (named, held bool) {
 	s.mu.RLock()
-	named := s.named[o.ID-1]
+	named = s.named[o.ID-1]
 	s.mu.RUnlock()
-	return named && !s.copies.has(o.ID-1)
+	return named, named && s.copies.has(o.ID-1)
 }
 
 func sumOf(data scratch.Content) (uint64, error) {
