@@ -236,18 +236,21 @@ func crashAtEachWrite(t *testing.T, writes int64, usual map[string][]int64, of f
 	}
 }
 
+// strayWrites allows for other transactions that fall among the copies, each of which counts as two writes.
+const strayWrites = 6
+
 // A commit stores three copies each of three shards' fingerprints, the digests, the keys, the model and the receipt. Then comes its transaction, and the answer to that.
 func TestACrashAfterAnyWriteOfACommitLosesNothing(t *testing.T) {
-	crashAtEachWrite(t, 23, map[string][]int64{
-		"nothing": {12, 15, 16, 23}, "a disk": {10}, "the region's etcd": {9, 10, 12, 13, 15, 16, 19, 22}, "both etcds": {12},
+	crashAtEachWrite(t, 23+strayWrites, map[string][]int64{
+		"nothing": {12, 15, 16, 23, 23 + strayWrites}, "a disk": {10}, "the region's etcd": {9, 10, 12, 13, 15, 16, 19, 22}, "both etcds": {12},
 		"etcd and a disk": {10, 13}, "etcd, and a node is late": {10, 13}, "a backup is copied over": {10, 15}, lateSpool: {10, 16, 22},
 	}, func(w *world) []*machine { return w.edges })
 }
 
 // A delivery stores the model and its sums.
 func TestACrashAfterAnyWriteOfADeliveryLosesNothing(t *testing.T) {
-	crashAtEachWrite(t, 4, map[string][]int64{
-		"the region's etcd": {2, 3}, "the center's etcd": {1, 2, 3}, "both etcds": {1, 2, 3, 4}, "a backup is copied over": {3},
+	crashAtEachWrite(t, 4+strayWrites, map[string][]int64{
+		"the region's etcd": {2, 3}, "the center's etcd": {1, 2, 3}, "both etcds": {1, 2, 3, 4, 4 + strayWrites}, "a backup is copied over": {3},
 	}, func(w *world) []*machine { return []*machine{w.center} })
 }
 
