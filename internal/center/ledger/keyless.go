@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -26,6 +27,10 @@ func (v *View) Keyless(r *Region, from, to time.Time) []Range {
 						add(clock.Later(rec.Oldest, first), rec.Newest.Add(rec.Length), " have not come yet")
 					}
 				}
+				unasked := within(asker.Records, clock.Later(first, holder.asked.Cursor[asker.Name]), last.Start.Add(holder.reach()+1))
+				for _, window := range asker.lateOrphans(unasked, from, to) {
+					add(window, window.Add(asker.Length), " have not come yet")
+				}
 			}
 			for _, m := range holder.asked.Missed {
 				if m.Region != asker.Name || !m.Start.Before(to) || !m.End.After(from) || strings.HasSuffix(m.Reason, windowsGone) {
@@ -40,4 +45,20 @@ func (v *View) Keyless(r *Region, from, to time.Time) []Range {
 		}
 	}
 	return r.withEnds(causes, from, to)
+}
+
+// lateOrphans returns r's windows in an aligned range that have a fragment with no parent, and late spans from one of some records that asks.
+func (r *Region) lateOrphans(records []*Record, from, to time.Time) (windows []time.Time) {
+	late := map[int64]bool{}
+	for _, rec := range records {
+		if rec.asks() {
+			for share := range rec.Shares(from, clock.Earlier(to, rec.Start)) {
+				late[share.Window.UnixMilli()] = true
+			}
+		}
+	}
+	if len(late) > 0 {
+		windows, _ = r.WithOrphans(from, to)
+	}
+	return slices.DeleteFunc(windows, func(w time.Time) bool { return !late[w.UnixMilli()] })
 }
