@@ -11,6 +11,7 @@ import (
 	"github.com/google/pprof/profile"
 
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/leader"
 	"tracefold/internal/node/config"
 	"tracefold/internal/testenv"
 )
@@ -77,8 +78,17 @@ func TestAnEdgeThatLacksADroppedKeyCostsNoOtherDetail(t *testing.T) {
 	})
 }
 
-// The span is in no model. Its holders return after the region has lost the fingerprints of that time.
 func TestASegmentThatIsOlderThanTheFingerprintsCounts(t *testing.T) {
+	returnWithAnOldSegment(t, false)
+}
+
+func TestAnOldSegmentThatNoReceiptKnowsCounts(t *testing.T) {
+	testenv.KnownRace(t, "L30", "spans were acknowledged and")
+	returnWithAnOldSegment(t, true)
+}
+
+// The span is in no model. Its holders return after the region has lost the fingerprints of that time.
+func returnWithAnOldSegment(t *testing.T, noReceipt bool) {
 	exactly(t, 6, nil, func(w *world) {
 		stay, gone := w.edges[:3], w.edges[3:]
 		refuseWrites("segments/", stay...)
@@ -89,11 +99,24 @@ func TestASegmentThatIsOlderThanTheFingerprintsCounts(t *testing.T) {
 		w.everyFewSeconds(time.Minute)
 		time.Sleep(30 * time.Second)
 		w.deleteStoredFiles(stay...)
+		if noReceipt {
+			crashAll(stay...)
+			emptyEtcd(w.edges...)
+			w.startAllBut(gone...)
+			w.everyFewSeconds(time.Minute)
+			time.Sleep(30 * time.Second)
+			w.deleteStoredFiles(stay...)
+		}
 		w.everyFewSeconds(time.Minute)
 		crashAll(stay...)
 		emptyEtcd(w.edges...)
 		w.startAllBut(gone...)
 		time.Sleep(time.Minute)
+		if noReceipt {
+			_, err := leader.DeclareLost(w.t.Context(), stay[0].peer, w.holder(leader.Role).cfg.Peer)
+			w.must(err)
+			time.Sleep(3 * time.Minute)
+		}
 		w.startAllBut()
 	})
 }
