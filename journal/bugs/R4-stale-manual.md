@@ -4,6 +4,8 @@
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** It does on the scrub (`coordination.md`), dropped keys (`real-traces.md`), look-ups (`model.md`), a third voter's spans (`faults.md`), the disks that full load needs, a model's size, a certificate's life and the number of voters.
+**How it shows.** `faults.md` says that the spans which only a third voter has are not counted after another's device goes back, and `coordination.md` says that they are. The sizes of models and disks were measured on different releases.
+
+**The part that is fixed.** The sentences on the scrub, dropped keys, look-ups by id, a certificate's life, rows and the number of voters now follow the code.
 
 **Tests.** None. Only a reading shows it.

@@ -1,0 +1,11 @@
+# Y70: an edge once ended by itself
+
+**Status:** open.
+
+**Found by** an independent test of the fixes to the service graph, run by a model.
+
+**How it shows.** In one run of `test/drills/replay.py`, on a very busy machine, an edge's process was gone when the faults ended. Its last fault had been a pause of 25 s. The run kept no logs.
+
+**Cause.** It is not known. Seven other runs did not show it, and two of those kept their logs, which have no sign of it. `--keep` saves them.
+
+**Tests.** None is expected to fail. The drill fails whenever a node has ended by itself.
