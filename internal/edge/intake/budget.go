@@ -30,6 +30,7 @@ type budget struct {
 	account *memory.Account
 
 	mu      sync.Mutex
+	now     func() time.Time
 	used    int64
 	outside *lease
 	reading list.List // the leases whose bodies are arriving, oldest first
@@ -54,7 +55,7 @@ type lease struct {
 func (l *lease) whileReading(read func() error, cutOff func()) error {
 	b := l.budget
 	b.mu.Lock()
-	l.since, l.cutOff, l.place = time.Now(), cutOff, b.reading.PushBack(l)
+	l.since, l.cutOff, l.place = b.now(), cutOff, b.reading.PushBack(l)
 	b.mu.Unlock()
 	err := read()
 	b.mu.Lock()
@@ -104,7 +105,7 @@ func (l *lease) charge(n int) error {
 // makeRoom cuts off slow requests, for one that is not slow, until at most goal bytes are used or
 // the place outside is free. It spares the oldest, which are the nearest to their end.
 func (b *budget) makeRoom(asker *lease, goal int64) {
-	now := time.Now()
+	now := b.now()
 	if asker.slow(now) {
 		return
 	}

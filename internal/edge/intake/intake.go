@@ -95,7 +95,7 @@ type Server struct {
 func New(cfg Config, sink Sink) *Server {
 	return &Server{
 		cfg: cfg, sink: sink, parser: record.NewParser(cfg.DropKeys, cfg.Dimensions...),
-		budget: &budget{account: cfg.Memory},
+		budget: &budget{account: cfg.Memory, now: time.Now},
 		spans:  newQueue(background.Cores() + 1), profiles: newQueue(background.Cores() / 2),
 	}
 }

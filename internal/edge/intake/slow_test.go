@@ -83,6 +83,7 @@ func TestSlowSendersLockNobodyOut(t *testing.T) {
 				}
 				e.awaitStalls(t, len(answers))
 				time.Sleep(2 * slowAfter)
+				e.budget.stopClock()
 				for _, spans := range []int{10, 1000, 8000} {
 					request := asProtobuf(traces(spans, 400))
 					if err := e.export(t.Context(), request); err != nil {
@@ -154,4 +155,12 @@ func (b *budget) inUse() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.used != 0 || b.outside != nil || b.reading.Len() > 0
+}
+
+// stopClock makes all later requests prompt, however long a busy machine takes to move their bytes.
+func (b *budget) stopClock() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	stopped := time.Now()
+	b.now = func() time.Time { return stopped }
 }
