@@ -20,6 +20,7 @@ type ruler struct {
 	phase   time.Duration
 	lag     time.Duration // of the time that it asks about
 	aligned bool          // that time is a window's end, as vmalert's is
+	noStep  bool          // unlike vmalert, it does not then send a step
 	jitter  time.Duration // by which every other run is late, and asks about a later time
 	roams   bool          // every run is answered by a node that has just started
 }
@@ -29,7 +30,10 @@ func (r ruler) watch(s *site, expr string, until time.Time) map[string]float64 {
 	sums, node, began := map[string]float64{}, siteOf(s.t, s.Center), time.Now().Truncate(time.Minute)
 	for i := time.Duration(1); time.Now().Before(until); i++ {
 		time.Sleep(time.Until(began.Add(i*time.Minute + r.phase + i%2*r.jitter)))
-		at := time.Now().Add(-r.lag)
+		at, step := time.Now().Add(-r.lag), ""
+		if r.aligned && !r.noStep {
+			step = "&step=60s"
+		}
 		if r.aligned {
 			at = at.Truncate(time.Minute)
 		}
@@ -44,7 +48,7 @@ func (r ruler) watch(s *site, expr string, until time.Time) map[string]float64 {
 				}
 			}
 		}
-		node.get(fmt.Sprintf("/api/v1/query?time=%.3f&query=%s", float64(at.UnixMilli())/1000, url.QueryEscape(expr)), http.StatusOK, &answer)
+		node.get(fmt.Sprintf("/api/v1/query?time=%.3f&query=%s", float64(at.UnixMilli())/1000, url.QueryEscape(expr))+step, http.StatusOK, &answer)
 		for _, series := range answer.Data.Result {
 			for _, name := range series.Metric {
 				n, _ := strconv.ParseFloat(fmt.Sprint(series.Value[1]), 64)
@@ -210,7 +214,6 @@ func TestARunThatFindsNothingNewRepeatsNothing(t *testing.T) {
 }
 
 func TestARulerWithADelaySeesLateSpansOnANodeThatIsNewToIt(t *testing.T) {
-	testenv.KnownBug(t, "W102", `saw 0 of`)
 	if n := (ruler{phase: 40 * time.Second, lag: 30 * time.Second, aligned: true, roams: true}).failuresSeen(t, 0); n != 3 {
 		t.Errorf("it saw %v of 3 failures", n)
 	}
@@ -231,6 +234,88 @@ func TestAScriptThatAsksAboutEachNewWindowGetsOnlyThat(t *testing.T) {
 				if got := all[i%nodes].rule(`sum(increase(`+spans+`[1m]))`, time.Second); got != float64(20-i) {
 					t.Errorf("on %d nodes, window %d has %v of its %d spans", nodes, i, got, 20-i)
 				}
+			}
+		})
+	}
+}
+
+func TestARulerThatAsksAsAScriptDoesSeesLateSpans(t *testing.T) {
+	testenv.KnownBug(t, "W102", `saw 0 of`)
+	if n := (ruler{phase: 40 * time.Second, lag: 30 * time.Second, aligned: true, noStep: true}).failuresSeen(t, 0); n != 3 {
+		t.Errorf("it saw %v of 3 failures", n)
+	}
+}
+
+// Window 3's spans come with window 4. The script asks about each window once the next has come.
+func TestAScriptOnAScheduleGetsLateSpansInTheirOwnWindow(t *testing.T) {
+	withSite(t, func(s *site) {
+		for i := range 7 {
+			s.send(20, "shop get server 5ms")
+			pending := s.pending["r1"]
+			if i == 3 {
+				s.pending["r1"] = pending[:15]
+			}
+			if s.deliver("r1"); i == 3 {
+				s.pending["r1"] = pending[15:]
+			}
+			if got := s.valueAt(`sum(increase(`+spans+`[1m]))`, s.window.Add(-time.Minute)); i > 0 && got != 20 {
+				t.Errorf("window %d has %v of its 20 spans", i-1, got)
+			}
+		}
+	})
+}
+
+// valueAt adds up the answer to an instant query that states its time in whole seconds.
+func (s *site) valueAt(expr string, at time.Time) (sum float64) {
+	var answer struct {
+		Data struct{ Result []struct{ Value [2]any } }
+	}
+	s.get(fmt.Sprintf("/api/v1/query?time=%d&query=%s", at.Unix(), url.QueryEscape(expr)), http.StatusOK, &answer)
+	for _, series := range answer.Data.Result {
+		n, _ := strconv.ParseFloat(fmt.Sprint(series.Value[1]), 64)
+		sum += n
+	}
+	return sum
+}
+
+// Windows come 25 s after their end. A rule runs by turns a second before that and a second after.
+func TestARuleThatRunsALittleLateSkipsNoWindow(t *testing.T) {
+	const sec = time.Second
+	for name, c := range map[string]struct {
+		statesNow, paired bool
+		ahead             time.Duration // its clock
+		nodes             int
+	}{
+		"it states when it runs":         {statesNow: true, nodes: 1},
+		"another states the same times":  {paired: true, nodes: 1},
+		"it changes nodes, and is ahead": {ahead: 1500 * time.Millisecond, nodes: 3},
+	} {
+		withSite(t, func(s *site) {
+			var running sync.WaitGroup
+			defer running.Wait()
+			began, nodes := s.window, []*site{siteOf(s.t, s.Center), siteOf(s.t, s.Center), siteOf(s.t, s.Center)}
+			running.Go(func() {
+				const expr = `sum(increase(traces_spanmetrics_calls_total{service="shop5"}[1m]))`
+				var seen float64
+				for i := 2; i < 10; i++ {
+					due, node := began.Add(time.Duration(i)*time.Minute+24*sec), nodes[i%c.nodes]
+					time.Sleep(time.Until(due.Add(time.Duration(i%2) * 2 * sec)))
+					at := due.Add(c.ahead).Round(sec)
+					if c.statesNow {
+						at = time.Now()
+					}
+					if seen += node.valueAt(expr, at); c.paired {
+						time.Sleep(time.Until(due.Add(2 * sec)))
+						node.valueAt(expr, at)
+					}
+				}
+				if seen < 3 {
+					t.Errorf("%s: it saw %v of 3 spans", name, seen)
+				}
+			})
+			for i := range 9 {
+				s.send(3, fmt.Sprint("shop", i, " get server 5ms"))
+				s.deliver("r1")
 			}
 		})
 	}

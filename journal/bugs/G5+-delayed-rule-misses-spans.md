@@ -8,10 +8,10 @@
 
 **Cause.** A time within a delivered window got exactly that window, since the center could not tell such a rule from a question about the past.
 
-**Fix.** A time inside the newest delivered window now counts by delivery. A window's end does too, once the node has seen the same expression ask about earlier ends just as long after them, as vmalert does.
+**Fix.** A time inside the newest delivered window now counts by delivery. A window's end does too, if the query has a `step`, as vmalert's have.
 A node remembers its answers' moments (`prom/runs.go`), so it also knows when the last run came too soon for a window. See [rules at the present](../rules-at-the-present.md#which-run-was-the-last).
 
-**Cost.** A script that asks about each window's end on a fixed schedule is taken for a rule, and gets late spans when they come. A range query still gets exactly its windows.
+**Cost.** A script that asks about a time inside each window is taken for a rule. At first, so was one that asked about each end ([W140](W140-script-taken-for-a-rule.md)).
 
 **What failed first.** The first version gave such a script two windows if it asked just after a delivery. A question about a delivered window now gets the one before only if this node's last answer lacked it, or it was over 5 s slower. `TestAScriptThatAsksAboutEachNewWindowGetsOnlyThat` shows that.
 

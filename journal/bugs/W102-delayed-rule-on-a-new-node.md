@@ -1,15 +1,17 @@
-# W102: a ruler with a delay can miss spans when it changes nodes
+# W102: a ruler can miss spans if it asks as a script does, or changes nodes
 
-**Status:** open. It is what the fix of [G5+](G5+-delayed-rule-misses-spans.md) left.
+**Status:** open. It is what the fixes of [G5+](G5+-delayed-rule-misses-spans.md), [W140](W140-script-taken-for-a-rule.md) and [W141](W141-late-run-skips-a-window.md) left.
 
-**Found by** the test of that fix, written by a model.
+**Found by** the tests of those fixes, written by a model.
 
-**How it shows.** A rule that asked about each window's end, each time on a node that had just started, never saw three late failures. If another node answered its last run, it can also miss a window that was under 5 s slower than the next.
+**How it shows.** A rule that asked about each window's end, with no `step`, never saw three late failures.
+If another node answered its last run, a rule with a delay can also miss a window that was under 5 s slower than the next.
+So can any rule that states whole seconds, if it runs up to 3 s late and this node has not seen its times wander or lie ahead. Release c298602d did not miss that one.
 
-**Cause.** Its request is the same as a question about that window, which must get exactly that window. Only its earlier runs tell them apart, and each node remembers only those that it answered.
+**Cause.** The first request is the same as a question about that window, which must get exactly that window. For the others, each node remembers only the runs that it answered.
 
-**What was tried.** Treating every such request on a schedule as a rule's, with 3 s to spare, gave two windows to a script that asked about one. No answer to the request alone can suit both.
+**What was tried.** Treating every such request on a schedule as a rule's gave scripts wrong counts. No answer can suit both.
 
-**What a fix needs.** The nodes would have to share every rule's runs. That has not been tried.
+**What a fix needs.** For the skipped windows, the nodes would have to share every rule's runs. That has not been tried.
 
-**Tests.** `TestARulerWithADelaySeesLateSpansOnANodeThatIsNewToIt` in `internal/center`.
+**Tests.** `TestARulerThatAsksAsAScriptDoesSeesLateSpans` in `internal/center`.

@@ -169,7 +169,7 @@ func (s *Server) instantQuery(r *http.Request) (*reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.answer(r, Query{Start: t})
+	return s.answer(r, Query{Start: t, Ruler: r.Form.Has("step")}) // vmalert sends one, though Prometheus has no use for it
 }
 
 func (s *Server) rangeQuery(r *http.Request) (*reply, error) {

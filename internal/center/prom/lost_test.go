@@ -80,3 +80,20 @@ func TestLateErrorsStayInARulesRateForItsWholeRange(t *testing.T) {
 		}
 	})
 }
+
+// Half of the spans come in time, and half in a batch every third window.
+func TestSpansThatComeInBatchesReadAsSteady(t *testing.T) {
+	withLive(t, func(c *live) {
+		rates := c.rule("round(sum(rate(traces_spanmetrics_calls_total[6m])), 0.01)", 30, 14, false)
+		for m := range 18 {
+			traces := c.calls(m, 60, "get", 0)
+			for back := 0; m%3 == 2 && back < 3; back++ {
+				traces = append(traces, c.calls(m-back, 60, "put", 0)...)
+			}
+			c.deliverAfter(25*time.Second, "r1", c.window(m, traces))
+		}
+		if got := rates()[8:]; slices.Min(got) != 4 || slices.Max(got) != 4 {
+			c.t.Errorf("a steady 4/s reads as %v", got)
+		}
+	})
+}

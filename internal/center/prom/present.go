@@ -150,7 +150,7 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 	to := clock.Earlier(ledger.Ceil(src.instant, r.Length), delivered)
 	from := to.Add(-s.windows(r))
 	// A question that names a delivered window gets exactly that, unless it is a rule's. A time inside the newest one names none.
-	isRule := last.regular || src.instant.After(delivered.Add(-r.Length)) && !src.instant.Equal(delivered)
+	isRule := src.ruler || last.regular || src.instant.After(delivered.Add(-r.Length)) && !src.instant.Equal(delivered)
 	missed := seen.Before(from) && (src.instant.After(delivered) || isRule && src.lacked(s, r, last.remembered, from) ||
 		healed || delay(r, from) > delay(r, to)+slowDelivery)
 	if missed {
@@ -230,16 +230,21 @@ func (src *source) punctual(ctx context.Context, m *metric, q query.SumsQuery, g
 	if !st.fresh.After(st.from) {
 		return nil, nil
 	}
-	q.From, q.To, q.ModelsFrom, q.ModelsTo, q.Step, q.CountsOnly = time.Time{}, st.fresh, st.fresh, st.to, 0, true
-	late, err := src.Sums(ctx, g.regions, q)
-	if err != nil {
-		return nil, err
-	}
 	lateSpans, punctual := map[query.Labels]uint64{}, map[query.Labels]bool{}
-	for _, s := range late {
-		lateSpans[s.Labels] = max(s.Points[0].Count, s.Points[0].Errors)
+	q.Step, q.CountsOnly = 0, true
+	// Spans that come in batches were late before the range too. Of two windows in a row, at most one ended with none waiting.
+	earlier := st.from.Add(-min(st.to.Sub(st.from), query.LateReach.Truncate(g.regions[0].Length)))
+	for _, models := range [][2]time.Time{{st.fresh, st.to}, {earlier, st.from}, {earlier.Add(-g.regions[0].Length), st.from}} {
+		q.From, q.To, q.ModelsFrom, q.ModelsTo = time.Time{}, models[0], models[0], models[1]
+		late, err := src.Sums(ctx, g.regions, q)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range late {
+			lateSpans[s.Labels] = max(lateSpans[s.Labels], s.Points[0].Count, s.Points[0].Errors)
+		}
 	}
-	q.From, q.To = st.fresh, st.to
+	q.From, q.To, q.ModelsFrom, q.ModelsTo = st.fresh, st.to, st.fresh, st.to
 	own, err := src.Sums(ctx, g.regions, q)
 	for _, s := range own {
 		if p := s.Points[0]; float64(lateSpans[s.Labels]) <= query.TailShare*float64(p.Count) && (m.measure != failures || p.Errors > 0) {

@@ -63,6 +63,8 @@ type Query struct {
 	Step       time.Duration
 	// OutagesAsGaps is for a client that cannot show a warning. See ledger.Region.Outages.
 	OutagesAsGaps bool
+	// Ruler means that an instant query is a rule's, even if its time is the end of a window.
+	Ruler bool
 }
 
 // Result is an answer, and what it lacks.
@@ -113,7 +115,7 @@ func (s *Server) prepare(ctx context.Context, src *source, q Query) (prepared pr
 	statement := prepared.Statement().(*parser.EvalStmt)
 	// A client's clock may be a little ahead. A matrix shows its times, so it is never moved.
 	if q.Step == 0 && statement.Expr.Type() != parser.ValueTypeMatrix && q.Start.Before(src.now.Add(time.Minute)) {
-		src.instant = q.Start
+		src.instant, src.ruler = q.Start, q.Ruler
 	}
 	if err := checkSize(statement, s.cfg.Window); err != nil {
 		return nil, err

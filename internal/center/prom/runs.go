@@ -61,23 +61,29 @@ func (src *source) lastRun(r *ledger.Region) lastRun {
 	last := lastRun{Moment: ledger.Moment{At: due.Add(-slack(r)), Rev: math.MaxInt64}}
 	// A ruler asks about the times of its schedule, and no run is before its time. Other clients ask about whenever they run.
 	scheduled, nearest, votes := src.instant.Nanosecond() == 0, time.Duration(math.MaxInt64), 0
+	var erratic bool // its times wander, or its clock is ahead, so they do not say when it last ran
 	for _, e := range src.runs {
 		apart := src.instant.Sub(e.asked).Round(r.Length)
 		askedOff, ranOff := (src.instant.Sub(e.asked) - apart).Abs(), (src.now.Sub(e.At) - apart).Abs()
 		exact := askedOff <= time.Millisecond
+		erratic = erratic || apart > 0 && askedOff <= slack(r) && (!exact || e.asked.Sub(e.At) > clockSkew)
 		if exact && ranOff > slack(r) {
 			votes--
 		} else if exact && apart > 0 {
 			scheduled, votes = true, votes+1
 		}
+		if exact && ranOff <= slack(r) { // two rulers may state the same times, and either run may be this one's, so the first counts
+			ranOff = 0
+		}
 		if apart == r.Length && (exact || ranOff <= runJitter) && ranOff < nearest {
 			last.Moment, last.remembered, nearest = ledger.Moment{At: clock.Earlier(e.At, due), Rev: e.Rev}, &e.Moment, ranOff
 		}
 	}
-	if scheduled && last.remembered == nil && !src.instant.After(src.now) {
+	if scheduled && !erratic && last.remembered == nil && !src.instant.After(src.now) {
 		last.At = clock.Later(last.At, src.instant.Add(-r.Length-clockSkew))
 	}
-	last.regular = votes > 0
+	// A script can ask about each window's end on a schedule too, and must get exactly that window.
+	last.regular = votes > 0 && (src.ruler || !ledger.Floor(src.instant, r.Length).Equal(src.instant))
 	return last
 }
 

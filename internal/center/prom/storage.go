@@ -31,6 +31,7 @@ type source struct {
 	// instant is the time of an instant query, unless that is in the future.
 	instant time.Time
 	runs    []run // the earlier ones of its expression
+	ruler   bool  // see Query
 	graph   bool  // it is a range query
 
 	outagesAsGaps bool // see Query
