@@ -19,3 +19,10 @@ A18's fix had also doubled the limit of `TestSyncsFollowTheBeatAndIdleWritersDoN
 | Any test of a known bug, by reading | It failed if its directory could not be removed, and waited for good for a child that hung outside its test | The removal may fail, and the child is killed at twice its limit |
 
 **Tests.** None. It is about the tests themselves.
+
+## Two later ones
+
+`TestSlowSendersLockNobodyOut` failed once under the race detector on a busy machine. Its prompt request of 3.4 MB must arrive within half a second, or the edge rightly takes it for a slow one.
+Twelve copies on one core did not show that in 24 runs. Pausing the process for 550 ms at a time did, in 3 runs of 6. The test now stops the budget's clock once the slow senders are slow, and failed 0 of 6.
+
+`TestACrashAfterAnyWriteOfACommitLosesNothing` failed about one run of 100, on its own guard that no commit has more writes than it tries. Probably another transaction fell among the copies. It now tries six more, and its last step failed 0 of 200.

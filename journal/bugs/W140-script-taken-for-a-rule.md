@@ -12,4 +12,6 @@
 
 **Cost.** A ruler that asks about windows' ends with no `step` is answered as release c298602d answered it. That is [W102](W102-delayed-rule-on-a-new-node.md).
 
+**What failed first.** The first fix ignored such a client's schedule altogether, so a ruler with no `step` missed the calls that came during a cut. `TestARuleSeesTheCallsThatCameDuringACut` caught that. A schedule now still brings back what the last answer lacked.
+
 **Tests.** `TestAScriptOnAScheduleGetsLateSpansInTheirOwnWindow` in `internal/center`, which failed before, and `record/clients_on_a_schedule` in `test/cases`.

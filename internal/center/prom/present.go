@@ -150,8 +150,10 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 	to := clock.Earlier(ledger.Ceil(src.instant, r.Length), delivered)
 	from := to.Add(-s.windows(r))
 	// A question that names a delivered window gets exactly that, unless it is a rule's. A time inside the newest one names none.
-	isRule := src.ruler || last.regular || src.instant.After(delivered.Add(-r.Length)) && !src.instant.Equal(delivered)
-	missed := seen.Before(from) && (src.instant.After(delivered) || isRule && src.lacked(s, r, last.remembered, from) ||
+	// A script can ask about each window's end on a schedule too, so that alone only brings back what its last answer lacked.
+	isRule := src.ruler || last.regular && !ledger.Floor(src.instant, r.Length).Equal(src.instant) ||
+		src.instant.After(delivered.Add(-r.Length)) && !src.instant.Equal(delivered)
+	missed := seen.Before(from) && (src.instant.After(delivered) || (isRule || last.regular) && src.lacked(s, r, last.remembered, from) ||
 		healed || delay(r, from) > delay(r, to)+slowDelivery)
 	if missed {
 		from = seen

@@ -82,8 +82,7 @@ func (src *source) lastRun(r *ledger.Region) lastRun {
 	if scheduled && !erratic && last.remembered == nil && !src.instant.After(src.now) {
 		last.At = clock.Later(last.At, src.instant.Add(-r.Length-clockSkew))
 	}
-	// A script can ask about each window's end on a schedule too, and must get exactly that window.
-	last.regular = votes > 0 && (src.ruler || !ledger.Floor(src.instant, r.Length).Equal(src.instant))
+	last.regular = votes > 0
 	return last
 }
 
