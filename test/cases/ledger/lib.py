@@ -204,13 +204,19 @@ def verdict(broken, text):
     sys.exit(1 if broken else 0)
 
 
+def labelled(data):
+    """A file's bytes, or its label if that is compressed, which needs the program zstd."""
+    _, magic, packed = data.rpartition(b"TFLL")
+    return subprocess.run(["zstd", "-dc"], input=packed[packed.find(b"\x28\xb5\x2f\xfd"):], capture_output=True).stdout if magic else data
+
+
 def stored(c, node, name):
     """The paths of a center node's stored files whose label starts with a name."""
     folder = c.nodes[node]["data_dir"] + "/store/"
     found = []
     for f in os.listdir(folder):
         try:
-            if b'"Name":"' + name.encode() in open(folder + f, "rb").read().split(b'"File":')[-1]:
+            if b'"Name":"' + name.encode() in labelled(open(folder + f, "rb").read()).split(b'"File":')[-1]:
                 found.append(folder + f)
         except OSError:
             pass
