@@ -147,6 +147,9 @@ The same model was asked whether any system could fix these.
 | `check`'s bound on calls | It is now the true count, since a server whose client was lost may be paired (V3). Each lost client can hide one call too many |
 | The audit's check of gaps | Profiles, totals and edges may show in a lost window that lists no spans (V5) |
 | `TestCallsAddUpToRequests` and the story of `center/query` | Their workloads avoid the rule of V2 |
+| The tests of a crash after each write | Six more writes than a commit has pass their guard. Each is still a point of a crash with `-every-write` |
+| The scripts of V5 and D16+ | The edge now makes their model again, so they no longer reach a lost one. Only the Go tests of those bugs do |
+| The rulers of `once_a_window_test.go` | Those that ask about windows' ends send a `step`. One that does not is W102 |
 | `TestAClockThatStandsStillCostsBoundedReads` | A first look-up may take 8,080 reads, and not 64 (L40) |
 
 **Tests.** None is expected to fail. T1 is a limit in `docs/promises.md`: 36% of a workload's regenerated spans have a pair of values that never came together, where the gate allows 0.5%.
