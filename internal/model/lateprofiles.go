@@ -12,7 +12,7 @@ import (
 // window. If some of them come late or early, only the center knows the true share.
 
 // JudgeProfiles flags, in m's Summary, the services whose stacks fail their gate once m is
-// added to the earlier models with profiles of the same window. Nothing may read those flags meanwhile.
+// added to the earlier models with profiles of the same window. Nothing else may use m meanwhile.
 // It returns the newest window that m has profiles of.
 func (m *Model) JudgeProfiles(earlier func(window time.Time) ([]*Model, error)) (newest time.Time, _ error) {
 	profiled := map[int64]bool{}

@@ -316,11 +316,9 @@ func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *mo
 			return err
 		}, func() error {
 			return m.DecodeDetails() // the region can still make the model again
-		}, func() error {
-			d.profilesTo = l.judgeProfiles(ctx, r, before, m, start)
-			return nil
 		})
 		if err == nil {
+			background.Do(func() { d.profilesTo = l.judgeProfiles(ctx, r, before, m, start) }) // alone, as it changes m
 			d.sums = finish()
 		}
 		return err
