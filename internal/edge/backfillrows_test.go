@@ -70,7 +70,7 @@ func TestBackfillIsPacedByRows(t *testing.T) {
 // requireModestBacklog has each node get spans of all the 90,000 cells of a backlog, as it does if senders spread their requests.
 func requireModestBacklog(t *testing.T, nodes int, hasRoom func(context.Context, cellSample) (bool, error)) {
 	const routes, windows = 2000, 45
-	if taken := windowsTaken(t, &backfill{hasRoom: new(cellUnion).hasRoom}, nodes, windows, routes, "http.route", "/api/%x", false); taken != windows {
+	if taken := windowsTaken(t, &backfill{hasRoom: hasRoom}, nodes, windows, routes, "http.route", "/api/%x", false); taken != windows {
 		t.Errorf("it was paced after %d windows", taken)
 	}
 }
