@@ -19,6 +19,8 @@ import (
 const (
 	tokensPrefix = "node/tokens/" // by kind, and then by name
 	mostRetired  = 256
+	// recordsPatience is how long a new disk waits for the others' records. A node that no longer has a token file never renews its own.
+	recordsPatience = 15 * time.Second
 )
 
 var tokensFormat = codec.Format{Name: "record of a node's tokens", Magic: "TFTK", Version: 1}
@@ -29,6 +31,7 @@ type tokenRecord struct {
 	Held    []string // in its file, and admitted
 	Stale   []string // in its file, but retired before this disk joined
 	Retired []string // held once, the oldest first
+	Seen    []string // the disks that had joined before the node looked at its tokens
 }
 
 func hashToken(token string) string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(token))) }
@@ -45,13 +48,15 @@ func (r tokenRecord) with(tokens []string) tokenRecord {
 	}
 	held := without(all, r.Stale...)
 	retired := without(slices.Concat(r.Retired, r.Held), held...)
-	return tokenRecord{r.Disk, held, without(all, held...), retired[max(len(retired)-mostRetired, 0):]}
+	return tokenRecord{r.Disk, held, without(all, held...), retired[max(len(retired)-mostRetired, 0):], r.Seen}
 }
 
 // readTokens returns this node's record among those under a prefix, or the one that a new disk begins with.
-func readTokens(c *coord.Cluster, prefix string) (own tokenRecord, _ error) {
+// That is premature while the record of a running node is older than the disk's joining.
+func readTokens(c *coord.Cluster, prefix string) (own tokenRecord, premature bool, _ error) {
 	entries, err := c.List(c.Context(), prefix)
 	var retired, inUse, refused []string
+	id, outdated := c.Self().ID, false
 	for _, e := range entries {
 		var r tokenRecord
 		if err := tokensFormat.UnwrapJSON(e.Value, &r); err != nil {
@@ -61,13 +66,14 @@ func readTokens(c *coord.Cluster, prefix string) (own tokenRecord, _ error) {
 			own = r
 		} else if slices.ContainsFunc(c.Live(), func(m coord.Member) bool { return m.ID == r.Disk }) {
 			inUse, refused = append(inUse, r.Held...), append(refused, r.Retired...)
+			outdated = outdated || !slices.Contains(r.Seen, id)
 		}
 	}
-	if id := c.Self().ID; own.Disk != id {
-		own = tokenRecord{Disk: id, Stale: without(retired, inUse...), Retired: own.Retired}
+	if own.Disk != id {
+		own, premature = tokenRecord{Disk: id, Stale: without(retired, inUse...), Retired: own.Retired}, outdated
 	}
 	own.Stale = without(own.Stale, without(inUse, refused...)...) // the group has taken those back
-	return own, err
+	return own, premature, err
 }
 
 // withoutRetired returns those of a file's tokens that the node admits, and keeps its record for as long as it is a member.
@@ -76,9 +82,9 @@ func withoutRetired(c *coord.Cluster, kind string, inFile func() []string) func(
 		return nil
 	}
 	ctx, prefix := c.Context(), tokensPrefix+kind+"/"
-	first, err := readTokens(c, prefix)
-	for err != nil && clock.Sleep(ctx, time.Second) {
-		first, err = readTokens(c, prefix)
+	first, premature, err := readTokens(c, prefix)
+	for began := time.Now(); (err != nil || premature && time.Since(began) < recordsPatience) && clock.Sleep(ctx, time.Second/4); {
+		first, premature, err = readTokens(c, prefix)
 	}
 	var record atomic.Pointer[tokenRecord]
 	if record.Store(new(first.with(inFile()))); len(record.Load().Stale) > 0 {
@@ -89,9 +95,13 @@ func withoutRetired(c *coord.Cluster, kind string, inFile func() []string) func(
 		for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = time.Second {
 			r := *record.Load()
 			if len(r.Stale) > 0 && saved != nil {
-				if now, err := readTokens(c, prefix); err == nil { // a failure is tried again
+				if now, _, err := readTokens(c, prefix); err == nil { // a failure is tried again
 					r.Stale = now.Stale
 				}
+			}
+			r.Seen = nil
+			for _, m := range c.Known() {
+				r.Seen = append(r.Seen, m.ID)
 			}
 			record.Store(new(r.with(inFile())))
 			if next := tokensFormat.WrapJSON(record.Load()); !slices.Equal(next, saved) {

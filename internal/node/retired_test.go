@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,5 +65,22 @@ func TestANewDiskRefusesTheTokensThatItsGroupRetired(t *testing.T) {
 		expect("d", "new")
 		write("a", "old new")
 		expect("d", "old new")
+	})
+}
+
+// E7+: a node records a change of its tokens a moment after it has made it.
+func TestANewDiskRefusesATokenThatWasRetiredAMomentAgo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd := coord.NewMem(3)
+		var file atomic.Value
+		file.Store([]string{"old"})
+		withoutRetired(etcd.Join(t.Context(), coord.Member{Name: "a", ID: "a1"}), "data", func() []string { return file.Load().([]string) })
+		time.Sleep(10*time.Second + time.Millisecond)
+		file.Store([]string{"new"})
+		began := time.Now()
+		admitted := withoutRetired(etcd.Join(t.Context(), coord.Member{Name: "b", ID: "b1"}), "data", func() []string { return []string{"old"} })
+		if got := admitted(); len(got) > 0 || time.Since(began) > 2*time.Second {
+			t.Errorf("it admits %q after %s", got, time.Since(began))
+		}
 	})
 }
