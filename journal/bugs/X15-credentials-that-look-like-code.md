@@ -10,8 +10,8 @@
 
 **Fix.** After `::` a value is judged as after one colon, unless it is written like a function or goes on as code does. In an escaped query, a separator ends the value only if another parameter follows.
 
-**Cost.** In a text that is no name, a path such as `token::decode64` loses its last part, as it did in c298602d.
+**Cost.** In a text that is no name, a path such as `token::decode64` loses its last part. Release c298602d kept it, but kept `password::hunter22` too.
 
-**Wrong at first.** `Token::fromBase64` was blanked, since the rule for joined words wants a mark before digits.
+**Wrong at first.** `Token::fromBase64` was blanked, since the rule for joined words wants a mark before digits. So was `Token::Utf8Error`; a path whose two parts begin with capitals now stays, outside brackets.
 
 **Tests.** `TestACredentialThatBeginsWithAColonIsBlanked` and `TestACredentialWithAnEscapedSeparatorIsBlankedWhole` in `internal/span/redact` failed before.

@@ -33,13 +33,25 @@ func nests(value []byte, key string) bool {
 // hasCredential reads an encoded AnyValue as intake does. list has what the earlier texts of its array say.
 func hasCredential(value []byte, kind redact.Kind, list *redact.List) bool {
 	var elements redact.List
+	under := kind.Under
+	if anyItem(value, mapField, namesCredential) {
+		under = kind.Beside
+	}
 	return anyField(value, textField, func(text []byte) bool { return list.Find(nil, kind, string(text), 1) != nil }) ||
 		anyItem(value, arrayField, func(element []byte) bool { return hasCredential(element, kind, &elements) }) ||
 		anyItem(value, mapField, func(pair []byte) bool {
 			inner := kind
-			anyField(pair, keyField, func(key []byte) bool { inner = kind.Under(string(key)); return false })
+			anyField(pair, keyField, func(key []byte) bool { inner = under(string(key)); return false })
 			return anyField(pair, valueField, func(value []byte) bool { return hasCredential(value, inner, new(redact.List)) })
 		})
+}
+
+func namesCredential(pair []byte) bool {
+	return anyField(pair, keyField, func(key []byte) bool {
+		return anyField(pair, valueField, func(value []byte) bool {
+			return anyField(value, textField, func(text []byte) bool { return redact.NamesCredential(string(key), string(text)) })
+		})
+	})
 }
 
 // anyItem reports whether test is true of an item of an AnyValue's array or map.

@@ -58,7 +58,7 @@ func (w *walk) screenNew(t *text) {
 	var a attr
 	x, before := t.extent(), len(w.edits)
 	if !usualAttribute(&a, w.buf[:x.to], int(x.from)) {
-		w.screenKeyValue(int(x.from), int(x.to), redact.Ordinary, 0)
+		w.screenKeyValue(int(x.from), int(x.to), redact.Ordinary, false, 0)
 	} else if a.typ == span.TypeString {
 		w.screenString(int(a.value.from), int(a.value.to), w.under(redact.Ordinary, w.string(int(a.key), int(a.key)+int(a.keyLen))), new(siblings))
 	}
@@ -70,7 +70,7 @@ func (w *walk) screenNew(t *text) {
 // screenAttribute is screenAttributes for a KeyValue that the batch does not keep as one of a span's own.
 func (w *walk) screenAttribute(from, to int) {
 	if w.clean != nil && to-from > maxTextBytes {
-		w.screenKeyValue(from, to, redact.Ordinary, 0)
+		w.screenKeyValue(from, to, redact.Ordinary, false, 0)
 	} else if w.clean != nil {
 		w.screenAttributes([]text{w.text(between(from, to), plain)})
 	}
@@ -107,11 +107,13 @@ type siblings struct {
 	afterFlag bool // by the former rules
 }
 
-// screenKeyValue reads a KeyValue of any form. kind comes from the keys within whose values it lies.
-func (w *walk) screenKeyValue(start, end int, kind redact.Kind, depth int) {
+// screenKeyValue reads a KeyValue of any form. kind comes from the keys within whose values it lies, and named is namesCredential of its map.
+func (w *walk) screenKeyValue(start, end int, kind redact.Kind, named bool, depth int) {
 	for pos := start; pos < end && w.err == nil; { // the key may come last
 		var num, from int
-		if num, from, pos = w.next(msgKeyValue, pos, end); num == 1 {
+		if num, from, pos = w.next(msgKeyValue, pos, end); num == 1 && named {
+			kind = kind.Beside(w.string(from, pos))
+		} else if num == 1 {
 			kind = w.under(kind, w.string(from, pos))
 		}
 	}
@@ -144,14 +146,41 @@ func (w *walk) screenValue(pos, end int, kind redact.Kind, depth int, list *sibl
 
 func (w *walk) screenList(isMap bool, pos, end int, kind redact.Kind, depth int) {
 	var list siblings
+	named := isMap && !w.byFormer && w.namesCredential(pos, end)
 	for pos < end && w.err == nil {
 		var num, from int
 		if num, from, pos = w.next(msgList, pos, end); num == 1 && isMap {
-			w.screenKeyValue(from, pos, kind, depth)
+			w.screenKeyValue(from, pos, kind, named, depth)
 		} else if num == 1 {
 			w.screenValue(from, pos, kind, depth, &list)
 		}
 	}
+}
+
+// namesCredential reports whether a map has an entry of which redact.NamesCredential is true.
+func (w *walk) namesCredential(pos, end int) bool {
+	for pos < end && w.err == nil {
+		var num, from int
+		if num, from, pos = w.next(msgList, pos, end); num != 1 {
+			continue
+		}
+		valueFrom, valueTo := w.lastField(msgKeyValue, 2, from, pos)
+		if redact.NamesCredential(w.string(w.lastField(msgKeyValue, 1, from, pos)), w.string(w.lastField(msgAnyValue, 1, valueFrom, valueTo))) {
+			return true
+		}
+	}
+	return false
+}
+
+// lastField returns where a message's field lies, which is nowhere if it has none.
+func (w *walk) lastField(m *message, number, pos, end int) (from, to int) {
+	for from, to = pos, pos; pos < end && w.err == nil; {
+		var num, at int
+		if num, at, pos = w.next(m, pos, end); num == number {
+			from, to = at, pos
+		}
+	}
+	return from, to
 }
 
 func (w *walk) screenString(from, to int, kind redact.Kind, list *siblings) {

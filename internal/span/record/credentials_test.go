@@ -12,7 +12,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/span/redact"
-	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
 
@@ -166,10 +165,22 @@ func BenchmarkCredentials(b *testing.B) {
 }
 
 func TestACredentialIsBlankedBesideItsName(t *testing.T) {
-	testenv.KnownBug(t, "X31", "the credential survives")
-	td := everything()
-	must(0, lastSpan(td).Attributes().PutEmptyMap("header").FromRaw(map[string]any{"name": "X-Api-Key", "value": "s3cr3t"}))
-	if got, _ := must(NewParser(nil).Traces(marshal(td))).Request(); bytes.Contains(got, []byte("s3cr3t")) {
-		t.Error("the credential survives")
+	for _, c := range []struct {
+		entries [][2]string
+		kept    bool
+	}{
+		{[][2]string{{"name", "X-Api-Key"}, {"value", "s3cr3t"}}, false},
+		{[][2]string{{"Value", "s3cr3t"}, {"Key", "Authorization"}}, false},
+		{[][2]string{{"name", "Accept"}, {"value", "s3cr3t"}}, true},
+		{[][2]string{{"name", "token"}, {"type", "s3cr3t"}}, true},
+	} {
+		td := everything()
+		header := lastSpan(td).Attributes().PutEmptySlice("headers").AppendEmpty().SetEmptyMap()
+		for _, e := range c.entries {
+			header.PutStr(e[0], e[1])
+		}
+		if got, _ := must(NewParser(nil).Traces(marshal(td))).Request(); bytes.Contains(got, []byte("s3cr3t")) != c.kept {
+			t.Errorf("%+v is not so", c)
+		}
 	}
 }

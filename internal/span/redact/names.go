@@ -28,6 +28,19 @@ func Key(key string) bool {
 	return isSecretName(strings.TrimSuffix(key, "]")) || isOneCookie(key) // a form has user[password]
 }
 
+// NamesCredential reports whether a map's entry says that the entry beside it is a credential, as in {name: "X-Api-Key", value: "x"}.
+func NamesCredential(key, text string) bool {
+	return isOneOf(key, "name", "key", "header") && !strings.ContainsAny(text, spaces) && Key(text)
+}
+
+// Beside returns the kind of the text under a key, in a map that has such an entry.
+func (k Kind) Beside(key string) Kind {
+	if isOneOf(key, "value", "values") {
+		return Credential
+	}
+	return k.Under(key)
+}
+
 // isOneCookie knows the keys of senders that make an attribute of each cookie.
 func isOneCookie(key string) bool {
 	for _, prefix := range [...]string{"http.request.header.cookie.", "http.response.header.set-cookie.", "http.response.header.set_cookie."} {

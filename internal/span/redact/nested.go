@@ -76,12 +76,15 @@ func (s *scanner) block(c char) bool {
 
 // children blanks all within an element of XML that has others in it, unless those hold only numbers. c ends its opening tag.
 func (s *scanner) children(name string, c char) {
-	const longest = 1024
-	limit, hasText := min(c.to+longest, len(s.text)), false
+	const always = 1024 // and further until the text has been searched four times, so that the time stays linear
+	limit, hasText := min(c.to+max(always, 4*len(s.text)-s.sought), len(s.text)), false
 	if !strings.Contains(s.text[c.to:limit], name) {
+		s.sought += limit - c.to
 		return
 	}
-	for at := c; at.c == '>'; {
+	at := c
+	defer func() { s.sought += at.to - c.to }()
+	for at.c == '>' {
 		tag := s.until(at.to, limit, "<", c.percent)
 		hasText = hasText || s.past(at.to, spaces+digits+"+").from < tag.from
 		next := s.char(tag.to)

@@ -1,9 +1,8 @@
 package redact
 
 import (
+	"strings"
 	"testing"
-
-	"tracefold/internal/testenv"
 )
 
 func TestOnlyARowOfValuesIsReadByItsColumns(t *testing.T) {
@@ -46,6 +45,24 @@ func TestANameInAURLOrOfALabelHasNoCredential(t *testing.T) {
 }
 
 func TestALaterCommandKeepsItsArguments(t *testing.T) {
-	testenv.KnownBug(t, "W114", "a:REDACTED")
-	checkMarked(t, "curl -s x | sort -u a:b")
+	for _, text := range []string{
+		"curl -s x | sort -u a:b", "curl x; sort -u a:b", "curl -u bob:«a» x && docker run -u 1:1 y", "docker login -p «a» || mkdir -p out",
+		`sh -c "curl x|/usr/bin/sort -u a:b"`, "redis-cli save\nls -a dir", "mysqldump a | tar -pxf b", "curl x && git checkout -b topic",
+		`mysql -e "a; sort b" -p«a»`, "mysql -e select 1; select 2 -p«a»", "curl -H Accept: a; q=1 -u bob:«a»", "curl x?a=1&sort -u bob:«a»",
+		"curl x; ls; curl -u bob:«a» y", "curl x | sudo mysql -p«a»", "curl x && docker login -p «a»",
+	} {
+		checkMarked(t, text)
+	}
+	var arguments List
+	var found []Place
+	for _, text := range []string{"mysql", "-e", "use mysql; sort b", "-pa"} {
+		found = arguments.Find(nil, Argument, text, 1)
+	}
+	if found == nil {
+		t.Error("a list of arguments kept its password")
+	}
+}
+
+func TestALongElementLosesItsChildren(t *testing.T) {
+	checkMarked(t, "<a><credentials>«"+strings.Repeat("<b>text</b>", 1000)+"»</credentials><c>kept</c></a>")
 }

@@ -6,6 +6,7 @@
 package redact
 
 import (
+	"math"
 	"strings"
 )
 
@@ -86,7 +87,7 @@ type List struct {
 
 // Find appends the places of a text's credentials, in order, until there are most. It takes time in proportion to the text's length.
 func (l *List) Find(places []Place, k Kind, text string, most int) []Place {
-	s := scanner{text: text, kind: k, places: places, most: most, program: l.program}
+	s := scanner{text: text, kind: k, places: places, most: most, program: l.program, quoting: math.MaxUint64} // no separator ends an earlier text's program
 	switch {
 	case k == Credential || l.next == passwordFlag && !strings.HasPrefix(text, "--"):
 		if !strings.EqualFold(text, "true") && !strings.EqualFold(text, "false") { // some senders turn booleans into text

@@ -30,7 +30,9 @@ type scanner struct {
 	sql     bool
 	row     row
 	program *program
-	oauth   int8 // 1 or -1, once it is known whether the text is of OAuth
+	quoting uint64 // open, at the program's name
+	sought  int    // bytes that were searched for the ends of elements
+	oauth   int8   // 1 or -1, once it is known whether the text is of OAuth
 }
 
 // blank notes a credential, and goes on after it.
@@ -89,6 +91,9 @@ func (s *scanner) mark(c char) {
 		s.column = 0
 	}
 	s.inURL = s.inURL && c.in("/:")
+	if s.program != nil && c.in(";|&\n") && s.open == s.quoting && s.match(nextCommand, c.from) >= 0 {
+		s.program = nil
+	}
 	switch c.c {
 	case '+': // a space in a form
 		return
@@ -122,6 +127,10 @@ func (s *scanner) mark(c char) {
 		s.row.take(s, c)
 	}
 }
+
+// nextCommand matches the end of a shell's command. The separator alone would not do, since senders also join arguments without their quotes.
+var nextCommand = regexp.MustCompile(`^(?:[;\n]|\|\|?|&&)\s*(?:/[\w/]+/)?(?:awk|base64|bash|cat|ch(?:mod|own)|cp|cut|date|diff|docker|du|env|find|git|grep|gzip|head|install|jq|kubectl|` +
+	`ls|make|mkdir|mv|nc|podman|ps|psql|python3?|rm|rsync|scp|sed|sh|sort|ssh|sudo|tail|tar|tee|uniq|unzip|wc|wget|xargs)\s`)
 
 // endLogin forgets the last colon at a space or a quote, unless that may be a part of the password after it.
 func (s *scanner) endLogin(c char) {
@@ -174,6 +183,9 @@ func (s *scanner) word(word string, from int) {
 		folded[i] = lower(word[i])
 	}
 	if p := programs[string(folded[:len(word)])]; p != nil && (s.program == nil || !s.inURL) && !followsChoice(s.text[:from]) {
+		if s.program == nil {
+			s.quoting = s.open
+		}
 		s.program = p.after(s.program)
 	}
 	if k, ok := keywords[string(folded[:len(word)])]; ok {

@@ -230,7 +230,7 @@ func (s *scanner) afterColon(name string, colon char) {
 		return
 	}
 	tight := c.from == colon.to
-	if s.before == '/' || s.before == ':' || tight && (s.kind == Name || c.c == ':' && s.isPathInCode(c.to)) { // a host, a path, an ARN or a function
+	if s.before == '/' || s.before == ':' || tight && (s.kind == Name || c.c == ':' && s.isPathInCode(name, c.to)) { // a host, a path, an ARN or a function
 		return
 	}
 	stops := inText
@@ -262,9 +262,10 @@ func (s *scanner) afterColon(name string, colon char) {
 }
 
 // isPathInCode reports whether what follows "::" is written like a function, goes on as a call or a longer path does, or is in a list of such.
-func (s *scanner) isPathInCode(at int) bool {
+func (s *scanner) isPathInCode(name string, at int) bool {
 	next := s.char(s.wordEnd(at))
-	return next.in("(<,") || next.c == ':' && s.char(next.to).c == ':' || s.lead == ',' || next.c == ')' || nameInCode.MatchString(s.text[at:next.from])
+	variant := s.nesting == 0 && name[0]-'A' < 26 && s.char(at).c-'A' < 26 // of a type, as in Token::Utf8Error
+	return variant || next.in("(<,") || next.c == ':' && s.char(next.to).c == ':' || s.lead == ',' || next.c == ')' || nameInCode.MatchString(s.text[at:next.from])
 }
 
 var (
