@@ -99,6 +99,21 @@ func besideANamesake(service, client, server string, ends int) rendering {
 	}}
 }
 
+// throughAnUnseenRegion is a trace that comes from a region which sends nothing. One of shop's calls to bank is answered there,
+// and something there calls bank here. Other traces stay here.
+func throughAnUnseenRegion(procedure string, begins int) rendering {
+	const client = "Bank/Pay client rpc.method=Pay" + grpcTo + "bank.prod.svc"
+	return rendering{before: answers(client, "bank"), draw: func(e *event) {
+		e.called("(caller not seen)>shop", false)
+		e.served("shop", false)
+		e.called("shop>bank", false)
+		e.span(e.span(&span.Span{ID: 1 << 41}, 0, 120, false, "shop home server"), 10, 110, false, "shop "+client)
+		e.called("(caller not seen)>bank", e.failed)
+		e.served("bank", e.failed)
+		e.span(unsent, begins, begins+e.took, e.failed, "bank serve server rpc.method="+procedure)
+	}}
+}
+
 // failsToPoll is a message, and a poll that brings none and may fail.
 func failsToPoll(states string) rendering {
 	return rendering{draw: func(e *event) {
@@ -293,6 +308,20 @@ var renderings = map[string]rendering{
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank.prod", "bank")
 		s := e.spans[2]
 		s.Parent, s.Start, s.End = unsent.ID, s.Start-7e6, s.End-7e6
+	}},
+	"a silent proxy that rewrites paths": {bugs: whenApart(apartBehindAProxy), draw: func(e *event) {
+		e.arrived("shop", "bank", e.failed, 200, e.took)
+		e.span(e.request(), 10, 210, e.failed, "shop GET client url.path=/v1/pay"+httpTo+"bank")
+		e.span(unsent, 15, 15+e.took, e.failed, "bank serve server url.path=/api/pay")
+	}},
+	"another procedure, called from an unseen region":        throughAnUnseenRegion("Refund", 20),
+	"the same procedure, called later from an unseen region": throughAnUnseenRegion("Pay", 300),
+	"a lost client beside a call through a silent proxy": {bugs: whenApart(apartBehindAProxy), draw: func(e *event) {
+		e.call(e.request(), 10, false, "GET client"+httpTo+"bank", "bank")
+		e.spans[2].Parent = unsent.ID + 1
+		e.called("(caller not seen)>bank", e.failed)
+		e.served("bank", e.failed)
+		e.span(unsent, 16, 30, e.failed, "bank page server")
 	}},
 	"a lost client beside another call": {draw: func(e *event) {
 		e.call(e.request(), 10, false, "GET client"+httpTo+"bank", "bank")

@@ -318,9 +318,13 @@ func (l *layers) path(s *span.Skeleton) string {
 	return ""
 }
 
+func (l *layers) twoMethods(a, b *span.Skeleton) bool {
+	return call.TwoMethods(l.batch.Row(a.Row).Value(span.DimMethod), l.batch.Row(b.Row).Value(span.DimMethod))
+}
+
 // compareRequests reports whether the methods and paths of two spans show one request, or two. A proxy may add a prefix to a path, or strip one.
 func (l *layers) compareRequests(a, b *span.Skeleton) (same, other bool) {
-	if call.TwoMethods(l.batch.Row(a.Row).Value(span.DimMethod), l.batch.Row(b.Row).Value(span.DimMethod)) {
+	if l.twoMethods(a, b) {
 		return false, true
 	}
 	p, q := l.path(a), l.path(b)

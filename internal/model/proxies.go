@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"sort"
 	"strings"
@@ -82,7 +83,7 @@ func (f *Fitter) recurs(trace uint64, client *span.Skeleton) bool {
 // openClient is one that nothing in its piece answers, and the top of that piece.
 type openClient struct {
 	place, top int32
-	answered   bool // by a fragment
+	answer     *span.Skeleton // the top of a fragment that it has been given
 }
 
 // openClients returns those of the trace at hand in order of start, by the first label of their peer.
@@ -109,8 +110,6 @@ func firstLabel(name string) string {
 }
 
 // callerAmong returns the client that most likely called a server, and notes that it has one.
-// A client that failed otherwise than the server may never have arrived, so it must have been running when the server began. Any other may have a clock that is off:
-// by a little, or by so much that no other span of its piece can have made the call either.
 func (f *Fitter) callerAmong(clients []openClient, spans []span.Skeleton, server int32) (int32, bool) {
 	s := &spans[server]
 	if s.Kind != span.KindServer {
@@ -121,14 +120,12 @@ func (f *Fitter) callerAmong(clients []openClient, spans []span.Skeleton, server
 	var best *openClient
 	var least [4]int64
 	for i := max(after-reach, 0); i < min(after+reach, len(clients)); i++ {
-		c := &spans[clients[i].place]
-		off, top := gap(c, s), &spans[clients[i].top]
-		mayHaveCaller := gap(top, s) == 0 || top.Parent != 0 && !called(top)
-		mayNotHaveArrived := failed(c) && (!failed(s) && f.batch.Row(c.Row).Value(span.DimHTTPStatus) != cmp.Or(f.batch.Row(s.Row).Value(span.DimHTTPStatus), "none") || off > usualSkew)
-		if clients[i].top == server || off > 0 && (mayNotHaveArrived || clients[i].answered) || off > usualSkew && mayHaveCaller || !f.layers.mayReach(c, s) {
+		c, first := &spans[clients[i].place], clients[i].answer
+		noRetry := first != nil && (first.Op != s.Op || gap(c, s) > 0) // a proxy repeats only the same request, while its client waits
+		if clients[i].top == server || noRetry || !f.inTime(c, &spans[clients[i].top], s) || !f.layers.mayReach(c, s) {
 			continue
 		}
-		cost := [...]int64{int64(bit(clients[i].answered)), off, int64(bit(failed(c) != failed(s))), max(c.End-s.End, s.End-c.End) + s.Start - c.Start}
+		cost := [...]int64{int64(bit(first != nil)), gap(c, s), int64(bit(failed(c) != failed(s))), max(c.End-s.End, s.End-c.End) + s.Start - c.Start}
 		if best == nil || slices.Compare(cost[:], least[:]) <= 0 {
 			best, least = &clients[i], cost
 		}
@@ -136,19 +133,36 @@ func (f *Fitter) callerAmong(clients []openClient, spans []span.Skeleton, server
 	if best == nil {
 		return 0, false
 	}
-	best.answered = true
+	best.answer = s
 	return best.place, true
 }
 
-// mayReach reports whether a client's peer may mean a server's service. Outside hosts begin with "api" or "auth" too,
+// inTime reports whether a server's start lets a client have called it, given the top of the client's piece.
+// A client that failed otherwise than the server may never have arrived, so it must have been running then. Any other may have a clock that is off:
+// by a little, or by so much that no other span can have made the call either. On a path that has had direct answers, those above the piece count too.
+func (f *Fitter) inTime(client, top, server *span.Skeleton) bool {
+	status := func(s *span.Skeleton) string { return f.batch.Row(s.Row).Value(span.DimHTTPStatus) }
+	switch off := gap(client, server); {
+	case off == 0:
+		return true
+	case off <= usualSkew:
+		return !failed(client) || failed(server) || status(client) == cmp.Or(status(server), "none")
+	}
+	return !failed(client) && gap(top, server) > 0 && (top.Parent == 0 || called(top) && !f.direct[f.pathOf(client)].direct)
+}
+
+// mayReach reports whether a client's request may be the one that a server got. A proxy changes no method or procedure. If it rewrites a path,
+// the end of that or the spans' durations must still agree. Outside hosts begin with "api" or "auth" too,
 // so a name in a domain needs a like request, and one with more than a namespace needs a sign that it is the same.
 func (l *layers) mayReach(client, server *span.Skeleton) bool {
 	c, s := l.span(client), l.span(server)
-	if c.Names(s) || !c.MayName(s) || !call.Crosses(c, s) {
-		return c.Names(s)
-	}
 	same, other := l.compareRequests(client, server)
-	return !other && (same || strings.Count(c.To[len(s.Service):], ".") == 1 || 2*server.Duration() > client.Duration())
+	takesMost := 2*server.Duration() > client.Duration()
+	if !c.Names(s) {
+		return c.MayName(s) && call.Crosses(c, s) && !other && (same || strings.Count(c.To[len(s.Service):], ".") == 1 || takesMost)
+	}
+	procedures := l.attrOf(client, "rpc.method") != nil && l.attrOf(server, "rpc.method") != nil
+	return !other || !l.twoMethods(client, server) && (strings.EqualFold(path.Base(l.path(client)), path.Base(l.path(server))) || takesMost && !procedures)
 }
 
 func failed(s *span.Skeleton) bool { return s.Status == span.StatusError }
