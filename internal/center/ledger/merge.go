@@ -36,16 +36,27 @@ func (l *Ledger) merge(ctx context.Context, fence coord.Cond) (more bool, failur
 	if v.err != nil {
 		return false, v.err
 	}
-	u, most := v.uses(), l.cfg.recordBytes()
-	before := v.joining(u.single.cutoff(most))
-	for _, r := range v.Regions {
-		if run := r.dueMerge(before, u.lasting.total() > most/2, min(mergeBytes, l.workspace.most/4)); run != nil {
-			if prev := r.Record(run[0].Start.Add(-1)); prev != nil && prev.Lost != "" { // a forgottenMerge must still find its records
-				failures = errors.Join(failures, l.salvageLate(ctx, r.Name))
+	u := v.uses()
+	due := func(most int64, found namelessMerges) map[string][]*Record {
+		before, runs := v.joining(u.single.cutoff(most)), map[string][]*Record{}
+		for _, r := range v.Regions {
+			if run := r.dueMerge(before, u.lasting.total() > most/2, min(mergeBytes, l.workspace.most/4), found); run != nil {
+				runs[r.Name] = run
 			}
-			done, err := l.mergeRun(ctx, r.Name, run, fence)
-			more, failures = more || done, errors.Join(failures, ignoreReplaced(err))
 		}
+		return runs
+	}
+	most := l.cfg.recordBytes()
+	if len(due(most, namelessMerges{})) == 0 {
+		return false, nil
+	}
+	found := l.namelessMerges(ctx, v)
+	if found.incomplete { // it may not be known yet which windows are lost
+		most += most / 16
+	}
+	for region, run := range due(most, found) {
+		done, err := l.mergeRun(ctx, region, run, fence)
+		more, failures = more || done, errors.Join(failures, ignoreReplaced(err))
 	}
 	return more, failures
 }
@@ -67,19 +78,21 @@ func (r *Record) mergeable() bool { return r.Epoch > 0 && r.Lost == "" && !r.Tri
 
 // dueMerge returns the oldest run of records to merge, or nil. Single windows must end by a time, and merged records are taken only with again.
 // A run that could still grow waits.
-func (r *Region) dueMerge(before time.Time, again bool, most int64) []*Record {
+func (r *Region) dueMerge(before time.Time, again bool, most int64, found namelessMerges) []*Record {
 	before = clock.Earlier(before, r.Next.Add(-mergeAfter))
+	awaited := found.awaitedFor(r)
 	for rest := r.Records; len(rest) > 0; {
 		first, n := rest[0], 1
 		if first.mergeable() && (first.Merged == nil || again) {
 			for bytes := first.sumsBytes(); n < min(len(rest), mergeRecords) && r.goTogether(rest[n-1], rest[n]); n++ {
-				if bytes += rest[n].sumsBytes(); bytes > most || rest[n].End.Sub(first.Start) > mergeWindows*first.Length {
+				if bytes += rest[n].sumsBytes(); bytes > most || found.endAt(r, rest[n].Start) || rest[n].End.Sub(first.Start) > mergeWindows*first.Length {
 					break
 				}
 			}
-			switch {
+			switch far := mergeWindows * first.Length; {
 			case first.Merged == nil && rest[n-1].End.After(before):
 				return nil
+			case len(overlapping(awaited, first.Start.Add(-far), rest[n-1].End.Add(far))) > 0:
 			case first.Merged == nil, n > 1 && rest[n-1].End.Before(r.mergedTo()):
 				return rest[:n]
 			}

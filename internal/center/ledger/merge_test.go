@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -278,7 +279,12 @@ func TestTheFilesOfMergedWindowsDoNotCountAgain(t *testing.T) {
 }
 
 // L62: a backup of a running center has etcd's data from before a merge, and the files from after it.
-func TestAMergeThatEtcdForgotIsFoundInItsFile(t *testing.T) {
+func TestAMergeThatEtcdForgotIsFoundInItsFile(t *testing.T) { forgetMerges(t, 0) }
+
+// L63.
+func TestNoMergeCutsAcrossAFileThatCannotBeReadYet(t *testing.T) { forgetMerges(t, 10*time.Minute) }
+
+func forgetMerges(t *testing.T, unreadable time.Duration) {
 	tight := fewRecords
 	tight.RecordBytes = 16 << 10
 	for name, cfgs := range map[string][2]ledger.Config{"of single windows": {{}, fewRecords}, "of merged records": {fewRecords, tight}} {
@@ -307,10 +313,52 @@ func TestAMergeThatEtcdForgotIsFoundInItsFile(t *testing.T) {
 				c.tell(nil)
 				c.Stop()
 				copyFiles(t, old, disk)
+				newer, until := added(old.Files(), disk), time.Now().Add(unreadable)
+				disk.SetFault(func(op vfs.Op, name string) error {
+					if op == vfs.OpRead && time.Now().Before(until) && slices.Contains(newer, name) {
+						return syscall.EIO
+					}
+					return nil
+				})
 				restart(backup, after)
 				time.Sleep(time.Hour)
 				c.tell(nil)
 				c.expectHistory(storyMinutes, want)
+			})
+		})
+	}
+}
+
+// L110: a node that was away during a merge has one of those windows, and the merged file comes later.
+func TestAMergedFileCountsAfterOneOfItsWindowsDid(t *testing.T) {
+	for name, atOnce := range map[string]bool{"in the recovery": true, "as a second model": false} {
+		t.Run(name, func(t *testing.T) {
+			run(t, fewRecords, func(t *testing.T, c center) {
+				parcels := c.story()
+				c.tell(parcels[:60])
+				window := take(t, c.Disk.Clone(), c.Ledger.Cached().Region("r1").Record(at(40)).Sums.Name)
+				c.tell(parcels[60:])
+				want := c.windows(22, 100)
+				c.Stop()
+				merged := take(t, c.Disk, c.Ledger.Cached().Region("r1").Record(at(40)).Sums.Name)
+				batches := [][]func(*vfs.Mem){nil, {window}, {merged}}
+				if atOnce {
+					batches = batches[1:]
+				}
+				etcd := coord.NewMem(1)
+				for _, batch := range batches {
+					for _, put := range batch {
+						put(c.Disk)
+					}
+					c.Stop()
+					c.Center = querytest.OnEtcd(t, c.Disk, etcd, fewRecords)
+					c.tell(parcels[len(parcels)-8:])
+				}
+				for i, w := range c.windows(22, 100) {
+					if w.State != ledger.Applied || w.Spans != want[i].Spans {
+						t.Fatalf("%+v was %+v", w, want[i])
+					}
+				}
 			})
 		})
 	}

@@ -213,12 +213,12 @@ func labelledPrefixes(rest string) (prefixes []string) {
 	return prefixes
 }
 
-// tendOrphans deals with the nameless files on this node, until there are none.
+// tendOrphans deals with the nameless files on this node. One that could not be read may join them at any time.
 func (l *Ledger) tendOrphans(ctx context.Context) {
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = salvageEvery {
 		orphans, _ := l.files.OwnOrphans(ctx, labelledPrefixes("/")...)
 		if len(orphans) == 0 {
-			return
+			continue
 		}
 		v, err := l.View(ctx)
 		if err != nil {

@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"context"
-	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -133,50 +131,12 @@ func (b *booking) bookMerged(a *arrival) {
 	h.Writers = all
 }
 
-// runOf returns the records that a merged record's label stands for, if the ledger has them all in its place.
-// Either that merge was never committed, or etcd's data is from before it.
-func (r *Region) runOf(lab label) []*Record {
-	run := overlapping(r.Records, lab.Entry.Start, lab.Entry.End())
-	if len(run) < 2 || !run[0].Start.Equal(lab.Entry.Start) || run[len(run)-1].Hash != lab.Record.Hash || !lab.Entry.End().Before(r.Next) {
-		return nil
-	}
-	return run
-}
-
-// forgottenMerge is runOf, if some of their sums are gone, and nothing else counts for those windows.
-func (r *Region) forgottenMerge(lab label) []*Record {
-	run := r.runOf(lab)
-	if lab.Kind != mergedKind || !slices.ContainsFunc(run, func(rec *Record) bool { return rec.Lost != "" }) ||
-		slices.ContainsFunc(run, func(rec *Record) bool { return rec.Hash == "" || rec.Trimmed }) ||
-		slices.ContainsFunc(r.seconds, func(rec *Record) bool { return rec.Start.Before(lab.Entry.End()) && rec.End.After(lab.Entry.Start) }) {
-		return nil
-	}
-	return run
-}
-
-// mergeAgain puts a stored merged record in the place of its forgottenMerge, if r is still the latest.
-func (l *Ledger) mergeAgain(ctx context.Context, r *Region, w *remains) error {
-	run, a, h := r.forgottenMerge(w.label), w.reviveMerged(), r.Horizon
-	slog.Warn("merged sums turned up for windows whose own files are gone", "region", r.Name, "from", a.Start, "to", a.End())
-	c := r.replacing(run, a, a.Notes)
-	reach := *a.record
-	if reach.Joins != nil {
-		reach.Oldest = clock.Earlier(reach.Oldest, reach.Joins.Oldest)
-	}
-	r.dropRollups(c, &reach, func(*Rollup) bool { return true })
-	h.Models = clock.Later(h.Models, a.record.due())
-	h.Repairs++
-	_, err := l.edit(ctx, r, c, h, r.sameHead())
-	return err
-}
-
-// replaced reports whether a merged record has any window of a label, other than those that it was made of.
+// replaced reports whether one merged record has all the windows of a label.
 func (r *Region) replaced(lab label) bool {
 	e := &lab.Entry
-	return len(overlapping(r.merged, e.Start, e.End())) > 0 && r.runOf(lab) == nil ||
-		slices.ContainsFunc(r.seconds, func(rec *Record) bool {
-			return rec.Merged != nil && rec.Start.Before(e.End()) && rec.End.After(e.Start)
-		})
+	return slices.ContainsFunc(slices.Concat(overlapping(r.merged, e.Start, e.End()), r.seconds), func(rec *Record) bool {
+		return rec.Merged != nil && !rec.Start.After(e.Start) && !rec.End.Before(e.End())
+	})
 }
 
 // allLost reports whether none of the windows of a label's entry has a model.

@@ -25,6 +25,8 @@ const (
 	gatherFor, awaitFor = 10 * time.Second, 30 * time.Second
 	// labelTries is how often a label is tried before the orphans are first listed without it.
 	labelTries = 5
+	// unread stands for the name of an orphan whose label could not be read yet.
+	unread = "?"
 )
 
 // Orphan is a labelled file that had no name when its holders started, or that lost it after it could not be read. Its name may
@@ -115,7 +117,7 @@ func (s *Store) OwnOrphans(ctx context.Context, prefixes ...string) (list []Orph
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for id, o := range s.orphans {
-		if s.copies.has(id) && !s.unreadable[o.Name] && slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(o.Name, p) }) {
+		if s.copies.has(id) && !s.unreadable[o.Name] && slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(cmp.Or(o.Name, unread), p) }) {
 			o.Holders, o.Ticket = []string{self}, s.tickets.newest()
 			list = append(list, o)
 		}
@@ -143,6 +145,13 @@ func (s *Store) Orphans(ctx context.Context, prefixes ...string) ([]Orphan, erro
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// OrphansSoFar is Orphans without the wait. It also reports whether every node has answered, and has read all its labels.
+func (s *Store) OrphansSoFar(ctx context.Context, prefix string) (list []Orphan, complete bool) {
+	all, answered := s.gather(ctx, []string{prefix, unread})
+	list = slices.DeleteFunc(all, func(o Orphan) bool { return o.Name == "" })
+	return list, len(list) == len(all) && answered >= s.cluster.Size()
 }
 
 func (s *Store) gather(ctx context.Context, prefixes []string) (list []Orphan, answered int) {

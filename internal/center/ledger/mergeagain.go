@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"tracefold/internal/base/clock"
+)
+
+// After a restore or a recovery, a merged file without a name may be all that is left of some windows. It cannot be
+// taken apart, so it counts in the place of all records of its windows. No new merge may therefore cross its ends.
+
+// namelessMerges is what is known of such files.
+type namelessMerges struct {
+	ends       map[string][]time.Time // both of each file, by region
+	incomplete bool                   // a node is away, or cannot read a label
+}
+
+func (l *Ledger) namelessMerges(ctx context.Context, v *View) namelessMerges {
+	orphans, complete := l.files.OrphansSoFar(ctx, mergedKind+"/")
+	found := namelessMerges{map[string][]time.Time{}, !complete}
+	for _, o := range orphans {
+		if lab, err := readLabel(o.Label); err == nil && v.Region(lab.Region) != nil && !v.Region(lab.Region).outlives(lab) {
+			found.ends[lab.Region] = append(found.ends[lab.Region], lab.Entry.Start, lab.Entry.End())
+		}
+	}
+	return found
+}
+
+func (n namelessMerges) endAt(r *Region, t time.Time) bool {
+	return slices.ContainsFunc(n.ends[r.Name], t.Equal)
+}
+
+// awaitedFor returns a region's lost windows for which a file may yet turn up. Those that the region lost never had one.
+func (n namelessMerges) awaitedFor(r *Region) []*Record {
+	return slices.DeleteFunc(slices.Clone(r.lost), func(run *Record) bool { return !n.incomplete || !strings.HasPrefix(run.Lost, "the center ") })
+}
+
+// forgottenMerge returns the records and the second models in whose place a merged record's label should count, or nil.
+// Some of those windows must be lost, and all that counts for the others must be in its file.
+func (r *Region) forgottenMerge(lab label) []*Record {
+	from, to := lab.Entry.Start, lab.Entry.End()
+	if lab.Kind != mergedKind || !to.Before(r.Next) || r.Record(from) == nil || len(overlapping(r.lost, from, to)) == 0 {
+		return nil
+	}
+	seconds := slices.DeleteFunc(slices.Clone(r.seconds), func(rec *Record) bool { return !rec.Start.Before(to) || !rec.End.After(from) })
+	all := slices.Concat(overlapping(r.Records, from, to), seconds)
+	if len(all) < 2 || slices.ContainsFunc(all, func(rec *Record) bool {
+		return !rec.gap() && (rec.Trimmed || rec.Start.Before(from) || !lab.Record.isOf(rec.Hash, rec.End.Add(-1)))
+	}) {
+		return nil
+	}
+	return all
+}
+
+// gap reports whether the record is of windows of which the ledger has seen no entry.
+func (r *Record) gap() bool { return r.Hash == "" }
+
+// mergeAgain puts a stored merged record in the place of its forgottenMerge, if r is still the latest.
+func (l *Ledger) mergeAgain(ctx context.Context, r *Region, w *remains) error {
+	all, a, h := r.forgottenMerge(w.label), w.reviveMerged(), r.Horizon
+	slog.Warn("merged sums turned up for windows whose own files are gone", "region", r.Name, "from", a.Start, "to", a.End())
+	rec, run, reach := a.record, slices.DeleteFunc(slices.Clone(all), (*Record).second), *a.record
+	if reach.Joins != nil {
+		reach.Oldest = clock.Earlier(reach.Oldest, reach.Joins.Oldest)
+	}
+	if len(all) > len(run) || slices.ContainsFunc(run, (*Record).gap) {
+		kept, _ := r.notesOf(run) // they may speak of a longer gap
+		a.Notes = slices.Concat(a.Notes, kept)
+		if rec.Joins != nil && slices.ContainsFunc(all, (*Record).hasEnds) { // a later record may have joined some of these calls again
+			a.Notes, rec.Joins = slices.Concat(a.Notes, lostJoins(rec.Joins)), nil
+		}
+	}
+	first, last := *run[0], *run[len(run)-1]
+	if first.gap() {
+		run[0] = &Record{name: timeName(rec.Start)}
+	}
+	c := r.replacing(run, a, a.Notes)
+	first.End, last.Start = rec.Start, rec.End
+	for _, left := range []*Record{&first, &last} { // of a gap
+		if left.Start.Before(left.End) {
+			c.put(kindWindow, timeName(left.Start), left)
+		}
+	}
+	for _, second := range all[len(run):] {
+		c.replace(kindConflict, second, nil)
+	}
+	r.dropRollups(c, &reach, func(*Rollup) bool { return true })
+	h.Models = clock.Later(h.Models, rec.due())
+	h.Repairs++
+	_, err := l.edit(ctx, r, c, h, r.sameHead())
+	return err
+}
