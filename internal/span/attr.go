@@ -26,7 +26,20 @@ const (
 	KeyStatusMessage = "otel.status_description"
 	KeyEventName     = "otel.event.name" // once for each distinct event name, so it may repeat in a span
 	KeyExceptionType = "exception.type"  // of the last exception event
+	// KeyOmitted has a key that the span or resource had, and that the model would not otherwise know it to lack.
+	KeyOmitted = "tracefold.omitted"
 )
+
+// ConventionalEvents are those whose attributes the semantic conventions list.
+var ConventionalEvents = []string{"exception", "message", "rpc.message"}
+
+// IsEventKey reports whether a key is of those attributes.
+func IsEventKey(key string) bool {
+	return slices.ContainsFunc(ConventionalEvents, func(name string) bool {
+		rest, ok := strings.CutPrefix(key, name)
+		return ok && strings.HasPrefix(rest, ".")
+	})
+}
 
 // ScopePrefix goes before the key of an attribute of a span's scope. Intake keeps a scope's first MaxScopeAttrs.
 const (

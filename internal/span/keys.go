@@ -50,7 +50,7 @@ func CheckDimensions(added, dropped []string) error {
 			return fmt.Errorf("the dimension %.80q is not an attribute's key: use up to %d bytes, with no space at either end", key, MaxDimensionBytes)
 		case stray || strings.Contains(key, " ") && strings.Contains(key, "."):
 			return fmt.Errorf("the dimension %+.80q is not one attribute's key: give each as an item of its own, with no comma, quote, star or hidden character", key)
-		case key == "service.name" || key == KeyEventName || key == DimAdded:
+		case key == "service.name" || key == KeyEventName || key == KeyOmitted || key == DimAdded:
 			return fmt.Errorf("%s cannot be added as a dimension", key)
 		case slices.Contains(dropped, key):
 			return fmt.Errorf("%q is both dropped and a dimension", key)

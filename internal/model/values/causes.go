@@ -145,7 +145,7 @@ func surprise(excess, variance, step float64) float64 {
 // isSymptom reports whether a key restates a span's outcome, and so cannot explain it.
 func isSymptom(key string) bool {
 	switch span.DimensionOf(key) {
-	case "error", "error.type", "error.message", "otel.status_code", span.KeyStatusMessage, span.KeyEventName,
+	case "error", "error.type", "error.message", "otel.status_code", span.KeyStatusMessage, span.KeyEventName, span.KeyOmitted,
 		span.KeyExceptionType, "exception.message", "exception.stacktrace",
 		"http.status_text", span.DimHTTPStatus, span.DimRPCStatus, "db.response.status_code":
 		return true

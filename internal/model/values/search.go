@@ -48,7 +48,7 @@ func (t Tag) Matches(p *span.Pair) bool {
 	case EmptyText:
 		want = ""
 	case unconventional:
-		return t.names(p.Key) && !slices.Contains(conventionalEvents, p.Value)
+		return t.names(p.Key) && !slices.Contains(span.ConventionalEvents, p.Value)
 	}
 	return t.names(p.Key) && (t.Value == "" || p.Opaque && standsFor(p, want) || !p.Opaque &&
 		(p.Text() == want || p.Type != span.TypeString && Text(p) == want || slices.ContainsFunc(p.Elements(), t.Matches)))
@@ -190,8 +190,8 @@ const keyScopeVersion = "otel.scope.version"
 const KeyCloudRegion = "cloud.region"
 
 // notModelled reports whether a class's spans may have had a key where models keep none: as their scope's version or past its cap,
-// or on their events. A key that the service has on spans or resources is not looked for on conventionalEvents, unless it is an
-// exception's: models keep only the type of the last one.
+// or on their events. A key that the service has on spans or resources is not looked for on span.ConventionalEvents, unless it is one
+// of theirs: intake notes any other.
 func (s *Search) notModelled(c *Class, key string) bool {
 	ofScopes := 0
 	for _, k := range s.table.keys {
@@ -200,19 +200,19 @@ func (s *Search) notModelled(c *Class, key string) bool {
 	if key == keyScopeVersion || ofScopes >= span.MaxScopeAttrs {
 		return true
 	}
+	if everywhere, factors := s.locate(c, Tag{Key: span.KeyOmitted}); everywhere != lacks || len(factors) > 0 {
+		return true
+	}
 	ofSpans := key == KeyCloudRegion || slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
 	events := Tag{Key: span.KeyEventName}
-	if ofSpans && !strings.HasPrefix(key, "exception.") {
+	if ofSpans && !span.IsEventKey(key) {
 		events.Value = unconventional
 	}
 	everywhere, factors := s.locate(c, events)
 	return key != span.KeyEventName && (everywhere != lacks || len(factors) > 0)
 }
 
-// conventionalEvents are those whose attributes the semantic conventions list.
-var conventionalEvents = []string{"exception", "message", "rpc.message"}
-
-// unconventional is the Value of a Tag that asks for any but conventionalEvents. Like EmptyText, it is no attribute's text.
+// unconventional is the Value of a Tag that asks for any but span.ConventionalEvents. Like EmptyText, it is no attribute's text.
 const unconventional = "\xfe"
 
 // Dealt reports whether only some of the class's spans match, so that which ones is by chance.

@@ -74,12 +74,31 @@ func (w *walk) addMade(n note, value extent) {
 // endAttributes returns the attributes of a span or resource, which start at first.
 func (w *walk) endAttributes(first int) extent {
 	if len(w.attrs)-first > MaxSpanAttributes && w.err == nil {
-		w.attrs = w.attrs[:first+len(appendDistinct(w.attrs[first:first], w.attrs[first:], w.Batch, w.attrs[first:]))]
+		w.attrs = append(w.attrs[:first], w.shortened(w.attrs[first:])...)
 	}
 	if len(w.attrs)-w.madeAttrs > MaxAttributes {
 		w.tooManyAttributes()
 	}
 	return between(first, len(w.attrs))
+}
+
+// shortened returns those of some attributes that count. If a key finds no room, the last that does not bear on rows gives way to span.KeyOmitted.
+func (w *walk) shortened(attrs []text) []text {
+	kept, keys := appendDistinct(nil, attrs, w.Batch, attrs), map[uint64]bool{}
+	keyOf := func(t text) uint64 { return xxh3.Hash(w.key(w.read(&t))) }
+	for _, t := range kept {
+		keys[keyOf(t)] = true
+	}
+	if !slices.ContainsFunc(attrs, func(t text) bool { return !keys[keyOf(t)] }) {
+		return kept
+	}
+	for i, t := range slices.Backward(kept) {
+		if key := w.read(&t).keyExtent(); key.len() > 0 && !w.Batch.roles[keyOf(t)].onRows() {
+			kept[i] = w.text(key, madeOmitted)
+			break
+		}
+	}
+	return kept
 }
 
 // The tags in a KeyValue, and in an AnyValue.

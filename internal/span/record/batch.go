@@ -133,6 +133,8 @@ type attr struct {
 	scoped bool // it is the scope's
 }
 
+func (a *attr) keyExtent() extent { return extent{a.key, a.key + uint32(a.keyLen)} }
+
 // note is what else is known of an attribute.
 type note uint8
 
@@ -149,6 +151,7 @@ const (
 	madeStatus
 	madeEvent
 	madeException
+	madeOmitted
 	madeThreshold // it is hidden
 )
 
@@ -157,6 +160,7 @@ var madeKeys = [...][]byte{
 	madeStatus:    []byte(span.KeyStatusMessage),
 	madeEvent:     []byte(span.KeyEventName),
 	madeException: []byte(span.KeyExceptionType),
+	madeOmitted:   []byte(span.KeyOmitted),
 	madeThreshold: []byte(span.DimSampling),
 }
 

@@ -157,7 +157,7 @@ func oracleSpanAttrs(scope pcommon.InstrumentationScope, s ptrace.Span) []plainA
 	}
 	add(span.KeyScopeName, scope.Name())
 	add(span.KeyStatusMessage, s.Status().Message())
-	exception, seen := "", map[string]bool{"": true}
+	exception, omitted, seen := "", "", map[string]bool{"": true}
 	for _, e := range s.Events().All() {
 		if !seen[e.Name()] && len(seen) <= MaxEventNames {
 			seen[e.Name()] = true
@@ -166,8 +166,15 @@ func oracleSpanAttrs(scope pcommon.InstrumentationScope, s ptrace.Span) []plainA
 		if typ := firstString(e.Attributes(), span.KeyExceptionType); typ != "" && e.Name() == "exception" {
 			exception = typ
 		}
+		for key := range e.Attributes().All() {
+			if key != "" && slices.Contains(span.ConventionalEvents, e.Name()) && !span.IsEventKey(key) {
+				omitted = key
+				break
+			}
+		}
 	}
 	add(span.KeyExceptionType, exception)
+	add(span.KeyOmitted, omitted)
 	return attrs
 }
 

@@ -125,6 +125,7 @@ type walk struct {
 	eventNames [MaxEventNames]extent
 	events     int
 	exception  extent
+	omitted    extent // see span.KeyOmitted
 }
 
 // undo removes the spans and attributes that follow so many.
@@ -258,7 +259,7 @@ func (w *walk) span(pos, end int) {
 	}
 	w.spans = append(w.spans, parsedSpan{raw: between(pos, end)})
 	s, first := &w.spans[len(w.spans)-1], len(w.attrs)
-	w.events, w.exception = 0, extent{}
+	w.events, w.exception, w.omitted = 0, extent{}, extent{}
 	var name, message, state extent
 	var hasLinks bool
 	for pos < end && w.err == nil {
@@ -302,12 +303,13 @@ func (w *walk) span(pos, end int) {
 	}
 	w.screenAttributes(w.attrs[first:])
 	w.attrs, w.madeAttrs = append(w.attrs, w.scoped...), w.madeAttrs+len(w.scoped)
-	if message.len()|w.events|w.exception.len() > 0 {
+	if message.len()|w.events|w.exception.len()|w.omitted.len() > 0 {
 		w.addMade(madeStatus, w.made(madeStatus, message))
 		for _, name := range w.eventNames[:w.events] {
 			w.addMade(madeEvent, name)
 		}
 		w.addMade(madeException, w.exception)
+		w.addMade(madeOmitted, w.omitted)
 	}
 	if state.len() > 0 {
 		text := w.bytes(state)
@@ -392,7 +394,7 @@ func (w *walk) status(s *parsedSpan, message *extent, pos, end int) {
 }
 
 func (w *walk) event(pos, end int) {
-	var name, exception extent
+	var name, exception, ownKey extent
 	for pos < end && w.err == nil {
 		var num, from int
 		field := pos
@@ -403,10 +405,17 @@ func (w *walk) event(pos, end int) {
 		case 3:
 			var a attr
 			w.screenAttribute(from, pos)
-			if w.keyValue(&a, field, from, pos, 0) && exception.len() == 0 && a.typ == span.TypeString && string(w.key(&a)) == span.KeyExceptionType {
+			switch {
+			case !w.keyValue(&a, field, from, pos, 0):
+			case exception.len() == 0 && a.typ == span.TypeString && string(w.key(&a)) == span.KeyExceptionType:
 				exception = a.value
+			case ownKey.len() == 0 && !span.IsEventKey(w.string(int(a.key), int(a.key)+int(a.keyLen))):
+				ownKey = a.keyExtent()
 			}
 		}
+	}
+	if ownKey.len() > 0 && slices.Contains(span.ConventionalEvents, w.string(int(name.from), int(name.to))) {
+		w.omitted = ownKey
 	}
 	if exception.len() > 0 && string(w.bytes(name)) == "exception" {
 		w.exception = w.made(madeException, exception)

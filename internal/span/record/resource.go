@@ -2,10 +2,12 @@ package record
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/span"
 )
 
 // findResource sets the reference to the group's resource, and what that gives to rows.
@@ -46,7 +48,8 @@ func (e *Encoder) resourceWord() word {
 	}
 	w := e.define(kindResource, id, 0)
 	if w == 0 {
-		most := inlineResourceBytes / len(b.spans)
+		const omittedBytes = len(span.KeyOmitted) + 3
+		most := inlineResourceBytes/len(b.spans) - omittedBytes
 		e.setResource(whole, min(maxInlineResourceSize, most), min(2*maxInlineResourceSize, most))
 	}
 	return w
@@ -92,13 +95,17 @@ func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 		opaque := !a.keepable() || a.value.len() > limit*3/4 || !whole && a.value.len() > limit/4
 		short = short || opaque
 		opaque = opaque || !whole && e.keyState(a).frequent != nil
-		if !put(func(dst []byte) []byte { return b.appendPair(dst, a, opaque) }) && !b.role(a).onRows() {
+		if a.note == madeOmitted || !put(func(dst []byte) []byte { return b.appendPair(dst, a, opaque) }) && !b.role(a).onRows() {
 			left = append(left, t)
 		}
 	}
 	limit = withKeys
+	omitted := false
 	for _, t := range left {
-		put(func(dst []byte) []byte { return b.appendPair(dst, b.read(&t), true) })
+		omitted = t.note() == madeOmitted || !put(func(dst []byte) []byte { return b.appendPair(dst, b.read(&t), true) }) || omitted
+	}
+	if limit = math.MaxInt; omitted {
+		put(func(dst []byte) []byte { return b.appendPair(dst, &attr{note: madeOmitted}, true) })
 	}
 	if unknownRow {
 		e.content = append(e.content, 2, opaqueBit|addedBit|hiddenBit, 0)
