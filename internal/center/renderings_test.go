@@ -501,6 +501,16 @@ var renderings = map[string]rendering{
 		e.served("mail", e.failed)
 		e.span(nil, 0, 9, e.failed, "mail process consumer messaging.system=rabbitmq messaging.rabbitmq.destination.routing_key=app:orders:paid messaging.destination.name=app:orders:paid")
 	}},
+	"an exchange with two colons, by the old conventions": {draw: func(e *event) {
+		e.called("app:orders:paid>mail", e.failed)
+		e.served("mail", e.failed)
+		e.span(nil, 0, 9, e.failed, "mail process consumer messaging.system=rabbitmq messaging.destination=app:orders:paid")
+	}},
+	"an exchange with two colons and an empty key": {draw: func(e *event) {
+		e.called("app:orders:paid>mail", e.failed)
+		e.served("mail", e.failed)
+		e.span(nil, 0, 9, e.failed, "mail process consumer messaging.system=rabbitmq messaging.rabbitmq.destination.routing_key= messaging.destination.name=app:orders:paid")
+	}},
 	"a consumer under its producer": {draw: func(e *event) {
 		e.called("shop>mail", e.failed)
 		e.served("mail", e.failed)

@@ -126,6 +126,36 @@ func TestARuleCountsACallOnceWhileItsCallerIsLate(t *testing.T) {
 	})
 }
 
+// W162
+func TestACallersBacklogHidesNoNewCalls(t *testing.T) { requireNewCallsBesideBacklog(t, 70) }
+
+func TestACallersBacklogThatComesInPartsHidesNoNewCalls(t *testing.T) {
+	testenv.KnownBug(t, "W163", `in minute 6, 1 windows of 5 failures read as 0`)
+	requireNewCallsBesideBacklog(t, 40)
+}
+
+// requireNewCallsBesideBacklog holds a caller's spans for six minutes, and then sends at most so many a minute.
+func requireNewCallsBesideBacklog(t *testing.T, most int) {
+	withSite(t, func(s *site) {
+		var held []querytest.Trace
+		for minute := range 10 {
+			s.send(10, "web call client 9ms failed peer.service=bank @late", "bank serve server 5ms failed")
+			if held, s.pending["late"] = append(held, s.pending["late"]...), nil; minute >= 6 {
+				n := min(most, len(held))
+				s.pending["r1"], held = append(s.pending["r1"], held[:n]...), held[n:]
+			}
+			s.send(5, "browser call client 9ms @nowhere", "bank serve server 5ms failed")
+			s.deliver("r1")
+			for _, windows := range []int{1, 3} {
+				got := s.rule(fmt.Sprintf(`sum(increase(traces_service_graph_request_failed_total{client="(caller not seen)"}[%dm]))`, windows), 0)
+				if minute >= 6 && (got < float64(5*windows) || got > float64(5*windows) && len(held) == 0) {
+					t.Errorf("in minute %d, %d windows of 5 failures read as %v", minute, windows, got)
+				}
+			}
+		}
+	})
+}
+
 func TestAQuietServicesGraphDoesNotDip(t *testing.T) {
 	withSite(t, func(s *site) {
 		began := s.window

@@ -340,7 +340,7 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 // Any of the three may have colons itself, so only a span without its routing key goes by their number.
 func (f *facts) topic(receives bool) string {
 	name, key := f.get(topic, broker), f.get(routingKey)
-	if !receives || f.get(broker) != "rabbitmq" {
+	if !receives || f.get(broker) != "rabbitmq" || f.get(topic[:len(topic)-1]) == "" { // the oldest key has only an exchange or a queue
 		return name
 	}
 	const mostParts = 16
@@ -352,7 +352,8 @@ func (f *facts) topic(receives bool) string {
 			}
 		}
 	}
-	if len(parts) == 3 && key == "" || len(parts) > 1 && strings.HasSuffix(name, ".gen-{id}") {
+	keyIsEmpty := key == "" && slices.ContainsFunc(routingKey, func(s Source) bool { return f[0][s] != nil }) // and so no part of the name
+	if len(parts) == 3 && key == "" && !keyIsEmpty || len(parts) > 1 && strings.HasSuffix(name, ".gen-{id}") {
 		return name[:strings.LastIndexByte(name, ':')]
 	}
 	return name

@@ -97,3 +97,37 @@ func TestSpansThatComeInBatchesReadAsSteady(t *testing.T) {
 		}
 	})
 }
+
+// W160: a part of a service is read from the same models as its whole.
+func TestABacklogLeavesBothSidesOfARulesRatioTogether(t *testing.T) {
+	withLive(t, func(c *live) {
+		ratios := c.rule("sum(rate("+failed+"[5m])) / sum(rate(traces_spanmetrics_calls_total[5m]))", 30, 9, false)
+		for m := range 13 {
+			traces := c.calls(m, 10, "get", 0)
+			if m == 7 {
+				traces = slices.Concat(traces, c.calls(1, 900, "get", 0), c.calls(1, 100, "put", span.StatusError))
+			}
+			c.deliverAfter(25*time.Second, "r1", c.window(m, traces))
+		}
+		if got := ratios()[3:]; got[0] < 0.04 || slices.Max(got) > 0.05 {
+			c.t.Errorf("one error in twenty spans reads as %v", got)
+		}
+	})
+}
+
+// W161
+func TestAFewSpansThatAreAlwaysLateReadAsSteady(t *testing.T) {
+	withLive(t, func(c *live) {
+		rates := c.rule("round(60 * sum(rate(traces_spanmetrics_calls_total[5m])), 0.1)", 30, 14, false)
+		for m := range 18 {
+			traces := c.calls(m, 1000, "get", 0)
+			if m >= 6 {
+				traces = append(traces, c.calls(m-6, 3, "put", span.StatusError)...)
+			}
+			c.deliverAfter(25*time.Second, "r1", c.window(m, traces))
+		}
+		if got := rates()[8:]; slices.Min(got) != 2006 || slices.Max(got) != 2006 {
+			c.t.Errorf("a steady 2,006 a minute read as %v", got)
+		}
+	})
+}

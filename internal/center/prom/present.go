@@ -225,37 +225,6 @@ func delay(r *ledger.Region, end time.Time) time.Duration {
 	return 0
 }
 
-// punctual returns the series of a rule's rate whose spans come on time again, by the fresh models. The range's own windows are then whole,
-// so the late spans of its older models stand in for none that are yet to come. They are a backlog, which an earlier run has seen.
-func (src *source) punctual(ctx context.Context, m *metric, q query.SumsQuery, g group) (map[query.Labels]bool, error) {
-	st := g.list[0]
-	if !st.fresh.After(st.from) {
-		return nil, nil
-	}
-	lateSpans, punctual := map[query.Labels]uint64{}, map[query.Labels]bool{}
-	q.Step, q.CountsOnly = 0, true
-	// Spans that come in batches were late before the range too. Of two windows in a row, at most one ended with none waiting.
-	earlier := st.from.Add(-min(st.to.Sub(st.from), query.LateReach.Truncate(g.regions[0].Length)))
-	for _, models := range [][2]time.Time{{st.fresh, st.to}, {earlier, st.from}, {earlier.Add(-g.regions[0].Length), st.from}} {
-		q.From, q.To, q.ModelsFrom, q.ModelsTo = time.Time{}, models[0], models[0], models[1]
-		late, err := src.Sums(ctx, g.regions, q)
-		if err != nil {
-			return nil, err
-		}
-		for _, s := range late {
-			lateSpans[s.Labels] = max(lateSpans[s.Labels], s.Points[0].Count, s.Points[0].Errors)
-		}
-	}
-	q.From, q.To, q.ModelsFrom, q.ModelsTo = st.fresh, st.to, st.fresh, st.to
-	own, err := src.Sums(ctx, g.regions, q)
-	for _, s := range own {
-		if p := s.Points[0]; float64(lateSpans[s.Labels]) <= query.TailShare*float64(p.Count) && (m.measure != failures || p.Errors > 0) {
-			punctual[s.Labels] = true
-		}
-	}
-	return punctual, err
-}
-
 // busiest is tracks, but for the increase of a counter at the present. A rule may get more models than its range holds, and their mean would
 // shrink a burst. So each series has the most that any range's worth of them had: the worst of the runs that were missed.
 func (src *source) busiest(ctx context.Context, s *selector, m *metric, rows *rows, g group) ([]*track, error) {

@@ -180,33 +180,31 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 	}
 	add := func(t *track, points []query.Point) { t.points = append(t.points, points...) }
 	q.WithoutLost = s.mode == rate && !g.list[0].withLost
-	withdrawn := map[*track]query.Point{} // from the calls that earlier runs saw
-	st := g.list[0]
-	// readLate gives each track that is wanted the late spans of the models from a window on.
-	readLate := func(first time.Time, wanted func(*track) bool) error {
-		st.narrow(&q, s.mode, first, st.to)
-		err := read(time.Time{}, st.lateBefore, 0, func(t *track, late []query.Point) {
-			if late[0].Start = st.from; wanted(t) {
+	withdrawn := map[query.Labels]query.Point{} // from the calls that earlier runs saw
+	if st, whole := g.list[0], q; st.byDelivery {
+		caughtUp, err := src.caughtUp(ctx, s, m, g)
+		// readLate gives the tracks the late spans of the models from a window on, of the services that have caught up or of the others.
+		readLate := func(first time.Time, ofCaughtUp bool) error {
+			q = among(whole, caughtUp, ofCaughtUp)
+			st.narrow(&q, s.mode, first, st.to)
+			return read(time.Time{}, st.lateBefore, 0, func(t *track, late []query.Point) {
+				late[0].Start = st.from
 				add(t, late)
-			}
-		})
-		if q.Withdrawals = s.readsEdges(); err == nil && q.Withdrawals {
-			err = read(time.Time{}, st.lateBefore, 0, func(t *track, less []query.Point) {
-				if wanted(t) {
-					withdrawn[t] = less[0]
-				}
 			})
 		}
-		q.Withdrawals = false
-		return err
-	}
-	if st.byDelivery {
-		punctual, err := src.punctual(ctx, m, q, g)
 		if err == nil {
-			err = readLate(st.from, func(t *track) bool { return !punctual[t.Labels] })
+			err = readLate(st.from, false)
 		}
-		if err == nil && len(punctual) > 0 {
-			err = readLate(st.fresh, func(t *track) bool { return punctual[t.Labels] })
+		if err == nil && len(caughtUp) > 0 {
+			err = readLate(st.fresh, true)
+		}
+		if q = whole; err == nil && s.readsEdges() {
+			st.narrow(&q, s.mode, st.from, st.to)
+			q.Withdrawals = true
+			err = read(time.Time{}, st.lateBefore, 0, func(t *track, less []query.Point) { withdrawn[t.Labels] = less[0] })
+		}
+		if q = whole; err == nil {
+			err = src.keepSteady(ctx, q, g, withdrawn)
 		}
 		if err != nil {
 			return nil, err
@@ -221,9 +219,9 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 			return nil, err
 		}
 	}
-	for t, less := range withdrawn {
-		if n := len(t.points); n > 0 {
-			t.points[n-1].Withdraw(&less.Value)
+	for labels, less := range withdrawn {
+		if t := byLabels[labels]; len(t.points) > 0 {
+			t.points[len(t.points)-1].Withdraw(&less.Value)
 		}
 	}
 	if s.positive {
