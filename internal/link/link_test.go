@@ -382,9 +382,14 @@ func TestTheCenterBeginsOnAModelThatIsStillCrossing(t *testing.T) {
 				t.Errorf("a model of %d bytes took %d on the link", len(file), sent)
 			}
 		}
+		// A center that has lost the model's base refuses the difference, but keeps the rest of the upload.
 		r.forgets = true
+		before := r.wan.Sent()
 		r.seal(file)
 		r.Drain(time.Minute)
+		if sent := r.wan.Sent() - before; sent > int64(len(file))*6/5 {
+			t.Errorf("without its base, a model of %d bytes took %d on the link", len(file), sent)
+		}
 	})
 }
 
