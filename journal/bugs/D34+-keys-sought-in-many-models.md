@@ -8,4 +8,4 @@
 
 **Likely cause.** The result of a join is not stored for regeneration.
 
-**Tests.** None. It shows only as CPU time, which depends on the machine.
+**Tests.** `TestAnExportReadsNoModelsThatItsTracesAreNotIn` in `internal/center/query` is expected to fail. An export of one trace that lies in two models reads all 24 within reach.

@@ -9,4 +9,5 @@ And when a region lost its etcd data just after an upgrade from 732badbd, two or
 
 **Likely cause.** Only the center could tell whether such a segment was counted, and the region does not ask it. Release 732badbd probably kept very small models in etcd alone.
 
-**Tests.** None of its own. `TestAnOldSegmentThatNoReceiptKnowsCounts` in `test/sim` was written for the first half, and shows a part of L30 instead.
+**Tests.** `TestARecoveredSegmentWithADamagedStartCountsItsSoundFrames` in `test/sim` is expected to fail, and passes without the damage.
+The other two cases have no test. `TestAnOldSegmentThatNoReceiptKnowsCounts` was written for the first, and shows a part of L30 instead.

@@ -8,4 +8,4 @@
 
 **Cause.** It is not known. Seven other runs did not show it, and two of those kept their logs, which have no sign of it. `--keep` saves them.
 
-**Tests.** None is expected to fail. The drill fails whenever a node has ended by itself.
+**Tests.** None is expected to fail, as it has no known trigger and could not be reproduced. The drill fails whenever a node has ended by itself.

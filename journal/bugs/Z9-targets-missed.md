@@ -6,4 +6,5 @@
 
 **How it shows.** `docs/performance.md` has the figures.
 
-**Tests.** None. The benchmarks measure these, and their results depend on the machine.
+**Tests.** `TestAMinuteOfTheReferenceWorkloadMeetsItsTargetSize` in `test/cases` is expected to fail, with 51 MB for a target of 30. It takes minutes, so only `-cases all` runs it.
+The other three depend on the machine, and only the benchmarks measure them.

@@ -1,8 +1,13 @@
 package stacks
 
 import (
+	"fmt"
 	"maps"
 	"testing"
+
+	"github.com/google/pprof/profile"
+
+	"tracefold/internal/testenv"
 )
 
 func TestAFunctionHasOneSymbolWhateverElseItsProfileHas(t *testing.T) {
@@ -85,5 +90,28 @@ func TestWithinAVersionAnotherPathIsAnotherFunction(t *testing.T) {
 		if !maps.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+// All the time of the second get lies under the first, in branches that are folded.
+func TestNamesakesKeepTheirTotalWhenBranchesAreFolded(t *testing.T) {
+	testenv.KnownBug(t, "V35", `the functions named get have \d+ ns together, and had`)
+	p := oneSample(1e7, []int64{0, 0}, "samples/count", "wall/nanoseconds", "wall/nanoseconds")
+	add := func(leafFirst ...string) {
+		s := &profile.Sample{Value: []int64{1, 1e7}}
+		for _, symbol := range leafFirst {
+			s.Location = append(s.Location, addLocation(p, symbol))
+		}
+		p.Sample = append(p.Sample, s)
+	}
+	for i := range 500 {
+		add("get\x00cache.py", fmt.Sprint("step", i), "get\x00views.py")
+		add("collect", fmt.Sprint("step", i), "worker")
+	}
+	want := newTally()
+	block := tableOf(t, 1<<30, compactAll([][]byte{marshal(p)})...).Encode("s", 0, light)
+	want.addPprof(p)
+	if got := served(block).total["get"]; got != want.total["get"] && !block.Report.Coarsened {
+		t.Errorf("the functions named get have %d ns together, and had %d of %d", got, want.total["get"], want.nanos)
 	}
 }
