@@ -86,6 +86,7 @@ func (j *judge) checkAnswer(p Poll, a Answer) {
 	}
 	if a.View == edgesView {
 		j.checkUnseen(p, a, may)
+		j.checkAllJoined(p, a)
 	}
 	for operation := range may {
 		got, low, high := a.row(operation), measure(operation, must[operation]), measure(operation, may[operation])
@@ -124,6 +125,32 @@ func (j *judge) checkUnseen(p Poll, a Answer, may map[string][]*Item) {
 	if a.Unseen.Count > 0 && exceeds(got, high) && (!j.MayLose || !warnsOfRepeats(a)) {
 		j.fail(NeverMore, "%s: %v has %d calls with %d errors, %d of them from a caller that was not seen; at most %d with %d were sent",
 			p.Center, a, got.Count, got.Errors, a.Unseen.Count, high.Count, high.Errors)
+	}
+}
+
+// checkAllJoined wants every call whose two spans were acknowledged, in the last answer about a run that has no mark and no flag.
+func (j *judge) checkAllJoined(p Poll, a Answer) {
+	if !p.Final || a.To.Sub(a.From) == j.Window || len(a.Gaps)+len(a.Incomplete)+len(j.declared) > 0 {
+		return
+	}
+	acked := map[[2]string]bool{}
+	for _, item := range j.Items {
+		if !item.Acked.IsZero() {
+			acked[[2]string{item.Trace, item.Service}] = true
+		}
+	}
+	calls := map[string]int64{}
+	for start := a.From; start.Before(a.To); start = start.Add(j.Window) {
+		for _, item := range j.cells[a.cell(start)] {
+			if !item.Acked.IsZero() && acked[[2]string{item.Trace, item.Caller}] {
+				calls[item.Caller]++
+			}
+		}
+	}
+	for caller, want := range calls {
+		if got := a.row(caller).Count; got < want {
+			j.fail(NothingLost, "%s: %v has %d of %d calls from %s, and no mark", p.Center, a, got, want, caller)
+		}
 	}
 }
 

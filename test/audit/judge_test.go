@@ -195,6 +195,28 @@ func graphsEnd(ends ...int) func(*Record) {
 	}
 }
 
+func TestAnUnmarkedRunMustHaveEveryCall(t *testing.T) {
+	withCallers := func(calls int64, doctor func(r *Record, caller *Item)) func(*Record) {
+		return func(r *Record) {
+			for n := range 90 {
+				r.Items = append(r.Items, &Item{Region: "r1", Service: "web", Trace: fmt.Sprint(n), End: second(0), Sent: second(0), Acked: second(0)})
+			}
+			r.Recalls = nil
+			joined(calls)(r)
+			doctor(r, r.Items[len(r.Items)-1])
+		}
+	}
+	judgeEach(t, map[string]damage{
+		"every call":                  {"", withCallers(180, func(*Record, *Item) {})},
+		"one is missing":              {NothingLost, withCallers(179, func(*Record, *Item) {})},
+		"its caller was not answered": {"", withCallers(179, func(_ *Record, caller *Item) { caller.Acked = time.Time{} })},
+		"it is not joined yet": {"", withCallers(179, func(r *Record, _ *Item) {
+			answers := r.Polls[final].Answers
+			answers[len(answers)-1].Incomplete = []Run{{Start: second(120), End: second(180), Reason: "not joined yet"}}
+		})},
+	})
+}
+
 // joined adds a last answer with n of the run's calls.
 func joined(n int64) func(*Record) {
 	return func(r *Record) {
