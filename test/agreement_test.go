@@ -101,9 +101,7 @@ func TestEveryViewAgreesWithTheRecord(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 2, Edges: 3, Centers: 3})
 	s.underLoad(4*window, func() {
 		edge := s.Select(pki.Edge, "r1")[1]
-		s.kill(edge)
-		time.Sleep(window)
-		s.restart(edge)
+		s.killFor(window, edge)
 	})
 	want, from, to := s.recorded()
 	s.awaitDelivery(from, to)
@@ -131,13 +129,13 @@ func TestEveryViewAgreesWithTheRecord(t *testing.T) {
 
 // awaitDelivery returns once every region has delivered a range.
 func (s *system) awaitDelivery(from, to int64) {
-	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(time.Second) {
-		var answer api.Operations
-		if s.get(fmt.Sprintf("/tracefold/v1/operations?from=%d&to=%d", from, to), &answer); len(answer.Gaps) == 0 {
-			return
-		} else if time.Now().After(deadline) {
-			s.t.Fatalf("gaps remain: %v", answer.Gaps)
-		}
+	var answer api.Operations
+	if !comesTrue(5*time.Minute, time.Second, func() bool {
+		answer = api.Operations{}
+		s.get(fmt.Sprintf("/tracefold/v1/operations?from=%d&to=%d", from, to), &answer)
+		return len(answer.Gaps) == 0
+	}) {
+		s.t.Fatalf("gaps remain: %v", answer.Gaps)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -43,17 +42,13 @@ type apps struct {
 
 // witness starts the Collector, and returns the file that it writes.
 func (a *apps) witness() string {
-	dir, l := a.t.TempDir(), listen(a.t)
-	address, config, truth := l.Addr().String(), filepath.Join(dir, "collector.yaml"), filepath.Join(dir, "truth.jsonl")
-	a.must(l.Close())
+	dir := a.t.TempDir()
+	address, config, truth := freeAddress(a.t), filepath.Join(dir, "collector.yaml"), filepath.Join(dir, "truth.jsonl")
 	a.must(os.WriteFile(config, fmt.Appendf(nil, witnessConfig, address, a.edges()[0].OTLPGRPC, truth), 0o600))
 	cmd := exec.CommandContext(a.t.Context(), testenv.Program(a.t, "otelcol"), "--config", config)
 	a.must(cmd.Start())
 	a.stops = append(a.stops, func() { a.must(cmp.Or(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())) })
-	await(a.t, "the Collector to listen", func() bool {
-		conn, err := net.Dial("tcp", address)
-		return err == nil && conn.Close() == nil
-	})
+	await(a.t, "the Collector to listen", func() bool { return listens(address) })
 	a.collector = "http://" + address
 	return truth
 }

@@ -19,7 +19,7 @@ import (
 	"tracefold/test/audit"
 )
 
-// settle is long enough for what is sent now to be sealed.
+// settle is how long a fault or a load must last for the window in which it began to fall due meanwhile.
 const settle = 2*window + grace
 
 func (s *system) edges() []cluster.Process   { return s.Select(pki.Edge, "r1") }
@@ -30,11 +30,11 @@ func (s *system) centers() []cluster.Process { return s.Select(pki.Center, "") }
 func (s *system) audited(cfg audit.Config, faults func(*audit.Audit)) *audit.Record {
 	a := s.startAudit(cfg)
 	stopLoad := s.loadBeside()
-	time.Sleep(settle)
+	s.trafficArrives(settle)
 	s.t.Log("the faults begin at", time.Now().UTC().Format(time.TimeOnly))
 	faults(a)
 	s.t.Log("the faults end at", time.Now().UTC().Format(time.TimeOnly))
-	time.Sleep(2 * window)
+	trafficFlows(2 * window)
 	stopLoad()
 
 	record, held := s.finishAudit(a)

@@ -37,9 +37,7 @@ func TestRealCapturesThroughCollectorsWhileNodesAreKilled(t *testing.T) {
 	faults.Go(func() {
 		<-flowing
 		for _, n := range append(s.edges(), s.centers()[1]) {
-			s.kill(n)
-			time.Sleep(window)
-			s.restart(n)
+			s.killFor(window, n)
 		}
 	})
 	report := s.send(load.Config{Regions: []load.Region{region}, Replay: files, Duration: 10 * window, OnSecond: func(load.Second) { begin() }})

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
@@ -46,7 +45,7 @@ func TestAVoterWithADamagedRootPageRejoinsAndAnswersRight(t *testing.T) {
 	testenv.Long(t)
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.audited(audit.Config{}, func(*audit.Audit) {
-		time.Sleep(grace + 2*window)
+		s.trafficArrives(grace + 2*window)
 		for _, group := range [][]cluster.Process{s.edges(), s.centers()} {
 			n := group[0]
 			if s.damageEveryPage(n); n.Region == "" {
@@ -63,7 +62,7 @@ func TestAVoterWithADamagedRootPageRejoinsAndAnswersRight(t *testing.T) {
 			})
 			s.must(s.AwaitReady(t.Context(), n))
 			s.kill(group[1]) // so that the group needs the damaged one's vote
-			time.Sleep(2 * window)
+			faultLasts(2 * window)
 			s.restart(group[1])
 		}
 	})

@@ -46,8 +46,7 @@ func (s *system) damage(n cluster.Process) {
 func TestEveryFileOfAStoppedNodeDamaged(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.audited(audit.Config{}, func(*audit.Audit) {
-		s.link("r1", "cut") // so that the spool has files
-		time.Sleep(2 * window)
+		s.cutUntilSpooled(2 * window)
 		victims := []cluster.Process{s.leader(), s.centers()[0]}
 		s.kill(victims...)
 		for _, n := range victims {
@@ -61,14 +60,13 @@ func TestEveryFileOfAStoppedNodeDamaged(t *testing.T) {
 func TestEveryFileOfARunningNodeDamaged(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.audited(audit.Config{}, func(*audit.Audit) {
-		s.link("r1", "cut")
-		time.Sleep(2 * window)
+		s.cutUntilSpooled(2 * window)
 		victims := []cluster.Process{s.leader(), s.centers()[0]}
 		for _, n := range victims {
 			s.damage(n)
 		}
 		s.link("r1", "heal")
-		time.Sleep(settle)
+		faultLasts(settle)
 		s.killIfRunning(victims...) // damage to its database may have ended a voter already
 		s.restart(victims...)
 	})
@@ -99,7 +97,7 @@ func (s *system) mount(n cluster.Process, args ...string) {
 // fill keeps the nodes' disks full for d.
 func (s *system) fill(d time.Duration, nodes ...cluster.Process) {
 	defer s.keepFull(nodes...)()
-	time.Sleep(d)
+	faultLasts(d)
 }
 
 // keepFull takes every free byte of the nodes' disks, and keeps taking what comes free.
@@ -167,10 +165,10 @@ func TestFailedSyncs(t *testing.T) {
 	}
 	s.audited(audit.Config{}, func(*audit.Audit) {
 		s.failSyncs(2*window, s.leader(), s.centers()[0])
-		time.Sleep(2 * window)
+		betweenFaults(2 * window)
 		awaitAll()
 		s.failSyncs(window, s.edges()...)
-		time.Sleep(window)
+		trafficFlows(window)
 		awaitAll()
 	})
 	for _, n := range append(s.edges(), s.centers()...) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,11 +24,13 @@ import (
 // underLoad runs faults while a light load is sent for d, and then checks the record.
 func (s *system) underLoad(d time.Duration, faults func()) {
 	var wg sync.WaitGroup
+	var acknowledged atomic.Int64
 	wg.Go(func() {
-		time.Sleep(2 * window)
+		trafficFlows(2 * window)
+		eventually(s.t, "spans are acknowledged", func() bool { return acknowledged.Load() > 0 })
 		faults()
 	})
-	s.send(load.Config{Duration: d, Workload: workload.Config{
+	s.send(load.Config{Duration: d, OnSecond: func(second load.Second) { acknowledged.Add(second.Spans) }, Workload: workload.Config{
 		Seed: 7, SpansPerSecond: 1000, Regions: len(s.regions), Services: workload.SmallServices,
 	}})
 	wg.Wait()
@@ -57,6 +60,13 @@ func (s *system) restart(nodes ...cluster.Process) {
 	}
 }
 
+// killFor kills nodes, and starts them again after d.
+func (s *system) killFor(d time.Duration, nodes ...cluster.Process) {
+	s.kill(nodes...)
+	faultLasts(d)
+	s.restart(nodes...)
+}
+
 func (s *system) link(region, action string) {
 	resp, err := http.Post("http://"+s.Select(cluster.RoleLink, region)[0].HTTP+"/"+action, "", nil)
 	if s.must(err); err == nil {
@@ -71,9 +81,11 @@ func (s *system) regionStatus() (status edge.Status) {
 }
 
 // leader returns the edge that leads r1.
-func (s *system) leader() cluster.Process {
-	edges, status := s.edges(), s.regionStatus()
-	return edges[max(slices.IndexFunc(edges, func(p cluster.Process) bool { return p.Name == status.Leader }), 0)]
+func (s *system) leader() (leader cluster.Process) {
+	s.awaitRegion("an edge leads", func(status edge.Status) bool {
+		return slices.ContainsFunc(s.edges(), func(n cluster.Process) bool { leader = n; return n.Name == status.Leader })
+	})
+	return leader
 }
 
 func (s *system) run(args ...string) string {
@@ -89,9 +101,7 @@ func TestKilledEdgeCutLinkAndKilledCenter(t *testing.T) {
 	s.underLoad(45*time.Second, func() {
 		victim, center := s.leader(), s.Select(pki.Center, "")[1]
 		s.link("r2", "cut")
-		s.kill(victim, center)
-		time.Sleep(15 * time.Second)
-		s.restart(victim, center)
+		s.killFor(15*time.Second, victim, center)
 		s.link("r2", "heal")
 	})
 	if out := s.run("status", "--center", s.center); strings.Count(out, "3 of 3 up") != 2 {
@@ -101,21 +111,14 @@ func TestKilledEdgeCutLinkAndKilledCenter(t *testing.T) {
 
 func TestLeaderPausedPastItsLease(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
-	s.underLoad(40*time.Second, func() {
-		victim := s.leader()
-		s.must(s.Signal(victim, syscall.SIGSTOP))
-		time.Sleep(18 * time.Second)
-		s.must(s.Signal(victim, syscall.SIGCONT))
-	})
+	s.underLoad(40*time.Second, func() { s.pause(18*time.Second, s.leader()) })
 }
 
 func TestEveryProcessKilledAtOnce(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.underLoad(40*time.Second, func() {
-		time.Sleep(2 * window)
-		s.kill(s.Nodes...)
-		time.Sleep(window)
-		s.restart(s.Nodes...)
+		trafficFlows(2 * window)
+		s.killFor(window, s.Nodes...)
 	})
 }
 
@@ -128,7 +131,7 @@ func TestVotersReturnWithAnEmptyAndAnOldDisk(t *testing.T) {
 		s.must(os.RemoveAll(wiped.DataDir))
 		s.must(os.CopyFS(backup, os.DirFS(old.DataDir)))
 		s.restart(wiped, old)
-		time.Sleep(4 * window)
+		s.trafficArrives(4 * window)
 		s.kill(old)
 		s.must(os.RemoveAll(old.DataDir))
 		s.must(os.Rename(backup, old.DataDir))
@@ -142,9 +145,11 @@ func TestDrainedNodeLeavesForGood(t *testing.T) {
 	config := edges[0].Command[len(edges[0].Command)-1]
 	s.underLoad(40*time.Second, func() {
 		s.run("drain", "--config", config, edges[3].Name)
-		time.Sleep(3 * window)
+		betweenFaults(3 * window)
+		eventually(t, "the node may go", func() bool { return strings.Contains(s.run("drain", "--config", config, edges[3].Name), "may go") })
 		s.must(s.Signal(edges[3], syscall.SIGTERM))
-		time.Sleep(3 * window)
+		faultLasts(3 * window)
+		s.awaitDown(edges[3])
 		s.run("forget", "--config", config, edges[3].Name)
 	})
 	if out := s.run("status", "--edge", edges[0].HTTP); !strings.Contains(out, "3 of 3 up") {

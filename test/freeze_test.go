@@ -39,7 +39,7 @@ func TestFrozenDataIsWritten(t *testing.T) {
 	const step = int64(frozenWindow / time.Second)
 	first := time.Now().Truncate(frozenWindow).Add(frozenWindow)
 	p := period{first.Unix(), first.Unix() + 3*step}
-	until := func(d time.Duration) { time.Sleep(time.Until(first.Add(d))) }
+	until := func(d time.Duration) { trafficFlows(time.Until(first.Add(d))) }
 
 	// The first window is delivered, the second stays in the spool, and the third is not sealed.
 	until(time.Second)

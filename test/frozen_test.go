@@ -141,10 +141,8 @@ func (s *system) golden(name string, write bool, answer func() string) {
 	}
 	want, err := os.ReadFile(name)
 	s.must(err)
-	got := answer()
-	for end := time.Now().Add(time.Minute); got != string(want) && time.Now().Before(end); got = answer() {
-		time.Sleep(time.Second)
-	}
+	var got string
+	comesTrue(time.Minute, time.Second, func() bool { got = answer(); return got == string(want) })
 	if diff := cmp.Diff(string(want), got); diff != "" {
 		s.t.Errorf("%s differs (-want +got):\n%s", name, diff)
 	}

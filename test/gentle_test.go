@@ -3,7 +3,6 @@ package test
 import (
 	"syscall"
 	"testing"
-	"time"
 
 	"tracefold/internal/tools/cluster"
 	"tracefold/test/audit"
@@ -13,9 +12,7 @@ func TestOneFailureAtATimeMarksAndRefusesNothing(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	s.audited(audit.Config{Terms: audit.Terms{Gentle: true}}, func(*audit.Audit) {
 		dead := s.leader()
-		s.kill(dead)
-		time.Sleep(2 * window)
-		s.restart(dead)
+		s.killFor(2*window, dead)
 		s.link("r1", "cut")
 		for _, edge := range s.edges() {
 			s.must(s.Signal(edge, syscall.SIGTERM))

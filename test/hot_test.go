@@ -73,7 +73,7 @@ func TestOneHotTraceUnderFaults(t *testing.T) {
 		}
 		sent = append(sent, hotBatch(i*size, size))
 		s.deliver(i, sent[i])
-		time.Sleep(window / 20)
+		pace(window / 20)
 	}
 	for i, body := range sent {
 		s.deliver(i+1, body)

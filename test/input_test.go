@@ -94,7 +94,8 @@ func checkout(ctx context.Context, shop, stock trace.Tracer, i int) {
 	ctx = trace.ContextWithRemoteSpanContext(ctx, call.SpanContext())
 	_, served := stock.Start(ctx, "Reserve", trace.WithSpanKind(trace.SpanKindServer), trace.WithAttributes(attribute.Int("shelf", i%7)))
 	defer served.End()
-	if time.Sleep(time.Duration(i%20) * 100 * time.Microsecond); i%25 == 0 {
+	work := time.Duration(i%20) * 100 * time.Microsecond
+	if time.Sleep(work); i%25 == 0 {
 		served.RecordError(errors.New("out of stock"))
 		served.SetStatus(codes.Error, "out of stock")
 	}
@@ -122,10 +123,7 @@ func TestTelemetrygen(t *testing.T) {
 		}
 	}
 	path := fmt.Sprintf("/tracefold/v1/operations?from=%d&to=%d", from, time.Now().Unix()+2)
-	time.Sleep(grace) // nothing can be sealed sooner
-	for s.get(path, &answer); len(answer.Gaps) > 0 && time.Now().Unix() < from+300; s.get(path, &answer) {
-		time.Sleep(time.Second)
-	}
+	within(t, time.Until(time.Unix(from+300, 0)), time.Second, "no gap is left", func() bool { s.get(path, &answer); return len(answer.Gaps) == 0 })
 	for _, o := range answer.Operations {
 		if o.Count != 200 || o.Errors != map[string]int{"over-http": 200}[o.Service] || math.Abs(o.P99/7e6-1) > 0.011 {
 			t.Errorf("%+v: want 200 spans of 7 ms, all failed over HTTP and none over gRPC", o)

@@ -37,7 +37,7 @@ func TestRegionRebuiltFromNothing(t *testing.T) {
 		s.wipe(s.edges()...)
 		a.Destroyed(safe)
 		s.restart(s.edges()...)
-		time.Sleep(2 * window)
+		trafficFlows(2 * window)
 	}))
 }
 
@@ -48,7 +48,7 @@ func TestRegionRestoredFromABackup(t *testing.T) {
 		s.kill(s.edges()...)
 		restore := s.backUp(s.edges()...)
 		s.restart(s.edges()...)
-		time.Sleep(settle)
+		s.trafficArrives(settle)
 		s.kill(s.edges()...)
 		restore()
 		a.Destroyed(safe)
@@ -75,7 +75,7 @@ func TestCenterRestoredFromABackup(t *testing.T) {
 		s.kill(s.centers()...)
 		restore := s.backUp(s.centers()...)
 		s.restart(s.centers()...)
-		time.Sleep(window)
+		trafficFlows(window)
 		s.awaitHandover()
 		s.kill(s.centers()...)
 		a.CenterRestored()
@@ -95,7 +95,7 @@ func TestTwoOfThreeDisksLostInRegionAndCenter(t *testing.T) {
 		s.wipe(victims...)
 		a.Destroyed(safe)
 		s.restart(victims...)
-		time.Sleep(settle)
+		trafficFlows(settle)
 	})
 }
 
@@ -105,13 +105,13 @@ func TestBothCopiesLostWhileTheThirdNodeWasPaused(t *testing.T) {
 	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
 		victims, survivor, safe := s.edges()[:2], s.edges()[2], s.confirmedUntil()
 		s.must(s.Signal(survivor, syscall.SIGSTOP))
-		time.Sleep(settle)
+		faultLasts(settle)
 		s.kill(victims...)
 		s.wipe(victims...)
 		a.Destroyed(safe)
 		s.must(s.Signal(survivor, syscall.SIGCONT))
 		s.restart(victims...)
-		time.Sleep(settle)
+		trafficFlows(settle)
 	}))
 }
 
@@ -120,14 +120,14 @@ func TestThreeNodesOfSevenDeclaredLost(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 7, Centers: 1})
 	s.audited(mayLose, func(a *audit.Audit) {
 		safe := s.confirmedUntil()
-		s.link("r1", "cut")
-		time.Sleep(settle)
+		s.cutUntilSpooled(settle)
 		s.kill(s.edges()[4:]...)
 		a.Destroyed(safe)
 		s.link("r1", "heal")
-		time.Sleep(settle + grace)
+		faultLasts(settle + grace)
+		s.awaitDown(s.edges()[4:]...)
 		s.run("declare-lost", "--config", configPath(s.edges()[0]))
-		time.Sleep(settle)
+		trafficFlows(settle)
 	})
 }
 
@@ -141,12 +141,12 @@ func TestRegionAndCenterRestoredFromBackups(t *testing.T) {
 			s.kill(group...)
 			restores = append(restores, s.backUp(group...))
 			s.restart(group...)
-			time.Sleep(settle)
+			s.trafficArrives(settle)
 		}
 		s.kill(s.edges()...)
 		restores[0]()
 		s.restart(s.edges()...)
-		time.Sleep(window)
+		betweenFaults(window)
 		s.kill(s.centers()...)
 		a.CenterRestored()
 		restores[1]()
@@ -163,7 +163,7 @@ func TestEverythingRestoredFromOneBackup(t *testing.T) {
 		s.kill(all...)
 		restore := s.backUp(all...)
 		s.restart(all...)
-		time.Sleep(settle)
+		s.trafficArrives(settle)
 		s.kill(all...)
 		a.CenterRestored()
 		restore()
@@ -189,7 +189,7 @@ func TestRegionThatLosesAllItsEtcdDataCountsItsSegments(t *testing.T) {
 		s.kill(s.edges()...)
 		killed = time.Now()
 		s.loseEtcd(s.edges()...)
-		time.Sleep(2 * window)
+		faultLasts(2 * window)
 		s.restart(s.edges()...)
 	})
 	if !slices.ContainsFunc(finalWindows(record), func(w audit.Window) bool { return w.Epoch == 2 && w.Start.Before(killed) }) {
@@ -211,7 +211,7 @@ func TestRegionThatLosesAllItsEtcdDataCountsItsSegments(t *testing.T) {
 func TestCenterLosesAllItsEtcdDataButNoWindow(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 1, Centers: 3})
 	record := s.audited(audit.Config{}, func(a *audit.Audit) {
-		time.Sleep(2 * window)
+		trafficFlows(2 * window)
 		s.kill(s.centers()...)
 		a.CenterRestored()
 		s.loseEtcd(s.centers()...)

@@ -17,10 +17,8 @@ func TestShortOutagesAreMarked(t *testing.T) {
 	var middles []time.Time
 	record := s.audited(audit.Config{}, func(*audit.Audit) {
 		middles = append(middles, time.Now().Add(5*time.Second))
-		s.kill(s.edges()[:2]...)
-		time.Sleep(9 * time.Second)
-		s.restart(s.edges()[:2]...)
-		time.Sleep(2 * window)
+		s.killFor(9*time.Second, s.edges()[:2]...)
+		betweenFaults(2 * window)
 		middles = append(middles, time.Now().Add(3*time.Second))
 		s.pause(6*time.Second, s.edges()...)
 	})
@@ -38,7 +36,7 @@ func TestADeadLeaderMakesNoLiveNodeRefuse(t *testing.T) {
 	record := s.audited(audit.Config{}, func(*audit.Audit) {
 		dead = s.leader()
 		s.kill(dead)
-		time.Sleep(settle)
+		faultLasts(settle)
 	})
 	for _, try := range record.Attempts {
 		if try.Edge != dead.HTTP && try.Outcome == audit.Refused {

@@ -39,9 +39,9 @@ func (m mix) run(t *testing.T) {
 		var wg sync.WaitGroup
 		wg.Go(func() { s.harass(s.edges(), m, 1, end) })
 		wg.Go(func() { s.harass(s.centers(), m, 2, end) })
-		for draw := rand.New(rand.NewPCG(m.seed, 3)); time.Now().Before(end); time.Sleep(upTo(draw, 4*window)) {
+		for draw := rand.New(rand.NewPCG(m.seed, 3)); time.Now().Before(end); betweenFaults(upTo(draw, 4*window)) {
 			s.link("r1", "cut")
-			time.Sleep(upTo(draw, 2*window))
+			faultLasts(upTo(draw, 2*window))
 			s.link("r1", "heal")
 		}
 		wg.Wait()
@@ -88,18 +88,18 @@ func (s *system) harass(group []cluster.Process, m mix, stream uint64, end time.
 		s.t.Log(time.Now().UTC().Format(time.TimeOnly), fault, victims[0].Name, "for", away.Round(time.Second))
 		if fault == "pause" {
 			s.pause(away, victims...)
-			time.Sleep(rest)
+			betweenFaults(rest)
 			continue
 		}
 		switch fault {
 		case "stop":
 			s.must(s.Signal(victims[0], syscall.SIGTERM))
-			time.Sleep(f.stopping) // the kill may catch it shutting down
+			betweenFaults(f.stopping) // the kill may catch it shutting down
 		case "roll back":
 			s.kill(victims...)
 			restore := s.backUp(victims...)
 			s.restart(victims...)
-			time.Sleep(rest)
+			betweenFaults(rest)
 			s.kill(victims...)
 			restore()
 			rest = settle
@@ -117,9 +117,9 @@ func (s *system) harass(group []cluster.Process, m mix, stream uint64, end time.
 			s.damage(victims[0])
 			rest = settle
 		}
-		time.Sleep(away)
+		faultLasts(away)
 		s.restart(victims...)
-		time.Sleep(rest)
+		betweenFaults(rest)
 	}
 }
 
@@ -138,16 +138,16 @@ func (s *system) strikeWholeGroup(group []cluster.Process, draw *rand.Rand) {
 		s.must(s.Signal(old, syscall.SIGSTOP))
 		restore := s.backUp(old)
 		s.must(s.Signal(old, syscall.SIGCONT))
-		time.Sleep(settle)
+		faultLasts(settle)
 		s.kill(old, intact)
 		restore()
 		for _, n := range []cluster.Process{lagging, old} {
 			_, err := s.Start(n)
 			s.must(err)
 		}
-		time.Sleep(d)
+		faultLasts(d)
 		s.restart(intact)
-		time.Sleep(settle)
+		betweenFaults(settle)
 	}
 }
 
@@ -156,7 +156,7 @@ func (s *system) pause(d time.Duration, nodes ...cluster.Process) {
 	for _, n := range nodes {
 		s.must(s.Signal(n, syscall.SIGSTOP))
 	}
-	time.Sleep(d)
+	faultLasts(d)
 	for _, n := range nodes {
 		s.must(s.Signal(n, syscall.SIGCONT))
 	}

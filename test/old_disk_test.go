@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/node/pki"
 	"tracefold/internal/tools/cluster"
 	"tracefold/test/audit"
 )
@@ -18,18 +19,25 @@ import (
 func (s *system) startOnAnOldDisk(nodes []cluster.Process) {
 	a, b, c := nodes[0], nodes[1], nodes[2]
 	s.kill(a)
-	time.Sleep(window) // for a new leader
+	faultLasts(window)
+	s.etcdLeader(nodes[1:])
 	s.must(s.Signal(b, syscall.SIGSTOP))
 	restore := s.backUp(b)
 	s.must(s.Signal(b, syscall.SIGCONT))
-	time.Sleep(settle)
+	copied := time.Now()
+	faultLasts(settle)
+	if b.Role == pki.Edge {
+		s.awaitCommitted(copied) // its link is cut
+	} else {
+		s.awaitDecided(copied)
+	}
 	s.kill(b, c)
 	restore()
 	for _, n := range nodes[:2] {
 		_, err := s.Start(n)
 		s.must(err)
 	}
-	time.Sleep(3 * window) // well past the time for which voters wait for one that is merely slow
+	faultLasts(3 * window) // well past the time for which voters wait for one that is merely slow
 	for _, n := range nodes[:2] {
 		eventually(s.t, n.Name+" says what it waits for", func() bool {
 			resp, err := http.Get("http://" + n.HTTP + "/readyz")

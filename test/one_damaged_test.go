@@ -79,8 +79,9 @@ func anotherInstallation(t *testing.T) map[string]string {
 		if err != nil || resp.Body.Close() != nil || resp.StatusCode != http.StatusOK {
 			t.Fatal(resp, err)
 		}
-		time.Sleep(time.Second)
+		pace(time.Second)
 	}
+	s.awaitSpooled()
 	s.kill(s.Nodes...)
 	dirs := map[string]string{}
 	for _, n := range s.Nodes {
@@ -121,7 +122,7 @@ func (s *system) damageOneOf(group []cluster.Process, draw *rand.Rand, others ma
 		if cut {
 			s.link("r1", "cut") // so that the spool has files
 		}
-		time.Sleep(window + upTo(draw, window))
+		betweenFaults(window + upTo(draw, window))
 		ok := v.suffer(kinds[i], harms[draw.IntN(len(harms))], draw.IntN(2) == 0, rand.New(rand.NewPCG(draw.Uint64(), 0)))
 		if cut {
 			s.link("r1", "heal")
@@ -135,9 +136,9 @@ func (s *system) damageOneOf(group []cluster.Process, draw *rand.Rand, others ma
 			s.t.Errorf("%s did not carry on: %s", group[i].Name, troubled.Find(log))
 		}
 	}
-	time.Sleep(window)
+	betweenFaults(window)
 	s.kill(group[order[1]])
-	time.Sleep(longestPause + window)
+	faultLasts(longestPause + window)
 	s.restart(group[order[1]])
 }
 
@@ -188,7 +189,7 @@ func (v *victim) suffer(kind, harm string, running bool, draw *rand.Rand) bool {
 		v.failReads(strconv.Itoa(v.pid), files)
 	}
 	if running { // much damage shows only at the next start
-		time.Sleep(window + upTo(draw, window))
+		faultLasts(window + upTo(draw, window))
 		if !v.recovers(what, harm, len(before)) {
 			return false
 		}

@@ -262,11 +262,7 @@ func TestPagesThatSearch(t *testing.T) {
 	s.awaits("[role=alert]", "for "+id)
 	asked := s.recalls.Load()
 	s.search(id, "Trace")
-	for deadline := time.Now().Add(patience); s.recalls.Load() == asked; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("pasting it again did not ask again")
-		}
-	}
+	within(t, patience, 50*time.Millisecond, "pasting it again asks again", func() bool { return s.recalls.Load() != asked })
 
 	wait := make(chan struct{})
 	s.slow.Store(&wait)

@@ -2,23 +2,11 @@ package test
 
 import (
 	"bufio"
-	"net"
 	"os/exec"
 	"testing"
-	"time"
 
 	"tracefold/internal/tools/cluster"
 )
-
-// eventually fails the test unless cond comes true, however busy the machine is.
-func eventually(t *testing.T, what string, cond func() bool) {
-	t.Helper()
-	for end := time.Now().Add(3 * time.Minute); !cond(); time.Sleep(200 * time.Millisecond) {
-		if time.Now().After(end) {
-			t.Fatal("still waiting until " + what)
-		}
-	}
-}
 
 func TestNodesDoNotOutliveAKilledClusterUp(t *testing.T) {
 	t.Parallel()
@@ -38,12 +26,6 @@ func TestNodesDoNotOutliveAKilledClusterUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, n := range manifest.Nodes {
-		eventually(t, n.Name+" stops", func() bool {
-			conn, err := net.Dial("tcp", n.HTTP)
-			if err == nil {
-				conn.Close()
-			}
-			return err != nil
-		})
+		eventually(t, n.Name+" stops", func() bool { return !listens(n.HTTP) })
 	}
 }

@@ -53,7 +53,7 @@ func (s *realSystem) play(d time.Duration) {
 		wg.Go(func() {
 			n := 0
 			for b := range g.Batches(i, from, from.Add(d)) {
-				time.Sleep(time.Until(b.Due))
+				pace(time.Until(b.Due))
 				request, node := new(workload.Encoder).Append(nil, b), n
 				s.sent.Add(region, request)
 				wg.Go(func() { s.post(region, node, request) })
@@ -72,7 +72,7 @@ func (s *realSystem) playNotable(d time.Duration) map[string]span.TraceID {
 	const beat, each = 250 * time.Millisecond, 40
 	notable, beats := map[string]span.TraceID{}, int(d/beat)
 	for i := range beats {
-		time.Sleep(beat)
+		pace(beat)
 		var front, back []exacttest.Span
 		for j := range each {
 			id := span.TraceID{0: 1, 1: byte(i), 2: byte(j)} // never sampled
@@ -117,13 +117,9 @@ func (s *realSystem) post(region string, node int, request []byte) {
 
 func (s *realSystem) eventually(what string, try func() error) {
 	s.t.Helper()
-	for end := time.Now().Add(90 * time.Second); ; time.Sleep(300 * time.Millisecond) {
-		if err := try(); err == nil {
-			return
-		} else if time.Now().After(end) {
-			s.t.Errorf("want that %s: %v", what, err)
-			return
-		}
+	var err error
+	if !comesTrue(90*time.Second, 300*time.Millisecond, func() bool { err = try(); return err == nil }) {
+		s.t.Errorf("want that %s: %v", what, err)
 	}
 }
 
@@ -240,7 +236,7 @@ func TestRealTracesThroughFaults(t *testing.T) {
 	dead, center := s.Select(pki.Edge, "r1")[0], s.Select(pki.Center, "")[2]
 	var wg sync.WaitGroup
 	wg.Go(func() { s.play(5 * window) })
-	time.Sleep(2 * window)
+	trafficFlows(2 * window)
 	s.link("r2", "cut")
 	s.kill(dead, center)
 	wg.Wait()

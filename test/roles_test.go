@@ -73,7 +73,7 @@ func failHolder(t *testing.T, r role, f fault) {
 	}
 	s.restart(ready...)
 	a := s.startAudit(audit.Config{})
-	time.Sleep(settle)
+	s.trafficArrives(settle)
 
 	holder := r.holder(s, group)
 	s.center = "http://" + slices.DeleteFunc(s.centers(), func(n cluster.Process) bool { return n.Name == holder.Name })[0].HTTP
@@ -87,7 +87,7 @@ func failHolder(t *testing.T, r role, f fault) {
 		t.Log(time.Now().UTC().Format(time.TimeOnly), "the fault ends, and the holder is", r.holder(s, group).Name)
 	}()
 	s.must(s.AwaitReady(t.Context(), holder))
-	time.Sleep(window)
+	trafficFlows(window)
 	s.finishAudit(a)
 }
 

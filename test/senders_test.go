@@ -67,16 +67,6 @@ func (b *bareSender) ready() bool {
 	return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
 }
 
-// await polls until done, for at most a minute.
-func (s *system) await(what string, done func() bool) {
-	s.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			s.t.Fatalf("waited in vain until %s", what)
-		}
-	}
-}
-
 func listens(addr string) bool {
 	conn, err := net.Dial("tcp", addr)
 	return err == nil && conn.Close() == nil
@@ -93,7 +83,7 @@ func TestARollingRestartRefusesNothing(t *testing.T) {
 		var wg sync.WaitGroup
 		b := s.bareSender(edge)
 		wg.Go(func() {
-			for ; !stopped.Load(); time.Sleep(20 * time.Millisecond) {
+			for ; !stopped.Load(); pace(20 * time.Millisecond) {
 				if err := b.send(t.Context()); err != nil {
 					t.Errorf("%s: %v", edge.Name, err)
 					return
@@ -117,7 +107,7 @@ func TestARollingRestartRefusesNothing(t *testing.T) {
 		probe := s.bareSender(edge)
 		s.must(s.Signal(edge, syscall.SIGTERM))
 		s.await("/readyz fails", func() bool { return !probe.ready() })
-		time.Sleep(time.Second)
+		trafficFlows(time.Second)
 		stops[i]()
 		s.await("the process ends", func() bool { return syscall.Kill(edge.PID, 0) != nil })
 		_, err := s.Start(edge)
@@ -158,7 +148,7 @@ func TestIdleConnectionsCannotTakeEveryFileDescriptor(t *testing.T) {
 	const senders = 40
 	for range senders {
 		s.must(s.bareSender(edge).send(t.Context()))
-		time.Sleep(50 * time.Millisecond) // so that the node has to open new segments
+		pace(50 * time.Millisecond) // so that the node has to open new segments
 	}
 	s.awaitSpans(2 * senders)
 }

@@ -66,7 +66,7 @@ func TestAStormOfReconnectsLosesNothing(t *testing.T) {
 
 	const period = 5 * time.Second
 	var acknowledged, failed atomic.Int64
-	var senders sync.WaitGroup
+	var senders, connected sync.WaitGroup
 	sending, finish := context.WithCancel(ctx)
 	defer finish()
 	for range *stormSenders {
@@ -80,17 +80,21 @@ func TestAStormOfReconnectsLosesNothing(t *testing.T) {
 			DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				return balance(ctx, func(p cluster.Process) string { return p.HTTP })
 			}}}}
+		connected.Add(1)
 		senders.Go(func() {
+			hasSent := sync.OnceFunc(connected.Done)
 			for wait := rand.N(2 * period); clock.Sleep(sending, wait); wait = period {
 				if err := b.send(ctx); err == nil {
 					acknowledged.Add(2)
 				} else if failed.Add(1) <= 40 {
 					t.Error(time.Now().UTC().Format(time.TimeOnly), err)
 				}
+				hasSent()
 			}
 		})
 	}
-	time.Sleep(2 * period)
+	trafficFlows(2 * period)
+	connected.Wait()
 	for i, edge := range edges {
 		t.Log(time.Now().UTC().Format(time.TimeOnly), "stopping", edge.Name)
 		s.must(s.Signal(edge, syscall.SIGTERM))

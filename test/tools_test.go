@@ -50,13 +50,20 @@ func listen(t *testing.T) net.Listener {
 	return l
 }
 
+// freeAddress returns an address for another program to listen on. No other test or outgoing connection can take it first.
+func freeAddress(t *testing.T) string {
+	claims := new(cluster.Claims)
+	t.Cleanup(claims.Release)
+	address, err := claims.Free()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return address
+}
+
 // agent runs a Collector with the configuration in deploy/, and returns where it listens.
 func agent(t *testing.T, edges string, env ...string) load.Node {
-	var addrs [2]string
-	for i, l := range []net.Listener{listen(t), listen(t)} {
-		addrs[i] = l.Addr().String()
-		l.Close()
-	}
+	addrs := []string{freeAddress(t), freeAddress(t)}
 	var log bytes.Buffer
 	cmd := exec.CommandContext(t.Context(), "otelcol", "--config", "../deploy/collector.yaml", "--set", "service.telemetry.metrics.level=none")
 	cmd.Env = append(os.Environ(), "AGENT_GRPC="+addrs[0], "AGENT_HTTP="+addrs[1], "AGENT_QUEUE="+t.TempDir(), "TRACEFOLD_EDGES="+edges, "TRACEFOLD_TOKEN=none")
@@ -72,20 +79,8 @@ func agent(t *testing.T, edges string, env ...string) load.Node {
 			t.Logf("the Collector's log ends:\n%s", log.Bytes()[max(0, log.Len()-3000):])
 		}
 	})
-	await(t, "the Collector to listen", func() bool {
-		conn, err := net.Dial("tcp", addrs[1])
-		return err == nil && conn.Close() == nil
-	})
+	await(t, "the Collector to listen", func() bool { return listens(addrs[0]) && listens(addrs[1]) })
 	return load.Node{GRPC: addrs[0], HTTP: addrs[1]}
-}
-
-func await(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for ", what)
-		}
-	}
 }
 
 type spanCounter struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,8 @@ import (
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/edge"
+	"tracefold/internal/node/pki"
 	"tracefold/internal/tools/cluster"
 	"tracefold/internal/tools/load"
 	"tracefold/internal/tools/workload"
@@ -24,20 +27,11 @@ import (
 // awaitWindows returns once every region has delivered the window that holds t.
 func (s *system) awaitWindows(t time.Time) {
 	s.t.Helper()
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+	within(s.t, patience, 200*time.Millisecond, fmt.Sprintf("the window of %s is delivered", t), func() bool {
 		var answer struct{ Windows []ledger.Window }
 		s.get(fmt.Sprintf("/tracefold/v1/windows?from=%d&to=%d", t.Unix(), t.Unix()+1), &answer)
-		applied := 0
-		for _, w := range answer.Windows {
-			if w.State == ledger.Applied {
-				applied++
-			}
-		}
-		if applied == len(s.regions) {
-			return
-		}
-	}
-	s.t.Fatalf("the window of %s was not delivered", t)
+		return len(slices.DeleteFunc(answer.Windows, func(w ledger.Window) bool { return w.State != ledger.Applied })) == len(s.regions)
+	})
 }
 
 func TestOperatorFindsThePlantedCause(t *testing.T) {
@@ -167,6 +161,12 @@ func TestPagesWithNoDataOddNamesAndAGap(t *testing.T) {
 	b.picture("empty-overview")
 	visit("empty", func(string) { b.sees("main", "No such spans") })
 
+	// The span begins a second before it is sent, and is known to be whole only if every region was running by then.
+	for _, n := range s.Select(pki.Edge, "") {
+		eventually(t, n.Name+" can recall the last two seconds", func() bool {
+			return anySays([]cluster.Process{n}, edge.StatusPath, func(status edge.Status) bool { return status.Real.RecallSeconds >= 2 })
+		})
+	}
 	id := pcommon.TraceID{1: 0x8e, 15: 0xab}
 	s.post(0, id, name)
 	s.accepted(http.Post("http://"+s.regions[0].Nodes[0].HTTP+"/ingest?format=folded&name="+url.QueryEscape(name)+fmt.Sprint("&until=", time.Now().Unix()), "text/plain",

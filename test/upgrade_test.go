@@ -47,9 +47,7 @@ func (s *system) replaceBuild(nodes ...cluster.Process) {
 		s.must(syscall.Kill(n.PID, syscall.SIGTERM))
 	}
 	for _, n := range nodes {
-		for !errors.Is(syscall.Kill(n.PID, 0), syscall.ESRCH) {
-			time.Sleep(50 * time.Millisecond)
-		}
+		await(s.t, n.Name+" to end", func() bool { return errors.Is(syscall.Kill(n.PID, 0), syscall.ESRCH) })
 	}
 	for _, n := range nodes {
 		spawn(s.t, n.Log, binary, n.Command[1:]...)
@@ -101,14 +99,15 @@ func upgradeUnderLoad(t *testing.T, released string) {
 		t.Fatal("the released center has no operations")
 	}
 
+	began := time.Now()
 	s.underLoad(70*time.Second, func() {
-		time.Sleep(grace + window)
+		trafficFlows(grace + window)
+		s.awaitDecided(began)
 		s.replaceBuild(s.Select(pki.Center, "")...)
-		time.Sleep(2 * window)
-		s.link("r1", "cut")
-		time.Sleep(3 * window)
+		betweenFaults(2 * window)
+		s.cutUntilSpooled(3 * window)
 		s.replaceBuild(s.edges()...)
-		time.Sleep(window)
+		faultLasts(window)
 		s.link("r1", "heal")
 	})
 	if out := s.run("status", "--center", s.center); !strings.Contains(out, "3 of 3 up") {

@@ -5,7 +5,6 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/testenv"
@@ -37,12 +36,12 @@ func TestVotersChangeUnderLoad(t *testing.T) {
 		}
 	}
 	s.underLoad(10*window, func() {
-		time.Sleep(window)
+		trafficFlows(window)
 		voters("r1-edge-1, r1-edge-2, r1-edge-3")
 		voters("r1-edge-1, r1-edge-2, r1-edge-3, r1-edge-4, r1-edge-5", "add", "r1-edge-4", "r1-edge-5")
-		time.Sleep(window)
+		betweenFaults(window)
 		voters("r1-edge-1, r1-edge-4, r1-edge-5", "remove", "r1-edge-2", "r1-edge-3")
-		time.Sleep(window)
+		betweenFaults(window)
 		voters("r1-edge-5", "remove", "r1-edge-1", "r1-edge-4")
 	})
 	for _, n := range s.edges() {
