@@ -85,6 +85,18 @@ func TestASearchDoesNotDenyAValueThatMayBeOnAnException(t *testing.T) {
 	}
 }
 
+// W165
+func TestASearchByADimensionsOlderNameDoubtsNoEvent(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(9, "shop order server 5ms http.status_code=200 otel.event.name=changed")
+		s.deliver("r1")
+		s.deliver("r1")
+		if got := s.search(query.TraceQuery{Tags: map[string]string{"http.status_code": "500"}}).Unknown; len(got) > 0 {
+			t.Errorf("the search says %q", got)
+		}
+	})
+}
+
 func TestASearchOfOneRegionDoesNotDoubtAnothersExceptions(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.send(3, "shop order server 5ms")

@@ -34,6 +34,7 @@ func TestTheQuerySaysWhatPlainCountsAre(t *testing.T) {
 		{"app.live", "objects", ""},
 		{"app.live{service_name=app}", "", ""},
 		{"app.live{service_name=app}", "samples", "app" + second},
+		{"app.exceptions{service_name=app}", "samples", ""},
 		{"app.live", "", "app.live" + second},
 		{"app.memory{service_name=app.memory}", "", "app.memory" + second},
 		{"app.memory{service_name=cache}", "", "cache" + second},

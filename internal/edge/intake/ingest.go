@@ -83,7 +83,7 @@ func splitSuffix(name, service, units string) (app, measured string) {
 	case dot <= 0:
 	case slices.Contains(timeSuffixes, suffix):
 		return name[:dot], suffix
-	case slices.Contains(otherSuffixes, suffix), slices.Contains(plainSuffixes, suffix) && units == "" && service == name[:dot]:
+	case slices.Contains(otherSuffixes, suffix), slices.Contains(plainSuffixes, suffix) && (units == "" || suffix == "exceptions") && service == name[:dot]:
 		return name, suffix
 	}
 	return name, ""

@@ -204,6 +204,9 @@ func (s *Search) notModelled(c *Class, key string) bool {
 		return true
 	}
 	ofSpans := key == KeyCloudRegion || slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
+	if ofSpans && span.DimensionOf(key) != key { // a dimension is only ever a span's, under any of its names
+		return false
+	}
 	events := Tag{Key: span.KeyEventName}
 	if ofSpans && !span.IsEventKey(key) {
 		events.Value = unconventional

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -75,12 +76,7 @@ func Missing(dir string, nodes []config.Node) (missing []config.Node, err error)
 			continue
 		}
 		missing[i] = typical(n, group)
-		missing[i].Voters, missing[i].Peers = grown(missing[i], added), map[string]string{}
-		for _, old := range group {
-			if !slices.ContainsFunc(missing[i].Voters, func(v config.Voter) bool { return v.Name == old.Name }) {
-				missing[i].Peers[old.Name] = old.Peer
-			}
-		}
+		missing[i].Voters = grown(missing[i], added)
 	}
 	return missing, nil
 }
@@ -112,7 +108,7 @@ func typical(n config.Node, nodes []written) (like config.Node) {
 func joining(n config.Node, like written) config.Node {
 	old := like.Node
 	old.Name = n.Name
-	old.Zone = ""
+	old.Zone, old.Peers = "", nil
 	old.Peer = n.Peer
 	old.Raft = n.Raft
 	old.HTTP = n.HTTP
@@ -163,7 +159,8 @@ func grown(like config.Node, added []config.Node) []config.Voter {
 }
 
 // Introduce tells the nodes under dir of the regions, centers and voters among added,
-// which are written already. It returns the other nodes whose files changed.
+// which are written already. It returns the other nodes that must restart for that.
+// Every file also names the rest of its group, for the machine that may one day replace its node.
 func Introduce(dir string, added []config.Node) (changed []string, err error) {
 	all, err := existing(dir)
 	if err != nil {
@@ -195,17 +192,32 @@ func Introduce(dir string, added []config.Node) (changed []string, err error) {
 		}
 		for _, a := range added {
 			if a.Region == n.Region && len(a.Voters) > len(n.Voters) {
-				edits["voters"] = a.Voters
+				edits["voters"], n.Voters = a.Voters, a.Voters
 			}
-		}
-		if err := n.edit(dir, edits); err != nil {
-			return nil, err
 		}
 		if len(edits) > 0 && !isNew(n) {
 			changed = append(changed, n.Name)
 		}
+		if peers := n.peersAmong(all); len(peers) > len(n.Peers) { // only a new disk reads those, so nobody need restart
+			edits["peers"] = peers
+		}
+		if err := n.edit(dir, edits); err != nil {
+			return nil, err
+		}
 	}
 	return changed, nil
+}
+
+// peersAmong returns n's peers, with the other nodes of its group that its file does not name.
+func (n written) peersAmong(all []written) map[string]string {
+	peers := map[string]string{}
+	for _, other := range all {
+		if other.Region == n.Region && other.Name != n.Name && !slices.ContainsFunc(n.Voters, func(v config.Voter) bool { return v.Name == other.Name }) {
+			peers[other.Name] = other.Peer
+		}
+	}
+	maps.Copy(peers, n.Peers)
+	return peers
 }
 
 // union returns a, and then what only b has.
