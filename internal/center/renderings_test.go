@@ -79,8 +79,8 @@ func wrapsSlowly(outer, inner, host string) rendering {
 }
 
 // sideCall is a call to a host that sends no spans, which first fetches a token from another.
-func sideCall(ends int, client, host string, open bugs) rendering {
-	return rendering{bugs: open, draw: func(e *event) {
+func sideCall(ends int, client, host string) rendering {
+	return rendering{draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)
 		e.called("shop>"+host, false)
 		outer := e.span(e.request(), 10, 800, e.failed, "shop GET client url.path=/route"+httpTo+"maps.example")
@@ -203,12 +203,6 @@ func whenApart(bug func(*testing.T)) bugs {
 
 func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not seen\)>bank`) }
 
-func takenForAPoll(t *testing.T) { testenv.KnownBug(t, "W129", `got map\[tasks>mail`) }
-
-func sideCallApart(t *testing.T) {
-	testenv.KnownBug(t, "W126", `edges\s+got map\[shop>(10.0.0.7|login.example):\{60 `)
-}
-
 func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
 
 var renderings = map[string]rendering{
@@ -257,10 +251,10 @@ var renderings = map[string]rendering{
 		e.called("shop>10.0.0.7", e.failed)
 		e.span(e.span(e.request(), 9, 800, e.failed, "shop GET client"+httpTo+"files.example"), 10, 10+e.took, e.failed, "shop GET client"+httpTo+"10.0.0.7")
 	}},
-	"a token from an address":                  sideCall(15, "POST client http.request.method=POST", "10.0.0.7", nil),
-	"a token from another path at an address":  sideCall(15, "GET client http.request.method=GET", "10.0.0.7", bugs{"by span": sideCallApart}),
-	"a token that takes most of its call":      sideCall(780, "POST client http.request.method=POST", "login.example", nil),
-	"a token that differs only in its address": sideCall(780, "GET client http.request.method=GET", "login.example", bugs{"by span": sideCallApart}),
+	"a token from an address":                  sideCall(15, "POST client http.request.method=POST", "10.0.0.7"),
+	"a token from another path at an address":  sideCall(15, "GET client http.request.method=GET", "10.0.0.7"),
+	"a token that takes most of its call":      sideCall(780, "POST client http.request.method=POST", "login.example"),
+	"a token that differs only in its address": sideCall(780, "GET client http.request.method=GET", "login.example"),
 	"a cached token for an outside host": {draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)
 		e.called("shop>redis", false)
@@ -529,8 +523,21 @@ var renderings = map[string]rendering{
 	"nested consumer spans": {draw: func(e *event) {
 		e.span(e.message(nil, 0, e.failed, "mail process consumer"+onOrders+"=process"), 1, 9, e.failed, "mail listen consumer"+onOrders+"=process")
 	}},
-	"a task of another queue under a message": {bugs: bugs{"": takenForAPoll}, draw: func(e *event) {
+	"a task of another queue under a message": {draw: func(e *event) {
 		e.span(e.message(nil, 0, false, "mail poll consumer"+onOrders+"=receive"), 1, 9, false, "mail run consumer messaging.system=celery messaging.destination.name=tasks")
+	}},
+	"a task with two layers under a message that may fail": {draw: func(e *event) {
+		const task = " consumer messaging.system=celery messaging.destination.name=tasks"
+		e.span(e.span(e.message(nil, 0, e.failed, "mail poll consumer"+onOrders+"=receive"), 1, 9, false, "mail run"+task), 2, 8, false, "mail work"+task)
+	}},
+	"a task after the message above it": {draw: func(e *event) {
+		e.called("tasks>mail", e.failed)
+		e.served("mail", e.failed)
+		e.span(e.message(nil, 0, false, "mail poll consumer"+onOrders+"=receive"), 90, 99, e.failed, "mail run consumer messaging.system=celery messaging.destination.name=tasks")
+	}},
+	"a poll of a pattern": {draw: func(e *event) {
+		poll := e.span(nil, 0, 100, false, "mail poll consumer messaging.system=Kafka messaging.destination.name=ord* messaging.operation=receive")
+		e.message(poll, 1, e.failed, "mail process consumer"+onOrders+"=process")
 	}},
 	"polls that fail": failsToPoll(""),
 	"polls that fail and say that they are empty": failsToPoll(" messaging.batch.message_count=0"),

@@ -143,6 +143,7 @@ func TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut(t *testing.T) {
 type hardship struct {
 	folds bool // each span has a route of its own, and models have room for few rows
 	thins bool // the regions have no room for spare keys
+	seals bool // a seal falls between the ends of two of a trace's spans
 	after func(window int, happened *truth)
 }
 
@@ -165,16 +166,57 @@ func TestEachCallCountsOnceThroughRestartsAndNewSums(t *testing.T) {
 			}
 		}})
 		s.requireTruth(window, happened)
-		s.restart()
-		for _, region := range s.Ledger.Cached().Regions {
-			for _, rec := range region.Records {
-				if err := s.Ledger.Repair(s.t.Context(), region.Name, rec.Sums.Name); err != nil {
-					s.t.Fatal(err)
-				}
-			}
-		}
+		s.remakeSums()
 		s.requireTruth(window, happened)
 	})
+}
+
+func (s *site) remakeSums() {
+	s.restart()
+	for _, region := range s.Ledger.Cached().Regions {
+		for _, rec := range region.Records {
+			if err := s.Ledger.Repair(s.t.Context(), region.Name, rec.Sums.Name); err != nil {
+				s.t.Fatal(err)
+			}
+		}
+	}
+}
+
+// The first model has only receive spans, which count. By the time that its sums are made again, the center knows that they are polls.
+func TestFirstPollsAreWithdrawnOnceForTheirLateMessages(t *testing.T) {
+	withSite(t, func(s *site) {
+		const poll = "mail poll consumer 4ms" + onOrders + "=receive"
+		s.send(10, poll, process+" @late")
+		s.send(3, poll+" @late", process+" @late")
+		cfg := model.Config{CrossRegion: true, Withhold: true}
+		f := model.NewFitter(cfg)
+		for _, part := range []string{"r1", "late"} {
+			for _, trace := range s.pending[part] {
+				f.AddTrace(trace.ID, trace.Spans)
+			}
+			next := f.Next()
+			time.Sleep(time.Until(s.window.Add(85 * time.Second)))
+			s.deliverWithReserve("r1", cfg, f)
+			f, s.window = next, s.window.Add(time.Minute)
+		}
+		s.answerAsks("r1")
+		time.Sleep(10 * time.Second)
+		s.promQL(allCalls, "orders mail 13")
+		s.remakeSums()
+		s.promQL(allCalls, "orders mail 13")
+	})
+}
+
+// These still miscount if their spans come in any order, but not in the order in which senders have them.
+func TestLayersAreToldApartAcrossASeal(t *testing.T) {
+	for _, name := range []string{"a context that leaks between quick requests", "a mapper over its driver", "a query in another's callback"} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				window := s.window.Add(time.Minute)
+				s.requireTruth(window, s.play(renderings[name], cuttings["whole"], hardship{seals: true}))
+			})
+		})
+	}
 }
 
 func playWithoutSpareKeys(t *testing.T, name string) {
@@ -267,6 +309,9 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 			at := cut(processes[process], place{late: random.IntN(3)})
 			if sp == e.far {
 				at.region = 1
+			}
+			if h.seals && sp.End > e.spans[s.traces%uint64(len(e.spans))].End {
+				at.late = 1
 			}
 			at.late = window * (1 + at.late)
 			parts[at] = append(parts[at], *sp)

@@ -68,6 +68,7 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 				}
 			}
 			if kept || spare {
+				stamp = f.detailAnchor(stamp, spans, i, waited)
 				f.anchors = append(f.anchors, stitch.End{Key: key, Check: f.trace.Check(s.ID), Stamp: stamp, Node: uint32(at)})
 			}
 		}
@@ -79,12 +80,20 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 
 // lasting adds to an anchor's stamp the duration of the nearest client at or above it.
 func (f *Fitter) lasting(stamp stitch.Stamp, spans []span.Skeleton, i int32) stitch.Stamp {
-	for n := 0; n < layerReach && i >= 0 && !called(&spans[i]); n, i = n+1, f.linker.Parent[i] {
-		if spans[i].Kind == span.KindClient {
-			return stamp.Lasting(f.records[i].Bucket)
-		}
+	if client := f.clientAt(spans, i); client >= 0 {
+		return stamp.Lasting(f.records[client].Bucket)
 	}
 	return stamp
+}
+
+// clientAt returns the nearest client at or above a span in its request, or -1.
+func (f *Fitter) clientAt(spans []span.Skeleton, i int32) int32 {
+	for n := 0; n < layerReach && i >= 0 && !called(&spans[i]); n, i = n+1, f.linker.Parent[i] {
+		if spans[i].Kind == span.KindClient {
+			return i
+		}
+	}
+	return -1
 }
 
 // keyed reports whether a span gets an anchor though no fragment is known to want it. Any client or producer may
@@ -219,7 +228,8 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64
 	if h.Twinned = f.cfg.CrossRegion && s.Kind == span.KindServer && s.ID != 0 && !f.nameless; h.Twinned {
 		h.Twin, h.TwinCheck = stitch.KeyOf(trace, s.ID), f.trace.Check(s.ID)
 	}
-	if parent := cmp.Or(claims[stitch.Word(s.Parent, false)], claims[stitch.Word(s.Parent, true)]); parent != nil && s.End > parent.end {
+	parent := cmp.Or(claims[stitch.Word(s.Parent, false)], claims[stitch.Word(s.Parent, true)])
+	if h.Stamp = f.detailFragment(h.Stamp, s, parent); parent != nil && s.End > parent.end {
 		h.Fraction |= group.AfterTop
 	}
 	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil && !f.needsKey(s, claim) {

@@ -19,7 +19,7 @@ type Ends struct{ Callers, Callees []Cut }
 type Cut struct {
 	Key   stitch.Key
 	Check stitch.Check
-	Stamp stitch.Stamp // plus one, of an Anchor or of a Top with a key; or else 0
+	Stamp stitch.Stamp // plus one, of an Anchor, of a Top with a key, or of a Below that is either; or else 0
 	Claim *stitch.Claim
 	End
 	Facts
@@ -67,7 +67,7 @@ type Facts struct {
 	// A Placed is Led if its parent is in a call.
 	Led, Loose bool
 	Between    bool         // of a Below: its parent is in its piece, and is no client or producer
-	FailedPoll bool         // of an anchor: it is a root of the kind consumer that failed to receive
+	RootPoll   bool         // of an anchor: it is a root of the kind consumer that receives, and its piece has no message
 	Serving    call.Serving // of an anchor; or what a Top or Inner has entered in its piece
 	Place      uint32       // from its Group's, of an open call and of a Below that may be part of a call
 	// Under is one more than the Place of the nearest such Below, or 0. That is above a Below, and at or above a Loose anchor.
@@ -193,7 +193,7 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	if a.Check&stitch.Fosters != 0 {
 		c.Key, role = a.Key.Foster(), Foster
 	}
-	c.Bucket, c.Timed = bucketOf(a)
+	c.Bucket, c.Timed = bucketOf(a.Stamp)
 	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(c, role, path) })
 	if role == Foster && anchor.Row.Op.Kind != span.KindClient {
 		return
@@ -202,7 +202,7 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	f.addTwins(a, root, &anchor)
 	if anchor.Row.Op.Kind == span.KindConsumer {
 		f.noteProducer(a, root, &anchor)
-		f.noteFailedPoll(a, &anchor)
+		f.noteRootPoll(a, &anchor)
 	}
 	if f.Callers = append(f.Callers, anchor); anchor.Led {
 		anchor.Lead.Group = anchor.Group
@@ -211,21 +211,25 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	f.addWrapper(a, root, Cut{Key: c.Key, Check: c.Check})
 }
 
-func bucketOf(anchor stitch.End) (_ uint16, timed bool) {
-	if fine, ok := anchor.Stamp.Bucket(); ok && fine < hist.FineBuckets {
+func bucketOf(stamp stitch.Stamp) (_ uint16, timed bool) {
+	if fine, ok := stamp.Bucket(); ok && fine < hist.FineBuckets {
 		return hist.Round(hist.FineScale).Index(fine), true
 	}
 	return 0, false
 }
 
-// bucketAt returns a span's own duration, if the model has it in an anchor.
-func (f *endFinder) bucketAt(piece, node uint32) (_ uint16, timed bool) {
+// time gives a Below its own duration and stamp, if the model has those in an anchor. The top of a fragment has its stamp anyway.
+func (f *endFinder) time(below *Cut) {
+	piece, node := uint32(below.Group>>32), below.Place
+	if node > 0 {
+		below.Stamp = 0
+	}
 	for _, a := range equalRun(f.anchors, func(e stitch.End) int { return cmp.Or(cmp.Compare(e.Piece, piece), cmp.Compare(e.Node, node)) }) {
-		if bucket, ok := bucketOf(a); ok {
-			return bucket, true
+		if bucket, ok := bucketOf(a.Stamp); ok {
+			below.Bucket, below.Timed, below.Stamp = bucket, true, a.Stamp+1
+			return
 		}
 	}
-	return 0, false
 }
 
 // noteProducer gives the anchor of a receive span its Caller, whether that Failed, and a Bucket, if its parent is in its piece and in another service.
@@ -237,9 +241,9 @@ func (f *endFinder) noteProducer(a stitch.End, root uint32, anchor *Cut) {
 	}
 }
 
-func (f *endFinder) noteFailedPoll(a stitch.End, anchor *Cut) {
-	if top := f.spanOf(0); a.Node == 0 && !f.unpacked.Fragment && anchor.Status == span.StatusError && anchor.Row.Value(span.DimMessaging) == "receive" && !top.Apart && top.Target != call.Polls {
-		anchor.FailedPoll, anchor.Bucket = true, f.topBucket(a.Piece)
+func (f *endFinder) noteRootPoll(a stitch.End, anchor *Cut) {
+	if top := f.spanOf(0); a.Node == 0 && !f.unpacked.Fragment && anchor.Row.Value(span.DimMessaging) == "receive" && !top.Apart && top.Target != call.Polls {
+		anchor.RootPoll, anchor.Bucket = true, f.topBucket(a.Piece)
 	}
 }
 
@@ -316,7 +320,7 @@ func (f *endFinder) addBelow(c Cut, root uint32) {
 		}
 		if f.spanOf(path).Kind.Calls() {
 			below.Open, below.Place, v.under = f.open[v.shape], v.place, v.place+1
-			below.Bucket, below.Timed = f.bucketAt(uint32(c.Group>>32), v.place)
+			f.time(&below)
 			f.Callees = append(f.Callees, below)
 		}
 		place := v.place + 1

@@ -213,7 +213,7 @@ func (l *layers) judgeRequest(i int32) {
 	in, out := &l.spans[i], &l.spans[outer]
 	later, ofTopic := l.after(i, outer), l.at(i).Target == call.Topic
 	switch {
-	case l.at(outer).Brings(l.at(i)): // see judgeMessage
+	case l.brings(outer, i): // see judgeMessage
 	case !later, in.Kind == span.KindServer && l.compareProcesses(i, outer) != 0: // no context leaks to another process, and its clock may differ
 	case in.Kind == span.KindServer || in.Op == out.Op || ofTopic && l.at(i).To != l.at(outer).To:
 		l.find(i, call.Apart)
@@ -231,16 +231,29 @@ func (l *layers) judgeMessage(i int32) {
 		}
 		return
 	}
-	if l.at(outer).Brings(l.at(i)) {
+	if l.brings(outer, i) {
 		if last := l.failsAround(outer); last < 0 {
 			l.find(outer, call.Again)
 		} else if l.find(outer, call.Around); last == i {
 			l.find(i, call.Again)
 		}
+	} else if l.at(outer).Brings(l.at(i)) {
+		l.find(i, call.Task)
 	}
 	if l.at(i).To == l.at(outer).To {
 		l.find(i, call.Received)
 	}
+}
+
+// brings is call.Span.Brings, but not for a task: a consumer span of another destination and another messaging system.
+// A name alone does not show that, as a poll may state a subscription or a pattern.
+func (l *layers) brings(receive, i int32) bool {
+	outer, inner := l.at(receive), l.at(i)
+	if !outer.Brings(inner) || outer.To == inner.To {
+		return outer.Brings(inner)
+	}
+	a, b := l.sign(&l.spans[receive]), l.sign(&l.spans[i])
+	return a == b || a == 0 || b == 0
 }
 
 // failsAround returns the last message under a receive span that failed, if none of its last few did, or else -1.
@@ -255,7 +268,7 @@ func (l *layers) failsAround(receive int32) int32 {
 		switch i := todo[n]; {
 		case !caller(&l.spans[i]) && !called(&l.spans[i]):
 			todo = append(todo, l.children(i)[:min(len(l.children(i)), layerReach)]...)
-		case !l.at(receive).Brings(l.at(i)):
+		case !l.brings(receive, i):
 		case failed(&l.spans[i]):
 			return -1
 		default:
@@ -288,14 +301,13 @@ func (l *layers) judgeTransport(i int32) {
 	if outer < 0 || l.at(i).To == l.at(outer).To {
 		return
 	}
-	const moment = 2e6
 	in, out := &l.spans[i], &l.spans[outer]
 	if 4*(in.End-out.Start) < out.Duration() && l.at(outer).MayBeAside(l.at(i)) {
 		if same, other := l.compareRequests(in, out); other || !same && !l.at(outer).MayBalance(l.at(i)) {
 			l.find(i, call.Aside)
 		}
 	}
-	if l.takesMost(i, outer) && l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (out.End-in.End <= max(moment, out.Duration()/100) || l.sameRequest(i, outer)) {
+	if l.takesMost(i, outer) && l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (out.End-in.End <= max(call.Moment, out.Duration()/100) || l.sameRequest(i, outer)) {
 		l.find(outer, call.Again)
 	}
 }
@@ -310,9 +322,14 @@ func (l *layers) sameRequest(inner, outer int32) bool {
 
 // path returns that of a span's request, or else its procedure, if it states one.
 func (l *layers) path(s *span.Skeleton) string {
-	for _, key := range [...]string{"url.full", "http.url", "url.path", "http.target", "http.path", "rpc.method"} {
+	return span.PathOf(l.text(s, "url.full", "http.url", "url.path", "http.target", "http.path", "rpc.method"))
+}
+
+// text returns the value of the first of some attributes that a span has, or "".
+func (l *layers) text(s *span.Skeleton, keys ...string) string {
+	for _, key := range keys {
 		if p := l.attrOf(s, key); p != nil && !p.Opaque {
-			return span.PathOf(p.Value)
+			return p.Value
 		}
 	}
 	return ""

@@ -12,6 +12,7 @@ import (
 func (r *Reserve) Lacking() bool { return r.lacking }
 
 // Thin returns the reserve's file without the anchors that go at a step or before it, or nil if it has none of those.
+// The others lose their stamps' details.
 func (r *Reserve) Thin(step stitch.Thinning) ([]byte, error) {
 	var file reserveWriter
 	var part withheld
@@ -19,6 +20,7 @@ func (r *Reserve) Thin(step stitch.Thinning) ([]byte, error) {
 		p := r.pages[i]
 		err := r.readPage(p, func(_ int, a stitch.End, goneAt stitch.Thinning) bool {
 			if a.Piece -= p.firstPiece; goneAt == stitch.Unthinned || goneAt > step {
+				a.Stamp = a.Stamp.Plain()
 				part.add(a, goneAt)
 			} else {
 				file.lacking = true

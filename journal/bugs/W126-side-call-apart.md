@@ -1,6 +1,6 @@
 # W126: a call can vanish if its side call is fitted apart
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the graph's fixes, run by a model.
 
@@ -9,8 +9,12 @@ It also is if neither states a path, and a slow token comes from a host within t
 
 **Cause.** A wrapper and its request have the same rows and times. Only their paths differ, and an anchor has none.
 
-**Fixed so far.** A join keeps both if they are named for different methods.
+**Fix.** The stamps of an open request and of a client at the top of a fragment have details: the span's end to 66 µs, and 9 bits of a hash of its path's last part. The fragment's also has its duration. A join applies the shard's rules to those.
 
-**What failed.** Taking each such request for a side call doubled wrapped calls: that was W31, W61 and W121. A hash of the path in each open client's anchor has not been tried.
+**What failed.** Taking each such request for a side call doubled wrapped calls: that was W31, W61 and W121. The hash alone would not do either, as an RPC and its transport state different paths, and only their ends show that they are one.
 
-**Tests.** Expected to fail when cut by span: "a token from another path at an address" and "a token that differs only in its address", in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.
+**Cost.** 2 to 4 more bytes in the reserve for each open request, and 2 for each end at the center. [Thinning](../thinning-keys.md) drops the details, so what must fit the link in a long cut has not grown.
+
+**What cannot be known.** With no paths, a slow token from a host in the call's domain makes the spans of a wrapper, such as S3's. One pair of paths in 511 has equal hashes. That and a thinned reserve leave a join as coarse as before, which is part of [W31](W31-layers-in-different-pieces.md).
+
+**Tests.** "a token from another path at an address" and "a token that differs only in its address", in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.

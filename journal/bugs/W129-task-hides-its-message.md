@@ -1,6 +1,6 @@
 # W129: a task under a `receive` span hides its message
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the graph's fixes, run by a model.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Since the fix of W3, any consumer span under a `receive` span is taken for its message.
 
-**Not tried.** Asking for equal names would part a poll from its messages where it names a subscription or a pattern. Their messaging systems would tell, but rows lack those.
+**Fix.** A consumer span is not the message if both its destination and its messaging system differ. It is then nested, as under any other consumer span, unless it began after the `receive` span had ended.
+Across a cut, the system is in the details of the stamps; see [W126](W126-side-call-apart.md). Names alone would part a poll from its messages where it states a subscription or a pattern.
 
-**Tests.** Expected to fail: "a task of another queue under a message", in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.
+**Found on the way.** A root `receive` span that had counted as a message was never withdrawn when its own message came in a later model. A join now does that, and sums that are made again keep it counted.
+
+**Tests.** The three cases that begin with "a task", and "a poll of a pattern", in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`. Also `TestFirstPollsAreWithdrawnOnceForTheirLateMessages` there.

@@ -37,7 +37,7 @@ func (j *Joined) AddParents(b []byte) error {
 	return j.AddCallers(l)
 }
 
-// AddCallers takes in whom the open calls of a list were counted for.
+// AddCallers takes in whom the open calls of a list were counted for, and which receive spans counted as messages.
 func (j *Joined) AddCallers(l *Ends) error {
 	if j.targets == nil {
 		j.targets = map[likeCalls]node{}
@@ -48,18 +48,18 @@ func (j *Joined) AddCallers(l *Ends) error {
 		if in.Err() != nil {
 			return in.Err()
 		}
-		if s.Open {
+		if s.Open || s.message {
 			j.targets[s.like()] = s.target
 		}
 	}
 	return nil
 }
 
-func (j Joined) target(s *model.Sum) (node, bool) {
+func (j Joined) target(s model.End) (node, bool) {
 	if len(j.targets) == 0 {
 		return node{}, false
 	}
-	like := likeCalls{nodeOf(s.Row), s.Op.Name, call.Of(s.Row).To, s.Window.UnixMilli(), s.Status == span.StatusError}
+	like := likeCalls{nodeOf(s.Row), s.Row.Op.Name, call.Of(s.Row).To, s.Window.UnixMilli(), s.Status == span.StatusError}
 	to, ok := j.targets[like]
 	if like.operation = ""; !ok { // which a list of version 3 may lack
 		to, ok = j.targets[like]

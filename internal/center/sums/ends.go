@@ -22,7 +22,7 @@ var endsFormat = codec.Format{Name: "list of cut calls", Magic: "TFCE", Version:
 const (
 	oldEndBytes    = 8 + 4 + 2
 	unstampedBytes = oldEndBytes + 8 + 4
-	endBytes       = unstampedBytes + 4
+	endBytes       = unstampedBytes + stitch.StampBytes
 )
 
 // endWriter makes a list of ends. Keyed ones must come in order.
@@ -47,7 +47,7 @@ func (w *endWriter) add(c *model.Cut, side uint32) {
 	appendEnd := func(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(c.Key.Append(dst), side), hist.Code(c.Bucket))
 		dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(dst, c.Group), uint32(c.Check))
-		return binary.LittleEndian.AppendUint32(dst, uint32(c.Stamp))
+		return binary.LittleEndian.AppendUint64(dst, uint64(c.Stamp))[:len(dst)+stitch.StampBytes]
 	}
 	if c.Claim != nil {
 		w.claimed = c.Claim.Append(appendEnd(w.claimed))
@@ -137,7 +137,7 @@ func (p packedEnds) check(i int) stitch.Check {
 }
 
 func (p packedEnds) stamp(i int) stitch.Stamp {
-	return stitch.Stamp(binary.LittleEndian.Uint32(p[i*endBytes+unstampedBytes:]))
+	return stitch.Stamp(binary.LittleEndian.Uint64(p[(i+1)*endBytes-8:]) >> (64 - 8*stitch.StampBytes))
 }
 
 // with yields each end that has one of some keys, which are in order. Either list may be far the longer.

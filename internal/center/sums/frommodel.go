@@ -182,8 +182,8 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 			a.dimensions[p.Key] = true
 		}
 	}
-	polls := roots && a.onlyPolls(s.Row)
-	if polls && v.Errors > 0 { // a join must know that; see side.idle
+	polls := roots && a.onlyPolls(endOf(s))
+	if polls { // a join must know that; see side.idle
 		a.open[deckOf(endOf(s))] = &deck{durations: slices.Clone(s.Durations)}
 	}
 	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested || polls)

@@ -268,7 +268,7 @@ func endOf(s *model.Sum) model.End { return model.End{Row: s.Row, Status: s.Stat
 func (g *graph) addEdge(e model.Edge) {
 	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
 	if e.From.Row == nil {
-		if e.To.Row.Op.Kind == span.KindConsumer && (e.Orphan || !g.onlyPolls(e.To.Row)) {
+		if e.To.Row.Op.Kind == span.KindConsumer && (e.Orphan || !g.onlyPolls(e.To)) {
 			from = node{name: g.topic(e.To.Row), kind: ToTopic}
 		}
 		if e.Orphan && !g.joined.withoutUnseen {

@@ -1,6 +1,8 @@
 package sums
 
 import (
+	"time"
+
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
@@ -14,6 +16,10 @@ func (s *settling) pairMessages(all []*fragment) {
 			continue
 		}
 		receive, own := f.parent, s.fragments[f.parent.id()]
+		if f.isTask() {
+			s.placeTask(f)
+			continue
+		}
 		failed := receive.row.Status == span.StatusError
 		if last := replaced[receive.id()]; failed && receive.Span.Apart && (last == nil || !last.Failed) {
 			replaced[receive.id()] = f.top
@@ -22,6 +28,8 @@ func (s *settling) pairMessages(all []*fragment) {
 		case failed && !receive.Span.Apart: // it is nested itself
 		case receive.idle:
 			s.correct(correction{what: brought, span: receive})
+		case receive.message:
+			s.correct(correction{what: nested, span: receive})
 		case receive.target.name != "":
 			s.correct(correction{what: polled, span: receive, failed: receive.Failed})
 		case own == nil || own.top == nil || own.top.Span != receive.Span: // its model has judged it
@@ -35,6 +43,16 @@ func (s *settling) pairMessages(all []*fragment) {
 	}
 	for _, message := range replaced {
 		s.correct(correction{what: nested, span: message})
+	}
+}
+
+// placeTask leaves a receive span its message. The task is part of the work on that, unless it began later.
+func (s *settling) placeTask(f *fragment) {
+	if f.parent.idle {
+		s.correct(correction{what: brought, span: f.parent})
+	}
+	if lag, _ := f.top.exactlySince(f.parent); lag < time.Millisecond {
+		s.correct(correction{what: nested, span: f.top})
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 func withoutStamps(old []byte) []byte {
 	ends := make([]byte, 0, len(old)/unstampedBytes*endBytes)
 	for e := range slices.Chunk(old, unstampedBytes) {
-		ends = append(append(ends, e...), 0, 0, 0, 0)
+		ends = append(append(ends, e...), make([]byte, endBytes-unstampedBytes)...)
 	}
 	return ends
 }

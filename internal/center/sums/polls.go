@@ -66,8 +66,12 @@ func (g *graph) hasConsumers(row *span.Row) bool {
 }
 
 // onlyPolls reports whether a row of consumer spans receives messages that other consumer spans process.
-func (g *graph) onlyPolls(row *span.Row) bool {
-	return row.Op.Kind == span.KindConsumer && row.Value(span.DimMessaging) == "receive" && !call.Of(row).Apart && g.hasConsumers(row)
+func (g *graph) onlyPolls(e model.End) bool {
+	if e.Row.Op.Kind != span.KindConsumer || e.Row.Value(span.DimMessaging) != "receive" || call.Of(e.Row).Apart {
+		return false
+	}
+	_, counted := g.joined.target(e)
+	return !counted && g.hasConsumers(e.Row)
 }
 
 // processes is the resources of a service's spans that have a topic, by their operation's hash.

@@ -28,7 +28,7 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		return g.flag(&v, s.Row)
 	}
 	var counted bool
-	if c.to, counted = g.joined.target(&s.Sum); !counted {
+	if c.to, counted = g.joined.target(endOf(&s.Sum)); !counted {
 		c.to = g.target(s.Row, c.from, s.Status == span.StatusError)
 	}
 	switch does := call.Of(s.Row).Target; {

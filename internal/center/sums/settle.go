@@ -3,11 +3,9 @@ package sums
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -187,52 +185,6 @@ func (s *settling) foster(all []*fragment) (doubtful []*end) {
 	return doubtful
 }
 
-// since returns the time from an anchor's stamp to a fragment's, to within a tick, or 0 if that is not known.
-func (e *end) since(anchor *end) time.Duration {
-	if e.stamp == 0 || anchor.stamp == 0 {
-		return 0
-	}
-	guess := time.Duration(e.window-anchor.window) * time.Millisecond
-	if e.Span.Kind == span.KindConsumer {
-		guess -= e.duration()
-	}
-	lag, _ := (e.stamp - 1).Since(anchor.stamp - 1).Near(int64(guess))
-	return time.Duration(lag)
-}
-
-func (e *end) duration() time.Duration { return time.Duration(hist.Value(e.bucket)) }
-
-func (e *end) longest() time.Duration { return time.Duration(hist.Value(e.Longest)) }
-
-// takesMost reports whether a fragment's top may have taken most of the time of an open call that it is directly under.
-func (f *fragment) takesMost(lead *end) bool {
-	return lead.Open && f.top.since(f.parent).Abs() <= stitch.Tick && 2*f.top.longest() > lead.duration()
-}
-
-// aside reports whether a fragment's top may be call.Aside to an open call that it is under.
-func (f *fragment) aside(m making) bool {
-	return f.top != nil && m.Span != nil && m.Lead.Open && m.Span.MayBeAside(&f.top.Span) && !call.Crosses(m.Span, &f.top.Span) &&
-		(!m.Span.MayBalance(&f.top.Span) || f.otherMethod(m.Lead)) &&
-		4*f.top.longest() < m.Lead.duration() && 4*(stitch.Tick-f.top.since(f.parent)) > 3*m.Lead.duration()
-}
-
-// otherMethod reports whether a fragment's top and an open call are named for different methods.
-func (f *fragment) otherMethod(lead *end) bool {
-	return call.TwoMethods(lead.operation, f.top.operation)
-}
-
-// apart reports whether a fragment began after the request above it had ended, as far as stamps show. See call.Apart.
-func (f *fragment) apart() bool {
-	switch lag := f.top.since(f.parent); {
-	case lag <= 0 || !f.top.Span.Kind.Serves():
-		return false
-	case f.top.Span.Kind == span.KindConsumer: // its stamp is of its start
-		return f.top.row.Name == f.parent.operation || f.top.Span.Target == call.Topic && f.parent.Span.Target == call.Topic && f.top.Span.To != f.parent.Span.To
-	default:
-		return lag > f.top.longest().Truncate(stitch.Tick)+stitch.Tick
-	}
-}
-
 // making returns the call that an anchor leads or is part of.
 func (s *settling) making(anchor *end) making {
 	if f := s.fragments[anchor.id()]; anchor.Loose && f != nil && f.top != nil {
@@ -260,7 +212,7 @@ func (s *settling) makings(f *fragment) map[uint32]making {
 		f.makings = map[uint32]making{} // pieces may form a cycle
 		var above making
 		if f.parent != nil {
-			if m := s.making(f.parent); m.Has(&f.top.Span) {
+			if m := s.making(f.parent); m.Has(&f.top.Span) && !f.inCallback() {
 				above = f.carrying(m)
 			}
 		}
@@ -359,7 +311,8 @@ func (s *settling) place(f *fragment) {
 	if f.top == nil {
 		return
 	}
-	if m.Span != nil && !call.Crosses(m.Span, &f.top.Span) && m.Span.Wraps(&f.top.Span, m.Lead.Failed == f.top.Failed) && f.takesMost(m.Lead) && !f.otherMethod(m.Lead) {
+	if m.Span != nil && !call.Crosses(m.Span, &f.top.Span) && m.Span.Wraps(&f.top.Span, m.Lead.Failed == f.top.Failed) && f.takesMost(m.Lead) && f.mayCarry(m.Lead) ||
+		m.Between && drives(f.top, m) {
 		s.close(m.Lead, nil)
 	}
 	if call.Counts(&f.parent.Span, &f.top.Span) {
@@ -413,6 +366,8 @@ func (s *settling) placeBelow(f *fragment) {
 		m, before := e.under(joined), e.under(alone)
 		if s.answer(m, e, before.Span != nil); m.Has(&e.Span) {
 			s.close(e, nil)
+		} else if drives(e, m) {
+			s.close(m.Lead, nil)
 		} else if m.Nearest != before.Nearest && call.Counts(&f.top.Span, &e.Span) {
 			s.correct(correction{led, e, m.Nearest, m.Failed})
 		}

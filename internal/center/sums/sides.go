@@ -22,7 +22,8 @@ type side struct {
 	target        node   // for which an open call is counted, if any; or else the Cut's Caller
 	operation     string // of an open call, or of an anchor that is a consumer
 	varied, mixed bool   // of an open call: its deck has several durations; see deck
-	idle          bool   // of a model.Cut that is a FailedPoll: it has counted as no request
+	idle          bool   // of a model.Cut that is a RootPoll: it failed, and has counted as no request
+	message       bool   // likewise: it did not fail, and has counted as one
 	row           Key    // of a Top, Inner or Placed that serves; see spanKeys
 }
 
@@ -58,9 +59,10 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	if s.Open || c.Role == model.Anchor && s.Span.Kind == span.KindConsumer || c.Role == model.Top && s.Span.Target == call.Request {
 		s.operation = c.Row.Op.Name
 	}
-	if c.FailedPoll { // it is a request if a message turns up under it
-		s.idle = s.Span.Target == call.Handles || d != nil
-		s.Span.Target, s.Span.Apart = call.Receives, true
+	if polls := s.Span.Target == call.Handles || d != nil; c.RootPoll && c.Status == span.StatusError { // it is a request if a message turns up under it
+		s.idle, s.Span.Target, s.Span.Apart = polls, call.Receives, true
+	} else {
+		s.message = c.RootPoll && !polls
 	}
 	if c.Caller != nil {
 		s.target = nodeOf(c.Caller)
@@ -104,7 +106,7 @@ func (s *side) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(s.Under))
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
 	dst = codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
-	dst = binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded, s.Span.Aside, s.idle)), uint64(s.Longest))
+	dst = binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded, s.Span.Aside, s.idle, s.message)), uint64(s.Longest))
 	return codec.AppendBytes(dst, s.Span.At)
 }
 
@@ -128,7 +130,7 @@ func readSide(in *codec.Reader) *side {
 	if in.Len() > 0 { // since version 4
 		flags := in.Byte()
 		s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
-		s.Span.Aside, s.idle, s.Longest, s.Span.At = flags&16 != 0, flags&32 != 0, uint16(in.Uvarint()), string(in.Bytes())
+		s.Span.Aside, s.idle, s.message, s.Longest, s.Span.At = flags&16 != 0, flags&32 != 0, flags&64 != 0, uint16(in.Uvarint()), string(in.Bytes())
 	}
 	return s
 }

@@ -23,7 +23,7 @@ const (
 	Request  // a method or a status code, and mostly a peer
 	Receives // from a topic
 	Handles  // a topic's messages without moving them: it creates or settles them, or polls and gets none
-	Repeats  // a server span for a request that another already serves
+	Repeats  // a server or consumer span for a request that another already serves
 	Polls    // a consumer span whose messages each have a consumer span under it
 )
 
@@ -57,9 +57,14 @@ const (
 	Around = "around"
 	// Received is a consumer span under the receive span of its message.
 	Received = "received"
+	// Task is a consumer span of another destination and messaging system, which is part of the work on the message of the receive span above it.
+	Task = "task"
 	// Adrift is a consumer span whose parent is in its process, and not at hand.
 	Adrift = "adrift"
 )
+
+// Moment is the nanoseconds by which two layers of one call may end apart, however short it is.
+const Moment = 2_000_000
 
 // setUp is the spans of Go's otelhttptrace that name a host. That may be a proxy, or another name of their request's peer.
 var setUp = []string{"http.getconn", "http.dns", "http.connect", "http.tls"}
@@ -96,6 +101,8 @@ func Of(row *span.Row) Span {
 		s.Aside = true
 	case finding == Around:
 		s.Apart, s.Around = true, true
+	case finding == Task:
+		s.Target = Repeats
 	case finding != Again:
 	case s.Kind == span.KindServer:
 		s.Target = Repeats

@@ -14,7 +14,8 @@ import (
 //
 // Its low bits count Ticks, on a dial that goes round in 137 s. That of a producer or consumer
 // has a bit that says so, and above it the steps of 66 µs within the tick, and the dial's turns in 73 minutes.
-type Stamp uint32
+// Above those it may have the details of Stamp.Detailed.
+type Stamp uint64
 
 const (
 	// Tick is a Stamp's unit in nanoseconds, about 134 ms.
@@ -30,18 +31,24 @@ const (
 	steps       = 1 << (tickBits - stepBits) // in a tick
 	messageBits = tickBits - stepBits + turnBits
 
+	partAt   = DialBits + 1 + messageBits
+	signAt   = partAt + tickBits - stepBits
+	signBits = 9
+	// StampBytes is enough for any stamp.
+	StampBytes = 6
+
 	// In a model of version 2, a stamp is the tick of a start, on a dial of 4.3 s.
-	oldStamp    = Stamp(1 << 31)
+	oldStamp    = Stamp(1 << (signAt + signBits))
 	oldDialBits = 5
 )
 
 var colStamp = entropy.NewColumn("links/stamp", 2)
-var colBucket = entropy.NewColumn("links/stamp", 1)
+var colDetail = entropy.NewColumn("links/stamp", 3)
 
 // AnchorStamp returns the stamp of a parent. Times are in Unix nanoseconds.
 func AnchorStamp(kind span.Kind, end int64) Stamp { return stamp(end, kind == span.KindProducer) }
 
-// Lasting returns an anchor's stamp with its span's hist.Fine bucket, above the bit of a message.
+// Lasting returns a stamp with its span's hist.Fine bucket, above the bit of a message.
 func (s Stamp) Lasting(bucket uint16) Stamp {
 	if s&message != 0 {
 		return s
@@ -51,24 +58,80 @@ func (s Stamp) Lasting(bucket uint16) Stamp {
 
 // Bucket returns what Lasting was given.
 func (s Stamp) Bucket() (_ uint16, ok bool) {
-	above := s >> (DialBits + 1)
-	return uint16(above - 1), above != 0 && s&(message|oldStamp) == 0
+	return uint16(s.middle() - 1), s.middle() != 0 && s&(message|oldStamp) == 0
 }
 
-// writeBuckets writes what Stamp.encode leaves out of the stamps of some anchors.
-func writeBuckets(w *entropy.Writer, anchors []End) {
-	for _, a := range anchors {
-		bucket, ok := a.Stamp.Bucket()
-		w.Uint(colBucket, (uint64(bucket)+1)*uint64(bit(ok)))
+// middle is the bits of a message's time, or of another span's duration.
+func (s Stamp) middle() uint64 { return uint64(s.Plain() >> (DialBits + 1)) }
+
+// Detailed returns a stamp with what a join needs to judge two spans of one process as their shard would have:
+// the span's end to within 66 µs, and a few bits of a hash, which is 0 if there is nothing to compare. See model/details.go.
+func (s Stamp) Detailed(end int64, sign uint64) Stamp {
+	if sign != 0 {
+		s |= Stamp(sign%(1<<signBits-1)+1) << signAt
 	}
+	if s&message == 0 {
+		s |= Stamp(max(end>>stepBits&(steps-1), 1)) << partAt
+	}
+	return s
 }
 
-func readBuckets(r *entropy.Reader, anchors []End) {
-	for i := range anchors {
-		if n := r.Below(colBucket, 1<<16); n > 0 {
-			anchors[i].Stamp = anchors[i].Stamp.Lasting(uint16(n - 1))
+// Plain returns a stamp without its details.
+func (s Stamp) Plain() Stamp { return s % (1 << partAt) }
+
+func (s Stamp) part() uint64 { return uint64(s>>partAt) % steps }
+func (s Stamp) sign() uint64 { return uint64(s>>signAt) % (1 << signBits) }
+
+// InTick returns how far into its tick a stamp's time is, in nanoseconds, if it says that.
+func (s Stamp) InTick() (_ int64, ok bool) {
+	if s&message != 0 {
+		return int64(s.middle() % steps << stepBits), true
+	}
+	return int64(s.part() << stepBits), s.part() != 0
+}
+
+// CompareSigns reports whether two stamps were given equal signs, or different ones. Neither holds if one has none.
+func (s Stamp) CompareSigns(to Stamp) (same, other bool) {
+	both := s.sign() != 0 && to.sign() != 0
+	return both && s.sign() == to.sign(), both && s.sign() != to.sign()
+}
+
+// writeDetails writes what Stamp.encode leaves out of the stamps of the ends, which are in order of key.
+func (l *Links) writeDetails(w *entropy.Writer) {
+	optional := func(column int, v uint64, bits int) {
+		if w.Bool(colDetail.In(column), v != 0); v != 0 {
+			w.Bits(colDetail, v, bits)
 		}
 	}
+	for _, ends := range [][]End{l.Fragments, l.Anchors} {
+		for _, e := range ends {
+			w.Uint(colDetail, e.Stamp.middle()*uint64(bit(e.Stamp&message == 0)))
+			optional(1, e.Stamp.part(), signAt-partAt)
+			optional(2, e.Stamp.sign(), signBits)
+		}
+	}
+}
+
+func (l *Links) readDetails(r *entropy.Reader) {
+	optional := func(column, bits int) (v Stamp) {
+		if r.Bool(colDetail.In(column)) {
+			v = Stamp(r.Bits(colDetail, bits))
+		}
+		return v
+	}
+	for _, ends := range [][]End{l.Fragments, l.Anchors} {
+		for i := range ends {
+			if n := r.Below(colDetail, 1<<16); n > 0 {
+				ends[i].Stamp = ends[i].Stamp.Lasting(uint16(n - 1))
+			}
+			ends[i].Stamp |= optional(1, signAt-partAt)<<partAt | optional(2, signBits)<<signAt
+		}
+	}
+}
+
+func hasDetails(e End) bool {
+	_, lasts := e.Stamp.Bucket()
+	return lasts || e.Stamp.part()|e.Stamp.sign() != 0
 }
 
 // FragmentStamp returns the stamp of a fragment's top span.
@@ -97,7 +160,7 @@ func ReadStamp(r *codec.Reader) Stamp { return Stamp(r.Uvarint()) }
 func (s Stamp) encode(w *entropy.Writer) {
 	w.Bits(colStamp, uint64(s%dial), DialBits)
 	if w.Bool(colStamp.In(1), s&message != 0); s&message != 0 {
-		w.Bits(colStamp, uint64(s>>(DialBits+1)), messageBits)
+		w.Bits(colStamp, s.middle(), messageBits)
 	}
 }
 
@@ -133,7 +196,7 @@ type Lag struct {
 func (s Stamp) Since(other Stamp) Lag {
 	ticks := (int64(s%dial) - int64(other%dial)) * Tick
 	rest := func(s Stamp) int64 {
-		above := int64(s >> (DialBits + 1))
+		above := int64(s.middle())
 		return above%steps<<stepBits + above/steps*dial*Tick
 	}
 	switch {

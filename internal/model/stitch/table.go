@@ -22,13 +22,13 @@ var (
 	endsOfKey = func(e End, k Key) int { return cmp.Compare(e.Key, k) }
 )
 
-// These stand in the place of a window of claims, before the pages of twins, of the claims' names, of checks, of the claims' steps and of the anchors' durations.
+// These stand in the place of a window of claims, before the pages of twins, of the claims' names, of checks, of the claims' steps and of the stamps' details.
 const (
 	twinsPage = math.MinInt64 + iota
 	namesPage
 	checksPage
 	stepsPage
-	bucketsPage
+	detailsPage
 )
 
 // Encode appends the links as a file holds them. It sorts them.
@@ -54,9 +54,9 @@ func (l *Links) Encode(dst []byte) []byte {
 		l.writeChecks(w)
 		dst = codec.AppendBytes(binary.AppendVarint(dst, checksPage), w.Finish(nil))
 	}
-	if slices.ContainsFunc(l.Anchors, func(a End) bool { _, ok := a.Stamp.Bucket(); return ok }) {
-		writeBuckets(w, l.Anchors)
-		dst = codec.AppendBytes(binary.AppendVarint(dst, bucketsPage), w.Finish(nil))
+	if slices.ContainsFunc(l.Fragments, hasDetails) || slices.ContainsFunc(l.Anchors, hasDetails) {
+		l.writeDetails(w)
+		dst = codec.AppendBytes(binary.AppendVarint(dst, detailsPage), w.Finish(nil))
 	}
 	slices.SortFunc(l.Claims, func(a, b Claimed) int {
 		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Entry, b.Entry), cmp.Compare(a.Shape, b.Shape),
@@ -175,8 +175,8 @@ func Decode(b []byte, old bool, usage entropy.Usage) (*Links, error) {
 			l.readTwins(next())
 		case checksPage:
 			l.readChecks(next())
-		case bucketsPage:
-			readBuckets(next(), l.Anchors)
+		case detailsPage:
+			l.readDetails(next())
 		case namesPage:
 			readNames(next(), l.Claims)
 		case stepsPage:
