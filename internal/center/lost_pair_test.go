@@ -1,11 +1,13 @@
 package center_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"tracefold/internal/center/api"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model"
 )
@@ -68,5 +70,43 @@ func TestSeveralLostSpansOfOneTraceAreNotTakenForAProxy(t *testing.T) {
 		s.send(1, slices.Repeat([]string{"shop get client 30ms peer.service=bank", "other get client 25ms @lost", "bank serve server 20ms", "bank get client 5ms @lost"}, 5)...)
 		s.deliver("r1")
 		s.promQL(`sum(increase(traces_service_graph_request_server_seconds_count{client="shop"}[1m]))`, "3")
+	})
+}
+
+func TestProxiedCallsThatAreFittedApartMarkOnlyTheAnswersThatHaveThemTwice(t *testing.T) {
+	for _, name := range []string{"a silent proxy", "a silent proxy that some calls go past", "a silent proxy at a longer name, before a clock that is behind"} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				began := s.window.Unix() + 60
+				s.play(renderings[name], cuttings["by process"], hardship{})
+				edges := func(from int64, more string) (answer api.Edges) {
+					s.get(fmt.Sprintf("/tracefold/v1/edges?peers=true&from=%d&to=%d%s", from, from+60, more), http.StatusOK, &answer)
+					return answer
+				}
+				for _, mark := range slices.Concat(s.withoutProxyMark(edges(began, "").Incomplete), edges(began, "&service=shop").Incomplete, edges(began-60, "").Incomplete) {
+					if mark.Reason != query.MayBeProxied { // that is for the one or two pairs that a shard had
+						t.Errorf("marked: %+v", mark)
+					}
+				}
+				route := fmt.Sprintf("/api/v1/query_range?step=60&start=%d&end=%d&query=sum(rate(traces_service_graph_request_total[1m]))", began, began+60)
+				if body := s.get(route, http.StatusOK, nil); !strings.Contains(body, "most are from shop to bank") {
+					t.Errorf("PromQL has no warning: %s", body)
+				}
+			})
+		})
+	}
+}
+
+func TestAFewLostSpansAndRefusedCallsAreNotMarkedAsProxied(t *testing.T) {
+	withSite(t, func(s *site) {
+		const get = "shop get client 30ms peer.service=bank"
+		s.send(200, get, "bank serve server 20ms")
+		s.send(4, get)
+		s.send(50, get+" failed")
+		s.send(50, "browser get client 25ms @lost", "bank serve server 20ms")
+		s.deliver("r1")
+		if body := s.promQL(allCalls+" > 0", "(caller not seen) bank 50", "shop bank 254"); strings.Contains(body, query.MayBeProxied) {
+			t.Errorf("marked: %s", body)
+		}
 	})
 }

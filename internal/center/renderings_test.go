@@ -103,7 +103,7 @@ func besideANamesake(service, client, server string, ends int) rendering {
 // and something there calls bank here. Other traces stay here.
 func throughAnUnseenRegion(procedure string, begins int) rendering {
 	const client = "Bank/Pay client rpc.method=Pay" + grpcTo + "bank.prod.svc"
-	return rendering{before: answers(client, "bank"), draw: func(e *event) {
+	return rendering{mayBeProxied: true, before: answers(client, "bank"), draw: func(e *event) {
 		e.called("(caller not seen)>shop", false)
 		e.served("shop", false)
 		e.called("shop>bank", false)
@@ -323,7 +323,7 @@ var renderings = map[string]rendering{
 		e.served("bank", e.failed)
 		e.span(unsent, 16, 30, e.failed, "bank serve server")
 	}},
-	"a lost server, and another call's lost client": {draw: func(e *event) {
+	"a lost server, and another call's lost client": {mayBeProxied: true, draw: func(e *event) {
 		e.called("shop>bank", false)
 		e.span(e.request(), 10, 20+e.took, false, "shop GET client"+httpTo+"bank")
 		e.called("(caller not seen)>bank", e.failed)

@@ -46,6 +46,7 @@ type truth struct {
 	calls, requests map[string]outcomes
 	server, client  map[string][]int // the durations of calls between services
 	guess           string           // see rendering
+	mayBeProxied    bool             // likewise
 }
 
 type outcomes struct{ n, failed uint64 }
@@ -104,6 +105,8 @@ type rendering struct {
 	bugs    bugs
 	settled bool   // the earlier window is joined before the events come
 	guess   string // if the spans cannot tell the callee: the edge that may have the calls, in an answer that says so
+	// The counts are right, but are those of calls through a silent proxy whose ends were fitted apart, so the answer must say that.
+	mayBeProxied bool
 }
 
 // place is where a span is fitted: in which of two regions, and how many windows late.
@@ -277,7 +280,7 @@ func TestEachCallOfFoldedRowsCountsOnceOrIsFlagged(t *testing.T) {
 // play delivers four windows from two regions. The events are in the second.
 func (s *site) play(r rendering, cut func(process, own place) place, h hardship) *truth {
 	newTruth := func() *truth {
-		return &truth{map[string]outcomes{}, map[string]outcomes{}, map[string][]int{}, map[string][]int{}, r.guess}
+		return &truth{map[string]outcomes{}, map[string]outcomes{}, map[string][]int{}, map[string][]int{}, r.guess, r.mayBeProxied}
 	}
 	random, happened, cfg := rand.New(rand.NewPCG(1, 2)), newTruth(), model.Config{CrossRegion: true, Withhold: true}
 	if h.folds {
@@ -420,6 +423,9 @@ func (s *site) requireTruth(window time.Time, want *truth) {
 		}
 		edges.Incomplete = slices.DeleteFunc(edges.Incomplete, func(r ledger.Range) bool { return r.Reason == query.Guessed })
 	}
+	if want.mayBeProxied {
+		edges.Incomplete = s.withoutProxyMark(edges.Incomplete)
+	}
 	if marks := slices.Concat(edges.Incomplete, operations.Incomplete); len(marks) > 0 {
 		s.t.Errorf("marked: %+v", marks)
 	}
@@ -453,6 +459,15 @@ func (s *site) requireTruth(window time.Time, want *truth) {
 		links[l.Parent+">"+l.Child] = outcomes{n: l.CallCount}
 	}
 	same("Jaeger", links, between)
+}
+
+// withoutProxyMark requires the mark for shop's calls to bank, and returns the others.
+func (s *site) withoutProxyMark(marks []ledger.Range) []ledger.Range {
+	others := slices.DeleteFunc(slices.Clone(marks), func(r ledger.Range) bool { return r.Reason == query.MayBeProxied+"; most are from shop to bank" })
+	if len(others) == len(marks) {
+		s.t.Errorf("calls that may count twice are not marked: %+v", marks)
+	}
+	return others
 }
 
 // shown returns the calls as an answer should have them.

@@ -1,6 +1,6 @@
 # W30: behind a silent proxy, a call whose ends are fitted apart counts twice
 
-**Status:** open.
+**Status:** partly fixed. Such calls still count twice, but the answer says so, unless they are as few as lost spans would explain.
 
 **Found by** the test that was written for [V3](V3-silent-proxy-doubles-calls.md).
 
@@ -13,4 +13,11 @@
 **What failed.** A second key, of the callee's name and the 24 bits of the trace that the center has. Open clients put it into the reserve. Asking for it always would double the keys on the link, so the center asked only for services with many orphans.
 That mended one of nine cut renderings. It missed small models, paths with direct calls and clocks that are off. It also gave a wrapper's latency to a call with no proxy, and was taken out.
 
-**Tests.** Expected to fail: "a silent proxy" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, when it is cut.
+A key of the whole trace id was designed and not built. The client's region and the server's each decide a join by themselves, and neither sees whether the other end has a true partner in a third region. [W93](W93-rare-edge-has-too-many-calls.md) shows that such ends pair falsely, so that would lose calls.
+
+**The mark.** An answer that has both kinds of call is marked if an edge's good open calls, and its callee's calls from `(caller not seen)`, both pass the threshold of W66 over the query's range. The reason names the edge with the most.
+Calls to and from a region that sends nothing have the same counts, and so does a heavy loss of spans, so those are marked too.
+
+**Cost.** A query of calls reads the block of `(caller not seen)` once more, and the callers of each service that has three such calls.
+
+**Tests.** `TestProxiedCallsThatAreFittedApartMarkOnlyTheAnswersThatHaveThemTwice` and `TestAFewLostSpansAndRefusedCallsAreNotMarkedAsProxied` in `internal/center`. Expected to fail: "a silent proxy" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, when it is cut.

@@ -192,7 +192,7 @@ func (a *adder) open(region, service string, implied sums.Dimensions) func(*sums
 
 // takes applies the filters that are not about dimensions.
 func (a *adder) takes(k sums.Key) bool {
-	return (a.MatchName == nil || a.MatchName(k.Name)) && a.takesSpans(k)
+	return a.takesName(k.Name) && a.takesSpans(k)
 }
 
 // takesSpans is takes whatever the name.
@@ -259,6 +259,9 @@ func (a *adder) labels(region, service string, k sums.Key) Labels {
 	}
 	if a.By&ByKind != 0 {
 		l.Kind = k.Kind
+	}
+	if a.By&byOpen != 0 && k.Marks&sums.Open != 0 {
+		l.Kind = sums.ToHost
 	}
 	if a.By&ByServed != 0 {
 		l.Kind = k.Brief()

@@ -5,7 +5,7 @@ import "tracefold/internal/center/sums"
 // The reasons why some open calls of an answer may be wrong, though none is missing.
 const (
 	Guessed      = "failed calls that name no service count for the one that answered their like, and may have been meant for another; set peer.service on their spans"
-	MayBeProxied = "a few calls that no span answered may have passed a proxy that sends no spans, and then also count from " + sums.CallerNotSeen
+	MayBeProxied = "some calls that no span answered may have passed a proxy that sends no spans, and then also count from " + sums.CallerNotSeen
 )
 
 // doubtedCalls counts an answer's.

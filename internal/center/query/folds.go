@@ -99,18 +99,14 @@ func (a *adder) noteFolds(ctx context.Context, pieces []heldBy) error {
 
 // noteEnds notes the calls whose topic or peer was folded away, if the query takes their service's end and wants the other by name.
 func (a *adder) noteEnds(ctx context.Context, h heldBy) error {
-	ownEnd := func(name string) bool {
-		return (a.Service == "" || name == a.Service) && (a.MatchService == nil || a.MatchService(name))
-	}
-	farEnd := func(name string) bool { return a.MatchName == nil || a.MatchName(name) }
 	x, err := a.engine.index(ctx, h.region, h.piece.Sums)
 	if err != nil {
 		return err
 	}
 	for catch, table := range map[string]sums.Table{sums.OtherTopics: sums.Calls, sums.OtherPeers: sums.Callers} {
-		takesCatch, takesService := farEnd, ownEnd
+		takesCatch, takesService := a.takesName, a.takesService
 		if table == a.Table {
-			takesCatch, takesService = ownEnd, farEnd
+			takesCatch, takesService = a.takesService, a.takesName
 		}
 		switch topic := catch == sums.OtherTopics; {
 		case takesCatch(catch) && (topic || a.MatchSpan == nil || a.MatchSpan(sums.ToHost, 0)),

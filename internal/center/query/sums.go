@@ -30,6 +30,7 @@ const (
 	ByRefused
 	ByWeight  // see Engine.Estimates
 	ByVersion // in Dimensions, as far as the table that the rest calls for has it: sums.Brief and sums.Rows do
+	byOpen    // with ByKind: open calls to a service have the Kind sums.ToHost
 )
 
 // PerWindow is the Step that gives a point for each window.
@@ -102,6 +103,12 @@ type SumsQuery struct {
 }
 
 func (q *SumsQuery) calls() bool { return q.Table == sums.Calls || q.Table == sums.Callers }
+
+func (q *SumsQuery) takesService(name string) bool {
+	return (q.Service == "" || name == q.Service) && (q.MatchService == nil || q.MatchService(name))
+}
+
+func (q *SumsQuery) takesName(name string) bool { return q.MatchName == nil || q.MatchName(name) }
 
 // Point is the spans that ended in the windows that start in one step.
 type Point struct {
@@ -219,16 +226,17 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 			return err
 		})
 	}
-	var lost []*Series
+	var lost, proxied []*Series
 	if q.calls() {
 		g.Go(func() (err error) { lost, err = e.lostKeys(adding, s, q); return err })
+		g.Go(func() (err error) { proxied, err = e.proxied(adding, s, q); return err })
 	}
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
 	all := slices.Concat(found...)
 	if q.calls() {
-		return append(all, lost...), e.flagEarlierCalls(ctx, s.scopes, q, all)
+		return slices.Concat(all, lost, proxied), e.flagEarlierCalls(ctx, s.scopes, q, all)
 	}
 	if q.Kind != Served && q.MatchNested == nil && q.By&(ByServed|ByNested) == 0 {
 		return all, nil

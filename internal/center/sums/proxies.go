@@ -43,9 +43,14 @@ func pairsOf(ends model.Ends) map[route]pairs {
 
 // byChance reports whether a route has pairs, and no more than lost spans would explain.
 func (g *graph) byChance(r route) bool {
-	const oneIn = 50 // of its direct calls
 	p, direct := g.pairs[r], g.routes[r]
-	return len(p.traces) > 0 && (!p.recur || direct > 0) && uint64(len(p.traces)) <= model.PairsByChance+(direct+oneIn-1)/oneIn
+	return len(p.traces) > 0 && (!p.recur || direct > 0) && ByChance(uint64(len(p.traces)), direct)
+}
+
+// ByChance reports whether lost spans would explain so many calls that look proxied, beside so many direct ones.
+func ByChance(pairs, direct uint64) bool {
+	const oneIn = 50
+	return pairs <= model.PairsByChance+(direct+oneIn-1)/oneIn
 }
 
 // weighPairs drops the pairs that came by chance. Where no direct call shows that, it keeps them as doubts.

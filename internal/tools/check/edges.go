@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/center/query"
@@ -115,7 +116,7 @@ func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBound
 			short = short || b.home.plus(b.abroad).lacking(got[k].tally()) > 0
 		}
 		joining := slices.ContainsFunc(answer.Incomplete, func(r run) bool {
-			return r.Reason != query.Guessed && r.Reason != query.MayBeProxied && (w == nil || !slices.Contains(w.Incomplete, r.Reason))
+			return r.Reason != query.Guessed && !strings.HasPrefix(r.Reason, query.MayBeProxied) && (w == nil || !slices.Contains(w.Incomplete, r.Reason))
 		})
 		if !short || !joining || time.Now().After(c.deadline) {
 			return got, nil
