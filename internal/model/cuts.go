@@ -112,12 +112,13 @@ func (f *Fitter) keyed(spans []span.Skeleton, i int32) bool {
 
 // mayBeAskedFor reports whether a span that looks complete shows a reason for another region to want its key.
 // A call whose callee failed may have been tried again there, and a server that no span called may share the id of a client there.
+// A root needs a sign of Zipkin for that, or all roots of SDKs that set no span flags would keep theirs.
 func (f *Fitter) mayBeAskedFor(spans []span.Skeleton, i int32) bool {
 	s, p := &spans[i], f.linker.Parent[i]
 	if f.keys[i] {
 		return slices.ContainsFunc(f.linker.Children(i), func(c int32) bool { return spans[c].Status == span.StatusError })
 	}
-	return s.Kind == span.KindServer && mayShare(s) && (p < 0 || !f.keys[p])
+	return s.Kind == span.KindServer && mayShare(s) && (p < 0 || !f.keys[p]) && (s.Parent != 0 || s.ID == f.trace.Low || !f.hasScope(s))
 }
 
 // queries reports whether a span calls a database. Few of those send spans, so its key is only a spare one.

@@ -22,6 +22,9 @@ func randomAnchors(n int) []stitch.End {
 		if i%7 == 0 {
 			anchors[i].Stamp = stitch.AnchorStamp(span.KindProducer, random.Int64())
 		}
+		if i%50 == 0 {
+			anchors[i].Stamp = anchors[i].Stamp.Lasting(uint16(i%4000)).Detailed(int64(i)<<14, uint64(i%3))
+		}
 	}
 	return anchors
 }
@@ -104,6 +107,9 @@ func TestAThinnedReserveAnswersWithWhatStays(t *testing.T) {
 			t.Fatal(err)
 		}
 		wanted = slices.DeleteFunc(wanted, func(a stitch.End) bool { return stitch.Thinning(a.Node%3) == step })
+		for i := range wanted {
+			wanted[i].Stamp = wanted[i].Stamp.Plain()
+		}
 		if got, err := answered.All(); err != nil || !slices.Equal(got, wanted) {
 			t.Errorf("step %d leaves %d anchors, not %d: %v", step, len(got), len(wanted), err)
 		}

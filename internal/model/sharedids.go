@@ -78,6 +78,9 @@ func (f *Fitter) seeksTwin(spans []span.Skeleton, top int32) bool {
 // fromZipkin reports whether a span looks translated from Zipkin's format: it has tags, but no instrumentation scope, which
 // every OpenTelemetry SDK sends. Asking for the client of every other root too would cost about 12 bytes of the link for each trace.
 func (f *Fitter) fromZipkin(s *span.Skeleton) bool {
-	form := f.batch.Form(s.Form)
-	return len(form) > 0 && !slices.ContainsFunc(form, func(v span.Value) bool { return f.batch.Pair(v).Key == span.KeyScopeName })
+	return len(f.batch.Form(s.Form)) > 0 && !f.hasScope(s)
+}
+
+func (f *Fitter) hasScope(s *span.Skeleton) bool {
+	return slices.ContainsFunc(f.batch.Form(s.Form), func(v span.Value) bool { return f.batch.Pair(v).Key == span.KeyScopeName })
 }

@@ -8,6 +8,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/node/config"
+	"tracefold/internal/span"
 	"tracefold/internal/testenv"
 )
 
@@ -71,6 +72,14 @@ func pushBackKeys(t *testing.T, flags uint32, centerDisk config.Bytes) {
 // The keys of spans that call nothing fill the disks' share in under 15 minutes, while the spool has room for hours.
 func TestSpareKeysDoNotShortenTheSpool(t *testing.T) { outlastACut(t, nil) }
 
+func TestServersOfOlderSDKsDoNotShortenTheSpool(t *testing.T) {
+	outlastACut(t, func(s ptrace.Span) {
+		s.SetKind(ptrace.SpanKindServer)
+		s.Attributes().PutStr(span.KeyScopeName, "http")
+	})
+}
+
+// These have no scope, as Zipkin's have none.
 func TestServersWithoutSpanFlagsDoNotShortenTheSpool(t *testing.T) {
 	testenv.KnownBug(t, "W134", `the region pushes back: the keys that join calls`)
 	outlastACut(t, func(s ptrace.Span) { s.SetKind(ptrace.SpanKindServer) })

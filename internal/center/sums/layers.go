@@ -53,7 +53,9 @@ func (e *end) took() time.Duration {
 // follows reports whether details show that a fragment's client or server began after its parent had ended, by more than rounding explains.
 func (f *fragment) follows() bool {
 	lag, ok := f.top.exactlySince(f.parent)
-	return ok && f.top.took() > 0 && lag >= max(f.top.took(), call.Moment)
+	const slack = 140 * time.Microsecond // of two ends, beside that of a bucket
+	took := f.top.took()
+	return ok && took > 0 && lag >= max(took+took/100+slack, call.Moment)
 }
 
 // takesMost reports whether a fragment's top may have taken most of the time of an open call that it is directly under.
