@@ -22,9 +22,6 @@ func randomAnchors(n int) []stitch.End {
 		if i%7 == 0 {
 			anchors[i].Stamp = stitch.AnchorStamp(span.KindProducer, random.Int64())
 		}
-		if i%50 == 0 {
-			anchors[i].Stamp = anchors[i].Stamp.Lasting(uint16(i%4000)).Detailed(int64(i)<<14, uint64(i%3))
-		}
 	}
 	return anchors
 }
@@ -107,9 +104,6 @@ func TestAThinnedReserveAnswersWithWhatStays(t *testing.T) {
 			t.Fatal(err)
 		}
 		wanted = slices.DeleteFunc(wanted, func(a stitch.End) bool { return stitch.Thinning(a.Node%3) == step })
-		for i := range wanted {
-			wanted[i].Stamp = wanted[i].Stamp.Plain()
-		}
 		if got, err := answered.All(); err != nil || !slices.Equal(got, wanted) {
 			t.Errorf("step %d leaves %d anchors, not %d: %v", step, len(got), len(wanted), err)
 		}
@@ -172,5 +166,35 @@ func BenchmarkReserve(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(ask))/1e6, "MB-of-ask")
 		})
+	}
+}
+
+func TestAReserveKeepsItsStampsDetailsUntilItIsThinned(t *testing.T) {
+	all := randomAnchors(300)
+	for i := range all {
+		all[i].Stamp = all[i].Stamp.Lasting(uint16(13*i)).Detailed(int64(i)<<18, uint64(i/2))
+	}
+	file := encodeReserve(all)
+	ask, wanted := askFor(all, 1)
+	answer := func(file []byte) []stitch.End {
+		answered, _, err := Exchange(file, ask)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := answered.All()
+		if err != nil || len(got) == 0 {
+			t.Fatalf("%d anchors: %v", len(got), err)
+		}
+		return got
+	}
+	if !slices.Equal(answer(file), wanted) {
+		t.Error("the answer has other stamps")
+	}
+	r, err := OpenReserve(int64(len(file)), inMemory(file).read)
+	if err == nil {
+		file, err = r.Thin(stitch.NoSpares)
+	}
+	if err != nil || slices.ContainsFunc(answer(file), func(a stitch.End) bool { return a.Stamp != a.Stamp.Plain() }) {
+		t.Errorf("a thinned reserve has details: %v", err)
 	}
 }
