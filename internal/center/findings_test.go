@@ -84,7 +84,7 @@ func requireLateCalleeMarked(t *testing.T, after time.Duration) {
 			time.Sleep(after)
 			var answer api.Edges
 			body := s.get(fmt.Sprintf("/tracefold/v1/edges?from=%d&to=%d", began, began+60), http.StatusOK, &answer)
-			if !strings.Contains(body, "caller not seen") || len(answer.Incomplete) == 0 {
+			if !strings.Contains(body, "caller not seen") || len(answer.Incomplete) == strings.Count(body, "passed a proxy") {
 				t.Errorf("before its keys come: %s", body)
 			}
 		}})

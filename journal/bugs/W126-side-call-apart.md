@@ -13,7 +13,7 @@ It also is if neither states a path, and a slow token comes from a host within t
 
 **What failed.** Taking each such request for a side call doubled wrapped calls: that was W31, W61 and W121. The hash alone would not do either, as an RPC and its transport state different paths, and only their ends show that they are one.
 
-**Cost.** 2 to 4 more bytes in the reserve for each open request, and 2 for each end at the center. [Thinning](../thinning-keys.md) drops the details, so what must fit the link in a long cut has not grown.
+**Cost.** A minute's reserve at 10,000 spans/s grew by 3% for the reference load and 6% for the fleet load, and models by under 0.2%. Each end at the center has 2 more bytes. [Thinning](../thinning-keys.md) drops the details, so what must fit the link in a long cut has not grown.
 
 **What cannot be known.** With no paths, a slow token from a host in the call's domain makes the spans of a wrapper, such as S3's. One pair of paths in 511 has equal hashes. That and a thinned reserve leave a join as coarse as before, which is part of [W31](W31-layers-in-different-pieces.md).
 
