@@ -48,54 +48,59 @@ func (w *world) mixed(d time.Duration) {
 	}
 }
 
-// haltAtWrite lets some machines make n writes, and then fails all of them. A write is a stored copy of a
-// file, or the first transaction after one. It returns once they halt, with the machine that stored the last copy.
-// It fails the test if there are more than all.
-func (w *world) haltAtWrite(n, all int64, machines ...*machine) *machine {
+// namePrefix begins the key of each stored file's name.
+const namePrefix = "store/file/"
+
+// halt fails some machines at one write of a commit or a delivery, which stores some copies of files and then names them in a transaction.
+// Points below the number of copies are just before one of those. The next two are before the transaction and before its answer, and the last is after both.
+type halt struct {
+	copies, point int64
+	stored, named atomic.Int64 // the copies that were begun, and the transactions that have named any
+	hit           chan struct{}
+	once          sync.Once
+}
+
+// strikeIf returns an error from the first call on in which due is set.
+func (h *halt) strikeIf(due bool) error {
+	if due {
+		h.once.Do(func() { close(h.hit) })
+	}
+	return errIf(isClosed(h.hit), errPowerOff)
+}
+
+// await returns once the machines halt, or after some time, with the machine that stored the last copy.
+func (h *halt) await(within time.Duration, machines ...*machine) *machine {
 	var last atomic.Pointer[machine]
 	last.Store(machines[0])
-	var writes atomic.Int64
-	var stored atomic.Bool
-	hit := make(chan struct{})
-	strike := sync.OnceFunc(func() { close(hit) })
-	write := func() error {
-		if writes.Add(1) > n {
-			strike()
-			return errPowerOff
-		}
-		return nil
-	}
 	for _, m := range machines {
 		m.disk.SetFault(func(op vfs.Op, name string) error {
-			if op == vfs.OpRemove && writes.Load() > n {
-				return errPowerOff
+			if op == vfs.OpRemove {
+				return h.strikeIf(false)
 			}
 			if op != vfs.OpCreate || !strings.HasPrefix(name, "store/") {
 				return nil
 			}
-			stored.Store(true)
-			err := write()
+			err := h.strikeIf(!isClosed(h.hit) && h.stored.Add(1) > h.point && h.point < h.copies)
 			if err == nil {
 				last.Store(m)
 			}
 			return err
 		})
 	}
-	machines[0].etcd.SetFault(func(_ string, applied bool) error {
-		if writes.Load() > n || stored.Load() && !applied || applied && stored.Swap(false) { // its answer may be what is lost
-			return write()
+	machines[0].etcd.SetFaultByKeys(func(_ string, puts []string, applied bool) error {
+		records := slices.DeleteFunc(slices.Clone(puts), func(key string) bool { return strings.HasPrefix(key, namePrefix) })
+		names := len(records) > 0 && len(records) < len(puts) // the store's repairs set only names, and cuts and the like set none
+		if names && applied {
+			h.named.Add(1)
 		}
-		return nil
+		return h.strikeIf(names && (h.point <= h.copies || applied && h.point == h.copies+1))
 	})
 	select {
-	case <-hit:
-		if n == all {
-			w.t.Errorf("there are over %d writes, so no crash follows the last", all)
-		}
+	case <-h.hit:
 		synctest.Wait() // the copies that were begun are finished
-	case <-time.After(3 * time.Second):
-		if writes.Load() == 0 { // or else the crash follows the last
-			w.t.Fatal("nothing was written")
+	case <-time.After(within):
+		if h.named.Load() == 0 { // or else the crash follows the last
+			machines[0].w.t.Fatal("nothing was written")
 		}
 	}
 	return last.Load()
@@ -203,55 +208,143 @@ var losses = map[string]func(*world, *machine, backup){
 	"a backup is copied over": func(w *world, _ *machine, b backup) { w.restore(b, false) },
 }
 
-var everyWrite = flag.Bool("every-write", false, "cross every write of a commit and of a delivery with every loss, which takes ten minutes of CPU")
+var everyWrite = flag.Bool("every-write", false, "cross every write of a commit and of a delivery with every loss, which takes twenty minutes of CPU")
 
-// crashAtEachWrite cuts all power after each of the writes that some machines make for one window.
-// Without -every-write, each loss follows only the usual ones.
-func crashAtEachWrite(t *testing.T, writes int64, usual map[string][]int64, of func(*world) []*machine) {
+// writes describes what some machines write for one window.
+type writes struct {
+	copies int64
+	of     func(*world) []*machine
+}
+
+var (
+	// A commit stores three copies each of three shards' fingerprints, the digests, the keys, the model and the receipt.
+	ofACommit = writes{21, func(w *world) []*machine { return w.edges }}
+	// A delivery stores the model and its sums.
+	ofADelivery = writes{2, func(w *world) []*machine { return []*machine{w.center} }}
+)
+
+// powerCut is one point of a halt, and what is lost with it.
+type powerCut struct {
+	*halt
+	of   func(*world) []*machine
+	loss string
+}
+
+// atEach runs a test for each point of a halt, and each loss. Without -every-write, each loss follows only the usual points.
+func (ws writes) atEach(t *testing.T, usual map[string][]int64, test func(*testing.T, powerCut)) {
 	t.Parallel()
-	for name, lose := range losses {
-		for n := range writes + 1 {
-			if !*everyWrite && !slices.Contains(usual[name], n) {
-				continue
+	for loss := range losses {
+		for n := range ws.copies + 3 {
+			if *everyWrite || slices.Contains(usual[loss], n) {
+				t.Run(fmt.Sprint(loss, "/", n), func(t *testing.T) { test(t, powerCut{&halt{copies: ws.copies, point: n}, ws.of, loss}) })
 			}
-			t.Run(fmt.Sprint(name, "/", n), func(t *testing.T) {
-				exactly(t, 3, nil, func(w *world) {
-					w.mixed(14 * time.Second)
-					b := w.backUp()
-					if name == lateSpool && of(w)[0] != w.center { // a delivery needs the link
-						w.cutLink()
-					}
-					w.mixed(20 * time.Second) // until just before a seal
-					last := w.edges[max(slices.Index(w.edges, w.haltAtWrite(n, writes, of(w)...)), 0)]
-					crashAll(w.machines()...)
-					of(w)[0].etcd.SetFault(nil)
-					time.Sleep(5 * time.Second)
-					lose(w, last, b)
-					w.startAllBut()
-					w.mixed(30 * time.Second)
-					w.oracle.resend(w.oracle.recent(time.Hour))
-				})
-			})
 		}
 	}
 }
 
-// strayWrites allows for other transactions that fall among the copies, each of which counts as two writes.
-const strayWrites = 6
-
-// A commit stores three copies each of three shards' fingerprints, the digests, the keys, the model and the receipt. Then comes its transaction, and the answer to that.
-func TestACrashAfterAnyWriteOfACommitLosesNothing(t *testing.T) {
-	crashAtEachWrite(t, 23+strayWrites, map[string][]int64{
-		"nothing": {12, 15, 16, 23, 23 + strayWrites}, "a disk": {10}, "the region's etcd": {9, 10, 12, 13, 15, 16, 19, 22}, "both etcds": {12},
-		"etcd and a disk": {10, 13}, "etcd, and a node is late": {10, 13}, "a backup is copied over": {10, 15}, lateSpool: {10, 16, 22},
-	}, func(w *world) []*machine { return w.edges })
+// strike cuts all power for 5 s, and returns the edge that stored the last copy.
+func (p powerCut) strike(w *world, within time.Duration) *machine {
+	p.hit = make(chan struct{})
+	last := w.edges[max(slices.Index(w.edges, p.await(within, p.of(w)...)), 0)]
+	crashAll(w.machines()...)
+	p.of(w)[0].etcd.SetFault(nil)
+	time.Sleep(5 * time.Second)
+	return last
 }
 
-// A delivery stores the model and its sums.
+func crashInAWindow(t *testing.T, p powerCut) {
+	exactly(t, 3, nil, func(w *world) {
+		w.mixed(14 * time.Second)
+		b := w.backUp()
+		if p.loss == lateSpool && p.of(w)[0] != w.center { // a delivery needs the link
+			w.cutLink()
+		}
+		w.mixed(20 * time.Second) // until just before a seal
+		last := p.strike(w, 3*time.Second)
+		if stored, named := p.stored.Load(), p.named.Load(); stored > p.copies || named > 1 {
+			w.t.Errorf("%d copies were stored and %d transactions named them, so no crash follows some of the writes", stored, named)
+		}
+		losses[p.loss](w, last, b)
+		w.startAllBut()
+		w.mixed(30 * time.Second)
+		w.oracle.resend(w.oracle.recent(time.Hour))
+	})
+}
+
+// crashWithAFullSpool strikes in the first commit of a region that pushes back, or in the first delivery of its spool. The link is cut again when the power returns.
+func crashWithAFullSpool(t *testing.T, p powerCut) {
+	exactly(t, 3, smallSpool, func(w *world) {
+		w.mixed(14 * time.Second)
+		b := w.backUp()
+		w.fillSpool()
+		within := 3 * time.Second
+		if w.untilSecond(4); p.of(w)[0] == w.center {
+			within = time.Minute // for the shipper's next try
+			w.center.heal()
+		}
+		last := p.strike(w, within)
+		w.cutLink()
+		time.AfterFunc(45*time.Second, func() { w.network.Heal(w.center.cfg.Name) })
+		before := w.center.etcd
+		if losses[p.loss](w, last, b); w.center.etcd != before { // its last delivery then shows as pending until the region next delivers
+			w.oracle.mu.Lock()
+			clear(w.oracle.shown)
+			w.oracle.mu.Unlock()
+		}
+		w.startAllBut()
+		w.mixed(30 * time.Second)
+		w.awaitAllCounted() // or the resends would make up for spans that were lost with their fingerprints
+		w.oracle.resend(w.oracle.recent(time.Hour))
+	})
+}
+
+func smallSpool(c *config.Node) { c.SpoolBytes = 12 << 10 }
+
+// fillSpool cuts the link, and sends spans until the region pushes back.
+func (w *world) fillSpool() {
+	w.cutLink()
+	for w.records().Last().Pushback == "" {
+		w.mixed(time.Second)
+	}
+}
+
+// awaitAllCounted fails the test unless the center has as many spans as were acknowledged, within the time for a recovery.
+func (w *world) awaitAllCounted() {
+	for end := time.Now().Add(recovery); ; time.Sleep(5 * time.Second) {
+		missing := len(w.oracle.recent(time.Hour))
+		for _, win := range w.windowsNow() {
+			missing -= win.Spans
+		}
+		if missing <= 0 {
+			return
+		}
+		if time.Now().After(end) {
+			w.t.Fatalf("%d acknowledged spans are not counted", missing)
+		}
+	}
+}
+
+func TestACrashAfterAnyWriteOfACommitLosesNothing(t *testing.T) {
+	ofACommit.atEach(t, map[string][]int64{
+		"nothing": {12, 15, 16, 23}, "a disk": {10}, "the region's etcd": {9, 10, 12, 13, 15, 16, 19, 22}, "both etcds": {12, 18},
+		"etcd and a disk": {10, 13, 19}, "etcd, and a node is late": {10, 13, 19}, "a backup is copied over": {10, 15, 21}, lateSpool: {10, 16, 22},
+	}, crashInAWindow)
+}
+
 func TestACrashAfterAnyWriteOfADeliveryLosesNothing(t *testing.T) {
-	crashAtEachWrite(t, 4+strayWrites, map[string][]int64{
-		"the region's etcd": {2, 3}, "the center's etcd": {1, 2, 3}, "both etcds": {1, 2, 3, 4, 4 + strayWrites}, "a backup is copied over": {3},
-	}, func(w *world) []*machine { return []*machine{w.center} })
+	ofADelivery.atEach(t, map[string][]int64{
+		"the region's etcd": {2, 3}, "the center's etcd": {1, 2, 3}, "both etcds": {1, 2, 3, 4}, "a backup is copied over": {3},
+	}, crashInAWindow)
+}
+
+func TestACrashInACommitLosesNothingOfAFullSpool(t *testing.T) {
+	ofACommit.atEach(t, map[string][]int64{
+		"a disk": {22}, "both etcds": {18}, "etcd and a disk": {19}, "a backup is copied over": {21}, lateSpool: {16},
+	}, crashWithAFullSpool)
+}
+
+func TestACrashInADeliveryLosesNothingOfAFullSpool(t *testing.T) {
+	ofADelivery.atEach(t, map[string][]int64{"the center's etcd": {1}, "both etcds": {3}, "etcd, and a node is late": {2}}, crashWithAFullSpool)
 }
 
 func TestTheLastConfirmedWindowOutlivesBothEtcds(t *testing.T) {
@@ -266,12 +359,9 @@ func TestTheLastConfirmedWindowOutlivesBothEtcds(t *testing.T) {
 
 // A region that pushes back has no segments, so only the models themselves show that it has forgotten some.
 func TestAFullSpoolThatTurnsUpLateIsShipped(t *testing.T) {
-	exactly(t, 3, func(c *config.Node) { c.SpoolBytes = 12 << 10 }, func(w *world) {
+	exactly(t, 3, smallSpool, func(w *world) {
 		w.mixed(20 * time.Second)
-		w.cutLink()
-		for w.records().Last().Pushback == "" {
-			w.mixed(time.Second)
-		}
+		w.fillSpool()
 		time.Sleep(3 * time.Minute)
 		w.syncDeletions()
 		w.refound()

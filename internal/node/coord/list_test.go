@@ -243,7 +243,8 @@ func TestAGroupThatGrewInAnEarlierReleaseKeepsItsVoters(t *testing.T) {
 	g.expectUnproven("a", 0, 0)
 }
 
-func TestVotersThatWereGivenUpCanBeForgottenThoughEtcdLostItsData(t *testing.T) {
+// writtenOff returns a group whose voter a has lost its etcd data, given up b and c, and forgotten b.
+func writtenOff(t *testing.T) *group {
 	testenv.Long(t)
 	g := newGroup(t, "a", "b", "c")
 	g.start("a", "b", "c")
@@ -255,6 +256,42 @@ func TestVotersThatWereGivenUpCanBeForgottenThoughEtcdLostItsData(t *testing.T) 
 	g.put("a", "k", "v")
 	eventually(t, "b is forgotten", func() bool { return g.node("a").Forget(t.Context(), "b") == nil })
 	eventually(t, "b counts as written off", func() bool { return g.node("a").WrittenOff() == 1 })
+	return g
+}
+
+func TestAForgottenVotersDirectoryIsRefusedThoughEtcdHadLostItsRecord(t *testing.T) {
+	t.Parallel()
+	g := writtenOff(t)
+	g.refused = make(chan error, 1)
+	try := func(what string, welcome bool) {
+		t.Helper()
+		g.launch("b")
+		eventually(t, what+" is judged", func() bool { return len(g.refused) > 0 || g.joined("b") != nil })
+		if g.stop("b"); welcome != (len(g.refused) == 0) {
+			t.Fatalf("%s is admitted: %v", what, !welcome)
+		}
+		if !welcome && !strings.Contains((<-g.refused).Error(), "forget --undo b") {
+			t.Fatalf("%s is refused for another reason", what)
+		}
+	}
+	restoreOld := g.backup("b")
+	try("the old directory", false)
+	try("its next start", false)
+	g.wipe("b")
+	try("an empty directory", true)
+	restoreNew := g.backup("b")
+	for range 2 { // each takes a new identity
+		restoreNew()
+		try("a backup of the new directory", true)
+	}
+	restoreOld()
+	try("the old directory, after the new one", false)
+	check(t, g.node("a").Readmit(t.Context(), "b"))
+	try("the readmitted directory", true)
+}
+
+func TestVotersThatWereGivenUpCanBeForgottenThoughEtcdLostItsData(t *testing.T) {
+	g := writtenOff(t)
 	if g.node("a").Forget(t.Context(), "stranger") == nil {
 		t.Error("a node that never was is forgotten")
 	}

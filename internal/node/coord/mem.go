@@ -33,7 +33,8 @@ type Mem struct {
 	running  map[string]context.Context // each node's latest life
 	quorum   []string                   // the voters, if a majority of them is needed
 	changed  chan struct{}              // closed when a node joins or heals
-	fault    func(name string, applied bool) error
+	fault    func(name string, puts []string, applied bool) error
+	observer func(Entry)
 }
 
 type memEntry struct {
@@ -115,9 +116,25 @@ func (m *Mem) hasQuorum() bool {
 // SetFault makes each transaction of the named node call fault twice, before and
 // after it is applied, and fail with its error. Nil removes the fault.
 func (m *Mem) SetFault(fault func(name string, applied bool) error) {
+	if fault == nil {
+		m.SetFaultByKeys(nil)
+		return
+	}
+	m.SetFaultByKeys(func(name string, _ []string, applied bool) error { return fault(name, applied) })
+}
+
+// SetFaultByKeys is SetFault for a fault that depends on the keys that a transaction sets.
+func (m *Mem) SetFaultByKeys(fault func(name string, puts []string, applied bool) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.fault = fault
+}
+
+// Observe has fn see each change before any member does. It must not call m.
+func (m *Mem) Observe(fn func(Entry)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.observer = fn
 }
 
 // find returns the entry at key, or those under it.
@@ -158,6 +175,11 @@ func (m *Mem) apply(ops []Op) {
 	}
 	if len(changed) > 0 {
 		m.rev++
+	}
+	if m.observer != nil {
+		for _, e := range changed {
+			m.observer(e)
+		}
 	}
 	for w := range m.watchers {
 		batch := slices.DeleteFunc(slices.Clone(changed), func(e Entry) bool { return !strings.HasPrefix(e.Key, w.prefix) })
@@ -227,19 +249,25 @@ func (c *memClient) read(ctx context.Context, key string, prefix bool) (entries 
 	return entries, err
 }
 
-func (c *memClient) injected(applied bool) error {
+func (c *memClient) injected(ops []Op, applied bool) error {
 	c.mu.Lock()
 	fault := c.fault
 	c.mu.Unlock()
 	if fault == nil {
 		return nil
 	}
-	return fault(c.name, applied)
+	var puts []string
+	for _, op := range ops {
+		if op.value != nil {
+			puts = append(puts, op.key)
+		}
+	}
+	return fault(c.name, puts, applied)
 }
 
 func (c *memClient) txn(ctx context.Context, conds []Cond, ops []Op) (rev int64, err error) {
 	sent := ctx.Err() == nil
-	if err := c.injected(false); err != nil {
+	if err := c.injected(ops, false); err != nil {
 		return 0, err
 	}
 	if sent && ctx.Err() != nil { // the fault held it up on its way, where nothing can call it back
@@ -256,7 +284,7 @@ func (c *memClient) txn(ctx context.Context, conds []Cond, ops []Op) (rev int64,
 		return nil
 	})
 	if rev != 0 {
-		if err := c.injected(true); err != nil {
+		if err := c.injected(ops, true); err != nil {
 			return 0, err
 		}
 	}

@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -181,6 +182,9 @@ func (n *node) join(ctx context.Context) error {
 		}
 	}
 	s := n.disk.get()
+	if err := n.patiently(ctx, func() error { return n.succeed(ctx, s.ID) }); err != nil {
+		return err
+	}
 	c.mu.Lock()
 	c.self.ID = s.ID
 	c.mu.Unlock()
@@ -196,11 +200,34 @@ func (n *node) checkWelcome(ctx context.Context) error {
 	s := n.disk.get()
 	forgotten, err := n.cluster.List(ctx, forgottenKey(n.Name, ""))
 	for _, e := range forgotten {
-		if e.Key == forgottenKey(n.Name, s.ID) || e.Key == forgottenKey(n.Name, s.Former) {
+		if e.Key == forgottenKey(n.Name, s.ID) || e.Key == forgottenKey(n.Name, s.Former) || e.Key == forgottenKey(n.Name, unknownID) && !decode[successors](e).admit(s) {
 			return fmt.Errorf("%w: the group was told to forget this node; run `tracefold forget --undo %s`, or empty %s to join as a new one", errFatal, n.Name, n.Dir)
 		}
 	}
 	return err
+}
+
+// successors is the record of a forgotten node whose ID is unknown. Any directory that has been a member may be that node's, but for these.
+type successors struct {
+	IDs []string `json:",omitempty"` // with which others have joined under its name since
+}
+
+func (r successors) admit(s state) bool {
+	return !s.Joined && s.Former == "" || slices.Contains(r.IDs, s.ID) || slices.Contains(r.IDs, s.Former)
+}
+
+// succeed adds an ID to the successors of a forgotten node of this name, if there is one.
+func (n *node) succeed(ctx context.Context, id string) error {
+	e, err := n.cluster.Get(ctx, forgottenKey(n.Name, unknownID))
+	r := decode[successors](e)
+	if err != nil || e.Rev == 0 || slices.Contains(r.IDs, id) {
+		return err
+	}
+	r.IDs = append(r.IDs, id)
+	if ok, err := n.cluster.Txn(ctx, []Cond{Unchanged(e.Key, e.Rev)}, Put(e.Key, encode(r))); !ok {
+		return cmp.Or(err, errors.New("the record of its forgotten namesake has changed"))
+	}
+	return nil
 }
 
 // handle serves the other nodes of the group. Any node may become a voter, or be taken for one.
