@@ -26,6 +26,7 @@ func exactly(t *testing.T, edges int, tune func(*config.Node), scenario func(*wo
 	testenv.Long(t)
 	simulate(t, 86, edges, tune, func(w *world) {
 		w.oracle.lossy = true // so windows may be marked
+		w.guard()
 		w.oracle.finish()
 		w.untilSecond(0)
 		time.Sleep(4 * w.cfg.Window)

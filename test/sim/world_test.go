@@ -52,16 +52,17 @@ func someSeeds(n int) (list []uint64) {
 
 // world is one region and its center.
 type world struct {
-	t       *testing.T
-	rng     *rand.Rand // for the test's own goroutine, whose draws must not depend on what the system does
-	cfg     config.Node
-	network *peer.Mem
-	ca      *pki.Authority
-	edges   []*machine
-	center  *machine
-	oracle  *oracle
-	script  []string    // the faults, with their times
-	mayStop atomic.Bool // nodes may stop by themselves
+	t         *testing.T
+	rng       *rand.Rand // for the test's own goroutine, whose draws must not depend on what the system does
+	cfg       config.Node
+	network   *peer.Mem
+	ca        *pki.Authority
+	edges     []*machine
+	center    *machine
+	oracle    *oracle
+	custodian *custodian  // nil unless the scenario calls guard
+	script    []string    // the faults, with their times
+	mayStop   atomic.Bool // nodes may stop by themselves
 }
 
 // machine is one node's hardware, and the process on it.
@@ -166,6 +167,7 @@ func (m *machine) start() {
 		return
 	}
 	slog.Info("SIM start", "node", m.cfg.Name)
+	m.w.custodian.watch(m)
 	var ctx context.Context
 	ctx, m.kill = context.WithCancel(context.Background())
 	m.exited = make(chan struct{})
@@ -292,7 +294,10 @@ func (m *machine) restartAtStep(n int) {
 }
 
 // replaceDisk gives a machine that is down another disk, and so a new identity.
-func (m *machine) replaceDisk(disk *vfs.Mem) { m.disk, m.disks = disk, m.disks+1 }
+func (m *machine) replaceDisk(disk *vfs.Mem) {
+	m.disk, m.disks = disk, m.disks+1
+	m.w.custodian.watch(m)
+}
 
 // isolate cuts the machine off. To the others it looks paused.
 func (m *machine) isolate() {

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -39,6 +40,7 @@ type Mem struct {
 	capacity int64
 	boot     int // handles of an earlier boot are dead
 	fault    func(Op, string) error
+	removed  func(string, []byte)
 }
 
 // rename is one change of names. A creation has no from, and a removal no to.
@@ -73,6 +75,20 @@ func (m *Mem) SetFault(fault func(op Op, name string) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.fault = fault
+}
+
+// OnRemoval makes Remove and Rename call fn, once they are done, with the name that a file has lost and a copy of its data.
+func (m *Mem) OnRemoval(fn func(name string, data []byte)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.removed = fn
+}
+
+// Peek returns a copy of a file's data, or nil. No fault hits it.
+func (m *Mem) Peek(name string) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(cmp.Or(m.files[path.Clean(name)], new(inode)).data)
 }
 
 // Crash loses power. Of what was not synced, a part chosen by seed survives; seed 0
@@ -225,11 +241,17 @@ func (m *Mem) Remove(name string) error { return m.move(OpRemove, name, "") }
 func (m *Mem) Rename(from, to string) error { return m.move(OpRename, from, path.Clean(to)) }
 
 func (m *Mem) move(op Op, from, to string) error {
+	report := func() {}
+	defer func() { report() }()
 	return m.do(op, from, func(from string) error {
 		if m.files[from] == nil || !m.dirs[path.Dir(to)] {
 			return syscall.ENOENT
 		}
 		if from != to {
+			if fn := m.removed; fn != nil {
+				data := slices.Clone(m.files[from].data)
+				report = func() { fn(from, data) }
+			}
 			m.rename(rename{from, to, m.files[from]})
 		}
 		return nil
