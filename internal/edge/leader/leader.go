@@ -108,6 +108,11 @@ func (l *leader) run(ctx context.Context, tasks *sync.WaitGroup) {
 	tasks.Go(func() { l.commitWindows(ctx) })
 	tasks.Go(func() { l.searchRemains(ctx) })
 	tasks.Go(func() {
+		for wait := time.Duration(0); clock.Sleep(ctx, wait) && l.Spool.StoreInline(ctx) != nil; {
+			wait = cut.Every
+		}
+	})
+	tasks.Go(func() {
 		defer stop()
 		l.makeCuts(ctx)
 	})

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -76,6 +77,25 @@ func (s *Spool) TakeOver(ctx context.Context, list []*Orphan, conds []coord.Cond
 	}
 	slog.Warn("spooled models again that the region had forgotten", "from", list[0].Start, "windows", len(list))
 	return nil
+}
+
+// StoreInline moves the models with data that releases up to 732badbd kept in their entries to the store, so that they outlive a loss of etcd's data.
+func (s *Spool) StoreInline(ctx context.Context) error {
+	entries, err := s.kv.List(ctx, entryPrefix)
+	for _, e := range entries {
+		it := new(Item)
+		if format.UnwrapJSON(e.Value, it) != nil || it.Inline == nil || it.Oldest.IsZero() || it.Replaces != "" {
+			continue
+		}
+		ops, err := s.stage(ctx, nil, it, Window{})
+		if err != nil {
+			return err
+		}
+		if ok, err := s.kv.Txn(ctx, []coord.Cond{coord.Unchanged(e.Key, e.Rev)}, ops...); !ok {
+			return cmp.Or(err, ErrChanged)
+		}
+	}
+	return err
 }
 
 // Sealers returns this run's name, and the Earlier of the entry that follows if it seals the window that ends at a time.

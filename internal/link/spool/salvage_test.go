@@ -51,3 +51,24 @@ func TestOnlyTheRegionsOwnModelsAreSalvaged(t *testing.T) {
 		})
 	}
 }
+
+func TestASmallModelOfAnEarlyReleaseOutlivesEtcdsData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, now := vfs.NewMem(), time.Now().UTC()
+		s := onEmptyEtcd(t, disk, "eu")
+		small := &Item{Entry: Entry{Start: now, Length: time.Minute, Oldest: now}, Inline: []byte("model")}
+		empty := &Item{Entry: Entry{Start: small.End(), Length: time.Minute}, Inline: []byte("none")}
+		_, err := s.kv.Txn(t.Context(), nil, coord.Put(small.key(), format.WrapJSON(small)), coord.Put(empty.key(), format.WrapJSON(empty)))
+		if err := cmp.Or(err, s.StoreInline(t.Context()), s.StoreInline(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		s = onEmptyEtcd(t, disk.Clone(), "eu")
+		files, err := s.files.Orphans(t.Context(), FilePrefix)
+		if found := s.ReadOrphans(files); len(found) != 1 || found[0].Hash() != small.Hash() {
+			t.Fatalf("found %v: %v", found, err)
+		}
+		if data, err := s.files.ReadOrphan(t.Context(), files[0]); string(data) != "model" {
+			t.Errorf("read %q: %v", data, err)
+		}
+	})
+}
