@@ -1,11 +1,15 @@
 # L87: a profile of a blanked service can still count twice across an upgrade from 732badbd
 
-**Status:** open. It is what the fix of [X13](X13-resend-from-before-blanking.md) left.
+**Status:** partly fixed. It is what the fix of [X13](X13-resend-from-before-blanking.md) left, and still holds if c298602d ran briefly between the two.
 
 **Found by** the model that made that fix, by reading.
 
-**How it shows.** It takes a resend across the upgrade, and one of these: the old region was over two windows behind or had committed nothing, the profile says no time, or c298602d took it between two quick upgrades.
+**How it showed.** It took a resend across the upgrade, and one of these: the old region was over two windows behind or had committed nothing, the profile says no time, or c298602d took it between two quick upgrades.
 
-**Likely cause.** Intake tells which release took a profile by its end and the old release's last commit. No fix was tried.
+**Cause.** Intake told which release took a profile by its end and the old release's last commit.
 
-**Tests.** `TestAProfileOfAnEarlyReleasesBacklogGoesToItsPartition` in `internal/edge`.
+**Fix.** The old release's last cut says when it stopped, and the region's state now keeps that time. A profile that ends by then, or says no time, goes to the old partition.
+
+**What is left.** If c298602d has deleted those cuts, only the last commit tells. Intake would have to look in both partitions' fingerprints, after all that either release took is committed. This has not been tried.
+
+**Tests.** `TestAProfileOfAnEarlyReleasesBacklogGoesToItsPartition` in `internal/edge`, and `restore/resent_profile_of_blanked_service` in `test/cases`. `TestAProfileGoesToItsPartitionAcrossTwoUpgrades` in `internal/edge` shows what is left.

@@ -64,6 +64,8 @@ type Cut struct {
 	Taken int64 `json:"taken,omitempty"`
 	// Crowded is how many bytes of old fingerprints should go, to leave room on the disks.
 	Crowded int64 `json:"crowded,omitempty"`
+
+	unblanked bool // see Snapshot.UnblankedUntil
 }
 
 // Pace holds a region to the spans and profiles whose fingerprints its disks can keep for the duplicate horizon.

@@ -35,11 +35,25 @@ func (c *Cut) decode(value []byte) error {
 		*Cut
 		Down time.Duration `json:"down"`
 	}{Cut: c}
+	c.unblanked = codec.VersionOf(value) <= 3
 	if err := format.UnwrapJSON(value, &record); err != nil || codec.VersionOf(value) > 1 {
 		return err
 	}
 	c.Up, c.Proven = []Period{{c.Since + int64(record.Down), c.Time}}, c.Time
 	return nil
+}
+
+// UnblankedUntil returns the time of the last cut that a release up to 732badbd made, or 0. Those blanked no credentials.
+func (s *Snapshot) UnblankedUntil() (last int64) {
+	if s.State != nil {
+		last = s.State.UnblankedUntil
+	}
+	for _, c := range s.Cuts {
+		if c.unblanked {
+			last = c.Time
+		}
+	}
+	return last
 }
 
 func (f *Fingerprints) decode(value []byte) error {

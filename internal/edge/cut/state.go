@@ -43,6 +43,8 @@ type State struct {
 	Interrupted bool `json:"interrupted,omitempty"`
 	// NoRoom means that the disks could not take what Next sets aside, so new tenures leave that in its segments, as Skipped.
 	NoRoom bool `json:"no_room,omitempty"`
+	// UnblankedUntil keeps Snapshot.UnblankedUntil once those cuts are deleted.
+	UnblankedUntil int64 `json:"unblanked_until,omitempty"`
 
 	Tenures []Tenure `json:"tenures"` // every partition is in exactly one
 	Issued  uint64   `json:"issued"`  // the highest tenure id so far

@@ -45,7 +45,7 @@ func newCommit(schedule cut.Schedule, snap *cut.Snapshot, results []shard.Result
 	c.seal = snap.Cuts[slices.IndexFunc(snap.Cuts, func(k *cut.Cut) bool { return schedule.Seals(k.Time, c.window) })]
 	c.replay = snap.Cuts[done:]
 	c.state.Next, c.state.Replay, c.state.Sealed, c.state.Base = end, c.replay[0].Seq, c.seal.Seq, snap.Offsets(done)
-	c.state.Interrupted, c.state.NoRoom = false, false
+	c.state.Interrupted, c.state.NoRoom, c.state.UnblankedUntil = false, false, snap.UnblankedUntil()
 	if c.state.Terms = cut.TermsAfter(c.state.Terms, snap.Cuts[:done]); c.state.Replayed.Before <= end {
 		c.state.Replayed = cut.Replayed{}
 	}

@@ -1,11 +1,13 @@
 """Profiles that are resent across an upgrade from 732badbd count twice, if their service's name is now blanked (X13).
 
+With --backlog the old release commits nothing, as its windows are long (L87).
 With --control the names have nothing to blank.
 """
 import urllib.parse
 from lib import *
 
-site = Site(1, {"r1": 3}, binary=os.environ.get("TRACEFOLD_732BADBD") or harness("set TRACEFOLD_732BADBD"))
+BACKLOG = "--backlog" in sys.argv
+site = Site(1, {"r1": 3}, window=30 if BACKLOG else 5, grace=30 if BACKLOG else 2, binary=os.environ.get("TRACEFOLD_732BADBD") or harness("set TRACEFOLD_732BADBD"))
 site.start()
 site.ready()
 
