@@ -13,6 +13,6 @@ A request that comes after a window's end now has its digest in the next window'
 
 **Cost.** In a large region, the voters hold more than their share of the digests.
 
-**What is left.** A resend that was taken just before the fingerprints went is [L51](L51-resend-just-before-fingerprints-go.md). The file of digests can still go if a voter is among the lost nodes, which is part of [C8](C8-resend-past-horizon.md).
+**What is left.** A resend that was taken just before the fingerprints went was [L51](L51-resend-just-before-fingerprints-go.md). The file of digests can still go if a voter is among the lost nodes, which is part of [C8](C8-resend-past-horizon.md).
 
 **Tests.** `TestTheSameRequestCountsOnceThoughItsYoungFingerprintsAreDeclaredLost` in `test/sim`, and `restore/same_request_after_declare_lost` in `test/cases`.

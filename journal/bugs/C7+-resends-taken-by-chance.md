@@ -8,6 +8,6 @@
 
 **Cause.** In push-back, a resend is told by a sample of four spans.
 
-**What to try.** Look up all of a refused request's spans, and take it if any is known. Its new spans then add fingerprints to disks that are full, so that needs a bound. This has not been tried.
+**What to try.** Look up all of a refused request's spans, and take it if any is known. Its new spans then add fingerprints to disks that are full, so that needs a bound. Each look-up reads a block, so a late request of 400 spans would also cost a hundred times what it does now. This has not been tried.
 
 **Tests.** `TestAResendAmongNewSpansIsTakenWhileTheDisksAreFull` in `test/sim` shows the refusal.

@@ -121,7 +121,6 @@ func TestTheSameRequestCountsOnceThoughItsYoungFingerprintsAreDeclaredLost(t *te
 
 func TestTheSameRequestCountsOnceThoughItsFingerprintsGoJustAfterIt(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "L51", `two spans were acknowledged for .* Spans:3 `)
 	resendWithoutFingerprints(t, true)
 }
 
@@ -140,15 +139,7 @@ func resendWithoutFingerprints(t *testing.T, justBefore bool) {
 		if justBefore {
 			w.oracle.resend([]*sentSpan{early})
 		}
-		crashAll(w.edges...)
-		for _, m := range gone { // the digests have a copy elsewhere
-			for _, name := range m.disk.Files() {
-				if data, _ := vfs.ReadFile(m.disk, name); bytes.Contains(data, []byte(cut.DigestsDir)) {
-					w.must(vfs.WriteAtomic(stay[0].disk, name, data))
-				}
-			}
-		}
-		w.startAllBut(gone...)
+		w.loseAllButDigests(gone)
 		time.Sleep(40 * time.Second)
 		w.oracle.resend([]*sentSpan{early})
 		_, err := leader.DeclareLost(w.t.Context(), stay[0].peer, w.holder(leader.Role).cfg.Peer)
@@ -158,4 +149,40 @@ func resendWithoutFingerprints(t *testing.T, justBefore bool) {
 			w.t.Errorf("two spans were acknowledged for %+v", w.windowAt(early.end))
 		}
 	})
+}
+
+// The resend is on the nodes that go, beside a late span that comes only once. They return with their segments, but without the fingerprints.
+func TestTheSameRequestCountsOnceThoughItReturnsAfterItsFingerprintsWereDeclaredLost(t *testing.T) {
+	exactly(t, 6, nil, func(w *world) {
+		stay, gone := w.edges[:3], w.edges[3:]
+		refuseWrites("s", stay...) // both store and segments
+		time.Sleep(40 * time.Second)
+		first := spanAt(1, time.Now())
+		w.oracle.add(first)
+		time.Sleep(33 * time.Second)
+		w.oracle.resend([]*sentSpan{first})
+		w.oracle.add(spanAt(2, first.end))
+		w.loseAllButDigests(gone)
+		time.Sleep(40 * time.Second)
+		lost, err := leader.DeclareLost(w.t.Context(), stay[0].peer, w.holder(leader.Role).cfg.Peer)
+		if w.must(err); len(lost.Segments) == 0 {
+			w.t.Fatal("nothing was lost")
+		}
+		time.Sleep(2 * time.Minute)
+		w.deleteStoredFiles(gone...)
+		w.startAllBut()
+	})
+}
+
+// loseAllButDigests cuts the power, and starts all edges but some. The digests that those have get a copy on a voter.
+func (w *world) loseAllButDigests(gone []*machine) {
+	crashAll(w.edges...)
+	for _, m := range gone {
+		for _, name := range m.disk.Files() {
+			if data, _ := vfs.ReadFile(m.disk, name); bytes.Contains(data, []byte(cut.DigestsDir)) {
+				w.must(vfs.WriteAtomic(w.edges[0].disk, name, data))
+			}
+		}
+	}
+	w.startAllBut(gone...)
 }

@@ -21,6 +21,8 @@ type Digests struct {
 	Accepting  time.Duration `json:"accepting"` // at the seal
 	File       dedup.File    `json:"file"`
 	LabelBytes int64         `json:"label_bytes,omitempty"`
+	// TakenOver says that the file is of another history. Window is then only its place.
+	TakenOver bool `json:"taken_over,omitempty"`
 }
 
 func (d *Digests) key() string { return fmt.Sprintf("%s%020d", digestPrefix, d.Window) }

@@ -159,7 +159,7 @@ func (h *heritage) fileDigests(latest int64) {
 	}
 	for _, d := range records {
 		first = h.before(first, place{d.Window, h.snap.Cuts[0].Accepting - time.Duration(latest-d.Window)})
-		d.Window, d.Accepting = first.window, first.accepting
+		d.Window, d.Accepting, d.TakenOver = first.window, first.accepting, true
 		h.records = append(h.records, []coord.Op{d.Put(), h.files[d.File.Name].Op()})
 	}
 }

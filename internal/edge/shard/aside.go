@@ -117,7 +117,7 @@ func (a *assembler) resume(file []byte, partitions record.PartitionSet) error {
 		if err != nil {
 			return err
 		}
-		a.since, a.stretch, a.active = since, nil, []arrivals{{time: a.now}}
+		a.since, a.stretch, a.resends, a.active = since, nil, nil, []arrivals{{time: a.now}}
 		err = a.decode(record.NewDecoder(), slice, a.passProfile)
 		if a.pass(a.waiting(a.active[0]), false); err != nil {
 			return err

@@ -45,10 +45,11 @@ type assembler struct {
 	index    *dedup.Index
 	out      sink
 
-	resumed  int64 // the first window, if earlier tenures counted anything
-	window   int64 // the open one
-	interval       // of what is being read
-	stretch  *Skip // likewise; nil for a file of records that were set aside
+	resumed  int64    // the first window, if earlier tenures counted anything
+	window   int64    // the open one
+	interval          // of what is being read
+	stretch  *Skip    // likewise; nil for a file of records that were set aside
+	resends  *resends // likewise
 
 	accepting time.Duration // at now
 
@@ -112,6 +113,7 @@ type heldProfile struct {
 	arrived   int64
 	stamp     int64 // see origin
 	stretch   *Skip
+	resends   *resends
 	body      []byte
 }
 
@@ -139,9 +141,15 @@ func (a *assembler) read(d *record.Decoder, slice []byte) error {
 // decode adds a slice's spans, and gives its profiles to onProfile.
 func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldProfile)) error {
 	return d.Runs(slice, func(dict *record.Dict, runs []record.Run) {
-		a.addRuns(origin{dict, a.around(d.Arrived()), a.stretch, d.Arrived()}, runs)
+		if a.resends.mustAsk() {
+			runs = slices.DeleteFunc(runs, func(r record.Run) bool { return a.resends.has(runHash(r.Trace, r.Data)) })
+		}
+		a.addRuns(origin{dict, a.around(d.Arrived()), a.stretch, a.resends, d.Arrived()}, runs)
 	}, func(identity uint64, end int64, body []byte) {
-		p, came := heldProfile{identity: identity, former: d.Former(), route: d.Route(), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, body: body}, a.around(d.Arrived())
+		if a.resends.mustAsk() && a.resends.has(profileHash(identity, end, body)) {
+			return
+		}
+		p, came := heldProfile{identity: identity, former: d.Former(), route: d.Route(), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, resends: a.resends, body: body}, a.around(d.Arrived())
 		if p.arrived = came.arrival(); came.badClock(end) { // or no time at all
 			p.end = came.now
 		}
@@ -188,7 +196,9 @@ func (a *assembler) passProfile(p heldProfile) {
 	a.noteTakenProfile(p)
 	verdict := dedup.Unknown
 	if !a.postpones(p.stretch, p.end) {
-		verdict = a.judge(p)
+		if verdict = a.judge(p); verdict == dedup.Unknown && p.resends.has(profileHash(p.identity, p.sent, p.body)) {
+			verdict = dedup.Duplicate
+		}
 	}
 	switch verdict {
 	case dedup.New:

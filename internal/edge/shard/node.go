@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -19,6 +20,7 @@ import (
 	"tracefold/internal/base/memory"
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -60,6 +62,8 @@ type Node struct {
 	store   *store.Store
 	view    *cut.View
 	slicer  slicer
+	finder  *dedup.Finder
+	resends *lru.Cache[resendsKey, []byte] // never changed
 
 	mu      sync.Mutex
 	workers map[uint64]*worker // by tenure
@@ -72,7 +76,9 @@ type Node struct {
 func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *cut.View) *Node {
 	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, staged: map[Ref]*stagedResult{}, lanes: 1, pace: pace{at: time.Now(), updated: time.Now()}}
 	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
-	peer.HandleBytes(p, slicePath, n.slicer.serve)
+	n.finder = dedup.NewFinder()
+	n.resends, _ = lru.New[resendsKey, []byte](keptResends) // fails only for a size of zero
+	peer.HandleBytes(p, slicePath, n.serveSlice)
 	peer.HandleBytes(p, detourPath, n.serveDetour)
 	ServeChunks(p, n.Chunk)
 	ServeMore(p, n.awaitMore)

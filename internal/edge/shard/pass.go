@@ -31,6 +31,7 @@ const waits = dedup.Unknown + 1
 // unpackedRun is a run whose spans are in the batch.
 type unpackedRun struct {
 	source   *source
+	data     []byte
 	from, to int
 }
 
@@ -101,9 +102,8 @@ func (a *assembler) unpack() {
 		from := len(b.Spans)
 		for rest := l.runs; len(rest) > 0; {
 			r := unpackedRun{from: len(b.Spans)}
-			var data []byte
-			r.source, data, rest = a.pending.nextRun(rest)
-			a.unpacker.Add(b, r.source.dict, data)
+			r.source, r.data, rest = a.pending.nextRun(rest)
+			a.unpacker.Add(b, r.source.dict, r.data)
 			r.to = len(b.Spans)
 			a.runs = append(a.runs, r)
 		}
@@ -126,6 +126,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 	spans, verdicts := a.batch.Spans, a.verdicts
 	for _, r := range runs {
 		a.noteWriter(r.source, verdicts[r.from:r.to])
+		resent := slices.Contains(verdicts[r.from:r.to], dedup.Unknown) && r.source.resends.has(runHash(t.ID, r.data))
 		for i := r.from; i < r.to; i++ {
 			switch s := &spans[i]; verdicts[i] {
 			case dedup.New:
@@ -138,6 +139,10 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 			case dedup.Duplicate:
 				a.duplicates++
 			case dedup.Unknown:
+				if resent {
+					a.duplicates++
+					continue
+				}
 				whole := a.batch.Expand(s)
 				whole.Content = a.batch.Content(i)
 				a.setAside(r.source.stretch, first, r.source.arrival(), r.source.stamp).AddSpan(t.ID, &whole, a.batch.Former[i]...)

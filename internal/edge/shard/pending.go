@@ -61,8 +61,9 @@ type source struct {
 type origin struct {
 	dict *record.Dict
 	interval
-	stretch *Skip // where they can be read again
-	stamp   int64 // of their frame; see spool.Stamps
+	stretch *Skip    // where they can be read again
+	resends *resends // of that stretch
+	stamp   int64    // of their frame; see spool.Stamps
 }
 
 // loadedTrace is a pending trace, copied to one place.

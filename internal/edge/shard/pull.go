@@ -96,6 +96,7 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) (skips []Sk
 			}
 			a.since = cmp.Or(r.Since, c.Since)
 			a.stretch = &Skip{Segment: r.Segment, From: r.From, Since: a.since}
+			a.resends = p.resendsIn(ctx, r.Range, a.since)
 			p.decode(ctx, r, a)
 			if p.working.touch(); r.err != nil && ctx.Err() == nil {
 				slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
@@ -255,7 +256,7 @@ func (p *puller) fetchFrom(ctx context.Context, buf []byte, to request, req slic
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		own, err = p.node.slicer.appendSlice(ctx, buf, req)
+		own, err = p.node.answer(ctx, buf, req)
 		done <- err
 	}()
 	select {

@@ -33,6 +33,8 @@ type sliceRequest struct {
 	Definitions bool `json:"definitions"`
 	// Pick says that splitting the range for all owners would not pay.
 	Pick bool `json:"pick"`
+	// CountedBy, if set, asks for no slice, but for the range's resends: see findResends.
+	CountedBy int64 `json:"counted_by,omitempty"`
 }
 
 // slicer serves slices of this node's copies of segments.
@@ -74,8 +76,16 @@ func (s *slicer) appendSlice(ctx context.Context, dst []byte, req sliceRequest) 
 	return r.Append(dst, req.Partitions, req.Have), nil
 }
 
-func (s *slicer) serve(ctx context.Context, req sliceRequest) ([]byte, error) {
-	return s.appendSlice(ctx, nil, req)
+// answer may append to buf.
+func (n *Node) answer(ctx context.Context, buf []byte, req sliceRequest) ([]byte, error) {
+	if req.CountedBy != 0 {
+		return n.findResends(ctx, resendsKey{req.Range, req.CountedBy})
+	}
+	return n.slicer.appendSlice(ctx, buf, req)
+}
+
+func (n *Node) serveSlice(ctx context.Context, req sliceRequest) ([]byte, error) {
+	return n.answer(ctx, nil, req)
 }
 
 // splits keeps split ranges for the owners that have yet to ask for them.

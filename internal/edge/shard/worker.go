@@ -45,12 +45,14 @@ type worker struct {
 	puller    *puller
 	assembler assembler
 	fit       *fit
+	absence   absence
 	consumed  []*cut.Consumed // what commits have taken of the segments
 	former    *cut.Former     // likewise
 	unread    []unread        // of the cuts that a commit may still speak of
 	resumed   map[string]bool // the Aside files that it has read
 	noRoom    bool            // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
 	unheard   bool            // the holders of one did not answer, so the rest wait for the next load
+	asking    time.Duration   // for resends, in this window
 	waited    time.Duration   // in this step
 	busy      time.Duration   // in this window
 	worked    time.Duration   // on a core, up to the last seal
@@ -233,6 +235,7 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 		return !slices.ContainsFunc(snap.State.Aside, func(f cut.Aside) bool { return f.Name == name })
 	})
 	var files []dedup.File
+	w.absence.young, w.absence.old = nil, nil
 	for _, window := range snap.Fingerprints {
 		latest := window.LatestEnd(w.node.cfg.Schedule)
 		for _, f := range window.Files {
@@ -241,7 +244,11 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 				if strings.HasPrefix(f.Name, fingerprintsDir+filePrefix(window.Window, w.tenure.ID)) {
 					f.Own = &window.Window
 				}
-				files = append(files, f.File)
+				if files = append(files, f.File); f.Old {
+					w.absence.old = append(w.absence.old, f.Name)
+				} else {
+					w.absence.young = append(w.absence.young, f.Name)
+				}
 			}
 		}
 	}
@@ -252,6 +259,7 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 func (w *worker) read(ctx context.Context, act action) {
 	a, p, c, began := &w.assembler, w.puller, act.cut.Cut, time.Now()
 	a.begin(c)
+	w.absence.look(w.node.store, w.node.view.Current().Now())
 	p.ask(ctx, act.cut)
 	skips := p.read(ctx, c, a)
 	if ctx.Err() != nil {
@@ -316,6 +324,7 @@ func (w *worker) resume(ctx context.Context, file *cut.Aside) {
 func (w *worker) seal() {
 	a := &w.assembler
 	a.finish()
+	w.asking = 0
 	w.full.Store(false) // its next look at its memory may be a whole merge away
 	a.batch.Prune(w.fit.fitter.Values())
 	const mostProfiles = 32 << 10 // whose fingerprints a region keeps in etcd for one window

@@ -95,6 +95,31 @@ func (d *Decoder) eachDigest(sections [][]byte) error {
 	})
 }
 
+// FrameDigest returns that of a frame's request, if it has one.
+func FrameDigest(frame []byte) (digest Digest, ok bool) {
+	_, items, _, err := openFrame(frame)
+	d := Decoder{OnDigest: func(found Digest) { digest, ok = found, true }}
+	if err != nil || d.eachDigest([][]byte{items[ofDigests]}) != nil {
+		return digest, false
+	}
+	return digest, ok
+}
+
+// FrameItems passes on the runs and profiles of a frame, without their dictionary.
+func FrameItems(frame []byte, onRuns RunsFunc, onProfile ProfileFunc) error {
+	d := NewDecoder()
+	return eachStretch(func(yield func([]byte, error) bool) { yield(frame, nil) }, nil, func(_ *stretch, kind itemKind, data []byte) error {
+		switch kind {
+		case ofSpans:
+			return d.eachRun([][]byte{data}, nil, onRuns)
+		case ofProfiles:
+			return d.eachProfile([][]byte{data}, onProfile)
+		default:
+			return nil
+		}
+	}, func(*stretch) {})
+}
+
 // Ends yields that of each span.
 func (b *Batch) Ends() iter.Seq[int64] {
 	return func(yield func(int64) bool) {
