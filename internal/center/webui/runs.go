@@ -153,7 +153,7 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 		least *= 2
 	}
 	t := m.t(usual.variance(), usual, run)
-	if len(run) > len(usual) { // a few usual windows may be alike by chance
+	if len(run) > len(usual) && !m.flaps(usual, run) { // a few usual windows may be alike by chance
 		before, _ := usual.mean()
 		after, _ := run.mean()
 		// The run's jitter may exceed chance by a sum or by a factor. Taken as a sum, its own error can swamp a low usual level.
@@ -177,6 +177,18 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 		return runs, usual
 	}
 	return append(runs, run), usual
+}
+
+// flaps reports whether so many of a run's windows stand out that some of the usual ones would too, if that were their noise.
+func (m *measure) flaps(usual, run samples) bool {
+	const byChance = 0.002
+	variance, high := usual.variance(), 0.0
+	for i := range run {
+		if m.t(variance, usual, run[i:i+1]) >= leastT {
+			high++
+		}
+	}
+	return math.Pow(max(1-high/float64(len(run)), 0.5), float64(len(usual))) < byChance
 }
 
 // highest returns the stretch that two levels, its own and that of the rest, explain best.
