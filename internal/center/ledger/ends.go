@@ -110,11 +110,14 @@ func (l *Ledger) readDecks(ctx context.Context, r *Region, rec *Record) ([]byte,
 	return parts.decks, err
 }
 
-// answersFrom is readAnswers for a step to which the answers from a number on are new. Only their own
-// file says which answer brought each key, so nothing stands in for it unless all or none are new.
-func (l *Ledger) answersFrom(ctx context.Context, r *Region, rec *Record, firstNew uint32) (answers *sums.Ends, _ error) {
-	if firstNew > 0 && firstNew <= rec.LastAnswer || rec.Anchors.Name == "" {
-		return l.readAnswers(ctx, rec)
+// answersFrom is readAnswers for a party to a step. Only their own file says which answer
+// brought each key, so nothing stands in for it unless the step has them all, and all or none are new.
+func (l *Ledger) answersFrom(ctx context.Context, r *Region, rec *Record, p *sums.Party) (answers *sums.Ends, err error) {
+	if p.FirstNew > 0 && p.FirstNew <= rec.LastAnswer || p.LastAnswer < rec.LastAnswer || rec.Anchors.Name == "" {
+		if answers, err = l.readAnswers(ctx, rec); err == nil && p.LastAnswer < rec.LastAnswer {
+			answers = answers.UpTo(p.LastAnswer)
+		}
+		return answers, err
 	}
 	b, err := l.standIn(rec.Answers, func() (err error) { answers, err = l.readAnswers(ctx, rec); return err }, func() ([]byte, error) {
 		files, err := l.withAnchors(ctx, r, rec, nil, map[stitch.Key]uint32{})

@@ -37,3 +37,19 @@ func (l *Ledger) DateRollups(ctx context.Context, region string) error {
 	_, err = l.edit(ctx, r, c, r.Horizon)
 	return err
 }
+
+// DateJoins makes a region's joins pass for those of release c298602d.
+func (l *Ledger) DateJoins(ctx context.Context, region string) error {
+	r, err := l.region(ctx, region)
+	if err != nil {
+		return err
+	}
+	c := &change{region: region}
+	for _, rec := range r.Records {
+		old := *rec
+		old.Progress = nil
+		c.put(kindWindow, old.name, old)
+	}
+	_, err = l.commit(ctx, c)
+	return err
+}

@@ -1,13 +1,17 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"path"
 	"slices"
+	"strconv"
 	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -119,3 +123,15 @@ func (l *Ledger) Share(ctx context.Context, from, to string) error {
 
 // Keep does the keeper's work under a fence of the test's choice.
 func (l *Ledger) Keep(ctx context.Context, fence coord.Cond) { l.keep(ctx, fence) }
+
+// CopyOf returns the path of a stored file on a disk. It goes by the name's record, as two files can have the same content.
+func (l *Ledger) CopyOf(ctx context.Context, name string, disk *vfs.Mem) string {
+	e, _ := l.cluster.Get(ctx, "store/file/"+name)
+	for _, file := range disk.Files() {
+		id, _ := strconv.ParseUint(path.Base(file), 16, 64)
+		if bytes.Contains(e.Value, binary.LittleEndian.AppendUint64(nil, id)) {
+			return file
+		}
+	}
+	return ""
+}

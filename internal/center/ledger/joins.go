@@ -31,6 +31,8 @@ const (
 	joinCacheBytes = 64 << 20
 	// joinsAtOnce is the most regions that take a step side by side.
 	joinsAtOnce = 4
+	// A step looks so many times its reach away: from a new end to its caller, to that one's other callees, and to their other callers.
+	joinHops = 3
 )
 
 // joinedUpTo says how far a region's ends have been joined: those of its models
@@ -148,12 +150,12 @@ func joinsOf(host *Record, ahead time.Time) **Record {
 
 func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord.Cond) error {
 	next, ahead := v.nextJoined(r)
-	taken := map[string]uint32{}
+	to := progress{next, map[string]uint32{}}
 	for _, other := range v.Regions {
-		taken[other.Name] = other.asked.Answers
+		to.taken[other.Name] = other.asked.Answers
 	}
 	found := &findings{parents: map[string]stagedFile{}, missed: v.missedWindows(r)}
-	joins, err := sums.Join(l.parties(ctx, v, r, next, found))
+	joins, err := sums.Join(l.parties(ctx, v, r, to, found))
 	if err != nil {
 		return ignoreReplaced(err)
 	}
@@ -178,9 +180,10 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		}
 		step, changed := change{r.Name, slices.Clone(staged.ops)}, *now
 		*joinsOf(&changed, ahead), changed.Orphans = made, withOrphans(now.Orphans, joins.Orphans())
+		changed.Progress = to.pack(now.Start)
 		found.file(&step, latest, &changed)
 		step.put(kindJoined, "", next)
-		step.put(kindTaken, "", taken)
+		step.put(kindTaken, "", to.taken)
 		step.put(kindWindow, now.name, &changed)
 		if done, err := l.edit(ctx, latest, &step, latest.Horizon, fence, latest.sameHead()); done || err != nil {
 			return err
@@ -191,8 +194,8 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 	}
 }
 
-// parties returns the models that a step of r may need, if it takes in those up to next. What comes of their claims goes into found.
-func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpTo, found *findings) (parties []*sums.Party) {
+// parties returns the models that a step of r may need, if it takes in those up to next. What comes of their claims goes into found, unless that is nil.
+func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress, found *findings) (parties []*sums.Party) {
 	first, cache := r.Next, lru.New[*Record, sums.Cuts](joinCacheBytes)
 	for _, other := range v.Regions {
 		if since, due := r.firstUnjoined(other); due {
@@ -204,14 +207,14 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 			}
 		}
 	}
-	const hops = 3 // from a new end to its caller, to that one's other callees, and to their other callers
 	for _, other := range v.Regions {
-		from, to := first.Add(-hops*r.reach()), next[other.Name]
+		from, to := first.Add(-joinHops*r.reach()), next.joined[other.Name]
+		own := other.Name == r.Name
 		for _, rec := range slices.Concat(within(other.Records, from, to), within(other.seconds, from, to)) {
-			if !rec.hasEnds() || !rec.delivered().Before(to) || other == r && rec.Length != r.Length {
+			if !rec.hasEnds() || !rec.delivered().Before(to) || own && rec.Length != r.Length {
 				continue
 			}
-			p := &sums.Party{Start: rec.Start, Reach: r.reach(), LastAnswer: rec.LastAnswer}
+			p := &sums.Party{Start: rec.Start, Reach: r.reach(), LastAnswer: min(rec.LastAnswer, next.taken[other.Name])}
 			if rec.delivered().Before(r.joined[other.Name]) {
 				p.FirstNew = r.taken[other.Name] + 1
 			}
@@ -221,19 +224,19 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 					return cuts, nil
 				}
 				if cuts, err = l.readEnds(ctx, other, rec); err == nil {
-					cuts.Answers, err = l.answersFrom(ctx, other, rec, p.FirstNew)
+					cuts.Answers, err = l.answersFrom(ctx, other, rec, p)
 				}
 				if err == nil {
 					cache.Add(rec, cuts, int(rec.endBytes()))
 				}
 				return cuts, err
 			}
-			if other != r {
+			if !own {
 				p.Region = other.Name
 			}
 			p.Keep = func(window time.Time) bool { return r.Adds(rec, window) }
 			p.Claimed = func(claims *sums.Claims) error {
-				if other == r && p.FirstNew == 0 && rec.Parents.Name == "" && !rec.second() {
+				if own && found != nil && p.FirstNew == 0 && rec.Parents.Name == "" && !rec.second() {
 					return l.claimedFirst(ctx, r, rec, claims, p.Read, found)
 				}
 				_, err := l.claimed(ctx, other, rec, claims)
@@ -271,6 +274,11 @@ func (l *Ledger) stageJoins(ctx context.Context, c *change, host, old *Record, m
 	if err != nil {
 		return nil, err
 	}
+	return l.stageJoinsFile(ctx, c, host, file, windows)
+}
+
+// stageJoinsFile stores a file of joins that has some windows, and returns its record.
+func (l *Ledger) stageJoinsFile(ctx context.Context, c *change, host *Record, file sums.File, windows []time.Time) (*Record, error) {
 	shares := make([]model.WindowSummary, len(windows))
 	for i, w := range windows {
 		shares[i].Start = w

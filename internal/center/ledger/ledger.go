@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/lru"
 	"tracefold/internal/link"
@@ -76,12 +78,17 @@ type Ledger struct {
 	made made // asks, and what stands in for files that cannot be read
 
 	learning learning
+
+	repairing singleflight.Group
+	life      context.Context // ends with Run
+	stop      context.CancelFunc
 }
 
 // New returns a ledger, which works while Run does.
 func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 	slots := max(background.Cores()/2, 2)
 	l := &Ledger{cfg: cfg, cluster: cluster, files: files, summing: make(chan struct{}, slots), crossing: make(chan struct{}, slots)}
+	l.life, l.stop = context.WithCancel(context.Background())
 	l.made.kept = lru.New[string, []byte](madeBytes)
 	l.workspace = newWorkspace(cfg.MemoryBytes)
 	l.learning.turn = make(chan struct{}, 1)
@@ -96,6 +103,7 @@ func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 func (l *Ledger) Run(ctx context.Context) {
 	var keeper sync.WaitGroup
 	defer keeper.Wait()
+	defer l.stop()
 	keeper.Go(func() { l.tendOrphans(ctx) })
 	keeper.Go(func() { l.cluster.Lead(ctx, "ledger", l.keep) })
 	l.cluster.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {

@@ -467,7 +467,7 @@ func TestDamagedFilesOfASingleCenter(t *testing.T) {
 	})
 }
 
-func TestLostJoinsMarkTheirWindows(t *testing.T) {
+func TestLostJoinsOfAnEarlierReleaseMarkTheirWindows(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		call := querytest.Call(1, "op", at(0).Add(time.Second), time.Millisecond, span.StatusOK)
 		call.Spans[0].Op = span.NewOp("front", "call", span.KindClient)
@@ -488,6 +488,7 @@ func TestLostJoinsMarkTheirWindows(t *testing.T) {
 		if c.Ledger.Cached().Region("r1").Records[0].Joins == nil {
 			t.Fatal("the call was not joined")
 		}
+		must(t, c.Ledger.DateJoins(t.Context(), "r1"))
 		c.damage(slices.DeleteFunc(c.Disk.Files(), func(f string) bool { return slices.Contains(before, f) }), "TFSM")
 		expect(0, 1)
 		if w := c.windows(0, 1)[0]; w.Spans != 1 || len(w.Incomplete) != 1 {

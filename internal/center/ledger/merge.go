@@ -159,6 +159,9 @@ func (v *View) mergedRecord(r *Region, run []*Record) *Record {
 	for _, old := range run {
 		members = old.appendMembers(members)
 		unpackOrphans(orphans, old.Orphans)
+		if old.Progress != nil {
+			rec.Progress = old.progress().pack(rec.Start)
+		}
 		rec.BadClocks, rec.Forgotten = append(rec.BadClocks, old.BadClocks...), clock.Later(rec.Forgotten, old.Forgotten)
 		shares, ends, late = old.appendShares(shares), old.withEnds().appendShares(ends), slices.AppendSeq(late, old.lateCallers(old.Oldest, old.End))
 		joins = old.Ahead.appendShares(old.Joins.appendShares(joins))

@@ -191,6 +191,8 @@ type Record struct {
 	Joins *Record `json:",omitempty"`
 	// Ahead is like Joins, for those that other regions' models of the next window brought. They count as delivered with that window.
 	Ahead *Record `json:",omitempty"`
+	// Progress is how far the region's joins had come after the last of those steps. See rejoin.go.
+	Progress []byte `json:",omitempty"`
 
 	name string // in its key; names sort by Start
 }

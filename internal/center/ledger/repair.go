@@ -16,16 +16,25 @@ import (
 
 const lostCalls = "the center lost some calls between regions or windows"
 
-// Repair deals with a region's file of which the store has no copy left. A
-// roll-up is dropped, and sums are made again from their model. Without the
-// model a window has sums only, and without either it is lost.
+// Repair deals with a region's file of which the store has no copy left. A roll-up is dropped, sums are made again from
+// their model, and joins from their ends. Without the model a window has sums only, and without either it is lost.
+// The work is done once for all who ask, and goes on if they stop waiting.
 func (l *Ledger) Repair(ctx context.Context, region, file string) error {
-	for {
+	select {
+	case done := <-l.repairing.DoChan(key(region, "", file), func() (any, error) { return nil, l.repair(l.life, region, file) }):
+		return done.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *Ledger) repair(ctx context.Context, region, file string) error {
+	for joins := new(rejoined); ; {
 		r, err := l.region(ctx, region)
 		if err != nil {
 			return err
 		}
-		c, err := l.mend(ctx, r, file)
+		c, err := l.mend(ctx, r, file, joins)
 		if err != nil || len(c.ops) == 0 {
 			return err
 		}
@@ -66,7 +75,7 @@ func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err e
 	return false, err
 }
 
-func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, error) {
+func (l *Ledger) mend(ctx context.Context, r *Region, file string, joins *rejoined) (*change, error) {
 	c := &change{region: r.Name}
 	for _, u := range r.rollups {
 		if u.Sums.Name == file {
@@ -97,12 +106,10 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 			} else if err != nil {
 				return nil, err
 			}
-		case rec.Joins.joinsFile().Name:
-			c.put(kindNotes, "joins-"+rec.Hash, lostJoins(rec.Joins))
-			rec.Joins = nil
-		case rec.Ahead.joinsFile().Name:
-			c.put(kindNotes, "ahead-"+rec.Hash, lostJoins(rec.Ahead))
-			rec.Ahead = nil
+		case rec.Joins.joinsFile().Name, rec.Ahead.joinsFile().Name:
+			if err := l.mendJoins(ctx, r, c, &rec, file, joins); err != nil {
+				return nil, err
+			}
 		case rec.Anchors.Name, rec.Answers.Name: // no more answers are taken, since it is not known which are new
 			c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Start, To: rec.End}})
 			rec.Withheld, rec.Anchors, rec.Answers = false, File{}, File{}
@@ -192,7 +199,7 @@ func (r *Region) lose(c *change, rec *Record) Record {
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
 		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, AppliedAt: rec.AppliedAt,
-		Fresh: rec.Fresh, Resumed: rec.Resumed, Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans,
+		Fresh: rec.Fresh, Resumed: rec.Resumed, Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans, Progress: rec.Progress,
 		Lost: "the center lost every copy of its model and of its sums",
 	}
 }

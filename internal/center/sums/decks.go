@@ -178,3 +178,14 @@ func ReadAnswers(b []byte) (*Ends, error) {
 	l.numbers = numbers
 	return l, nil
 }
+
+// UpTo returns a list of answers as it was after the answer with some number.
+func (l *Ends) UpTo(last uint32) *Ends {
+	then := &Ends{encoded: l.encoded, sides: l.sides}
+	for i := range l.keyed.len() {
+		if l.number(i) <= last {
+			then.keyed, then.numbers = append(then.keyed, l.keyed[i*endBytes:][:endBytes]...), append(then.numbers, l.numbers[4*i:][:4]...)
+		}
+	}
+	return then
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -40,7 +41,7 @@ func (o Object) request(name string, offset, n int64) readRequest {
 	return newReadRequest(name, o, offset, max(min(n, o.DataSize()-offset), 0))
 }
 
-// Get returns a whole file, verified, from this node's copy or another's. Its error
+// Get returns a whole file, verified, from this node's copy or another's. Its error is an fs.PathError that
 // wraps ErrNotFound, ErrAway or ErrLost, unless ctx ended or etcd did not answer.
 func (s *Store) Get(ctx context.Context, name string) ([]byte, error) {
 	return s.ReadAt(ctx, name, 0, MaxSize)
@@ -64,7 +65,7 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset, n int64) ([]byt
 	}
 	b, err := s.search(ctx, name, offset, n)
 	if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", name, err)
+		return nil, &fs.PathError{Op: "reading", Path: name, Err: err}
 	}
 	return b, nil
 }

@@ -1,0 +1,96 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/span"
+)
+
+// loseJoins removes the files of joins of every so many records, and returns how many those were.
+func (c center) loseJoins(every, first int) (n int) {
+	for _, r := range c.Ledger.Cached().Regions {
+		for i, rec := range r.Records {
+			for _, joins := range []*ledger.Record{rec.Joins, rec.Ahead} {
+				if joins != nil && i%every == first {
+					must(c.t, c.Disk.Remove(c.Ledger.CopyOf(c.t.Context(), joins.Sums.Name, c.Disk)))
+					n++
+				}
+			}
+		}
+	}
+	return n
+}
+
+// W92.
+func TestLostJoinsAreMadeAgain(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.tell(c.story()[:60])
+		want := c.history(60)
+		take(t, c.Disk, c.Ledger.Cached().Region("r1").Record(at(30)).Sums.Name)
+		for _, every := range []int{2, 1} {
+			if c.loseJoins(every, 0) == 0 {
+				t.Fatal("nothing was joined")
+			}
+			c.Center = c.Restart()
+			time.Sleep(10 * time.Minute)
+			c.expectHistory(60, want)
+		}
+	})
+}
+
+// One model of r1 has three callers, whose callees come in three of r2. So its answers come in three steps.
+func TestLostJoinsTakeInOnlyTheirOwnAnswers(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		callers := half(span.KindClient)
+		callers.Spans = slices.Repeat(callers.Spans, 3)
+		for i := range callers.Spans {
+			callers.Spans[i].ID = uint64(10 + i)
+		}
+		caller := withheld(t, 2, callers)
+		c.Deliver("r1", caller)
+		for i, client := range callers.Spans {
+			callee := half(span.KindServer)
+			callee.Spans[0].ID, callee.Spans[0].Parent = client.ID+10, client.ID
+			c.Deliver("r2", spool.Window{Start: at(2 + i), Model: querytest.Fit(t, time.Minute, callee)})
+			time.Sleep(time.Minute)
+			c.Deliver("r1", c.window(3+i))
+			c.answer("r1", caller)
+			time.Sleep(time.Minute)
+		}
+		time.Sleep(time.Hour)
+		want := c.history(60)
+		for first := range 3 {
+			if c.loseJoins(3, first) < 2 {
+				t.Fatal("a region has joined nothing")
+			}
+			c.Center = c.Restart()
+			time.Sleep(10 * time.Minute)
+			c.expectHistory(60, want)
+		}
+	})
+}
+
+func TestLostJoinsAreMarkedIfTheirEndsAreLostToo(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.Deliver("r2", halfOfACall(t, 2, span.KindServer))
+		c.Deliver("r1", halfOfACall(t, 2, span.KindClient))
+		time.Sleep(5 * time.Minute)
+		c.loseJoins(1, 0)
+		rec := c.Ledger.Cached().Region("r1").Record(at(2))
+		take(t, c.Disk, rec.Sums.Name)
+		take(t, c.Disk, rec.Model.Name)
+		c.Center = c.Restart()
+		time.Sleep(10 * time.Minute)
+		_, err := c.Sums(t.Context(), query.SumsQuery{Table: sums.Calls})
+		if marks := c.Ledger.Cached().Region("r2").Incomplete(at(2), at(3)); err != nil || len(marks) == 0 {
+			t.Errorf("the callee's window has no mark: %v", err)
+		}
+	})
+}
