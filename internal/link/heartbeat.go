@@ -105,7 +105,7 @@ func (s *Shipper) status() Status {
 		BitsPerSecond: s.cfg.BitsPerSecond, UsedBitsPerSecond: s.pacer.bitsPerSecond(), Nodes: Nodes(s.cluster),
 	}
 	st.DropKeys = RegionDrops(s.cluster, s.cfg.DropKeys)
-	st.Confirmed, st.Since = s.spool.Confirmed().UTC(), *cmp.Or(s.since.Load(), new(time.Time))
+	st.Confirmed, st.Since = s.spool.EverConfirmed().UTC(), *cmp.Or(s.since.Load(), new(time.Time))
 	st.Size = max(st.Size, len(st.Nodes))
 	st.SpoolBytes, st.SpoolWindows = s.spool.Usage()
 	if s.cfg.SpoolLimit != nil {

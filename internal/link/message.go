@@ -28,7 +28,7 @@ type Status struct {
 	// History changes whenever the region's etcd may have lost data. It is set along with OpenWindow.
 	History string `json:"history,omitempty"`
 
-	// Confirmed is the start of the last window that a center confirmed while the shipper's node ran.
+	// Confirmed is the start of the last window that a center confirmed. It is zero if the shipper's node has seen none go, and started with windows in the spool.
 	Confirmed time.Time `json:"confirmed,omitzero"`
 	// Since is the start of the first window that any center has listed for the region.
 	Since time.Time `json:"since,omitzero"`

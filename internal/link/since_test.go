@@ -48,5 +48,8 @@ func TestARegionTellsACenterWhatItHasForgotten(t *testing.T) {
 		if got := heard.status.Load().Since; !got.Equal(epoch.Add(-time.Hour)) {
 			t.Errorf("the history begins at %s", got)
 		}
+		if got := heard.status.Load().Confirmed; !got.Equal(epoch) {
+			t.Errorf("after a restart, the last confirmed window is %s", got)
+		}
 	})
 }

@@ -1,12 +1,18 @@
 # L86: a restored center's last windows can be short with no mark until it hears the region
 
-**Status:** open. It is what the fix of [L85](L85-restored-center-unmarked-until-delivery.md) left.
+**Status:** fixed. It is what the fix of [L85](L85-restored-center-unmarked-until-delivery.md) left.
 
 **Found by** the model that made that fix.
 
 **How it shows.** For a few seconds, or for as long as the link is cut, windows from before the backup lack their late spans with no mark. If the shipper's node has restarted too, that lasts until the next delivery. The windows after them are pending.
 
-**Likely cause.** The answer is the one that the center gave at the time of the backup, and only the region knows that more was confirmed. A copy of files shows as one, so the center could mark all history until it hears.
-That would also mark every center that was only moved, and would not cover a snapshot of a device. It was not tried.
+**Cause.** Only the region knows that more was confirmed, and its shipper knew that only of its own run.
 
-**Tests.** `TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion` in `internal/center/ledger`.
+**Fix.** A center that starts from copies of its files marks each region's last day, until that region delivers or says what was confirmed to it. A shipper that starts with an empty spool knows that every sealed window was confirmed.
+
+**What cannot be known.** A center whose devices were all put back by snapshots has the same bytes, inodes and times as one that lost power at that moment. With the link cut, it gets the same input too, so it must give the same answer.
+That answer is the one that it gave then: later windows are pending, and their models may have late spans, as during any cut. To mark it would mark a day of history at every restart.
+
+**Cost.** A center that was only moved shows those marks until each region's next heartbeat. They stay for a region that never reports again.
+
+**Tests.** `TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion` in `internal/center/ledger`, and `TestARegionTellsACenterWhatItHasForgotten` in `internal/link`.

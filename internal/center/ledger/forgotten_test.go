@@ -7,7 +7,6 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/link"
 	"tracefold/internal/node/coord"
-	"tracefold/internal/testenv"
 )
 
 func TestARebuiltCenterListsHistoryFromBeforeTheRegionsChainAsLost(t *testing.T) {
@@ -33,7 +32,6 @@ func TestARestoredCenterMarksItsWindowsOnceItHearsTheRegion(t *testing.T) {
 }
 
 func TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion(t *testing.T) {
-	testenv.KnownBug(t, "L86", `the windows are \[1 p\]`)
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		r := c.recoverWith(ledger.Config{}, nil)
 		r.send(c.chain(0, "a", c.window(0, 0))...)
@@ -42,5 +40,11 @@ func TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion(t *testing.T) {
 		must(t, err)
 		r.turnUp(nil)
 		r.expect("1? p")
+		for i, status := range []link.Status{{}, {Confirmed: at(0)}} { // the center was only moved
+			_, err = r.Ledger.Heard(t.Context(), "r1", status)
+			must(t, err)
+			synctest.Wait()
+			r.expect([]string{"1? p", "1 p"}[i])
+		}
 	})
 }

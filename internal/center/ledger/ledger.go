@@ -111,6 +111,7 @@ func (l *Ledger) Run(ctx context.Context) {
 		base := old
 		if all {
 			base = emptyView(l.cfg)
+			base.copied = l.copied(ctx)
 		}
 		next := base.with(changed, l.cfg)
 		next.noteSightings(old, l.Now())

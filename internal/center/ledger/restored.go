@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/node/coord"
 	"tracefold/internal/span"
 )
 
@@ -48,11 +50,22 @@ func (r *Region) firstListed(e *spool.Entry) time.Time {
 	return first.UTC()
 }
 
+// copied returns the revision at which the center last started from copies of its data, or 0. That is written before any node joins.
+func (l *Ledger) copied(ctx context.Context) int64 {
+	for {
+		if e, err := l.cluster.Get(ctx, coord.RestoredKey); err == nil || l.cluster.Context().Err() != nil || !clock.Sleep(ctx, time.Second/4) {
+			return e.Rev
+		}
+	}
+}
+
 // markRestored calls mark for the windows that lack data if the region was restored together with the center.
 // Until a restored center books its loss, at the next delivery, it also marks those that the lost models may have added to.
 func (r *Region) markRestored(mark func(start, end time.Time, reason string)) {
 	if r.Epoch > 0 && r.Pulse != nil && !r.Pulse.Status.Confirmed.Before(r.Next) {
 		mark(r.Next.Add(-span.MaxLate), r.Next, "the center lacks later windows that it had confirmed, and those may have held some of its spans")
+	} else if r.Epoch > 0 && r.unheard {
+		mark(r.Next.Add(-span.MaxLate), r.Next, "the center started from a copy of its data, and does not know yet whether it had confirmed later windows")
 	}
 	for _, restore := range r.centerRestores {
 		for _, rec := range r.resumed {

@@ -19,6 +19,7 @@ type View struct {
 	Regions []*Region // by name
 
 	rev      int64 // of tickKey
+	copied   int64 // the revision of coord.RestoredKey
 	err      error // a record could not be read
 	replaced chan struct{}
 
@@ -35,6 +36,7 @@ type Region struct {
 	Conflicts []*Record // by Start; models that came for windows already decided
 
 	pulseRev            int64
+	unheard             bool      // the center started from a copy, and the region has not said since what was confirmed to it
 	lost                []*Record // the runs of windows that have no model
 	empty               []*Record // those that have no spans from other models either
 	seconds             []*Record // the Conflicts that count
@@ -82,7 +84,7 @@ func (v *View) Region(name string) *Region {
 
 // with returns a copy of v with changes. It shares what they do not touch.
 func (v *View) with(changes []coord.Entry, cfg Config) *View {
-	next := &View{Regions: slices.Clone(v.Regions), rev: v.rev, err: v.err, replaced: make(chan struct{})}
+	next := &View{Regions: slices.Clone(v.Regions), rev: v.rev, copied: v.copied, err: v.err, replaced: make(chan struct{})}
 	drafts := map[string]*draft{}
 	for _, e := range changes {
 		if e.Key == tickKey {
@@ -108,6 +110,7 @@ func (v *View) with(changes []coord.Entry, cfg Config) *View {
 	for _, d := range drafts {
 		d.finish()
 		d.dropped = d.findDropped()
+		d.unheard = d.headRev < v.copied && (d.pulseRev < v.copied || d.Pulse.Status.Confirmed.IsZero())
 	}
 	next.shareRestores()
 	return next

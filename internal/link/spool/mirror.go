@@ -34,11 +34,15 @@ func (s *Spool) Run(ctx context.Context) (failure error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	tasks.Go(func() { s.followReserves(ctx) })
+	sealed, _ := s.head(ctx) // without it, the next confirmation tells
 	s.kv.Watch(ctx, entryPrefix, func(all bool, changed []coord.Entry) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if all {
 			s.items, s.bytes, s.keyBytes = nil, 0, 0
+		}
+		if all && len(changed) == 0 && sealed.Hash != "" {
+			s.drained = sealed.Next.Add(-s.window)
 		}
 		for _, e := range changed {
 			failure = cmp.Or(failure, s.update(e))

@@ -107,6 +107,7 @@ type Spool struct {
 	bytes     int64
 	keyBytes  int64
 	confirmed time.Time
+	drained   time.Time     // the last window from before this run, if the spool was then found empty
 	recent    []int64       // the Bytes of the latest windows with data, spooled or not
 	changed   chan struct{} // closed when items changes
 }

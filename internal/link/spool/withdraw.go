@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -49,4 +50,11 @@ func (s *Spool) Confirmed() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.confirmed
+}
+
+// EverConfirmed is Confirmed, and also knows of the time before this node started.
+func (s *Spool) EverConfirmed() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cmp.Or(s.confirmed, s.drained)
 }
