@@ -122,6 +122,33 @@ func TestSharedIDsThroughAnotherRegionKeepTheirCallers(t *testing.T) {
 }
 
 func TestALateCalleesWindowIsRightOrMarkedAtOnce(t *testing.T) {
-	testenv.KnownBug(t, "W128", `before its keys come`)
 	requireLateCalleeMarked(t, 0)
+}
+
+func TestALateCallersWindowIsMarkedUntilItIsJoined(t *testing.T) {
+	withSite(t, func(s *site) {
+		began, n := s.window.Unix()+60, 0
+		expect := func(unjoined bool) {
+			var answer api.Edges
+			body := s.get(fmt.Sprintf("/tracefold/v1/edges?from=%d&to=%d", began, began+60), http.StatusOK, &answer)
+			if strings.Contains(body, "caller not seen") != unjoined || len(answer.Incomplete) > 0 != unjoined {
+				t.Errorf("unjoined is %t: %s", unjoined, body)
+			}
+		}
+		lateClients := func(_, _ place) place {
+			if n++; n%3 == 0 {
+				return place{region: 1}
+			}
+			return place{late: 2}
+		}
+		steady := renderings["HTTP"]
+		steady.before = steady.draw
+		s.play(steady, lateClients, hardship{after: func(window int, _ *truth) {
+			if window == 3 {
+				expect(true)
+			}
+			s.settle()
+		}})
+		expect(false)
+	})
 }

@@ -1,6 +1,6 @@
 # W128: a late call counts twice until it is joined
 
-**Status:** open. It is what the fix of W87 left.
+**Status:** fixed. It is what the fix of W87 left.
 
 **Found by** a model, while it made that fix.
 
@@ -8,6 +8,11 @@
 
 **Cause.** A model's record says which windows it adds spans to, but not which of those have cut calls. Marking all of them at once would mark many right windows at every delivery.
 
-**Not tried.** The record could list the windows in which its model has a request that lacks its parent.
+**Fix.** The record lists the earlier windows to which its model adds a call from `(caller not seen)`. Those are marked until it is joined.
+A late client span doubled its call in the same way. So the record also lists its late open calls, and their windows are marked meanwhile if some region has a fragment without a parent there.
 
-**Tests.** Expected to fail: `TestALateCalleesWindowIsRightOrMarkedAtOnce` in `internal/center`.
+**Considered.** Holding those rows back until the join would leave requests without their calls for as long. Whether the caller is in another region's reserve cannot be known before that region answers.
+
+**Cost.** One more pass over each model's rows of calls.
+
+**Tests.** `TestALateCalleesWindowIsRightOrMarkedAtOnce` and `TestALateCallersWindowIsMarkedUntilItIsJoined` in `internal/center`.

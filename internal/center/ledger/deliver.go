@@ -224,6 +224,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 			held.keep(int64(len(d.guide) + len(d.sums.Data))) // a slow disk must not keep other models from being summed
 		}
 		summary, file, guide, rec.ProfilesTo = d.summary, d.sums, d.guide, d.profilesTo
+		rec.LateOpen, rec.LateUnseen = timesOf(d.open, rec.Length), timesOf(d.unseen, rec.Length)
 	}
 	if len(a.Model)+len(guide) > l.cfg.fileBytes() { // queries then make the guide themselves
 		guide = nil
@@ -276,6 +277,8 @@ type digest struct {
 	profilesTo time.Time
 	sums       sums.File
 	guide      []byte
+
+	open, unseen []time.Time // see Record.LateOpen
 }
 
 // Prepare digests the model of a region's next window while it crosses the link, if a slot is free.
@@ -320,6 +323,7 @@ func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *mo
 		if err == nil {
 			background.Do(func() { d.profilesTo = l.judgeProfiles(ctx, r, before, m, start) }) // alone, as it changes m
 			d.sums = finish()
+			d.open, d.unseen, err = sums.OpenWindows(d.sums.Data, d.sums.IndexBytes, start)
 		}
 		return err
 	})

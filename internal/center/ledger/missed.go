@@ -136,7 +136,7 @@ func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, aske
 	if err != nil {
 		return nil, err
 	}
-	open, err := sums.OpenWindows(data, rec.Sums.IndexBytes)
+	open, _, err := sums.OpenWindows(data, rec.Sums.IndexBytes, rec.lastUse())
 	for _, w := range open {
 		ms = ms.add(r, r, w, modelGone)
 	}

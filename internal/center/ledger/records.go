@@ -172,6 +172,9 @@ type Record struct {
 	// ProfilesTo is the newest of them with profiles.
 	ProfilesTo time.Time `json:",omitzero"`
 
+	// LateOpen is the earlier windows to which the model adds calls that lack their callee, and LateUnseen those to which it adds any that lack their caller.
+	LateOpen, LateUnseen spool.Times `json:",omitempty"`
+
 	// Withheld means that the region kept a reserve of the model's anchors. Those that came out of it
 	// are in Anchors for regeneration, and in Answers for the keeper. LastAnswer brought the latest.
 	Withheld   bool   `json:",omitempty"`

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/link/spool"
 )
 
 // A call needs the windows of both its ends, so what one region lacks, the calls of every region with cut ends may lack.
@@ -72,12 +73,55 @@ func (v *View) lateUnjoined(from, to time.Time) (late []Range) {
 	return late
 }
 
+// timesOf returns the seconds of some windows.
+func timesOf(windows []time.Time, length time.Duration) (all spool.Times) {
+	for _, w := range windows {
+		all = append(all, [2]int64{w.Unix(), w.Add(length - 1).Unix()})
+	}
+	return spool.Times{}.With(all)
+}
+
+// lateDoubled returns the windows in a range whose calls may count twice for now, as one end has just come late.
+func (v *View) lateDoubled(r *Region, from, to time.Time) (late []Range) {
+	add := func(start, end time.Time) {
+		if start, end = clock.Later(start, from), clock.Earlier(end, to); start.Before(end) {
+			late = append(late, Range{Start: start, End: end, Reason: notJoinedYet})
+		}
+	}
+	var open spool.Times
+	for _, other := range v.Regions {
+		first := v.Joined(other)
+		if models := r.unjoined(other); len(models) > 0 {
+			first = clock.Earlier(first, models[0].Start)
+		}
+		for _, rec := range other.Records[firstAfter(other.Records, first):] {
+			for _, run := range rec.LateUnseen {
+				add(time.Unix(run[0], 0), time.Unix(run[1]+1, 0))
+			}
+			if rec.LateOpen.Overlaps(spool.Times{{from.Unix(), to.Unix() - 1}}) {
+				open = open.With(rec.LateOpen)
+			}
+		}
+	}
+	for i := 0; i < len(v.Regions) && open != nil; i++ { // most open calls go to a peer that sends no spans, so a fragment must lack its parent too
+		other := v.Regions[i]
+		orphaned, _ := other.WithOrphans(other.Align(time.Unix(open[0][0], 0), to))
+		for _, w := range orphaned {
+			if open.Overlaps(timesOf([]time.Time{w}, other.Length)) {
+				add(w, w.Add(other.Length))
+			}
+		}
+	}
+	return late
+}
+
 // Unjoined returns the runs of r's windows in an aligned range that may lack some calls, to r or from it.
 func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 	if start, end := clock.Later(v.Joined(r), from), clock.Earlier(r.Next, to); start.Before(end) {
 		runs = append(runs, Range{r.Name, start, end, Applied, notJoinedYet})
 	}
-	causes := append(v.withoutKeys(r, from, to), v.lateUnjoined(from, clock.Earlier(to, v.Joined(r)))...)
+	joined := clock.Earlier(to, v.Joined(r))
+	causes := slices.Concat(v.withoutKeys(r, from, to), v.lateUnjoined(from, joined), v.lateDoubled(r, from, joined))
 	for _, other := range v.Regions {
 		for _, m := range other.asked.Missed {
 			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) || onlyTrailing(m) || onlyOrphans(m) {

@@ -5,24 +5,31 @@ import (
 	"time"
 )
 
-// OpenWindows returns the windows in which a whole file counts calls that a callee's span may yet answer.
-func OpenWindows(data []byte, indexBytes int) (windows []time.Time, _ error) {
+// OpenWindows returns the windows before a time in which a whole file counts calls that a callee's span
+// may yet answer, and those in which it counts calls from CallerNotSeen.
+func OpenWindows(data []byte, indexBytes int, before time.Time) (open, unseen []time.Time, _ error) {
 	x, err := ReadIndex(data[:indexBytes])
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	unseen := func(window time.Time) bool { return !slices.ContainsFunc(windows, window.Equal) }
+	add := func(windows *[]time.Time, r *Row) {
+		if !slices.ContainsFunc(*windows, r.Window.Equal) {
+			*windows = append(*windows, r.Window)
+		}
+	}
 	for i := range x.Len() {
 		err := x.Parts(Calls, data[x.Offset(Calls, i):x.Offset(Calls, i+1)])(func(rows []byte) error {
-			return x.Scan(rows, new(Row), unseen, func(r *Row) {
-				if (r.Marks&Open != 0 || r.Kind == ToHost) && unseen(r.Window) {
-					windows = append(windows, r.Window)
+			return x.Scan(rows, new(Row), before.After, func(r *Row) {
+				if r.Kind == FromUnseen {
+					add(&unseen, r)
+				} else if r.Marks&Open != 0 || r.Kind == ToHost {
+					add(&open, r)
 				}
 			})
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return windows, nil
+	return open, unseen, nil
 }
