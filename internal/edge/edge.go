@@ -71,7 +71,7 @@ func New(env node.Env) *Edge {
 	// Copies from other writers go on a little past the point at which this node pushes back.
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{
 		MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3, Remember: e.budget.frames,
-		Arrived: record.FrameArrived, Dropped: cfg.DropKeys,
+		Arrived: record.FrameArrived, Dropped: cfg.DropKeys, Owner: env.Owner(),
 		InTouch: func() bool { return time.Since(e.view.Current().Heard) < cut.Every*3/2 },
 	})
 	e.real = supply.New(supply.Config{

@@ -26,14 +26,14 @@ func (d dataFolders) foreign(file string) bool {
 	return path.Dir(file) == "segments" && len(parts) == 3 && parts[1] != strconv.FormatUint(xxh3.HashString(d.authority+"/"+d.cfg.Region)>>32, 36)
 }
 
-// moveForeign takes those files of a folder out of use that name another authority, unless the group lists them.
-func (d dataFolders) moveForeign(folder string, files []string, listed map[string]bool) error {
-	files = slices.DeleteFunc(files, func(file string) bool { return listed[file] || !d.foreign(file) })
+// moveForeign takes the foreign ones of some files of a folder out of use.
+func (d dataFolders) moveForeign(folder string, files []string, foreign func(string) bool) error {
+	files = slices.DeleteFunc(files, func(file string) bool { return !foreign(file) })
 	if len(files) == 0 {
 		return nil
 	}
 	to := folder + ".foreign"
-	slog.Error("Files of another authority are set aside. If they are this node's own, stop it and move them back",
+	slog.Error("Files of another installation or group are set aside. If they are this node's own from before an upgrade, stop it and move them back",
 		"folder", filepath.Join(d.cfg.DataDir, folder), "files", len(files), "moved_to", to)
 	err := d.disk.MkdirAll(to)
 	for _, file := range files {

@@ -56,7 +56,7 @@ func (d dataFolders) list(folder string) (stamps, others []string, _ error) {
 	}
 	for _, f := range files {
 		switch {
-		case f.Dir || strings.HasSuffix(f.Name, vfs.TempSuffix): // such as lost+found
+		case f.Dir || strings.HasSuffix(f.Name, vfs.TempSuffix) || strings.HasPrefix(f.Name, ownerNotePrefix): // such as lost+found
 		case strings.HasPrefix(f.Name, stampPrefix):
 			stamps = append(stamps, f.Name)
 		default:
@@ -115,7 +115,23 @@ func (d dataFolders) refusal(folder, stamp string) error {
 		"If all its data is meant to be used here, as after a second `tracefold init`, set `installation: %[2]s` in its configuration", at, theirs, ours)
 }
 
-// adopt stamps the folders. Call it once the group has accepted the directory.
+// open readies the folders for use. Call it once the group has accepted the directory. The store judges its own files.
+func (d dataFolders) open(cluster *coord.Cluster, holdings func() ([]coord.Holding, error)) (*owners, error) {
+	if err := d.adopt(holdings); err != nil {
+		return nil, err
+	}
+	o, err := d.followOwners(cluster)
+	if err != nil {
+		return nil, err
+	}
+	if _, files, err := d.list("segments"); !slices.ContainsFunc(files, o.ofAnotherOwner) {
+		return o, err
+	}
+	files, _, err := d.unlisted("segments", holdings)
+	return o, cmp.Or(err, d.moveForeign("segments", files, o.ofAnotherOwner))
+}
+
+// adopt stamps the folders.
 func (d dataFolders) adopt(holdings func() ([]coord.Holding, error)) error {
 	for _, folder := range d.unstamped {
 		if err := d.vet(folder, holdings); err != nil {
@@ -133,24 +149,33 @@ func (d dataFolders) adopt(holdings func() ([]coord.Holding, error)) error {
 // vet leaves only the node's own files in an unstamped folder.
 // Files have random names, so the folder is the node's own if the group lists any of them.
 func (d dataFolders) vet(folder string, holdings func() ([]coord.Holding, error)) error {
+	files, anyListed, err := d.unlisted(folder, holdings)
+	switch {
+	case err == nil && d.upgrading:
+		return d.moveForeign(folder, files, d.foreign)
+	case err != nil || anyListed:
+		return err
+	}
+	return d.setAside(folder)
+}
+
+// unlisted returns the paths of a folder's files that the group does not list, and whether it has others.
+func (d dataFolders) unlisted(folder string, holdings func() ([]coord.Holding, error)) (files []string, anyListed bool, _ error) {
 	all, err := holdings()
-	_, files, listErr := d.list(folder)
+	_, names, listErr := d.list(folder)
+	if err = cmp.Or(err, listErr); err != nil {
+		return nil, false, err
+	}
 	listed := map[string]bool{}
 	for _, h := range all {
 		listed[h.File] = true
 	}
-	for i, name := range files {
-		files[i] = path.Join(folder, name)
+	for _, name := range names {
+		if file := path.Join(folder, name); !listed[file] {
+			files = append(files, file)
+		}
 	}
-	switch {
-	case err != nil || listErr != nil:
-		return cmp.Or(err, listErr)
-	case d.upgrading:
-		return d.moveForeign(folder, files, listed)
-	case slices.ContainsFunc(files, func(file string) bool { return listed[file] }):
-		return nil
-	}
-	return d.setAside(folder)
+	return files, len(files) < len(names), nil
 }
 
 // setAside takes a folder of unknown origin out of use. The group lists none of its files, so it needs

@@ -47,6 +47,7 @@ type Env struct {
 	// Holdings lists the files that the node's role keeps beside the store. It may be nil.
 	Holdings Holdings
 
+	owners *owners      // nil if files name none
 	public *connections // nil for no limit
 	refuse Refuser      // nil for plain text
 	// What the token files hold now. They outlive a rejoin, and are nil if no file is followed.
@@ -180,22 +181,34 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	}
 	slog.Info("Joined the group", "id", e.Cluster.Self().ID)
 	defer restartIfStuck(ctx, e.Cluster.Context())()
-	if err = folders.adopt(e.awaitHoldings); err == nil {
+	if e.owners, err = folders.open(e.Cluster, e.awaitHoldings); err == nil {
 		e.FS = stampingDisk{e.FS, folders}
 		err = e.Serve(serve)
+	} else if e.Cluster.Context().Err() != nil {
+		err = nil // the cluster says why it ended
 	}
 	stop()
 	return errors.Join(e.Cluster.Wait(), err)
 }
 
 // awaitHoldings is holdings, tried for as long as the node is a member.
-func (e Env) awaitHoldings() ([]coord.Holding, error) {
-	for ctx := e.Cluster.Context(); ; {
-		if list, err := e.holdings(ctx); err == nil || !clock.Sleep(ctx, time.Second) {
-			return list, err
+func (e Env) awaitHoldings() (list []coord.Holding, err error) {
+	ctx := e.Cluster.Context()
+	err = untilDone(ctx, func() (err error) { list, err = e.holdings(ctx); return err })
+	return list, err
+}
+
+// untilDone calls try until it succeeds or ctx ends.
+func untilDone(ctx context.Context, try func() error) error {
+	for {
+		if err := try(); err == nil || !clock.Sleep(ctx, time.Second) {
+			return err
 		}
 	}
 }
+
+// Owner returns what this node's files say of their installation and group. It may be empty in a simulation.
+func (e Env) Owner() string { return cmp.Or(e.owners, new(owners)).own }
 
 func voters(cfg config.Node) (list []coord.Voter) {
 	for _, v := range cfg.Voters {
@@ -213,6 +226,9 @@ func (e Env) Serve(serve func(context.Context, Env) error) error {
 	e.Peer.SetTerm(e.Cluster.Term)
 	e.tokens, e.monitorTokens = withoutRetired(e.Cluster, "data", e.tokens), withoutRetired(e.Cluster, "monitor", e.monitorTokens)
 	e.Store = store.New(e.FS, e.Cluster, e.Peer)
+	if e.owners != nil {
+		e.Store.SetOwner(e.owners.own, e.owners.has)
+	}
 	e.serveMembers()
 	g, ctx := errgroup.WithContext(e.Cluster.Context())
 	g.Go(func() error { return e.Store.Run(ctx) })

@@ -30,6 +30,7 @@ type Options struct {
 	Reserve   int64         // nor while its disk has less than this free: none
 	Remember  int64         // the most bytes of new frames that are read from memory: 64 MiB
 	Dropped   []string      // the attribute keys that no frame from this node has had since intake
+	Owner     string        // ends the name of this node's writer: none
 	// InTouch reports whether the node has just heard from its region in some other way: never.
 	InTouch func() bool
 	// Arrived returns when a frame's payload arrived, in Unix nanoseconds, or 0 if it cannot tell: 0.

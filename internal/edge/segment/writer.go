@@ -44,8 +44,12 @@ type writer struct {
 }
 
 func newWriter(e *env, hold func(context.Context, target, feed)) *writer {
+	name := e.epochPrefix() + strings.ToLower(rand.Text()[:12])
+	if e.opts.Owner != "" {
+		name += "@" + e.opts.Owner
+	}
 	return &writer{
-		env: e, hold: hold, name: e.epochPrefix() + strings.ToLower(rand.Text()[:12]), restock: make(chan struct{}, 1),
+		env: e, hold: hold, name: name, restock: make(chan struct{}, 1),
 		open: map[ID]*openSegment{}, suspects: map[string]time.Time{}, stall: minStall,
 		isolation: isolation{began: make(chan struct{})},
 	}

@@ -3,9 +3,6 @@ package store
 import (
 	"testing"
 	"time"
-
-	"tracefold/internal/base/vfs"
-	"tracefold/internal/testenv"
 )
 
 func TestAFileOutlivesDamageToItsCopiesMinutesApart(t *testing.T) {
@@ -24,20 +21,22 @@ func TestAFileOutlivesDamageToItsCopiesMinutesApart(t *testing.T) {
 	})
 }
 
+// B19+.
 func TestAFileOfAnotherInstallationIsNoOrphan(t *testing.T) {
-	testenv.KnownBug(t, "B19+", "the foreign file is offered")
-	var name string
-	var file []byte
 	simulate(t, "a", func(g *sim) {
-		name = path(must(g.nodes[0].StageLabelled(g.t.Context(), "f", content(100), []byte("label"))).ID)
-		file = must(vfs.ReadFile(g.nodes[0].disk, name))
-	})
-	simulate(t, "a", func(g *sim) {
-		g.crash(0, 0)
-		must(0, vfs.WriteAtomic(g.nodes[0].disk, name, file))
-		g.start(0)
-		if len(must(g.nodes[0].OwnOrphans(g.t.Context(), "f"))) > 0 {
+		n := g.nodes[0]
+		runAs := func(owner string) {
+			n.owner = owner
+			g.refound(1)
+			time.Sleep(time.Hour)
+		}
+		runAs("theirs")
+		must(n.StageLabelled(g.t.Context(), "f", content(100), []byte("label")))
+		if runAs("ours"); len(must(n.OwnOrphans(g.t.Context(), "f"))) > 0 {
 			g.t.Error("the foreign file is offered for recovery")
+		}
+		if runAs("theirs"); len(must(n.OwnOrphans(g.t.Context(), "f"))) != 1 {
+			g.t.Error("its own installation cannot recover it")
 		}
 	})
 }

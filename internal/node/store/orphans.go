@@ -27,6 +27,8 @@ const (
 	labelTries = 5
 	// unread stands for the name of an orphan whose label could not be read yet.
 	unread = "?"
+	// foreign stands for the name of another owner's file, so that it is kept and never offered.
+	foreign = "!"
 )
 
 // Orphan is a labelled file that had no name when its holders started, or that lost it after it could not be read. Its name may
@@ -75,34 +77,46 @@ func (s *Store) readLabels() (failure error) {
 }
 
 func (s *Store) findOrphan(id uint64) (Orphan, error) {
-	o, _, err := readLabel(s.copies.disk, id)
+	o, from, err := readLabel(s.copies.disk, id)
+	if err == nil && from.owner != "" && s.ours != nil && !s.ours(from.owner) {
+		slog.Error("A stored file is of another installation or group. It is not used, and only an operator deletes it", "file", path(id), "name", o.Name)
+		o.Name, o.Label = foreign, nil
+	}
 	if err == nil && s.copies.failure(id) != nil { // or its owner would give it up again
 		err = s.verify(s.life, o.Name, o.Object, nil)
 	}
 	return o, err
 }
 
-// readLabel also returns the authority that release 732badbd put after each label.
-func readLabel(disk vfs.FS, id uint64) (o Orphan, authority string, err error) {
+// SetOwner has each new label name an owner. A file whose owner is not ours is no orphan. Call it before Run.
+func (s *Store) SetOwner(own string, ours func(owner string) bool) { s.owner, s.ours = own, ours }
+
+// origin is what follows a label. Only release 732badbd named an authority, and those up to c298602d named no owner.
+type origin struct{ authority, owner string }
+
+func readLabel(disk vfs.FS, id uint64) (o Orphan, from origin, err error) {
 	if o.Object, err = readHeader(disk, id); err != nil || o.LabelSize == 0 {
-		return o, "", err
+		return o, from, err
 	}
 	b, err := readCopy(disk, o.Object, o.DataSize(), o.LabelSize)
 	if err != nil {
-		return o, "", err
+		return o, from, err
 	}
 	r := codec.NewReader(b)
-	if o.Name, o.Label = r.Text(), []byte(r.Text()); r.Len() > 0 {
-		authority = r.Text()
+	o.Name, o.Label = r.Text(), []byte(r.Text())
+	for _, field := range []*string{&from.authority, &from.owner} {
+		if r.Len() > 0 {
+			*field = r.Text()
+		}
 	}
-	return o, authority, r.Err()
+	return o, from, r.Err()
 }
 
 // AuthorityOf returns the authority that a copy's label names, or "".
 func AuthorityOf(disk vfs.FS, file string) string {
 	id, _ := strconv.ParseUint(strings.TrimPrefix(file, dir+"/"), 16, 64) // what is no copy then cannot be read
-	_, authority, _ := readLabel(disk, id)
-	return authority
+	_, from, _ := readLabel(disk, id)
+	return from.authority
 }
 
 // OwnOrphans returns the orphans on this node whose names start with one of prefixes.

@@ -30,6 +30,7 @@ type testNode struct {
 	*Store
 	member coord.Member
 	disk   *vfs.Mem
+	owner  string
 	stop   func() // nil while it is down
 }
 
@@ -61,6 +62,8 @@ func (g *sim) start(i int) {
 	g.disks.Store(i, n.disk)
 	var s *Store
 	s = New(watchedDisk{n.disk, g, func() *Store { return s }}, g.etcd.Join(ctx, n.member), node)
+	own := n.owner
+	s.SetOwner(own, func(owner string) bool { return owner == own })
 	var tasks sync.WaitGroup
 	tasks.Go(func() { _ = node.Serve(ctx, n.member.Addr) })
 	tasks.Go(func() { _ = s.Run(ctx) })

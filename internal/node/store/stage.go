@@ -67,6 +67,9 @@ func (s *Store) KeepOrder() { s.inOrder.Store(true) }
 func (s *Store) stage(ctx context.Context, name string, data scratch.Content, label []byte, object uint64, place func(group, uint64) []coord.Member) (Ref, error) {
 	if label != nil {
 		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
+		if s.owner != "" {
+			label = codec.AppendBytes(codec.AppendBytes(label, ""), s.owner) // see origin
+		}
 	}
 	if data = append(slices.Clip(data), scratch.Of(label)); data.Len() > MaxSize {
 		return Ref{}, fmt.Errorf("storing %s: %d bytes is over the limit of %d", name, data.Len(), MaxSize)

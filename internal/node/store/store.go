@@ -64,6 +64,8 @@ type Store struct {
 	node    *peer.Node
 	copies  *copies
 	failing failingReads
+	owner   string // see SetOwner
+	ours    func(owner string) bool
 	// discarded has the objects that this node has discarded lately.
 	discarded *lru.Cache[uint64, struct{}]
 
