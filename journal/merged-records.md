@@ -14,3 +14,5 @@ What marks only one model's windows, such as a bad clock, stays in a compressed 
 A roll-up has all of a merged record or none. One that had a part is deleted in the same transaction, and the hourly ones are made again.
 
 Nothing expires because merging is behind or fails. The ledger grows meanwhile, as the oldest windows to expire would be all the merged ones.
+
+Windows that are merged while another region is 15 days behind keep the mark that their calls may be missing. That is no bug: their ends are gone, so the calls in that region's spool can never be joined.

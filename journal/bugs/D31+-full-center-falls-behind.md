@@ -8,4 +8,7 @@
 
 **Cause.** That of [D39](D39-small-center-of-three.md). Six nodes keep twice one node's limit, so two copies take four thirds of the limit on each of three. The disks lack that room, and no history expires for nodes that are only away.
 
+The argument in D39 covers it. Six nodes with a limit of L keep 2 L, whose two copies need 4 L, and three disks have 3.75 L. So no center confirms for good.
+One could last longer, by not repairing old files or by keeping less at all times. The first leaves history on one disk, and the second expires some at the upgrade.
+
 **Tests.** `TestACenterAtItsLimitGoesOnWithoutTwoOfFiveNodes` in `internal/center`. Expected to fail: `TestACenterAtItsLimitGoesOnWithoutThreeOfSixNodes`.

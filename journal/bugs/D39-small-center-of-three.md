@@ -20,6 +20,11 @@ That goes by their real space, which each node's offer now tells, so a small `di
 **What is left, and why.** Two copies of all history do not fit on the two disks. To confirm more, the center must delete history, or one of a file's two live copies, and its only evidence is that a node is absent.
 A restart would then cost history, and with a tiny third disk nearly all of it. So it pushes back until the operator decides. Keeping only what fits twice without the largest node would avoid that, but adding a small node would then expire history. Dropping copies that the absent node also had would last longer, but trusts a disk that may be gone, and still ends when the small disk is full of new windows.
 
+**Why no center can go on confirming.** Take two rules as fixed. A confirmed window is on two nodes, since the region then frees its copies. And a node's mere absence expires nothing that would have been kept with it.
+Let the center keep the newest H bytes, and let the small disk hold S, which is less. With a large node away, every newly confirmed window is on the small one. The newest H bytes may not expire, so after S bytes the next window has no second disk.
+Nor may one of those copies go, as that leaves a confirmed window on one disk. So one rule must break, or H must never exceed S, which was tried below. To wait and then push back is what the system promises for a cut link.
+The center could still *show* a window from one copy, while the region keeps it spooled. That takes a second kind of confirmation on the link, and was not built.
+
 **Tried, and undone.** The limit was made what fits twice without the node with the most real space. The center then confirmed every window of the test. But it kept only the 12 models that fit the small disk, also with all nodes up.
 So an upgrade, one smaller replacement, or another program on one disk for an hour would delete confirmed history, which is [A2](A2-one-center-expires-all.md) again. The wait loses nothing that was confirmed.
 

@@ -10,3 +10,6 @@
 The fix is to label every file of joins with how far it reaches.
 
 **Tests.** Expected to fail: `TestCallsAcrossTheLastMergedRecordAreRecovered` in `internal/center/ledger`.
+
+**What a fix must handle.** Since [W92](W92-lost-joins-are-not-made-again.md), each record says how far its joins had come, so a recovery could go on from there. But regions are recovered one at a time. One that took another's models
+for joined before those were back would miss their calls with no mark, and a window that did not come back would have rows withdrawn that it no longer has. It was not tried.

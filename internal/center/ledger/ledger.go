@@ -41,7 +41,7 @@ type Config struct {
 	// MemoryBytes is for the models that are being summed; 4 GiB.
 	MemoryBytes int64
 
-	// RecordBytes bounds the records of single windows, and again all others; ledgerBytes.
+	// RecordBytes bounds the records of single windows, and again the merged ones, and all others; ledgerBytes.
 	RecordBytes int64
 
 	// FileBytes bounds a roll-up, and a model with its guide; store.MaxLabelled.

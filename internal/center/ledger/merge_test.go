@@ -364,6 +364,19 @@ func TestAMergedFileCountsAfterOneOfItsWindowsDid(t *testing.T) {
 	}
 }
 
+// L111.
+func TestTheRecordsOfLostWindowsExpireNoMergedHistory(t *testing.T) {
+	run(t, fewRecords, func(t *testing.T, c center) {
+		parcels := slices.Clone(c.story())
+		for i := range 55 { // about as many as have records of their own
+			parcels[230+i].Model = nil
+		}
+		if c.tell(parcels); c.windows(0, 1)[0].State != ledger.Applied {
+			t.Errorf("history begins at %s", c.Ledger.Cached().Region("r1").Horizon.Sums)
+		}
+	})
+}
+
 func TestMergedRecordsExpire(t *testing.T) {
 	cfg := fewRecords
 	cfg.Limits = querytest.Within(ledger.Limits{RetainSums: 200 * time.Minute}).Limits

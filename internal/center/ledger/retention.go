@@ -16,7 +16,7 @@ import (
 
 const (
 	// ledgerBytes bounds the records themselves, which are in etcd and in every node's memory.
-	// Past it, those of single windows are merged. The others have as much again, and then expire.
+	// Past it, those of single windows are merged. Merged ones have as much again, and so have those that cannot be merged. Then the oldest expire.
 	ledgerBytes = 256 << 20
 	// recordBytes is what a record counts for, besides its lists.
 	recordBytes = 1024
@@ -65,10 +65,14 @@ func (us uses) cutoff(limit int64) (t time.Time) {
 }
 
 // usage is what the files take, and the records: those that can be merged, and those that last.
-type usage struct{ models, sums, single, lasting uses }
+type usage struct {
+	models, sums, single, lasting uses
+	unmergeable                   int64 // of lasting: lost windows and second models
+}
 
 func (v *View) uses() usage {
 	var models, sums, single, lasting uses
+	var unmergeable int64
 	for _, r := range v.Regions {
 		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
 			until := rec.due()
@@ -76,6 +80,9 @@ func (v *View) uses() usage {
 				single = append(single, one)
 			} else {
 				lasting = append(lasting, one)
+			}
+			if !rec.mergeable() {
+				unmergeable += r.weight(rec)
 			}
 			if rec.empty() {
 				rec = &Record{Sums: rec.Model, Joins: rec.Joins, Ahead: rec.Ahead} // it goes with the sums
@@ -90,7 +97,7 @@ func (v *View) uses() usage {
 			}
 		}
 	}
-	return usage{models, sums, single, lasting}
+	return usage{models, sums, single, lasting, unmergeable}
 }
 
 // weight is what a record counts for.
@@ -133,7 +140,7 @@ func (v *View) target(limits Limits, records int64) (h Horizon, full time.Time) 
 	limit := cmp.Or(limits.Bytes, math.MaxInt64)
 	h = Horizon{
 		Models: models.cutoff(max(limit/2, limit-sums.total())),
-		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), u.lasting.cutoff(records)),
+		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), u.lasting.cutoff(records+min(u.unmergeable, records))),
 	}
 	if full = h.Models; limits.RetainModels > 0 {
 		h.Models = clock.Later(h.Models, v.Present().Add(-limits.RetainModels))
