@@ -84,7 +84,6 @@ func (c stalledClient) Write([]byte) (int, error) {
 }
 
 func TestClientsThatStopReadingBlockNoOtherExport(t *testing.T) {
-	testenv.KnownBug(t, "D60+", `a fifth export took 1m0s`)
 	withSite(t, func(s *site) {
 		s.send(2000, "shop GET server 5ms")
 		s.deliver("r1")

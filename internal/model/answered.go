@@ -22,6 +22,11 @@ type Answered struct {
 	byKey, byPiece []answeredPage
 	held           atomic.Int64
 	spares         spares
+
+	// See AsOf.
+	lastAnswer uint32
+	reopen     func(failure error) (*Answered, error)
+	successor  atomic.Pointer[Answered]
 }
 
 type answeredPage struct {
@@ -32,14 +37,14 @@ type answeredPage struct {
 func keyOf(e stitch.End) uint64   { return uint64(e.Key) }
 func pieceOf(e stitch.End) uint64 { return uint64(e.Piece) }
 
-// EncodeAnswered returns the file of some anchors, which it sorts.
-func EncodeAnswered(anchors []stitch.End) []byte {
+// EncodeAnswered returns the file of some anchors, which it sorts. answers has the number of the answer that brought each key.
+func EncodeAnswered(anchors []stitch.End, answers map[stitch.Key]uint32) []byte {
 	stitch.SortByKey(anchors)
 	var blobs []byte
 	index := binary.AppendUvarint(nil, uint64((len(anchors)+pageEnds-1)/pageEnds))
 	add := func(sorted []stitch.End, by func(stitch.End) uint64) {
 		for page := range slices.Chunk(sorted, pageEnds) {
-			index = binary.AppendUvarint(put(index, &blobs, (&stitch.Links{Anchors: page}).Append(nil)), by(page[len(page)-1]))
+			index = binary.AppendUvarint(put(index, &blobs, encodeAnsweredPage(page, answers)), by(page[len(page)-1]))
 		}
 	}
 	add(anchors, keyOf)
@@ -47,9 +52,89 @@ func EncodeAnswered(anchors []stitch.End) []byte {
 	return slices.Concat(header(answeredFormat, index), index, blobs)
 }
 
+func encodeAnsweredPage(anchors []stitch.End, answers map[stitch.Key]uint32) []byte {
+	page, before := (&stitch.Links{Anchors: anchors}).Append(nil), int64(0)
+	for _, a := range anchors {
+		number := int64(answers[a.Key])
+		page, before = binary.AppendVarint(page, number-before), number
+	}
+	return page
+}
+
+// scanPage calls fn with each anchor of a page, and the number of its answer. That is 0 if an earlier release wrote the page.
+func (a *Answered) scanPage(at blob, fn func(anchor stitch.End, answer uint32)) error {
+	b, err := a.load(at)
+	l, in := new(stitch.Links), codec.NewReader(b)
+	l.Merge(in, 0)
+	numbered, number := in.Len() > 0, int64(0)
+	for _, anchor := range l.Anchors {
+		if numbered {
+			number += in.Varint()
+		}
+		fn(anchor, uint32(number))
+	}
+	return cmp.Or(err, in.Err())
+}
+
+// readPage leaves out the anchors of later answers than a's last.
+func (a *Answered) readPage(at blob, held *atomic.Int64) (*stitch.Links, error) {
+	l := new(stitch.Links)
+	held.Add(4 * at.size)
+	return l, a.scanPage(at, func(anchor stitch.End, answer uint32) {
+		if answer <= a.lastAnswer {
+			l.Anchors = append(l.Anchors, anchor)
+		}
+	})
+}
+
+// Numbered returns what EncodeAnswered was given.
+func (a *Answered) Numbered() (anchors []stitch.End, answers map[stitch.Key]uint32, err error) {
+	answers = map[stitch.Key]uint32{}
+	for i := 0; i < len(a.byKey) && err == nil; i++ {
+		err = a.scanPage(a.byKey[i].blob, func(anchor stitch.End, answer uint32) {
+			anchors, answers[anchor.Key] = append(anchors, anchor), answer
+		})
+	}
+	return anchors, answers, err
+}
+
+// AsOf makes a outlast its file, which each later answer replaces with a fuller one. Call it before any anchor is read.
+// When a read fails, reopen opens the file that has taken its place, of which only the answers up to last then count.
+func (a *Answered) AsOf(last uint32, reopen func(failure error) (*Answered, error)) {
+	a.lastAnswer, a.reopen = last, reopen
+}
+
+// latest returns a, or what has taken its place.
+func (a *Answered) latest() *Answered {
+	for a.successor.Load() != nil {
+		a = a.successor.Load()
+	}
+	return a
+}
+
+func (a *Answered) fromLatest(read func(*Answered) ([]stitch.End, error)) ([]stitch.End, error) {
+	for a != nil {
+		a = a.latest()
+		found, err := read(a)
+		if err == nil || a.reopen == nil {
+			return found, err
+		}
+		next, err := a.reopen(err)
+		if err != nil {
+			return nil, err
+		}
+		a.successor.CompareAndSwap(nil, next)
+		a.spares.drop()
+		for i := range a.byKey {
+			a.byKey[i].keys.Store(nil)
+		}
+	}
+	return nil, nil
+}
+
 // OpenAnswered reads the index of a file of that size.
 func OpenAnswered(size int64, read func(offset, n int64) ([]byte, error)) (*Answered, error) {
-	a := &Answered{file: file{size, read}}
+	a := &Answered{file: file{size, read}, lastAnswer: math.MaxUint32}
 	index, at, _, err := a.index(answeredFormat, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a model's answered anchors: %w", err)
@@ -70,33 +155,30 @@ func (a *Answered) Bytes() int64 { return a.held.Load() + a.SpareBytes() }
 
 // WithKey returns the anchors that have a key.
 func (a *Answered) WithKey(key stitch.Key) ([]stitch.End, error) {
-	if a == nil {
-		return nil, nil
-	}
+	return a.fromLatest(func(a *Answered) ([]stitch.End, error) { return a.withKey(key) })
+}
+
+func (a *Answered) withKey(key stitch.Key) ([]stitch.End, error) {
 	return a.between(a.byKey, uint64(key), uint64(key), func(p *linkPage) ([]stitch.End, error) {
-		_, anchors, err := p.with(key, &a.held, &a.spares, a.readLinks)
+		_, anchors, err := p.with(key, &a.held, &a.spares, a.readPage)
 		return anchors, err
 	})
 }
 
 // OfPieces returns the anchors of the pieces from first to last, in order of piece.
 func (a *Answered) OfPieces(first, last uint32) ([]stitch.End, error) {
-	if a == nil {
-		return nil, nil
-	}
+	return a.fromLatest(func(a *Answered) ([]stitch.End, error) { return a.ofPieces(first, last) })
+}
+
+func (a *Answered) ofPieces(first, last uint32) ([]stitch.End, error) {
 	return a.between(a.byPiece, uint64(first), uint64(last), func(p *linkPage) ([]stitch.End, error) {
 		all, err := a.anchorsOf(p)
 		return equalRun(all, func(e stitch.End) int { return cmp.Compare(e.Piece, min(max(e.Piece, first), last)) }), err
 	})
 }
 
-// All returns every anchor, in order of key.
-func (a *Answered) All() ([]stitch.End, error) {
-	return a.between(a.byKey, 0, math.MaxUint64, a.anchorsOf)
-}
-
 func (a *Answered) anchorsOf(p *linkPage) ([]stitch.End, error) {
-	l, err := p.links.get(&a.spares, func(held *atomic.Int64) (*stitch.Links, error) { return a.readLinks(p.blob, held) })
+	l, err := p.links.get(&a.spares, func(held *atomic.Int64) (*stitch.Links, error) { return a.readPage(p.blob, held) })
 	return l.Anchors, err
 }
 

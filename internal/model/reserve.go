@@ -358,6 +358,6 @@ func Exchange(reserve []byte, asks ...[]byte) (_ *Answered, size int, _ error) {
 	if err != nil || len(anchors) == 0 {
 		return nil, 0, err
 	}
-	a, err := ReadAnswered(EncodeAnswered(anchors))
+	a, err := ReadAnswered(EncodeAnswered(anchors, nil))
 	return a, len((&stitch.Links{Anchors: anchors}).Encode(nil)), err
 }

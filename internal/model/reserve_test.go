@@ -67,7 +67,7 @@ func TestAReserveAnswersWhatIsAsked(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, err := answered.All(); err != nil || !slices.Equal(got, wanted) {
+		if got, _, err := answered.Numbered(); err != nil || !slices.Equal(got, wanted) {
 			t.Errorf("asked for %d anchors, got %d: %v", len(wanted), len(got), err)
 		}
 		got, err := answered.OfPieces(100, 2000)
@@ -104,7 +104,7 @@ func TestAThinnedReserveAnswersWithWhatStays(t *testing.T) {
 			t.Fatal(err)
 		}
 		wanted = slices.DeleteFunc(wanted, func(a stitch.End) bool { return stitch.Thinning(a.Node%3) == step })
-		if got, err := answered.All(); err != nil || !slices.Equal(got, wanted) {
+		if got, _, err := answered.Numbered(); err != nil || !slices.Equal(got, wanted) {
 			t.Errorf("step %d leaves %d anchors, not %d: %v", step, len(got), len(wanted), err)
 		}
 	}

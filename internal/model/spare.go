@@ -64,12 +64,12 @@ func (a *Answered) SpareBytes() int64 {
 	if a == nil {
 		return 0
 	}
-	return a.spares.bytes.Load()
+	return a.latest().spares.bytes.Load()
 }
 
 // DropSpare is that of a Model.
 func (a *Answered) DropSpare() {
 	if a != nil {
-		a.spares.drop()
+		a.latest().spares.drop()
 	}
 }

@@ -4,7 +4,7 @@
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** With 12 regions that is about 370. A filtered export went from 0.2 s to 6.
+**How it shows.** With 12 regions that is about 370. A filtered export went from 0.2 s to 6. It also keeps a filter of the keys of each, which is not counted as its memory. By arithmetic that is 0.5 GB among twelve regions at full load.
 
 **Likely cause.** The result of a join is not stored for regeneration.
 

@@ -1,6 +1,6 @@
 # D96: an export among many full regions has no limit on its memory
 
-**Status:** partly fixed: the files of anchors are still not counted.
+**Status:** fixed, but for the filters of keys, which are part of [D34+](D34+-keys-sought-in-many-models.md).
 
 **Found by** a model's reading of the code.
 
@@ -11,8 +11,9 @@
 **Fix.** A page of links is kept only if it has the key that was looked for; otherwise only a filter of its keys stays. The exports of a node share one query's memory.
 When an export's tables pass its share, it drops those of all models but the one that it is reading, and decodes them again as needed. In the test, twelve small regions take 34 MiB with no room for tables, against 85 MiB with ample room, and the traces are the same.
 
-**Cost.** An export that lacks room decodes tables several times. That was not timed.
+An export also read each model's file of anchors whole, as a later answer may replace it. By arithmetic that was 2.7 GB. The file now says which answer brought each anchor.
+So an export reads pages as it needs them. If the file has gone, it goes on in the next one, and leaves out the later answers.
 
-**What is left.** An export still reads each model's file of anchors whole, as a later answer may replace it. By arithmetic that is 2.7 GB among twelve regions at full load, and the filters take 0.5 GB. That file would have to say with which answer each anchor came.
+**Cost.** An export that lacks room decodes tables several times. That was not timed. An anchor takes two to four more bytes at the center.
 
-**Tests.** `TestAnExportAmongManyRegionsKeepsToItsMemory` in `internal/center/query`. Expected to fail: `TestAnExportHoldsNoWholeFileOfAnchors`.
+**Tests.** In `internal/center/query`: `TestAnExportAmongManyRegionsKeepsToItsMemory`, `TestAnExportHoldsNoWholeFileOfAnchors` and `TestAnExportKeepsTheAnchorsThatItBeganWith`.

@@ -322,6 +322,7 @@ func (l *Ledger) answerFiles(ctx context.Context, r *Region, rec *Record, anchor
 
 // withAnchors makes those files, given the answer that brought each key. Any other counts as of rec's last.
 func (l *Ledger) withAnchors(ctx context.Context, r *Region, rec *Record, anchors []stitch.End, numbers map[stitch.Key]uint32) (files [][]byte, _ error) {
+	brought := maps.Clone(numbers) // exports need each anchor to keep its number, even if the keeper has no use for it
 	if rec.Anchors.Name != "" {
 		b, err := l.files.Get(ctx, rec.Anchors.Name)
 		if err != nil {
@@ -331,11 +332,12 @@ func (l *Ledger) withAnchors(ctx context.Context, r *Region, rec *Record, anchor
 		if err != nil {
 			return nil, err
 		}
-		all, err := old.All()
+		all, earlier, err := old.Numbered()
 		if err != nil {
 			return nil, err
 		}
 		anchors = append(anchors, all...)
+		maps.Copy(brought, earlier)
 	}
 	for _, a := range anchors {
 		numbers[a.Key] = cmp.Or(numbers[a.Key], rec.LastAnswer)
@@ -349,7 +351,7 @@ func (l *Ledger) withAnchors(ctx context.Context, r *Region, rec *Record, anchor
 		return nil, err
 	}
 	background.Do(func() {
-		files = [][]byte{model.EncodeAnswered(anchors), nil}
+		files = [][]byte{model.EncodeAnswered(anchors, brought), nil}
 		var callers []model.Cut
 		if callers, err = m.Callers(anchors); err == nil {
 			files[1], err = sums.EncodeAnswers(callers, decks, numbers)

@@ -56,7 +56,7 @@ func callAcross(t *testing.T, c *querytest.Center, window int) {
 	must(t, err)
 	answered, _, err := model.Exchange(caller.Reserve, ask)
 	must(t, err)
-	anchors, err := answered.All()
+	anchors, _, err := answered.Numbered()
 	must(t, err)
 	must(t, c.Ledger.Reply(t.Context(), "r1", &link.Reply{Answers: []link.Answer{{Window: at(window), ModelHash: spool.Hash(caller.Model), Anchors: anchors}}}))
 	time.Sleep(time.Minute)

@@ -115,7 +115,7 @@ func (c center) answer(region string, w spool.Window) {
 		must(c.t, err)
 		found, _, err := model.Exchange(w.Reserve, ask)
 		if must(c.t, err); found != nil {
-			anchors, err := found.All()
+			anchors, _, err := found.Numbered()
 			must(c.t, err)
 			reply.Answers = append(reply.Answers, link.Answer{Window: w.Start, ModelHash: spool.Hash(w.Model), Anchors: anchors})
 		}

@@ -34,9 +34,6 @@ type Limits struct {
 	CacheBytes  int64         // shared by all; 768 MiB
 }
 
-// maxExports is how many exports run at once. More wait.
-const maxExports = 4
-
 // Engine answers queries. It is safe for concurrent use.
 type Engine struct {
 	ledger *ledger.Ledger
@@ -46,6 +43,7 @@ type Engine struct {
 	sums, models, answers *cache
 	wide, narrow          chan struct{} // a slot for each query that admit lets in
 	exports               chan struct{} // and for each export, which may last for hours
+	exportWanted          chan struct{} // see exportTurn
 	wideProfile           chan struct{} // and one for a profile of all services, which may take all of a query's memory
 	heavy                 background.Queue
 	taken                 atomic.Int64 // memory, by all queries
@@ -64,7 +62,7 @@ func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 		ledger: l, files: files, limits: limits,
 		sums: newCache(small), models: newCache(limits.CacheBytes - 2*small), answers: newCache(small),
 		wide: make(chan struct{}, cores), narrow: make(chan struct{}, 4*cores), exports: make(chan struct{}, maxExports),
-		wideProfile: make(chan struct{}, 1), heavy: background.NewQueue(background.Cores()),
+		exportWanted: make(chan struct{}), wideProfile: make(chan struct{}, 1), heavy: background.NewQueue(background.Cores()),
 	}
 	e.answers.version = e.droppedVersion
 	return e

@@ -2,8 +2,12 @@ package query
 
 import (
 	"context"
+	"fmt"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
@@ -40,11 +44,10 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 	if coverage.Incomplete = append(coverage.Incomplete, cut...); err != nil {
 		return err
 	}
-	select {
-	case e.exports <- struct{}{}:
-		defer func() { <-e.exports }()
-	case <-ctx.Done():
-		return ctx.Err()
+	turn := e.newExportTurn()
+	defer turn.release()
+	if err := turn.take(ctx); err != nil {
+		return err
 	}
 	begin(coverage)
 	for windows := s.windows(); len(windows) > 0; {
@@ -52,7 +55,7 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 		for ; n < len(windows) && bytes+windows[n].bytes < e.limits.MemoryBytes/8 && !s.differ(windows[0].from, windows[n].from); n++ {
 			bytes += windows[n].bytes
 		}
-		if err := e.export(ctx, s, q, windows[:n], fn); err != nil {
+		if err := writeTraces(ctx, turn, e.regenerate(ctx, s, q, windows[:n]), fn); err != nil {
 			_, err = e.recover(ctx, err)
 			return err
 		}
@@ -95,6 +98,67 @@ func (s *selection) gapsAround() (gaps []ledger.Range) {
 
 func (s *selection) differ(a, b time.Time) bool {
 	return slices.ContainsFunc(s.view.Regions, func(r *ledger.Region) bool { return !r.Alike(a, b) })
+}
+
+// writeTraces calls write with each of some traces. If it loses its turn to a client that stalls, it ends their regeneration, which frees
+// the memory of that. It later begins again, and leaves out those that are written, as they always come in one order.
+func writeTraces(ctx context.Context, turn *exportTurn, traces iter.Seq2[*regen.Trace, error], write func(*regen.Trace) error) error {
+	var written progress
+	resume := func() (ended bool, _ error) {
+		next, stop := iter.Pull2(traces)
+		defer stop()
+		for made := (progress{}); turn.held; {
+			t, err, more := next()
+			switch {
+			case err != nil:
+				return true, err
+			case (!more || made.traces == written.traces) && made != written:
+				return true, errExportChanged
+			case !more:
+				return true, nil
+			}
+			if made.add(t); made.traces > written.traces {
+				written = made
+				if err := turn.awaitClient(func() error { return write(t) }, stop); err != nil {
+					return true, err
+				}
+			}
+		}
+		return false, nil
+	}
+	for {
+		if err := turn.take(ctx); err != nil {
+			return err
+		}
+		if ended, err := resume(); ended {
+			return err
+		}
+	}
+}
+
+var errExportChanged = fmt.Errorf("%w: the traces changed while the client read nothing, as when a key is dropped", ledger.ErrUnavailable)
+
+// progress stands for a sequence of traces.
+type progress struct{ traces, hash uint64 }
+
+func (p *progress) add(t *regen.Trace) {
+	p.traces, p.hash = p.traces+1, xxh3.HashSeed(t.ID[:], p.hash+uint64(len(t.Spans)))
+}
+
+// regenerate yields an export's traces in some windows, and then any error.
+func (e *Engine) regenerate(ctx context.Context, s *selection, q TraceQuery, windows []*held) iter.Seq2[*regen.Trace, error] {
+	return func(yield func(*regen.Trace, error) bool) {
+		wanted := true
+		err := e.export(ctx, s, q, windows, func(t *regen.Trace) error {
+			if wanted = yield(t, nil); !wanted {
+				return context.Canceled
+			}
+			return nil
+		})
+		if err != nil && wanted {
+			yield(nil, err)
+		}
+	}
 }
 
 func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {

@@ -105,7 +105,6 @@ func exportAmongManyRegions(t *testing.T) {
 }
 
 func TestAnExportHoldsNoWholeFileOfAnchors(t *testing.T) {
-	testenv.KnownBug(t, "D96", `it has all \d+ anchors in memory`)
 	windows := lateCallees(t, 10)[0]
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewMem()
@@ -119,7 +118,7 @@ func TestAnExportHoldsNoWholeFileOfAnchors(t *testing.T) {
 			t.Fatal(err)
 		}
 		disk.SetFault(func(vfs.Op, string) error { return syscall.EIO })
-		if all, err := anchors.All(); err == nil {
+		if all, _, err := anchors.Numbered(); err == nil {
 			t.Errorf("it has all %d anchors in memory before it needs any", len(all))
 		}
 	})

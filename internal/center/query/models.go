@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/model"
-	"tracefold/internal/node/store"
 )
 
 // Model is an applied model, and which of its windows belong in an answer.
@@ -200,29 +198,38 @@ func (e *Engine) reader(region string, file ledger.File) func(offset, n int64) (
 }
 
 // openAnswered is open for the anchors that came out of a model's reserve. A later answer replaces
-// their file, so a query that cannot start again has it read whole, and takes the later one if it must.
-func (e *Engine) openAnswered(ctx context.Context, region string, rec *ledger.Record, whole bool) (a *model.Answered, done func(), err error) {
+// their file, so a query that cannot start again asks for lasting ones.
+func (e *Engine) openAnswered(ctx context.Context, region string, rec *ledger.Record, lasting bool) (a *model.Answered, done func(), err error) {
 	file := rec.Anchors
 	if file.Name == "" {
 		return nil, func() {}, nil
 	}
-	if !whole {
-		a, err = cached(ctx, e.models, part{file: file.Name}, func() (*model.Answered, int64, error) {
-			a, err := model.OpenAnswered(file.Bytes, e.reader(region, file))
-			return a, 0, err
-		})
-		return a, func() { e.models.put(part{file: file.Name}, a, a.Bytes()) }, err
+	if lasting {
+		a, err = e.openLasting(ctx, region, rec, file)
+		return a, func() {}, err
 	}
-	b, err := e.read(ctx, region, file, 0, file.Bytes)
-	if errors.Is(err, store.ErrNotFound) {
-		if v, viewErr := e.ledger.View(ctx); viewErr == nil {
-			if latest := v.Region(region).Record(rec.Start); latest != nil && latest.Anchors != file {
-				return e.openAnswered(ctx, region, latest, true)
+	a, err = cached(ctx, e.models, part{file: file.Name}, func() (*model.Answered, int64, error) {
+		a, err := model.OpenAnswered(file.Bytes, e.reader(region, file))
+		return a, 0, err
+	})
+	return a, func() { e.models.put(part{file: file.Name}, a, a.Bytes()) }, err
+}
+
+// openLasting returns the anchors that rec had. They are read from a file that has them all, and once that is gone, from the next.
+func (e *Engine) openLasting(ctx context.Context, region string, rec *ledger.Record, file ledger.File) (*model.Answered, error) {
+	reopen := func(failure error) (*model.Answered, error) {
+		if v, err := e.ledger.View(ctx); err == nil && v.Region(region) != nil {
+			now := v.Region(region).Record(rec.Start)
+			if now != nil && now.Hash == rec.Hash && now.LastAnswer > rec.LastAnswer && now.Anchors.Name != "" && now.Anchors.Name != file.Name {
+				return e.openLasting(ctx, region, rec, now.Anchors)
 			}
 		}
+		return nil, failure
 	}
-	if err == nil {
-		a, err = model.ReadAnswered(b)
+	a, err := model.OpenAnswered(file.Bytes, e.reader(region, file))
+	if err != nil {
+		return reopen(err)
 	}
-	return a, func() {}, err
+	a.AsOf(rec.LastAnswer, reopen)
+	return a, nil
 }

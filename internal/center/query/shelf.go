@@ -14,10 +14,10 @@ import (
 
 // shelf is the regen.Shelf of one moment of the ledger. It opens models as traces lead to them.
 type shelf struct {
-	engine *Engine
-	ctx    context.Context
-	view   *ledger.View
-	whole  bool // see openAnswered
+	engine  *Engine
+	ctx     context.Context
+	view    *ledger.View
+	lasting bool // see openAnswered
 
 	sources map[*ledger.Record]regen.Source
 	records map[regen.Source]shelved
@@ -43,9 +43,9 @@ func (x *extent) add(times ...time.Time) {
 }
 
 // withSources calls fn with the models of all regions that have data in a range, and returns the times
-// around which it looked for more. Every window in the range must take the same models: see Region.Alike. See openAnswered for whole.
-func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.Time, whole bool, fn func([]regen.Source) error) (extent, error) {
-	s := &shelf{engine: e, ctx: ctx, view: v, whole: whole, sources: map[*ledger.Record]regen.Source{}, records: map[regen.Source]shelved{}}
+// around which it looked for more. Every window in the range must take the same models: see Region.Alike. See openAnswered for lasting.
+func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.Time, lasting bool, fn func([]regen.Source) error) (extent, error) {
+	s := &shelf{engine: e, ctx: ctx, view: v, lasting: lasting, sources: map[*ledger.Record]regen.Source{}, records: map[regen.Source]shelved{}}
 	defer func() {
 		for _, done := range s.done {
 			done()
@@ -80,7 +80,7 @@ func (s *shelf) open(records []shelved) (sources []regen.Source, _ error) {
 				return nil, err
 			}
 			s.done = append(s.done, done)
-			answered, done, err := s.engine.openAnswered(s.ctx, rec.region.Name, rec.Record, s.whole)
+			answered, done, err := s.engine.openAnswered(s.ctx, rec.region.Name, rec.Record, s.lasting)
 			if err != nil {
 				return nil, err
 			}

@@ -86,7 +86,7 @@ func BenchmarkMinute(b *testing.B) {
 		}
 		callers, err := m.Callers(anchors)
 		answers, encodeErr := sums.EncodeAnswers(callers, open[int64(len(open))-made.Decks:], nil)
-		b.ReportMetric(float64(len(answers)+len(model.EncodeAnswered(anchors)))/1e6, "MB")
+		b.ReportMetric(float64(len(answers)+len(model.EncodeAnswered(anchors, nil)))/1e6, "MB")
 		b.ReportMetric(float64(made.Decks)/1e6, "MB-of-decks")
 		b.ReportMetric(float64(len(anchors)), "anchors")
 		return errors.Join(err, encodeErr)
