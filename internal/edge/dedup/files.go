@@ -130,9 +130,8 @@ func (x *Index) block(f *file, run []block, i int, hash uint64) (list, error) {
 
 // load reads one of a run's blocks, and caches its neighbours. A replay needs them all, and each read is a round trip.
 func (x *Index) load(name string, run []block, wanted int) (list, error) {
-	const together = 16
-	first := wanted / together * together
-	near := run[first:min(first+together, len(run))]
+	first := wanted / blocksTogether * blocksTogether
+	near := run[first:min(first+blocksTogether, len(run))]
 	from, last := near[0].offset, near[len(near)-1]
 	data, err := x.read(name, from, int(last.offset-from)+last.size)
 	if err != nil {

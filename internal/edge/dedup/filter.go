@@ -13,6 +13,13 @@ const (
 	placeBits       = 9
 )
 
+// Allow bounds the memory of the blocks and filters that are kept for late spans. With more than they can use, it changes nothing.
+func (x *Index) Allow(bytes int64) {
+	blocks := min(max(bytes*2/5/blockBytes, 2*blocksTogether), cachedBlocks)
+	x.filters.most = min(bytes-blocks*blockBytes, mostFilterBytes)
+	x.cache.Resize(int(blocks))
+}
+
 // filter has the low 16 bits of a block's hashes, in buckets by their place in its range. It matches about one other hash in 12,000.
 type filter struct {
 	first  uint64
@@ -45,10 +52,10 @@ func (f *filter) mayHave(hash uint64) bool {
 
 func (f *filter) bytes() int64 { return int64(2 * (len(f.starts) + len(f.lows))) }
 
-// filters has those of an Index. The zero value is empty.
+// filters has those of an Index.
 type filters struct {
-	of    map[*block]*filter
-	bytes int64
+	of          map[*block]*filter
+	bytes, most int64
 }
 
 // add makes a block's filter, if there is room. Look-ups go through the blocks in turn, so to replace the oldest would keep none for long enough.
@@ -56,7 +63,7 @@ func (fs *filters) add(b *block, l list) {
 	if fs.of == nil {
 		fs.of = map[*block]*filter{}
 	}
-	if fs.of[b] == nil && fs.bytes < mostFilterBytes {
+	if fs.of[b] == nil && fs.bytes < fs.most {
 		fs.of[b] = newFilter(l)
 		fs.bytes += fs.of[b].bytes()
 	}

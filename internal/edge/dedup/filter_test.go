@@ -41,3 +41,25 @@ func TestLateSpansDoNotReadAFileAgainAndAgain(t *testing.T) {
 		t.Errorf("%d bytes outlast the late spans", held)
 	}
 }
+
+// Y80
+func TestLateSpansKeepToTheMemoryThatIsAllowed(t *testing.T) {
+	const allowed = 1 << 20
+	rng, d := rand.New(rand.NewPCG(7, 8)), disk{}
+	x := NewIndex(d.read)
+	counted := make([]Key, 300*blockEntries)
+	for i := range counted {
+		counted[i] = key(Tick(i*16/len(counted)), rng.Uint64())
+		x.Add(counted[i], 0)
+	}
+	x.SetFiles(1, []File{d.save(x.Seal(0))})
+	x.Allow(allowed)
+	for i := 0; i < len(counted); i += 100 {
+		if x.Add(counted[i], 0) != Duplicate {
+			t.Fatalf("the resend of %v was taken as new", counted[i])
+		}
+	}
+	if held := x.filters.bytes + int64(x.cache.Len()*blockBytes); held > allowed*101/100 {
+		t.Errorf("filters and blocks take %d bytes", held)
+	}
+}

@@ -12,7 +12,8 @@ import (
 	"tracefold/internal/span"
 )
 
-const cachedBlocks = 2048 // 40 MiB
+// An Index keeps at most cachedBlocks, of blockBytes each, and reads blocksTogether.
+const cachedBlocks, blockBytes, blocksTogether = 2048, 20 << 10, 16
 
 // ErrLater is how a ReadFunc says that the file may become readable again.
 var ErrLater = errors.New("the fingerprint file cannot be read for now")
@@ -71,7 +72,7 @@ type Doubts struct {
 
 // NewIndex returns an empty index that reads files through read.
 func NewIndex(read ReadFunc) *Index {
-	x := &Index{sets: []*set{{}}}
+	x := &Index{sets: []*set{{}}, filters: filters{most: mostFilterBytes}}
 	x.cache, _ = simplelru.NewLRU(cachedBlocks, x.filters.add) // fails only for a size of zero
 	x.read = func(name string, offset int64, size int) ([]byte, error) { x.reads++; return read(name, offset, size) }
 	return x

@@ -42,6 +42,7 @@ func (w *worker) fitMemory() (full, crowded bool) {
 	w.accounts.traces.Set(int64(a.pending.held() + a.profileBytes + a.aside.bytes))
 	a.budget = int(w.accounts.traces.Allowed())
 
+	a.index.Allow(w.node.cfg.Model.MemoryBytes / 3) // not by its partitions, as the files that it reads may be of a larger tenure
 	prints, sealed := a.index.Bytes()
 	for _, s := range w.sealed { // which only this goroutine changes
 		sealed += max(s.bytes-s.scratch.OnDisk(), 0)
