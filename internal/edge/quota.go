@@ -20,6 +20,10 @@ const (
 	brim = 1.25
 	// A sender's bytes count half after usageHalfLife, and it is forgotten after forgetAfter.
 	usageHalfLife, forgetAfter = 10 * time.Second, time.Minute
+	// seniorPart is how much of a bucket's depth a request's seniority adds to its level, or takes from it. It is less than the brim adds.
+	seniorPart = 0.225
+	// Requests are told apart for so long after the quota last refused one, by when most have been tried again.
+	contestedFor = 10 * time.Second
 )
 
 // quota holds a node to its share of what a region that is behind can take, and divides that fairly.
@@ -29,6 +33,8 @@ type quota struct {
 	spans, profiles *bucket // nil while there is no limit
 	spare           float64 // what neither could hold, for the next burst; or a debt
 	filled, faded   time.Time
+	refused         time.Time // when it last refused spans
+	waiting         *seniority
 }
 
 // bucket admits a request if it is fuller than a level that rises with what the sender has had lately.
@@ -56,6 +62,10 @@ type sender struct {
 // admit reports whether a request may come in under a limit in bytes a second, of which 0 is none.
 // A request's size is known only once it is stored, so it pays the usual size now, and settle mends that.
 func (q *quota) admit(t *intake.Ticket, limit int64) bool {
+	var request uint64
+	if limit > 0 && !t.Profiles && t.Content != nil && q.contested() {
+		request = t.Content.Hash()
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if limit == 0 {
@@ -64,12 +74,31 @@ func (q *quota) admit(t *intake.Ticket, limit int64) bool {
 	}
 	q.fill(float64(limit), time.Now())
 	b := q.bucket(t)
-	if b.balance < b.level(t.From) {
+	level := b.level(t.From)
+	if request != 0 {
+		level = max(level-b.depth*seniorPart*q.waiting.try(t.From, request, q.filled), 0)
+	}
+	if b.balance < level {
+		if !t.Profiles {
+			if q.filled.Sub(q.refused) > forgetAfter {
+				q.waiting = newSeniority()
+			}
+			q.refused = q.filled
+		}
 		return false
+	}
+	if request != 0 {
+		q.waiting.taken(request)
 	}
 	t.Paid = b.usual
 	b.balance -= t.Paid
 	return true
+}
+
+func (q *quota) contested() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return time.Since(q.refused) < contestedFor
 }
 
 func (q *quota) bucket(t *intake.Ticket) *bucket {

@@ -13,6 +13,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/memory"
 	"tracefold/internal/span"
@@ -45,6 +47,8 @@ type Sink interface {
 type Ticket struct {
 	From     string // the sender's host and port
 	Profiles bool
+	// Content's Hash reads the request, and returns a hash of its bytes, which is the same at each try. It is 0 if they cannot be read. Only Admit may call it.
+	Content interface{ Hash() uint64 }
 
 	// For the Sink's own use.
 	Paid     float64
@@ -109,6 +113,25 @@ type call struct {
 	sent     int    // its size as it came
 	dropKeys []string
 	ignored  int // profiles of other things than CPU
+
+	unread  body  // zero once it is read
+	readErr error // of that
+}
+
+// Hash implements Ticket.Content.
+func (c *call) Hash() uint64 {
+	if c.readBody() != nil {
+		return 0
+	}
+	return xxh3.Hash(c.wire)
+}
+
+func (c *call) readBody() error {
+	if in := c.unread; in.read != nil {
+		c.unread = body{}
+		c.readErr = c.whileReading(in.read, in.cutOff)
+	}
+	return c.readErr
 }
 
 // A decoder makes a batch of a decompressed body.
@@ -160,11 +183,12 @@ func (s *Server) take(ctx context.Context, c *call, in body, decode decoder) (er
 	if q.tooLong() {
 		return s.noteBusy(errBusy)
 	}
+	c.unread, c.ticket.Content = in, c
 	if err := s.sink.Admit(&c.ticket); err != nil {
 		return err
 	}
 	var b *record.Batch
-	if err = c.whileReading(in.read, in.cutOff); err == nil {
+	if err = c.readBody(); err == nil {
 		err = q.run(ctx, func(t *turn) (err error) {
 			c.turn = t
 			b, err = c.decode(decode)
