@@ -181,7 +181,7 @@ func TestAReserveKeepsItsStampsDetailsUntilItIsThinned(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		got, err := answered.All()
+		got, _, err := answered.Numbered()
 		if err != nil || len(got) == 0 {
 			t.Fatalf("%d anchors: %v", len(got), err)
 		}
