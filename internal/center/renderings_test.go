@@ -160,6 +160,19 @@ func failsOverHTTP(outer, inner string) func(*event) {
 	}
 }
 
+// mapsInSteps is a mapper's span that may fail by itself, over so many queries. Its driver traces each step, and first tries in vain to do without preparing.
+func mapsInSteps(queries int) func(*event) {
+	return func(e *event) {
+		mapper := e.span(e.request(), 10, 90, e.failed, "shop find client"+postgres+scope+"orm")
+		for n := range queries {
+			e.called("shop>app@pg", e.failed && n == 0)
+			for i, step := range []string{"reset client", "try client db.statement=A", "prepare client db.statement=A", "run client db.statement=A", "rows client"} {
+				e.span(mapper, 11+20*n+2*i, 12+20*n+2*i, i == 1, "shop "+step+postgres+scope+"driver")
+			}
+		}
+	}
+}
+
 // underAQuery is a call to another service that has a query's context.
 func underAQuery(from, queryEnds int) rendering {
 	return rendering{draw: func(e *event) {
@@ -225,6 +238,13 @@ var renderings = map[string]rendering{
 		e.called("shop>maps.example", e.failed)
 		e.called("shop>login.example", false)
 		e.span(e.span(e.request(), 10, 800, e.failed, "shop GET client"+httpTo+"maps.example"), 11, 500, false, "shop POST client"+httpTo+"login.example")
+	}},
+	"retries at a host in the wrapper's domain": {draw: func(e *event) {
+		w := e.span(e.request(), 10, 210, e.failed, "shop GetObject client"+httpTo+"s3.example")
+		e.called("shop>bucket.s3.example", true)
+		e.span(w, 20, 40, true, "shop GET client"+httpTo+"bucket.s3.example")
+		e.called("shop>bucket.s3.example", e.failed)
+		e.span(w, 180, 200, e.failed, "shop GET client"+httpTo+"bucket.s3.example")
 	}},
 	"HTTP retries":   retries("pay client"+httpTo+"bank", "GET client"+httpTo+"bank"),
 	"Thrift retries": retries("pay client rpc.method=Pay server.address=bank", "Bank/Pay client rpc.method=Pay server.address=bank"),
@@ -367,6 +387,14 @@ var renderings = map[string]rendering{
 	}},
 	"sibling server spans":             twoServerSpans("route"),
 	"sibling server spans of one name": twoServerSpans("GET"),
+	"two requests at once from an untraced caller": {draw: func(e *event) {
+		for _, failed := range []bool{false, e.failed} {
+			e.called("(caller not seen)>bank", failed)
+			e.served("bank", failed)
+		}
+		e.span(unsent, 0, 100, false, "bank report server url.path=/report"+scope+"http")
+		e.span(unsent, 40, 60, e.failed, "bank Bank/Pay server rpc.method=Pay"+scope+"grpc")
+	}},
 	"a context that leaks between requests": {draw: func(e *event) {
 		var last *span.Span
 		for i := range 5 {
@@ -448,8 +476,10 @@ var renderings = map[string]rendering{
 		e.span(mapper, 11, 12, false, "shop connect client"+postgres+scope+"driver")
 		e.span(mapper, 13, 89, e.failed, "shop SELECT client db.statement=SELECT"+postgres+scope+"driver")
 	}},
-	"a token for a query":          underAQuery(11, 300),
-	"a call in a query's callback": underAQuery(25, 20),
+	"a mapper whose driver traces each step": {draw: mapsInSteps(1)},
+	"a mapper with three queries in steps":   {bugs: bugs{"by span": apartInOneProcess}, draw: mapsInSteps(3)},
+	"a token for a query":                    underAQuery(11, 300),
+	"a call in a query's callback":           underAQuery(25, 20),
 	"a query in another's callback": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
 		e.called("shop>app@pg", false)
 		e.called("shop>app@pg", e.failed)
@@ -509,6 +539,15 @@ var renderings = map[string]rendering{
 		e.called("shop>mail", e.failed)
 		e.served("mail", e.failed)
 		e.span(e.publish(), 50, 90, e.failed, "mail process consumer"+onOrders+".type=process")
+	}},
+	"two listeners, of which one only has a receive span": {draw: func(e *event) {
+		for _, failed := range []bool{false, e.failed} {
+			e.called("shop>mail", failed)
+			e.served("mail", failed)
+		}
+		sent := e.publish()
+		e.span(e.span(sent, 10, 50, e.failed, "mail poll consumer"+onOrders+"=receive"), 20, 40, false, "mail render internal")
+		e.span(sent, 20, 60, false, "mail process consumer"+onOrders+"=process")
 	}},
 	"a receive under its producer": {before: polls("client", ".type").draw, draw: func(e *event) {
 		e.message(e.span(e.publish(), 40, 45, false, "mail poll client"+onOrders+".type=receive"), 50, e.failed, "mail process consumer"+onOrders+".type=process")

@@ -26,6 +26,7 @@ type layers struct {
 	spans    []span.Skeleton
 	parents  []int32 // the place of each one's, or -1
 	findings []finding
+	driven   []driven
 	linker   tree.Linker
 	linked   bool
 	counts   []int32 // of the servers under each span, after that of those at the top
@@ -129,6 +130,7 @@ func (l *layers) judge() {
 		}
 	}
 	if queries {
+		l.judgeMappers()
 		l.judgeCarried()
 	}
 	if siblings {
@@ -169,18 +171,26 @@ func (l *layers) hasNext(i int32, test func(int32) bool) bool {
 func (l *layers) attr(i int32, key string) *span.Pair { return l.attrOf(&l.spans[i], key) }
 
 func (l *layers) attrOf(s *span.Skeleton, key string) *span.Pair {
+	p, _ := l.valueOf(s, key)
+	return p
+}
+
+// valueOf is attrOf, and also returns the digest of a value that intake has left out.
+func (l *layers) valueOf(s *span.Skeleton, key string) (_ *span.Pair, digest uint64) {
 	at := s.First
 	for _, v := range l.batch.Form(s.Form) {
 		at += uint32(bit(v.Opaque()))
 		switch p := l.batch.Pair(v); {
 		case p.Key != key:
-		case v.Opaque() && !l.batch.Variables[at].Opaque():
-			return l.batch.Pair(l.batch.Variables[at].Value())
+		case !v.Opaque():
+			return p, 0
+		case l.batch.Variables[at].Opaque():
+			return p, l.batch.Digest(l.batch.Variables[at])
 		default:
-			return p
+			return l.batch.Pair(l.batch.Variables[at].Value()), 0
 		}
 	}
-	return nil
+	return nil, 0
 }
 
 // twoLibraries reports whether two spans of one process name different instrumentation scopes.
@@ -295,7 +305,7 @@ func (l *layers) judgeWrapper(server int32) bool {
 	return true
 }
 
-// judgeTransport finds a call that spells its peer otherwise than the request under it, but had no time left to make another.
+// judgeTransport finds a call that spells its peer otherwise than the request under it, but had no time left to make another, or was over half done when its last try ended.
 func (l *layers) judgeTransport(i int32) {
 	outer := l.above(i)
 	if outer < 0 || l.at(i).To == l.at(outer).To {
@@ -307,7 +317,8 @@ func (l *layers) judgeTransport(i int32) {
 			l.find(i, call.Aside)
 		}
 	}
-	if l.takesMost(i, outer) && l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (out.End-in.End <= max(call.Moment, out.Duration()/100) || l.sameRequest(i, outer)) {
+	fills, endsLate := l.takesMost(i, outer) && out.End-in.End <= max(call.Moment, out.Duration()/100), l.within(i, outer) && 2*(in.End-out.Start) > out.Duration()
+	if l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (fills || endsLate && l.sameRequest(i, outer)) {
 		l.find(outer, call.Again)
 	}
 }
@@ -385,26 +396,6 @@ func (l *layers) judgeCarried() {
 	}
 }
 
-// severalUnder reports whether a mapper's span has several queries under it. Beside one with a statement, the others only connect or fetch.
-func (l *layers) severalUnder(mapper int32) bool {
-	children, statements := l.children(mapper), 0
-	for _, i := range children[:min(len(children), layerReach)] {
-		statements += int(bit(cmp.Or(l.attr(i, "db.query.text"), l.attr(i, "db.statement")) != nil))
-	}
-	return len(children) > 1 && statements != 1
-}
-
-// judgeQuery finds a callback's query, and a mapper's span above its driver's. The center sees by itself a mapper directly above one query.
-func (l *layers) judgeQuery(i int32) {
-	switch outer := l.above(i); {
-	case outer < 0 || l.at(outer).Target != call.Database || l.at(outer).To != l.at(i).To:
-	case l.after(i, outer):
-		l.find(i, call.Apart)
-	case l.within(i, outer) && l.twoLibraries(i, outer) && (outer != l.parents[i] || l.severalUnder(outer)):
-		l.find(outer, call.Again)
-	}
-}
-
 // judgeBeside finds the span of a language model's SDK that names no peer, and did not pass its context to the request that it made.
 func (l *layers) judgeBeside(i int32) {
 	if cmp.Or(l.attr(i, "gen_ai.operation.name"), l.attr(i, "gen_ai.system")) != nil && len(l.children(i)) == 0 && l.hasNext(i, func(j int32) bool {
@@ -422,7 +413,7 @@ func (l *layers) judgeReceive(i int32) {
 		l.judgeRequest(i)
 	}
 	beside := l.hasNext(i, func(j int32) bool {
-		return l.at(j).Kind == span.KindConsumer && l.at(j).Target == call.Topic && l.at(j).To == l.at(i).To
+		return l.at(j).Kind == span.KindConsumer && l.at(j).Target == call.Topic && l.at(j).To == l.at(i).To && !l.listensToo(i, j)
 	})
 	s, none := &l.spans[i], count != nil && !count.Opaque && (count.Value == "0" || strings.Trim(count.Value, "\x00") == "")
 	full := !none && (count != nil || l.attr(i, "messaging.message.id") != nil)
@@ -437,6 +428,24 @@ func (l *layers) judgeReceive(i int32) {
 	case lone && hasConsumers:
 		l.find(i, call.Empty)
 	}
+}
+
+// listensToo reports whether a receive span of the kind consumer dealt with a message itself, and did not just bring that of a consumer span beside it.
+// It then has work under it or the producer above it, and either failed alone or ended while the other ran.
+func (l *layers) listensToo(receive, other int32) bool {
+	s, p := &l.spans[receive], l.parents[receive]
+	if s.Kind != span.KindConsumer {
+		return false
+	}
+	children := l.children(receive)
+	works := slices.ContainsFunc(children[:min(len(children), layerReach)], func(i int32) bool {
+		return l.spans[i].Kind == span.KindInternal || l.spans[i].Kind == span.KindProducer || l.at(i).Target == call.Database
+	})
+	sent := p >= 0 && l.spans[p].Kind == span.KindProducer || p < 0 && s.Flags&span.LocalParent == 0
+	if failed(s) && !failed(&l.spans[other]) {
+		return works || sent
+	}
+	return (works || sent) && !l.within(other, receive) && l.spans[other].Start < s.End-call.Moment
 }
 
 // layerReach is how many spans are tried as the outer one, and how many lie between two clients of one call at most.
@@ -479,7 +488,8 @@ func (l *layers) repeats(inner, outer int32) bool {
 	case in.Flags&span.LinksInTrace != 0: // its link is to the span that was current, and its callers may be in another region
 		return true
 	case caller < 0 && in.Parent == out.Parent: // which may be no client, and have made two calls at once
-		return in.End <= out.End && l.twoLibraries(inner, outer)
+		_, other := l.compareRequests(in, out)
+		return in.End <= out.End && l.twoLibraries(inner, outer) && (!other || l.fills(inner, outer))
 	}
 	return in.End <= out.End && (l.isAbove(caller, outerCaller) || l.isAbove(outerCaller, caller))
 }

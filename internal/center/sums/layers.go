@@ -63,14 +63,15 @@ func (f *fragment) takesMost(lead *end) bool {
 	return lead.Open && f.top.since(f.parent).Abs() <= stitch.Tick && 2*f.top.took() > lead.duration()
 }
 
-// mayCarry reports whether such a request may be that call itself: it left no time for another, or is the same request.
+// mayCarry reports whether a fragment's top may be the open call above it: it left no time for another request, or is the same one and ended late.
 func (f *fragment) mayCarry(lead *end) bool {
 	lag, ok := f.top.exactlySince(f.parent)
 	if !ok {
-		return !f.otherMethod(lead)
+		return f.takesMost(lead) && !f.otherMethod(lead)
 	}
 	same, other := f.top.compareSigns(f.parent)
-	return -lag <= max(call.Moment, lead.duration()/100) || !f.otherMethod(lead) && (same || !other && strings.HasSuffix(f.top.Span.To, "."+lead.Span.To))
+	same = !f.otherMethod(lead) && (same || !other && strings.HasSuffix(f.top.Span.To, "."+lead.Span.To))
+	return f.takesMost(lead) && -lag <= max(call.Moment, lead.duration()/100) || same && lag < call.Moment && -2*lag < lead.duration()
 }
 
 // aside reports whether a fragment's top may be call.Aside to an open call that it is under.

@@ -311,7 +311,7 @@ func (s *settling) place(f *fragment) {
 	if f.top == nil {
 		return
 	}
-	if m.Span != nil && !call.Crosses(m.Span, &f.top.Span) && m.Span.Wraps(&f.top.Span, m.Lead.Failed == f.top.Failed) && f.takesMost(m.Lead) && f.mayCarry(m.Lead) ||
+	if m.Span != nil && !call.Crosses(m.Span, &f.top.Span) && m.Span.Wraps(&f.top.Span, m.Lead.Failed == f.top.Failed) && f.mayCarry(m.Lead) ||
 		m.Between && drives(f.top, m) {
 		s.close(m.Lead, nil)
 	}

@@ -167,6 +167,9 @@ func (op *operation) widest() (key string, values int) {
 		}
 	}
 	for k, n := range counts {
+		if k == span.DimNested { // it goes after those that name a peer, without which calls are flagged
+			n = 1
+		}
 		if n > values || n == values && k < key {
 			key, values = k, n
 		}
