@@ -67,10 +67,10 @@ type courier struct {
 // allowance is a token bucket, which may be in debt.
 type allowance struct{ left float64 }
 
-// earn adds what came in over so many rounds. All that the time of a cut link
-// earned may be spent on its backlog.
-func (a *allowance) earn(amount, rounds float64) {
-	a.left = min(a.left+amount, max(savedRounds*amount/rounds, amount))
+// earn adds what came in over so many rounds. While data of more rounds waits, as after
+// a cut link, all that their time earned is kept for it, however many tries it takes.
+func (a *allowance) earn(amount, rounds, waiting float64) {
+	a.left = min(a.left+amount, max(savedRounds, rounds, waiting)*amount/rounds)
 }
 
 func newCourier(n *Node) *courier {
@@ -107,8 +107,7 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 	elapsed := min(max(time.Since(c.last), c.period), max(longestBacklog, c.period))
 	c.last = time.Now()
 	rounds, bytes := elapsed.Seconds()/c.period.Seconds(), elapsed.Seconds()*float64(c.cfg.BitsPerSecond)/8
-	c.sample.earn(sampleShare*bytes, rounds)
-	c.exemplars.earn(exemplarShare*bytes, rounds)
+	c.exemplars.earn(exemplarShare*bytes, rounds, 0)
 
 	if c.resumed {
 		c.level, c.resumed = max(plan.Level, c.least), false
@@ -117,10 +116,12 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 	previous := c.level
 	c.level = max(plan.Level, c.want)
 	got := c.collect(ctx)
-	c.walks.earn(max(walkShare*float64(got.spans), walkFloor*elapsed.Seconds()), rounds)
+	covered := c.last.Sub(time.Unix(0, got.from))
+	c.sample.earn(sampleShare*bytes, rounds, min(covered, longestBacklog).Seconds()/c.period.Seconds())
+	c.walks.earn(max(walkShare*float64(got.spans), walkFloor*elapsed.Seconds()), rounds, 0)
 	bundle := exact.Bundle{From: got.from, To: c.last.UnixNano(), Completed: plan.Cursor, Lapses: got.lapses, Hashed: true, Following: true}
 	sample := c.fit(got.pool)
-	if covered := c.last.Sub(time.Unix(0, got.from)); covered < 3*c.period { // a backlog says little about now
+	if covered < 3*c.period { // a backlog says little about now
 		c.adapt(previous, got.pool.level, len(sample), elapsed)
 	}
 	bundle.Level, bundle.Want = got.pool.level, c.want

@@ -1,6 +1,7 @@
 package exact_test
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -112,5 +113,26 @@ func TestTheCentersRepliesAreOfTheFirstVersion(t *testing.T) {
 	reply := exact.PackReply(exact.Plan{Cursor: 7}, []exact.Piece{{Trace: [16]byte{1}}})
 	if pieces, err := exact.Unpack(reply, &plan); err != nil || len(pieces) != 1 || plan.Cursor != 7 || codec.VersionOf(reply) != 1 {
 		t.Errorf("version %d gives %v, %v, %v", codec.VersionOf(reply), plan, pieces, err)
+	}
+}
+
+// K11. The backlog fits what the cut's time has earned, but not what a few rounds do.
+func TestTheSampleOfACutOutlivesAFailedDelivery(t *testing.T) {
+	slow := usual
+	slow.bits = 2e6
+	for _, fails := range []bool{false, true} {
+		t.Run(fmt.Sprint(fails), func(t *testing.T) {
+			simulate(t, slow, func(w *world) {
+				r := w.regions["r1"]
+				r.wan.Cut()
+				want := kept(w.play(4*time.Minute, 20, 200, w.randomID), 2)
+				r.loses.Store(fails)
+				r.wan.Heal()
+				time.Sleep(2 * time.Minute)
+				if whole, _ := w.stored(want); whole != len(want) {
+					w.t.Errorf("%d of %d sampled traces are whole", whole, len(want))
+				}
+			})
+		})
 	}
 }

@@ -47,6 +47,7 @@ type region struct {
 	wan    *linktest.WAN
 	spool  *spool.Spool // of the node that started last
 	bundle atomic.Int64 // bytes
+	loses  atomic.Bool  // its next bundle
 }
 
 type options struct {
@@ -141,7 +142,7 @@ func (r *region) serve(n *linktest.Node, p *peer.Node, name string, o options, n
 	}, n.Disk, n.Cluster, p)
 	shipper := link.NewShipper(sp, n.Cluster, network, n.Creds, link.Config{
 		Centers: []string{"c-0:link", "c-1:link", "c-2:link"}, BitsPerSecond: o.bits,
-		Lane: func(ctx context.Context, lane *link.Lane) { s.Ship(ctx, counted{lane, &r.bundle}) },
+		Lane: func(ctx context.Context, lane *link.Lane) { s.Ship(ctx, counted{lane, r}) },
 	})
 	n.Value, r.spool = s, sp
 	n.Tasks.Go(func() { s.Run(n.Ctx) })
@@ -151,11 +152,13 @@ func (r *region) serve(n *linktest.Node, p *peer.Node, name string, o options, n
 
 type counted struct {
 	*link.Lane
-	bytes *atomic.Int64
+	region *region
 }
 
 func (c counted) Bulk(name string, body []byte) ([]byte, error) {
-	c.bytes.Add(int64(len(body)))
+	if c.region.bundle.Add(int64(len(body))); c.region.loses.Swap(false) {
+		return nil, errors.New("the session ended")
+	}
 	return c.Lane.Bulk(name, body)
 }
 
