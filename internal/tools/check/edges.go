@@ -98,7 +98,7 @@ func (c *checker) awaitCallers(ctx context.Context) (map[senderAt]bool, error) {
 // edges asks again while calls are missing and the center says that it has yet to join some.
 func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBounds) (map[key]edge, error) {
 	type run struct{ Reason string }
-	for w := c.find(start); ; {
+	for w, flagged := c.find(start), c.coarsened(start); ; {
 		var answer struct {
 			Edges      []edge
 			Incomplete []run
@@ -113,7 +113,7 @@ func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBound
 			}
 		}
 		for k, b := range want {
-			short = short || b.home.plus(b.abroad).lacking(got[k].tally()) > 0
+			short = short || !hasFlaggedEnd(k, flagged) && b.home.plus(b.abroad).lacking(got[k].tally()) > 0
 		}
 		joining := slices.ContainsFunc(answer.Incomplete, func(r run) bool {
 			return r.Reason != query.Guessed && !strings.HasPrefix(r.Reason, query.MayBeProxied) && (w == nil || !slices.Contains(w.Incomplete, r.Reason))
@@ -157,6 +157,13 @@ func (c *checker) edgeBounds(start int64, sending map[senderAt]bool, home, abroa
 	return want
 }
 
+// hasFlaggedEnd reports whether an edge's caller or callee is coarsened, so that it is not judged.
+func hasFlaggedEnd(k key, flagged map[string]float64) bool {
+	_, caller := flagged[k.service]
+	_, callee := flagged[k.operation]
+	return caller || callee
+}
+
 func (c *checker) compareEdges(start int64, want map[key]edgeBounds, got map[key]edge, home, abroad *shortfall) {
 	place, flagged := c.place(start), c.coarsened(start)
 	for k := range got {
@@ -165,8 +172,7 @@ func (c *checker) compareEdges(start int64, want map[key]edgeBounds, got map[key
 		}
 	}
 	for _, k := range slices.SortedFunc(maps.Keys(want), key.compare) {
-		_, callerFlagged := flagged[k.service]
-		if _, calleeFlagged := flagged[k.operation]; callerFlagged || calleeFlagged || got[k].Coarsened && !c.DenyCoarsened {
+		if hasFlaggedEnd(k, flagged) || got[k].Coarsened && !c.DenyCoarsened {
 			continue
 		}
 		b, have := want[k], got[k].tally()

@@ -85,3 +85,20 @@ func TestEdges(t *testing.T) {
 		})
 	}
 }
+
+// K10. The mark of a coarsened model never goes.
+func TestNoWaitForCallsThatAreNotJudged(t *testing.T) {
+	s := newScene()
+	s.call(70, sent.Caller{Service: "service0"}, 5, 0)
+	for i := range s.windows {
+		s.windows[i].Coarsened, s.windows[i].Flagged = true, []flagged{{Service: "callee", Error: 0.011}}
+	}
+	const marked = 1000
+	s.joiningFor, s.cfg.Wait = marked, 10*time.Second
+	if _, err := s.run(t); err != nil {
+		t.Fatal(err)
+	}
+	if asked := marked - s.joiningFor; asked > len(s.windows) {
+		t.Errorf("it asked %d times for the edges of %d windows", asked, len(s.windows))
+	}
+}
