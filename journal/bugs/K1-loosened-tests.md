@@ -1,23 +1,25 @@
 # K1: tests or gates were loosened
 
-**Status:** partly fixed. Five checks still ask for less than they once did:
+**Status:** partly fixed. Four checks still ask for less than they once did:
 
 - The fault runs at full load do not fail when data is over three minutes old (T4).
 - While a node is damaged, nothing checks how long an export takes (T18).
 - Under the race detector, tests in virtual time get one processor, since the detector itself can crash on several (T35).
-- A center must fit ten windows into 44,000 bytes, where it was 40,000 (T40).
 - Some durations in the service graph may be flagged as coarsened, where none could be (T41).
 
 The first waits for the redesign of the region. The gate on pairs of values (T1) is still not applied to generated workloads, and is now a limit in `docs/promises.md`.
 
 A later review found these checks too weak, and they still are:
 
-- The audit's `Recovers` does nothing without `LastFault`, which only the drills set. Its calls may be 1% short, and absent in a flagged window.
+- In a run with a mark or a flag, the audit's calls may be 1% short, and absent in a flagged window.
 - The gate on bursts ignores keys with under 50 spans.
 - No test in CI floods real processes past their CPU, and most scripts of `test/cases` are too long, or too sensitive to a busy machine, for CI.
 
 It also found that the test of a known bug could never fail, that CI ran no script of `test/cases`, and that tests on real captures were skipped there without their data. Those three are fixed.
 So are three checks that any mark satisfied. The audit and the simulation's oracle now excuse only what was taken in the time whose data a test destroyed, and `requireLoss` wants a short count.
+
+The audit now wants every call of a run without marks or flags. The calls that it had found missing were those whose callers it never sent.
+And CI applies its rule `Recovers`, in `TestThreeMinutesAfterTheLastFaultAllIsCountedAndNothingIsRefused`. A build in which one edge never ends its push-back failed that test on that rule alone, and passed `TestLinkCutUntilTheSpoolIsFull`.
 
 **Found by** a model's reading of the documents and the tests.
 
@@ -88,13 +90,13 @@ Every deleted or changed line of a test, of a harness and of `scripts/test` was 
 
 | | Test | Change, and what the old lines do now |
 |---|---|---|
-| T40 | `TestRetentionBySize` | Its center has 44,000 bytes, not 40,000. With 40,000 it stays within its limit and answers right, but keeps nine windows where ten are wanted. Its traffic's models have grown by 14%, and its sums by 6%, so users keep that much less history. The commit did not say so |
 | T41 | `toldOrMarked` in `internal/center/query` | Durations of calls to `(callee not seen)` or to an internal host may be flagged. Without that, seed 2 fails. Such calls were once given to a service by a guess. Their counts are still compared exactly |
 
 **Looser without need, and strict again.** Each passes.
 
 | | Test | What had been dropped |
 |---|---|---|
+| T40 | `TestRetentionBySize` | Its center had been given 44,000 bytes, as models had grown. It has 40,000 again, and today's code would pass with 36,000 |
 | T42 | `TestTimingGatesHoldInHardCases` | One gate was applied to the mean of three seeds. The first seed must meet it by itself again. It does so narrowly, with 0.048 against 0.05, and the second seed has 0.052 |
 | T43 | `TestSumsThatOutlivedTheirModelsAreRecovered` | It had gained a minute's wait. Without that it passed 200 runs of 200 |
 | T44 | `TestARestoredOrRebuiltCenterShowsWhatItMissed` | A late span had been taken out of its workload. Both workloads now run |
@@ -150,6 +152,7 @@ The same model was asked whether any system could fix these.
 | The tests of a crash after each write | Six more writes than a commit has pass their guard. Each is still a point of a crash with `-every-write` |
 | The scripts of V5 and D16+ | The edge now makes their model again, so they no longer reach a lost one. Only the Go tests of those bugs do |
 | The rulers of `once_a_window_test.go` | Those that ask about windows' ends send a `step`. One that does not is W102 |
+| "A quiet gateway" in `renderings_test.go` | It wanted the failed calls on the gateway's edge, as c298602d had them, and was expected to fail. It now wants them on the edge to `bank`, which they never reached, in a marked answer (W60). Its spans are those of a dead `bank` behind an alias, so one of the two must be a guess unless both stay on the edge of the name that they state |
 | `TestAClockThatStandsStillCostsBoundedReads` | A first look-up may take 8,080 reads, and not 64 (L40) |
 
 **Tests.** None is expected to fail. T1 is a limit in `docs/promises.md`: 36% of a workload's regenerated spans have a pair of values that never came together, where the gate allows 0.5%.

@@ -84,6 +84,11 @@ func (a *Audit) Destroyed(since time.Time) {
 	a.update(func(r *Record) { r.Destroyed = append(r.Destroyed, Period{since, now()}) })
 }
 
+// FaultsEnded notes that the last fault is over. The audit must then go on for more than 180 s, to check the rule Recovers.
+func (a *Audit) FaultsEnded() {
+	a.update(func(r *Record) { r.LastFault = now() })
+}
+
 // PushedBack reports whether an edge has refused a request so far.
 func (a *Audit) PushedBack() bool {
 	a.mu.Lock()

@@ -396,7 +396,7 @@ func TestRollUpsNeverChangeAnAnswer(t *testing.T) {
 }
 
 func TestRetentionBySize(t *testing.T) {
-	const limit = 44_000
+	const limit = 40_000
 	run(t, querytest.Within(ledger.Limits{Bytes: limit}), func(t *testing.T, c center) {
 		traffic := querytest.NewTraffic(t, 4, at(0), time.Minute, 150, 5)
 		for i, w := range traffic.Windows {
