@@ -543,3 +543,39 @@ func TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore(t *testing.T
 		}
 	})
 }
+
+// The region's backup has the model in its spool. The center's confirmation makes it delete that last copy.
+func TestAModelThatTheCenterHasLostIsKeptWhenItIsDeliveredAgain(t *testing.T) {
+	exactly(t, 1, nil, func(w *world) {
+		s := spanAt(1, time.Now())
+		sumsOnly := func() bool {
+			answer, err := w.oracle.fetch("windows?" + w.oracle.rangeOf(w.windowAt(s.end)))
+			w.must(err)
+			return strings.Contains(string(answer), "sums_only")
+		}
+		w.cutLink()
+		w.oracle.add(s)
+		time.Sleep(30 * time.Second)
+		b := w.backUp()
+		w.center.heal()
+		time.Sleep(time.Minute)
+		crashAll(w.machines()...)
+		for _, name := range w.center.disk.Files() {
+			if strings.HasPrefix(readCopy(w.center.disk.Peek(name)).name, "model/") {
+				w.center.disk.OnRemoval(nil) // until it starts
+				w.must(w.center.disk.Remove(name))
+			}
+		}
+		w.center.start()
+		for end := time.Now().Add(20 * time.Minute); !sumsOnly(); time.Sleep(10 * time.Second) {
+			if time.Now().After(end) {
+				w.t.Fatal("the center does not miss the model")
+			}
+		}
+		w.restore(b, true)
+		w.startAllBut()
+		if time.Sleep(time.Minute); sumsOnly() {
+			w.t.Error("the window still has only sums")
+		}
+	})
+}

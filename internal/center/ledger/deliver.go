@@ -50,6 +50,12 @@ func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parc
 		if err != nil {
 			return err
 		}
+		if i := slices.IndexFunc(parcels, func(p link.Parcel) bool { return r.lostModelOf(p) != nil }); i >= 0 {
+			if err := l.takeBack(ctx, r, parcels[i]); err != nil {
+				return err
+			}
+			continue
+		}
 		arrivals := r.arrivals(parcels)
 		unbroken := r.unbroken(arrivals, searched)
 		if unbroken == 0 && len(arrivals) > 0 {

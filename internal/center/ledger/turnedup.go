@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/node/store"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/link"
+	"tracefold/internal/node/coord"
 )
 
 // Stored files can turn up after the ledger was recovered without them, in any order. Their models then count as second ones.
@@ -80,7 +82,7 @@ func (l *Ledger) salvageLate(ctx context.Context, region string) error {
 		}
 		switch rec := r.recordOf(w.label); {
 		case w.model != nil && rec != nil && rec.ModelLost:
-			err = l.restoreModel(ctx, r, rec, w.model)
+			_, err = l.restoreModel(ctx, r, rec, fileOf(w.model), w.model.Op())
 		case r.forgottenMerge(w.label) != nil:
 			err = l.mergeAgain(ctx, r, w)
 		case r.lacks(w.label):
@@ -126,17 +128,54 @@ func (b *booking) beginWith(lab label) {
 }
 
 // restoreModel gives a record that has only sums its model back.
-func (l *Ledger) restoreModel(ctx context.Context, r *Region, old *Record, model *store.Orphan) error {
+func (l *Ledger) restoreModel(ctx context.Context, r *Region, old *Record, model File, name coord.Op) (bool, error) {
 	c, rec, h, kind := &change{region: r.Name}, *old, r.Horizon, kindWindow
 	if old.second() {
 		kind = kindConflict
 	}
-	rec.Model, rec.ModelLost = fileOf(model), false
-	c.ops = append(c.ops, model.Op())
+	rec.Model, rec.ModelLost = model, false
+	c.ops = append(c.ops, name)
 	c.replace(kind, old, &rec)
 	r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
 	h.Repairs++
-	_, err := l.edit(ctx, r, c, h)
+	return l.edit(ctx, r, c, h)
+}
+
+// lostModelOf returns the record that has only the sums of a parcel's model, or nil.
+func (r *Region) lostModelOf(p link.Parcel) *Record {
+	if p.Model == nil || !p.Start.Before(r.Next) || !p.End().After(r.Horizon.Models) {
+		return nil
+	}
+	if rec := r.recordOf(label{Entry: p.Entry, Record: Record{Hash: p.Hash()}}); rec != nil && rec.ModelLost && rec.Merged == nil && rec.ModelHash == p.ModelHash && r.hides(p, rec) {
+		return rec
+	}
+	return nil
+}
+
+// hides reports whether a parcel lacks each key that is not hidden in all of rec's windows, as rec's own model then did.
+func (r *Region) hides(p link.Parcel, rec *Record) bool {
+	for key, from := range r.lacking().From {
+		if from.Before(rec.lastUse()) && !slices.Contains(p.Lacks, key) {
+			return false
+		}
+	}
+	return true
+}
+
+// takeBack stores a parcel that repeats a model which the center has lost, if r is still the latest. Its region deletes it once it is confirmed.
+func (l *Ledger) takeBack(ctx context.Context, r *Region, p link.Parcel) error {
+	old := r.lostModelOf(p)
+	lab := label{Region: r.Name, Entry: p.Entry, Confirmed: p.Start, Conflict: old.second(), Counts: old.second(), Record: Record{
+		Start: old.Start, End: old.End, Length: old.Length, Hash: old.Hash, LinkBytes: old.LinkBytes, ModelHash: old.ModelHash, Withheld: old.Withheld, InPlace: old.InPlace,
+	}}
+	file, ref, err := l.stageLabelled(ctx, modelKind, lab, sums.File{Data: p.Model}) // queries make the guide
+	if err != nil {
+		return err
+	}
+	done, err := l.restoreModel(ctx, r, old, file, ref.Op())
+	if !done && err == nil {
+		l.files.Discard(ref)
+	}
 	return err
 }
 
