@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"net/http"
 	"os"
 	"os/signal"
@@ -48,7 +49,10 @@ func RunNode(stopping context.Context, cfg config.Node) error {
 			stop()
 		}
 	}
-	defer context.AfterFunc(stopping, stopIfClosed)()
+	defer context.AfterFunc(stopping, func() {
+		slog.Info("Stopping", "reason", context.Cause(stopping))
+		stopIfClosed()
+	})()
 	return node.Run(ctx, cfg, intake.Unavailable, segment.Holdings, func(ctx context.Context, env node.Env) error {
 		e := New(env)
 		g, ctx := errgroup.WithContext(ctx)

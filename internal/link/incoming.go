@@ -17,6 +17,8 @@ import (
 // stallLimit is how long Receiver.Prepare may wait while no chunk comes, since other regions may wait for it.
 const stallLimit = 3 * time.Second
 
+func isStall(idle time.Duration) bool { return idle > stallLimit }
+
 // restRef names the upload that has a model without its names.
 type restRef struct {
 	Name         string
@@ -49,13 +51,14 @@ func (s *Server) complete(ctx context.Context, region string, p *Parcel, base, n
 	}
 	var stalled atomic.Bool
 	prepared := s.receiver.Prepare(ctx, region, p.Entry, func(offset, n int64) ([]byte, error) {
-		if stalled.Load() || !in.await(ctx, int(offset), int(offset+n), stallLimit) {
+		if stalled.Load() || !in.await(ctx, int(offset), int(offset+n), isStall) {
 			stalled.Store(true)
 			return nil, errMissing
 		}
 		return in.draft.Bytes[offset : offset+n : offset+n], nil
 	})
-	if !in.await(ctx, 0, len(in.draft.Bytes), callLimit) {
+	// Its shipper may be dead. The chunks are kept, so little is lost by giving way.
+	if !in.await(ctx, 0, len(in.draft.Bytes), func(idle time.Duration) bool { return idle > callLimit || isStall(idle) && s.holdsUpAnother(region) }) {
 		return nil, errMissing
 	}
 	p.LinkBytes += int64(rest.Bytes)
@@ -65,12 +68,12 @@ func (s *Server) complete(ctx context.Context, region string, p *Parcel, base, n
 	return in.draft.Bytes, nil
 }
 
-// await fills in a stretch of the model. It gives up when no chunk has come for a time.
-func (in *incoming) await(ctx context.Context, from, to int, patience time.Duration) bool {
+// await fills in a stretch of the model. It gives up when no chunk has come for too long.
+func (in *incoming) await(ctx context.Context, from, to int, tooLong func(idle time.Duration) bool) bool {
 	first, end := in.draft.InRest(from)/in.chunkBytes, (in.draft.InRest(to)+in.chunkBytes-1)/in.chunkBytes
 	for {
 		done, latest := in.fill(first, end)
-		if done || time.Since(latest) > patience || !clock.Sleep(ctx, 20*time.Millisecond) {
+		if done || tooLong(time.Since(latest)) || !clock.Sleep(ctx, 20*time.Millisecond) {
 			return done
 		}
 	}

@@ -49,6 +49,7 @@ type receiver struct {
 	got      map[string][]link.Parcel
 	arrived  []time.Time
 	prepared []time.Time // when Prepare was called
+	crossing spool.Entry // what it was last called for
 	status   link.Status
 	forgets  bool                // it has no model to give as a base
 	after    func([]link.Parcel) // runs once a delivery is durable
@@ -87,7 +88,7 @@ func (r *receiver) Deliver(ctx context.Context, region string, parcels []link.Pa
 func (r *receiver) Prepare(_ context.Context, _ string, e spool.Entry, read func(offset, n int64) ([]byte, error)) any {
 	file := make([]byte, e.ModelBytes)
 	r.mu.Lock()
-	r.prepared = append(r.prepared, time.Now())
+	r.prepared, r.crossing = append(r.prepared, time.Now()), e
 	r.mu.Unlock()
 	for end := e.ModelBytes; end > 0; end -= 1001 {
 		b, _ := read(max(end-1001, 0), min(end, 1001))

@@ -65,6 +65,7 @@ type Server struct {
 	fetches  map[string]fetchHandler
 	uploads  uploads
 	turns    sync.Map // by region: a channel that holds a value while one of its deliveries runs
+	wanted   sync.Map // by region: when a delivery last came to wait for its turn
 	running  sync.Map // by region: when that one began
 	complain rate.Sometimes
 }
@@ -210,6 +211,7 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 func (s *Server) inTurn(ctx context.Context, region string, deliver func() error) error {
 	stored, _ := s.turns.LoadOrStore(region, make(chan struct{}, 1))
 	turn := stored.(chan struct{})
+	s.wanted.Store(region, time.Now())
 	select {
 	case turn <- struct{}{}:
 		defer func() { <-turn }()
@@ -222,6 +224,13 @@ func (s *Server) inTurn(ctx context.Context, region string, deliver func() error
 		slog.Warn("a delivery is taking long; the region's later windows wait for it", "region", region)
 	}).Stop()
 	return deliver()
+}
+
+// holdsUpAnother reports whether another of a region's deliveries has come since the running one began.
+func (s *Server) holdsUpAnother(region string) bool {
+	wanted, _ := s.wanted.Load(region)
+	began, running := s.running.Load(region)
+	return running && wanted.(time.Time).After(began.(time.Time))
 }
 
 func (s *Server) status(ctx context.Context, region string, body []byte) ([]byte, error) {

@@ -82,8 +82,10 @@ func (r row) run(t *testing.T, env []string) (failed bool, output string) {
 	if needsRelease.MatchString(source) {
 		env = append(env, "TRACEFOLD_732BADBD="+testenv.BuildRelease(t, root, "732badbd"))
 	}
-	if strings.Contains(source, "TRACEFOLD_2416FF7") {
-		env = append(env, "TRACEFOLD_2416FF7="+testenv.BuildRelease(t, root, "2416ff7"))
+	for _, release := range []string{"2416ff7", "c298602d"} {
+		if variable := "TRACEFOLD_" + strings.ToUpper(release); strings.Contains(source, variable) {
+			env = append(env, variable+"="+testenv.BuildRelease(t, root, release))
+		}
 	}
 	if strings.Contains(source, "OTELCOL") {
 		env = append(env, "OTELCOL="+testenv.Program(t, "otelcol"))

@@ -21,7 +21,7 @@ import (
 
 const (
 	versionHeader   = "Tracefold-Peer"
-	protocolVersion = "4"
+	protocolVersion = "5"
 	causeHeader     = "Tracefold-Cause"
 
 	// MaxMessage is the most bytes of one request or answer.

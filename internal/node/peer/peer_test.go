@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,6 +64,17 @@ func exercise(t *testing.T, from *Node, addr string) {
 	got := make([]byte, 2+len(big))
 	if must(io.ReadFull(conn, got)); string(got) != "hi"+string(big) {
 		t.Error("the stream changed")
+	}
+}
+
+// Y92
+func TestANodeOfTheLastReleaseIsRefused(t *testing.T) {
+	n := New(NewMem().Host("a"), nil)
+	HandleJSON(n, "/same", func(_ context.Context, v int) (int, error) { return v, nil })
+	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/same", nil)
+	r.Header.Set(versionHeader, "4")
+	if n.route(w, r); !bytes.Contains(w.Body.Bytes(), []byte("peer protocol")) {
+		t.Errorf("it answers %d %q", w.Code, w.Body)
 	}
 }
 
