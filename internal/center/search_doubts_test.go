@@ -88,7 +88,7 @@ func TestASearchDoesNotDenyAValueThatMayBeOnAnException(t *testing.T) {
 // W165
 func TestASearchByADimensionsOlderNameDoubtsNoEvent(t *testing.T) {
 	withSite(t, func(s *site) {
-		s.send(9, "shop order server 5ms http.status_code=200 otel.event.name=changed")
+		s.send(9, "shop order server 5ms http.status_code=200 otel.event.name=changed tracefold.omitted=level")
 		s.deliver("r1")
 		s.deliver("r1")
 		if got := s.search(query.TraceQuery{Tags: map[string]string{"http.status_code": "500"}}).Unknown; len(got) > 0 {

@@ -200,12 +200,12 @@ func (s *Search) notModelled(c *Class, key string) bool {
 	if key == keyScopeVersion || ofScopes >= span.MaxScopeAttrs {
 		return true
 	}
+	ofSpans := key == KeyCloudRegion || slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
+	if ofSpans && (span.DimensionOf(key) != key || key == span.KeyScopeName) { // a dimension is only ever a span's, under any of its names
+		return false
+	}
 	if everywhere, factors := s.locate(c, Tag{Key: span.KeyOmitted}); everywhere != lacks || len(factors) > 0 {
 		return true
-	}
-	ofSpans := key == KeyCloudRegion || slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
-	if ofSpans && span.DimensionOf(key) != key { // a dimension is only ever a span's, under any of its names
-		return false
 	}
 	events := Tag{Key: span.KeyEventName}
 	if ofSpans && !span.IsEventKey(key) {

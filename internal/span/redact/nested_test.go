@@ -49,6 +49,7 @@ func TestALaterCommandKeepsItsArguments(t *testing.T) {
 		"curl -s x | sort -u a:b", "curl x; sort -u a:b", "curl -u bob:«a» x && docker run -u 1:1 y", "docker login -p «a» || mkdir -p out",
 		`sh -c "curl x|/usr/bin/sort -u a:b"`, "redis-cli save\nls -a dir", "mysqldump a | tar -pxf b", "curl x && git checkout -b topic",
 		`mysql -e "a; sort b" -p«a»`, "mysql -e select 1; select 2 -p«a»", "curl -H Accept: a; q=1 -u bob:«a»", "curl x?a=1&sort -u bob:«a»",
+		"redis-cli -h $(cat hosts | head -1) -a «a» ping", "mysql -h `cat h | head -1` -p«a»", "mysql -e use x; install plugin b -p«a»", "mysql \\\n git -p«a»",
 		"curl x; ls; curl -u bob:«a» y", "curl x | sudo mysql -p«a»", "curl x && docker login -p «a»",
 	} {
 		checkMarked(t, text)

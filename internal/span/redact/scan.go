@@ -31,6 +31,7 @@ type scanner struct {
 	row     row
 	program *program
 	quoting uint64 // open, at the program's name
+	depth   int    // and nesting
 	sought  int    // bytes that were searched for the ends of elements
 	oauth   int8   // 1 or -1, once it is known whether the text is of OAuth
 }
@@ -91,7 +92,7 @@ func (s *scanner) mark(c char) {
 		s.column = 0
 	}
 	s.inURL = s.inURL && c.in("/:")
-	if s.program != nil && c.in(";|&\n") && s.open == s.quoting && s.match(nextCommand, c.from) >= 0 {
+	if s.program != nil && c.in(";|&\n") && s.open == s.quoting && s.nesting <= s.depth && s.lead != '\\' && s.match(nextCommand, c.from) >= 0 {
 		s.program = nil
 	}
 	switch c.c {
@@ -129,7 +130,7 @@ func (s *scanner) mark(c char) {
 }
 
 // nextCommand matches the end of a shell's command. The separator alone would not do, since senders also join arguments without their quotes.
-var nextCommand = regexp.MustCompile(`^(?:[;\n]|\|\|?|&&)\s*(?:/[\w/]+/)?(?:awk|base64|bash|cat|ch(?:mod|own)|cp|cut|date|diff|docker|du|env|find|git|grep|gzip|head|install|jq|kubectl|` +
+var nextCommand = regexp.MustCompile(`^(?:[;\n]|\|\|?|&&)\s*(?:/[\w/]+/)?(?:awk|base64|bash|cat|ch(?:mod|own)|cp|cut|date|diff|docker|du|env|find|git|grep|gzip|head|jq|kubectl|` +
 	`ls|make|mkdir|mv|nc|podman|ps|psql|python3?|rm|rsync|scp|sed|sh|sort|ssh|sudo|tail|tar|tee|uniq|unzip|wc|wget|xargs)\s`)
 
 // endLogin forgets the last colon at a space or a quote, unless that may be a part of the password after it.
@@ -184,7 +185,7 @@ func (s *scanner) word(word string, from int) {
 	}
 	if p := programs[string(folded[:len(word)])]; p != nil && (s.program == nil || !s.inURL) && !followsChoice(s.text[:from]) {
 		if s.program == nil {
-			s.quoting = s.open
+			s.quoting, s.depth = s.open, s.nesting
 		}
 		s.program = p.after(s.program)
 	}
