@@ -115,7 +115,7 @@ func (ix *index) add(p exact.Piece, numbers map[operation]uint32) {
 	r.kinds |= p.Kinds
 	r.chosen = r.chosen || p.Kinds&exact.Exemplar != 0 && p.Marks&exact.Follows == 0
 	td, _ := decode(p) // a reader notes it
-	for service, s := range spansOf(td) {
+	for service, s := range spansOf(Part{Traces: td}) {
 		op := operation{service, record.OperationName(s.Name())}
 		if _, ok := numbers[op]; !ok {
 			numbers[op], ix.ops = uint32(len(ix.ops)), append(ix.ops, op)

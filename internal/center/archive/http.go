@@ -128,7 +128,7 @@ func (a *Archive) serveTrace(w http.ResponseWriter, r *http.Request, _ query.Fil
 		for _, note := range t.Notes {
 			w.Header().Add(api.WarningHeader, strconv.QuoteToASCII(note))
 		}
-		body, err = new(ptrace.ProtoMarshaler).MarshalTraces(t.OTLP())
+		body = t.OTLP()
 	default:
 		body, err = json.Marshal(t)
 	}

@@ -28,7 +28,7 @@ func nestedIn(trace []Part) map[spanName]bool {
 	var spans []span.Span
 	var names []spanName
 	for _, p := range trace {
-		for _, rs := range p.Traces.ResourceSpans().All() {
+		for _, rs := range p.Resources() {
 			service, resource := ServiceOf(rs.Resource()), span.NewResource(pairsOf(rs.Resource().Attributes()))
 			for _, ss := range rs.ScopeSpans().All() {
 				for _, s := range ss.Spans().All() {

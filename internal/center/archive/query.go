@@ -72,7 +72,7 @@ func Dimension(resource pcommon.Resource, scope pcommon.InstrumentationScope, s 
 func (q *Query) takesTrace(t *Trace) bool {
 	passes, filter := q.Kind == "" && len(q.Dimensions) == 0, q.SpanFilter(t.Parts)
 	for _, p := range t.Parts {
-		for _, rs := range p.Traces.ResourceSpans().All() {
+		for _, rs := range p.Resources() {
 			for _, ss := range rs.ScopeSpans().All() {
 				for i := 0; i < ss.Spans().Len() && !passes; i++ {
 					passes = filter(p.Region, rs.Resource(), ss.Scope(), ss.Spans().At(i))
@@ -117,28 +117,10 @@ type Trace struct {
 	Notes []string `json:"notes"`
 }
 
-// Part is the spans that one region received. Nothing in them names the region,
-// unless the sender did.
-type Part struct {
-	Region string
-	Traces ptrace.Traces
-}
-
-// OTLP returns a copy of all the spans.
-func (t *Trace) OTLP() ptrace.Traces {
-	all := ptrace.NewTraces()
-	for _, p := range t.Parts {
-		for _, rs := range p.Traces.ResourceSpans().All() {
-			rs.CopyTo(all.ResourceSpans().AppendEmpty())
-		}
-	}
-	return all
-}
-
 // ShownBytes returns what the trace takes on its way to a client.
 func (t *Trace) ShownBytes() (bytes int64) {
 	for _, p := range t.Parts {
-		bytes += query.ShownOTLP(p.Traces)
+		bytes += query.ShownOTLP(p.Traces) + p.packedShown
 	}
 	return bytes
 }

@@ -143,9 +143,11 @@ func (s *search) file(ctx context.Context, e *entry) {
 			continue
 		}
 		s.seen[row.trace] = true
-		t, bytes, unread := s.trace(ctx, row.trace, nil)
+		held := query.HoldInTurn(ctx)
+		t, bytes, unread := s.trace(ctx, row.trace, held)
 		s.failed = max(s.failed, unread)
-		if t != nil && s.takesTrace(t) {
+		wanted := t != nil && s.takesTrace(t)
+		if held.Release(); wanted {
 			s.keep(ctx, t)
 			s.bytes += bytes
 		}

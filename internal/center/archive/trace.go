@@ -37,9 +37,9 @@ func ServiceOf(resource pcommon.Resource) string {
 }
 
 // spansOf yields each span with its service.
-func spansOf(td ptrace.Traces) iter.Seq2[string, ptrace.Span] {
+func spansOf(p Part) iter.Seq2[string, ptrace.Span] {
 	return func(yield func(string, ptrace.Span) bool) {
-		for _, rs := range td.ResourceSpans().All() {
+		for _, rs := range p.Resources() {
 			service := ServiceOf(rs.Resource())
 			for _, ss := range rs.ScopeSpans().All() {
 				for _, s := range ss.Spans().All() {
@@ -76,7 +76,8 @@ type builder struct {
 	// cut has the kinds under which spans were left out.
 	cut   exact.Kinds
 	bytes int
-	// held counts what a look-up holds. Once that fails, nothing more is added. A search has none, as it takes a turn.
+	shown int64 // the trace's ShownBytes so far
+	// held counts what a look-up holds. Once that fails, nothing more is added.
 	held *query.Held
 	// dropKeys is by region. A region takes them out of what it sends now, so they matter only for stored pieces.
 	dropKeys map[string][]string
@@ -84,6 +85,9 @@ type builder struct {
 
 // decodedBytes is what a byte of OTLP counts for while it is decoded. Short attributes take about that.
 const decodedBytes = 10
+
+// seenBytes is about what a span takes in builder.seen.
+const seenBytes = 150
 
 func newBuilder(id span.TraceID, held *query.Held) *builder {
 	return &builder{id: id, seen: map[identity]sighting{}, held: held}
@@ -111,18 +115,25 @@ func (b *builder) add(region string, pieces []exact.Piece, came interval) {
 			within = interval{p.Arrived, p.Arrived}
 		}
 		td.ResourceSpans().RemoveIf(func(rs ptrace.ResourceSpans) bool { return b.removeSeen(rs, within) })
-		if b.held != nil {
-			b.held.Count(query.ShownOTLP(td)/2 - guess)
-		}
-		if td.ResourceSpans().Len() == 0 {
-			continue
-		}
-		i, ok := slices.BinarySearchFunc(b.parts, region, func(p Part, region string) int { return cmp.Compare(p.Region, region) })
-		if !ok {
-			b.parts = slices.Insert(b.parts, i, Part{region, ptrace.NewTraces()})
-		}
-		td.ResourceSpans().MoveAndAppendTo(b.parts[i].Traces.ResourceSpans())
+		b.held.Count(b.keep(region, td) - guess)
 	}
+}
+
+// keep adds new spans, and returns the memory that they take. Past one query's memory they are packed, as no answer can show such a trace.
+func (b *builder) keep(region string, td ptrace.Traces) int64 {
+	if td.ResourceSpans().Len() == 0 {
+		return 0
+	}
+	i, ok := slices.BinarySearchFunc(b.parts, region, func(p Part, region string) int { return cmp.Compare(p.Region, region) })
+	if !ok {
+		b.parts = slices.Insert(b.parts, i, Part{Region: region, Traces: ptrace.NewTraces()})
+	}
+	shown := query.ShownOTLP(td)
+	if b.shown += shown; b.shown/2 > b.held.Limit() {
+		return b.parts[i].pack(td) + seenBytes*int64(td.SpanCount())
+	}
+	td.ResourceSpans().MoveAndAppendTo(b.parts[i].Traces.ResourceSpans())
+	return shown / 2
 }
 
 // removeSeen removes duplicates, and reports whether nothing is left.
@@ -167,7 +178,7 @@ func (b *builder) trace() *Trace {
 	var top [2]uint64 // whether the top span has a parent, and its start
 	for _, p := range b.parts {
 		t.Regions = append(t.Regions, p.Region)
-		for service, s := range spansOf(p.Traces) {
+		for service, s := range spansOf(p) {
 			began, _ := pspan.Times(s)
 			start, end = min(start, began), max(end, int64(s.EndTimestamp()))
 			t.Errors += int(bit(pspan.Failed(s)))

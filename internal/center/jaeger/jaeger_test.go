@@ -267,7 +267,7 @@ func TestFieldCase26IDsInAnyFormAndMissesThatSayWhy(t *testing.T) {
 			s.References[0].Type != "FOLLOWS_FROM" || !hasTag(trace.Processes["p1"].Tags, "tracefold.region", "r1") {
 			t.Errorf("%s: %+v", id, trace)
 		}
-		sent, _ := new(ptrace.JSONMarshaler).MarshalTraces(realTrace(c.from).OTLP())
+		sent, _ := new(ptrace.JSONMarshaler).MarshalTraces(realTrace(c.from).Parts[0].Traces)
 		if got, _ := c.raw("/api/v3/traces/"+id+"?rawTraces=true", http.StatusOK); got != `{"result":`+string(sent)+"}" {
 			t.Errorf("v3 changed a real trace: %s", got)
 		}

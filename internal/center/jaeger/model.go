@@ -25,7 +25,7 @@ type located struct {
 
 func (t *trace) spans(yield func(located) bool) {
 	for _, p := range t.parts {
-		for _, rs := range p.Traces.ResourceSpans().All() {
+		for _, rs := range p.Resources() {
 			for _, ss := range rs.ScopeSpans().All() {
 				for _, s := range ss.Spans().All() {
 					if !yield(located{p.Region, rs.Resource(), ss.Scope(), s}) {

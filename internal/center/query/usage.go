@@ -130,6 +130,7 @@ type Held struct {
 	usage usage
 	bytes int64
 	err   error // once it is released
+	sure  bool  // see HoldInTurn
 }
 
 // Hold returns a Held on the engine of a request, which it may outlast. Outside a request it counts nothing, like a nil one.
@@ -138,6 +139,15 @@ func Hold(ctx context.Context) *Held {
 		return &Held{usage: usage{engine: u.engine}}
 	}
 	return nil
+}
+
+// HoldInTurn is Hold for work of which a turn bounds how much runs at once. It leaves other queries less room, but its own Add does not fail.
+func HoldInTurn(ctx context.Context) *Held {
+	h := Hold(ctx)
+	if h != nil {
+		h.sure = true
+	}
+	return h
 }
 
 // Add counts bytes before they are taken. It fails if other queries leave no room. It then releases
@@ -163,11 +173,19 @@ func (h *Held) change(bytes int64, mayFail bool) error {
 	if e.taken.Load() > e.limits.MemoryBytes*5/2 { // take lets small work pass, but no turn bounds how much of this there is
 		err = errCrowded
 	}
-	if err != nil && mayFail && more > 0 {
+	if err != nil && mayFail && !h.sure && more > 0 {
 		h.err = err
 		h.usage.release()
 	}
 	return h.err
+}
+
+// Limit returns the memory of one query, which is the most that it can Show.
+func (h *Held) Limit() int64 {
+	if h == nil {
+		return math.MaxInt64
+	}
+	return h.usage.engine.limits.MemoryBytes
 }
 
 // Err returns why an Add failed, if one did.

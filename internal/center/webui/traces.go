@@ -162,7 +162,7 @@ func turnedAway(resource pcommon.Resource, _ pcommon.InstrumentationScope, s ptr
 func hasSpan(q *archive.Query, t *archive.Trace, also func(pcommon.Resource, pcommon.InstrumentationScope, ptrace.Span) bool) bool {
 	passes := q.SpanFilter(t.Parts)
 	for _, p := range t.Parts {
-		for _, rs := range p.Traces.ResourceSpans().All() {
+		for _, rs := range p.Resources() {
 			for _, scope := range rs.ScopeSpans().All() {
 				for _, s := range scope.Spans().All() {
 					if passes(p.Region, rs.Resource(), scope.Scope(), s) && also(rs.Resource(), scope.Scope(), s) {

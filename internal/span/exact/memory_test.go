@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
@@ -123,19 +125,52 @@ func TestLookUpsCountAsMemoryAndWaitForNoTurn(t *testing.T) {
 	})
 }
 
+// lookUpLargeTrace sends a trace of 1,000 spans, and looks it up with so much memory for a query. All queries together may take under three times that.
+func lookUpLargeTrace(w *world, limit int64) (context.Context, *archive.Trace) {
+	id := w.randomID()
+	for i := range uint64(1000) {
+		w.send("r1", "front", exacttest.Span{Trace: id, ID: 1 + i, End: time.Now()})
+	}
+	time.Sleep(time.Minute)
+	ctx, _ := query.New(nil, nil, query.Limits{MemoryBytes: limit}).Answering(w.t.Context())
+	t, err := w.archive().Get(ctx, id)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	holds := int64(len(t.OTLP()))
+	for _, p := range t.Parts {
+		holds += query.ShownOTLP(p.Traces) / 2
+	}
+	if holds > 3*limit {
+		w.t.Errorf("a look-up holds %d bytes", holds)
+	}
+	return ctx, t
+}
+
 func TestATraceThatIsLargerThanAllQueriesMemoryIsNotDecodedWhole(t *testing.T) {
-	testenv.KnownBug(t, "D58+", `a look-up holds \d+ bytes`)
 	simulate(t, usual, func(w *world) {
-		const limit = 100_000
-		id := w.randomID()
-		for i := range uint64(1000) {
-			w.send("r1", "front", exacttest.Span{Trace: id, ID: 1 + i, End: time.Now()})
+		ctx, t := lookUpLargeTrace(w, 100_000)
+		if td, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(t.OTLP()); err != nil || td.SpanCount() != 1000 || t.Spans != 1000 {
+			w.t.Fatalf("it has %d spans, and its protobuf lacks some: %v", t.Spans, err)
+		}
+		if err := t.Show(ctx); !errors.Is(err, query.ErrLimit) {
+			w.t.Errorf("showing it gave %v", err)
+		}
+
+		w.send("r1", "last", exacttest.Span{Trace: t.TraceID, ID: 2000, End: time.Now()})
+		time.Sleep(time.Minute)
+		if _, err := w.archive().Get(ctx, t.TraceID); err != nil {
+			w.t.Fatal(err)
 		}
 		time.Sleep(time.Minute)
-		ctx, done := query.New(nil, nil, query.Limits{MemoryBytes: limit}).Answering(w.t.Context())
-		defer done()
-		if t, err := w.archive().Get(ctx, id); err == nil && t.ShownBytes()/2 > 3*limit {
-			w.t.Errorf("a look-up holds %d bytes", t.ShownBytes()/2)
+		last := query.Filter{Service: "last", Dimensions: map[string]string{"tenant": ""}} // which the index cannot judge
+		if found, err := w.archive().Search(ctx, archive.Query{Filter: last, Bare: true}); err != nil || len(found.Traces) != 1 || found.Traces[0].Spans != 1001 {
+			w.t.Errorf("a search for its last span: %+v, %v", found, err)
 		}
 	})
+}
+
+func TestATraceWhoseProtobufIsLargerThanAllQueriesMemoryIsNotHeldWhole(t *testing.T) {
+	testenv.KnownBug(t, "D58+", `a look-up holds \d+ bytes`)
+	simulate(t, usual, func(w *world) { lookUpLargeTrace(w, 10_000) })
 }
