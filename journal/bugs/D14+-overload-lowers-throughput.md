@@ -1,6 +1,6 @@
 # D14+: an overloaded region falls well below its capacity
 
-**Status:** partly fixed: the work that was repeated is gone, but broken traces still lower the rate. It is what the fix of [D14](D14-behind-stays-behind.md) left. It was also reported as S1+, V21, M21 and D105.
+**Status:** partly fixed: the rate no longer goes on falling, but it settles at about three quarters of the capacity. It is what the fix of [D14](D14-behind-stays-behind.md) left. It was also reported as S1+, V21, M21 and D105.
 
 **Found by** a model's reading of the code and the documents, and a stress test that a model ran.
 
@@ -17,9 +17,9 @@ Three edges of 1 GiB that shared a core fell to 33,000 a second, and were still 
 | A node over its memory budget merged every slot twice, though those held little | It drops them only if they hold half of the merge's share | Not measured by itself. The second merge had taken 4 to 8 s, and with a large flat table it still takes 2 to 4 |
 | A full window stopped intake until its worker's next turn, which on one core came after the merge | The seal ends that | No more stops of 20 s |
 
-**Where it stands.** Each figure is from one run, on a shared AMD EPYC VM with a load average of 50 to 190 on 32 cores. Rates are thousands of spans a second, by minute of the flood.
+**After those fixes.** Each figure is from one run, on a shared AMD EPYC VM with a load average of 50 to 190 on 32 cores. Rates are thousands of spans a second, by minute of the flood.
 
-| | Before | Now |
+| | Before | After |
 |---|---|---|
 | That one edge | 187, 144, 89, 77, 41; commits of up to 114 s | 200, 147, 130, 104, 85; commits of up to 53 s, and one of 71 s just after |
 | One edge that got two thirds of its core | 187, 131, 106, 52 | 178, 106, 82, 62 |
@@ -28,15 +28,29 @@ Three edges of 1 GiB that shared a core fell to 33,000 a second, and were still 
 In the second of those, `check` found 56 million spans counted once. One window's data was 193 s old, push-back ended 150 s after the flood, and the two windows after that were still coarsened.
 The edge took at most 1,836 MiB, and a center of 2 GiB took 2,186. Counts were not checked in the other runs.
 
-**What is left.** A sender's refused requests come back in any order, so each trace arrives in pieces over a minute or more. A span then costs a shard and the merge about twice as much, a model has 40 MB for 17, and the center has millions of calls to join.
-So the rate still falls for as long as a flood lasts, and data can pass three minutes. A steady sender that has queued meanwhile keeps that going for some minutes afterwards.
+**The order of retries.** Every try had the same chance, so a sender's refused requests were taken in any order: half within 12 s, and one in a hundred after 137 s. Each trace arrived in pieces, and a span cost about twice as much.
+That kept itself going after the flood, as a steady sender's queue was then too much for the region.
 
-We would next admit a sender with a long queue in bursts of about 20 s, so that its requests stay in order. Both limits assume an even rate, so they would have to change with it. That was not tried.
+A node now remembers when it first refused a request, by a hash of its bytes, and takes each connection's oldest first (`edge/seniority.go`). It ranks a request only among its own connection's, so a sender that gives up soon keeps its share.
+One edge of one core and 2 GiB carried 77,000 spans/s, and was offered 462,000 for four minutes. Each column is one run, at a load average of 45 to 125 on 32 cores. Both counted every span once.
+
+| | Any order | Oldest first |
+|---|---|---|
+| Thousands of spans a second, in the flood | 211, 117, 80, 64 | 207, 131, 96, 102 |
+| In the four minutes after it, from the steady sender's queue | 64, 56, 123, 94 | 108, 106, 109, 112 |
+| MB of the flood's models; 11 before it | 50, 42, 35, 31 | 26, 23, 23, 21 |
+| Of the next three | 19, 18, 23 | 11, 10, 11 |
+| Longest commit | 80 s | 57 s |
+| Oldest data | 230 s | 150 s |
+
+**What is left.** `limits/flood_on_one_core --flat` took 204, 155, 106 and 101 thousand a second, of a capacity of 136. Push-back ended about two minutes after the flood. Two windows' data was 198 and 204 s old, at a load average of up to 170.
+The flood's first two minutes still let in a minute of work too much. Refusals take some of the core, and during the flood some traces are still cut, as the shard lacks the memory to gather them.
+To admit a sender in bursts of about 20 s was not tried. It would starve SDKs that give up after 10 s.
 
 **Wrong at first.** We took the pace for the main cause. With only the pace, the holds and the merge mended, the one edge did worse than before: 191, 96, 63, 45 and 22.
 The look-ups cost nearly the same however few spans came, so a pace that saw their cost only lowered the limit further.
 
-**Cost.** The filters take up to 64 MiB for each shard, only while late spans need them. In a flood, an SDK that gives up after 10 s has two tries, where it had three or four.
+**Cost.** The filters take up to 64 MiB for each shard, only while late spans need them ([Y80](Y80-late-span-caches-ignore-memory.md)). While its quota refuses spans, a node reads their bodies, and remembers up to 65,536 hashes. In a flood, an SDK that gives up after 10 s has two tries, where it had three or four.
 
-**Tests.** In `internal/edge`: `TestLateSpansDoNotReadAFileAgainAndAgain`, `TestOnlyAFloodOfRefusalsIsHeldForLonger`, `TestAFloodThatIsQuickToReadIsTakenAtTheCapacity`, `TestALoadThatACoreCanCarryIsNotRefused`,
+**Tests.** In `internal/edge`: `TestRefusedRequestsAreTakenAboutInOrder`, `TestWaitingLongerWinsASenderNoLargerShare`, `TestLateSpansDoNotReadAFileAgainAndAgain`, `TestOnlyAFloodOfRefusalsIsHeldForLonger`, `TestAFloodThatIsQuickToReadIsTakenAtTheCapacity`, `TestALoadThatACoreCanCarryIsNotRefused`,
 `TestAnOwnerOverItsBudgetMergesSmallSlotsOnce` and `TestAFullWindowStopsIntakeOnlyUntilItsSeal`. Expected to fail: `limits/flood_on_one_core --flat` in `test/cases`, on real processes.

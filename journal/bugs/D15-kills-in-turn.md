@@ -34,4 +34,8 @@ By arithmetic a new tenure reads 80 s of data up to the next seal, and a node th
 The fixes of [D14+](D14+-overload-lowers-throughput.md) do not make the test below pass, and the plan of faults was not run again with them. In that test every shard is 128 s behind half a minute after the last kill, and gains 12 s a minute.
 Data is fresh after 180 s only because senders are refused meanwhile. So no limit can meet both bounds: a replay would have to outlast its node.
 
+Since retries are taken in order (D14+), the queues that senders build up meanwhile break fewer traces. Three edges of 1 GiB shared one core at 60,000 spans/s, and were killed in turn eight times, 15 s apart.
+Push-back ended within a minute of the last kill. Three windows were applied 205, 196 and 184 s after their start, and the next two after 141 and 112 s. The build before that change was still 300 s behind after six minutes.
+That is one run each, on a machine so busy that the older build got only about half of its core, and the newer up to 85%. So it does not show how much the change gains.
+
 **Tests.** `TestARegionWithLittleToSpareRecoversFromKillsInTurn` in `test/sim` shows what is left, and is expected to fail. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestALateCommitLeavesTheDecodingToTheCenterThoughDisksAreShort`, `TestACheckpointThatCannotBeReadIsReplayed`, `TestCheckpointsAreMadeThoughEtcdFailsAtFirst` and `TestEdgesThatKeepCrashingDoNotStopCommits`.
