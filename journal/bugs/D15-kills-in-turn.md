@@ -36,6 +36,6 @@ Data is fresh after 180 s only because senders are refused meanwhile. So no limi
 
 Since retries are taken in order (D14+), the queues that senders build up meanwhile break fewer traces. Three edges of 1 GiB shared one core at 60,000 spans/s, and were killed in turn eight times, 15 s apart.
 Push-back ended within a minute of the last kill. Three windows were applied 205, 196 and 184 s after their start, and the next two after 141 and 112 s. The build before that change was still 300 s behind after six minutes.
-That is one run each, on a machine so busy that the older build got only about half of its core, and the newer up to 85%. So it does not show how much the change gains.
+That is one run each, on a machine so busy that the older build got only about half of its core, and the newer up to 85%. So it does not show how much the change gains. The newer counted its 32 million spans once. The older was stopped while windows were pending, so its counts were still short.
 
 **Tests.** `TestARegionWithLittleToSpareRecoversFromKillsInTurn` in `test/sim` shows what is left, and is expected to fail. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestALateCommitLeavesTheDecodingToTheCenterThoughDisksAreShort`, `TestACheckpointThatCannotBeReadIsReplayed`, `TestCheckpointsAreMadeThoughEtcdFailsAtFirst` and `TestEdgesThatKeepCrashingDoNotStopCommits`.
