@@ -61,13 +61,22 @@ func (a *answerer) round(ctx context.Context, lane *Lane) error {
 		return err
 	}
 	a.needed.Store(&r.Needed)
+	release := a.delivered(r.Release) // a model may go during the reply
 	if r.To != nil {
 		if err := a.reply(lane, r); err != nil {
 			return err
 		}
 		a.answered.Store(new(r.To[r.Region]))
 	}
-	return a.spool.Release(ctx, time.Time{}, r.Release)
+	return a.spool.Release(ctx, time.Time{}, a.delivered(release))
+}
+
+// delivered returns a time, or the first spooled window if that is earlier. A center that has other models of those windows knows nothing of their reserves.
+func (a *answerer) delivered(t time.Time) time.Time {
+	for _, it := range a.spool.Oldest(1) {
+		t = clock.Earlier(t, it.Place())
+	}
+	return t
 }
 
 func (a *answerer) reply(lane *Lane, r *Round) error {

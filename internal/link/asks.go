@@ -29,7 +29,8 @@ type Round struct {
 	Region   string
 	From, To Cursor
 	Reserves []time.Time            // the windows of those that are in reach
-	Asks     map[string][]time.Time // likewise, by region
+	Again    []time.Time            `json:",omitempty"` // those of Reserves that are new though the Cursor is past them
+	Asks     map[string][]time.Time // the windows of those that are in reach, by region
 	Release  time.Time              // no round will need the reserves of earlier windows
 	Needed   time.Time              // and those before this are thinned before they are passed on, if the region lacks room for them
 }
@@ -37,9 +38,10 @@ type Round struct {
 // Asked returns the asks that the round puts to the reserve of a window of that length.
 func (r *Round) Asked(reserve time.Time, length time.Duration) iter.Seq2[string, time.Time] {
 	return func(yield func(string, time.Time) bool) {
+		again := slices.ContainsFunc(r.Again, reserve.Equal)
 		for region, windows := range r.Asks {
 			for _, w := range windows {
-				fresh := !reserve.Before(r.From[r.Region]) || !w.Before(r.From[region])
+				fresh := !reserve.Before(r.From[r.Region]) || !w.Before(r.From[region]) || again
 				if fresh && w.Sub(reserve).Abs() <= stitch.Reach+length && !yield(region, w) {
 					return
 				}

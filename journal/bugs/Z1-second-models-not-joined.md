@@ -1,6 +1,6 @@
 # Z1: a second model's calls to other models are never joined
 
-**Status:** open.
+**Status:** partly fixed. A model that turns up after its region had forgotten it has no reserve.
 
 **Found by** a model's reading of the code and the documents.
 
@@ -11,6 +11,8 @@
 **What is fixed.** A second model's ends are asked for and joined with those of the window that it came with, so the calls *to* its spans count (`TestASecondModelsCallsAreJoined`, `TestOtherRegionsAreAskedForASecondModelsCallers`).
 Regeneration looks in second models too (`TestATraceIsWholeWithASpanOfASecondModel`).
 
-**What is left.** Nothing asks its own reserve, so the calls *from* its spans are missing. A round names reserves by window, and the region's cursor is past that one. A spool that was taken over has also lost its reserves.
+Its own reserve is asked too, so the calls *from* its spans count. The region's cursor is past that window, so the round names it under `Again`. The region keeps a reserve at least until its model is confirmed.
 
-**Tests.** `TestASecondModelsReserveIsAsked` in `internal/center/ledger`.
+**What is left.** Reserves have no labels, so a spool that is taken over after a loss of etcd's data has lost them. They would need labels, a key that has the model's hash, and a rule for when a nameless one can go. That was not tried.
+
+**Tests.** `TestASecondModelsReserveIsAsked` in `internal/center/ledger`, and `TestARestoredRegionsReservesAreAsked` in `internal/center/query`. Expected to fail: `TestAModelIsTakenOverWithItsReserve` in `internal/link/spool`.

@@ -65,6 +65,11 @@ func (v *View) unanswered(r *Region) (first time.Time, found bool) {
 	if fresh := within(r.withheld, r.asked.Cursor[r.Name], r.Next); len(fresh) > 0 {
 		note(fresh[0].Start)
 	}
+	for _, second := range r.unaskedSeconds() {
+		if second.With.Before(r.Next) {
+			note(second.With)
+		}
+	}
 	for i := 0; i < len(v.Regions) && len(r.withheld) > 0; i++ {
 		other := v.Regions[i]
 		from, to := r.withheld[0].Start.Add(-r.reach()), r.withheld[len(r.withheld)-1].Start.Add(r.reach()+1)
@@ -74,6 +79,25 @@ func (v *View) unanswered(r *Region) (first time.Time, found bool) {
 		}
 	}
 	return first, found
+}
+
+// unaskedSeconds returns the second models whose reserves are new. The cursor passes one with the window that it came with.
+func (r *Region) unaskedSeconds() []*Record {
+	return slices.DeleteFunc(slices.Clone(r.seconds), func(rec *Record) bool { return !rec.Withheld || rec.With.Before(r.asked.Cursor[r.Name]) })
+}
+
+// askAgain has a round put every ask in reach to the reserve of a window.
+func (v *View) askAgain(r *Region, round *link.Round, window time.Time) {
+	insert := func(windows []time.Time, w time.Time) []time.Time {
+		if i, found := slices.BinarySearchFunc(windows, w, time.Time.Compare); !found {
+			return slices.Insert(windows, i, w)
+		}
+		return windows
+	}
+	round.Reserves, round.Again = insert(round.Reserves, window), insert(round.Again, window)
+	for _, by := range v.askers(r, &link.Reply{To: round.To}, window) {
+		round.Asks[by.region.Name] = insert(round.Asks[by.region.Name], by.ask)
+	}
 }
 
 // round returns r's next work: what is new in the few windows from the first that is.
@@ -100,6 +124,12 @@ func (v *View) round(r *Region) *link.Round {
 	}
 	for _, other := range v.Regions {
 		round.Release = clock.Earlier(round.Release, other.Next)
+	}
+	for _, second := range r.unaskedSeconds() {
+		if second.With.Before(round.To[r.Name]) {
+			v.askAgain(r, round, second.Start)
+		}
+		round.Release = clock.Earlier(round.Release, second.Start)
 	}
 	round.Release = clock.Later(round.Release, clock.Later(r.Next.Add(-patience), time.Unix(0, 0))).Add(-r.reach())
 	return round
@@ -192,6 +222,9 @@ func (l *Ledger) Reply(ctx context.Context, region string, reply *link.Reply) er
 	var misses missed
 	for _, a := range reply.Answers {
 		more, err := l.takeAnswer(ctx, region, reply, a)
+		if err == nil {
+			err = l.takeForSeconds(ctx, region, reply, a)
+		}
 		if err != nil {
 			return err
 		}
@@ -219,6 +252,12 @@ func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Repl
 		}
 		r := v.Region(region)
 		rec, askers := r.Record(a.Window), v.askers(r, reply, a.Window)
+		if second := r.withModel(a.Window, a.ModelHash); second != nil && second.second() {
+			a = link.Answer{Window: a.Window}
+		}
+		if rec != nil && !rec.Withheld && r.notes["answers-"+rec.Hash] == nil && len(within(r.withheld, a.Window, a.Window.Add(1))) > 0 {
+			return nil, nil // it was asked for a second model only
+		}
 		if rec != nil && a.ModelHash == "" && rec.Reserve.Name != "" {
 			if err := l.answerFor(ctx, rec, askers, &a); err != nil {
 				return nil, err
@@ -239,6 +278,35 @@ func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Repl
 		}
 		if done, err := l.takeAnchors(ctx, r, rec, a.Anchors); done || err != nil {
 			return thinned, err
+		}
+	}
+}
+
+// takeForSeconds is takeAnswer for the window's second models. Their windows have a mark already.
+func (l *Ledger) takeForSeconds(ctx context.Context, region string, reply *link.Reply, given link.Answer) error {
+	for taken := map[string]bool{}; ; {
+		v := l.Cached()
+		r := cmp.Or(v.Region(region), new(Region))
+		i := slices.IndexFunc(r.seconds, func(rec *Record) bool {
+			return rec.Start.Equal(given.Window) && rec.Withheld && rec.joinModel().Name != "" && !taken[rec.name]
+		})
+		if i < 0 {
+			return nil
+		}
+		var err error
+		rec, a := r.seconds[i], given
+		if rec.ModelHash != a.ModelHash {
+			if a.Anchors = nil; rec.Reserve.Name != "" {
+				err = l.answerFor(ctx, rec, v.askers(r, &link.Reply{To: reply.To}, a.Window), &a)
+			}
+		}
+		if taken[rec.name] = len(a.Anchors) == 0; err == nil && len(a.Anchors) > 0 {
+			if taken[rec.name], err = l.takeAnchors(ctx, r, rec, a.Anchors); err == nil {
+				_, err = l.View(ctx)
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -288,7 +356,7 @@ func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchor
 		if r, err = l.region(ctx, r.Name); err != nil {
 			return false, err
 		}
-		latest := r.Record(rec.Start)
+		latest := r.Latest(rec)
 		if latest == nil || latest.joinModel() != rec.joinModel() || !latest.Withheld || r.asked.Answers+1 != number {
 			return false, nil
 		}
@@ -296,7 +364,7 @@ func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchor
 		c.deleteFile(next.Anchors)
 		c.deleteFile(next.Answers)
 		next.Anchors, next.Answers, next.LastAnswer = stored.Anchors, stored.Answers, number
-		c.put(kindWindow, next.name, &next)
+		c.put(next.kind(), next.name, &next)
 		c.put(kindAsked, "", asked{r.asked.Cursor, number, r.asked.Missed})
 		done, err = l.edit(ctx, r, c, r.Horizon)
 	}

@@ -46,7 +46,7 @@ func (r *Region) answered() *answered {
 	}
 	a := &answered{r.asked, map[int64]uint32{}}
 	for _, rec := range r.withheld {
-		if rec.LastAnswer > 0 && rec.LastAnswer+latest > r.asked.Answers {
+		if !rec.second() && rec.LastAnswer > 0 && rec.LastAnswer+latest > r.asked.Answers {
 			a.Latest[rec.Start.UnixMilli()] = rec.LastAnswer
 		}
 	}

@@ -83,8 +83,8 @@ func (l *Ledger) TakeReserve(ctx context.Context, region string, window time.Tim
 		if err != nil {
 			return err
 		}
-		rec := r.Record(window)
-		if rec == nil || !rec.Withheld || rec.ModelHash != modelHash || rec.joinModel().Name == "" || rec.Reserve.Name != "" {
+		rec := r.withModel(window, modelHash)
+		if rec == nil || !rec.Withheld || rec.joinModel().Name == "" || rec.Reserve.Name != "" {
 			return nil
 		}
 		if stored.Name == "" {
@@ -95,7 +95,7 @@ func (l *Ledger) TakeReserve(ctx context.Context, region string, window time.Tim
 		}
 		step, next := &change{region, []coord.Op{staged}}, *rec
 		next.Reserve = stored
-		step.put(kindWindow, next.name, &next)
+		step.put(next.kind(), next.name, &next)
 		if done, err := l.edit(ctx, r, step, r.Horizon); done || err != nil {
 			return err
 		}

@@ -134,12 +134,12 @@ func TestOtherRegionsAreAskedForASecondModelsCallers(t *testing.T) {
 }
 
 func TestASecondModelsReserveIsAsked(t *testing.T) {
-	testenv.KnownBug(t, "Z1", `the graph lacks the call`)
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		caller := withheld(t, 2, half(span.KindClient))
 		c.sendWithASecondModel(halfOfACall(t, 2, span.KindServer), caller)
 		c.answer("r1", caller)
 		c.requireTheCallInTheGraph()
+		c.requireOneWholeCall()
 	})
 }
 

@@ -116,11 +116,7 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string, joins *rejoin
 		default:
 			continue
 		}
-		if old.second() {
-			c.replace(kindConflict, old, &rec)
-		} else {
-			c.replace(kindWindow, old, &rec)
-		}
+		c.replace(old.kind(), old, &rec)
 	}
 	return c, nil
 }

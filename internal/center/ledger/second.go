@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tracefold/internal/link"
@@ -26,6 +27,27 @@ func (r *Record) second() bool { return !r.With.IsZero() }
 // delivered returns the window with whose model r's data came.
 func (r *Record) delivered() time.Time { return cmp.Or(r.With, r.Start) }
 
+// kind returns that of the key of a model that counts.
+func (r *Record) kind() string {
+	if r.second() {
+		return kindConflict
+	}
+	return kindWindow
+}
+
+// withModel returns the record of a window's first or second model that has some hash, or nil.
+func (r *Region) withModel(window time.Time, hash string) *Record {
+	for _, rec := range slices.Concat([]*Record{r.Record(window)}, within(r.seconds, window, window.Add(1))) {
+		if rec != nil && hash != "" && rec.ModelHash == hash {
+			return rec
+		}
+	}
+	return nil
+}
+
+// Latest returns what r has for the model of a record from an earlier view, or nil.
+func (r *Region) Latest(old *Record) *Record { return r.withModel(old.Start, old.ModelHash) }
+
 // Models returns the records of all models that count: Records, and after them the second models.
 func (r *Region) Models() []*Record { return r.models }
 
@@ -44,7 +66,7 @@ func (b *booking) bookSecond(a *arrival) {
 	switch {
 	case !rec.Oldest.IsZero() || a.counts && a.Oldest.IsZero():
 		rec.With, rec.AppliedAt, reason = b.head.Next, b.now(), secondCounted
-		rec.Withheld = false // nothing asks for its keys
+		rec.Withheld = rec.Withheld && !a.Salvaged && a.Model != nil // a model that turned up has outlived its reserve
 		if rec.Merged == nil {
 			b.noteWriters(a)
 		}

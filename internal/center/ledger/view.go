@@ -45,7 +45,7 @@ type Region struct {
 	resumed             []*Record // the Records that have Resumed
 	centerRestores      []Period  // of all regions
 	unchecked           []*Record // the Records that have Forgotten
-	withheld            []*Record // the Records that are Withheld
+	withheld            []*Record // the models that are Withheld, by Start
 	merged              []*Record // the Records that are Merged
 	rollups             map[rollupID]*Rollup
 	joined              joinedUpTo
@@ -223,6 +223,12 @@ func (d *draft) finish() {
 			d.unchecked = append(d.unchecked, rec)
 		}
 	}
+	for _, rec := range d.seconds {
+		if rec.Withheld {
+			d.withheld = append(d.withheld, rec)
+		}
+	}
+	slices.SortFunc(d.withheld, func(a, b *Record) int { return cmp.Compare(a.name, b.name) })
 	d.findLost()
 }
 

@@ -219,7 +219,7 @@ func (e *Engine) openAnswered(ctx context.Context, region string, rec *ledger.Re
 func (e *Engine) openLasting(ctx context.Context, region string, rec *ledger.Record, file ledger.File) (*model.Answered, error) {
 	reopen := func(failure error) (*model.Answered, error) {
 		if v, err := e.ledger.View(ctx); err == nil && v.Region(region) != nil {
-			now := v.Region(region).Record(rec.Start)
+			now := v.Region(region).Latest(rec)
 			if now != nil && now.Hash == rec.Hash && now.LastAnswer > rec.LastAnswer && now.Anchors.Name != "" && now.Anchors.Name != file.Name {
 				return e.openLasting(ctx, region, rec, now.Anchors)
 			}

@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
+	"tracefold/internal/testenv"
 )
 
 // onEmptyEtcd starts the spool of a region of one node.
@@ -69,6 +70,24 @@ func TestASmallModelOfAnEarlyReleaseOutlivesEtcdsData(t *testing.T) {
 		}
 		if data, err := s.files.ReadOrphan(t.Context(), files[0]); string(data) != "model" {
 			t.Errorf("read %q: %v", data, err)
+		}
+	})
+}
+
+func TestAModelIsTakenOverWithItsReserve(t *testing.T) {
+	testenv.KnownBug(t, "Z1", "0 reserves were taken over")
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		before, it := onEmptyEtcd(t, disk, "eu"), &Item{Entry: Entry{Start: time.Now().UTC(), Length: time.Minute, Withheld: true}, Inline: make([]byte, 2*inlineBytes)}
+		_, err := before.stage(t.Context(), nil, it, Window{})
+		_, reserveErr := before.stageReserve(t.Context(), it.Entry, Window{Reserve: []byte("keys")})
+		s := onEmptyEtcd(t, disk.Clone(), "eu")
+		files, listErr := s.files.Orphans(t.Context(), FilePrefix)
+		if err = cmp.Or(err, reserveErr, listErr, s.TakeOver(t.Context(), s.ReadOrphans(files), nil)); err != nil {
+			t.Fatal(err)
+		}
+		if kept, err := s.Reserves(t.Context()); len(kept) != 1 {
+			t.Errorf("%d reserves were taken over: %v", len(kept), err)
 		}
 	})
 }
