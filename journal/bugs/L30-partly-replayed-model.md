@@ -22,3 +22,4 @@ Once the segments are gone no fix is possible, since two models look the same ho
 `TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore` in `test/sim` shows what is left.
 `TestAnOldSegmentThatNoReceiptKnowsCounts` shows the segment without a receipt, in 44 runs of 100. Its span is in no other model.
 On real processes, `go test ./test -old-device -run DeviceWentBack` shows it with no restore of the region: one voter's device goes back, and it starts with a lagging voter before the third. With the link cut, 2 runs of 9 lost most of a window's spans, though the third voter still had their segments. None of 9 did with the link up.
+By the logs, the region took over the fingerprints of models that the center then did not apply, so the segments that it read again passed for counted. It should take those over only once the center has counted their models.
