@@ -20,11 +20,14 @@ Each run is all of `test` but `TestOneDamagedNode` and the roles, eight at a tim
 | Before | 35 to 90 | None. `TestRealApplicationsPassEveryGate` could not run, for want of a network |
 | After | about 55 | `TestPagesWithNoDataOddNamesAndAGap` |
 | After, held to four cores | 50 to 170 | `TestRealTracesThroughFaults` |
+| After, on the same four cores, with four more clusters on them for five minutes | 40 to 210 | Four tests that ran in those minutes, and the new test of a voter's old device, which showed [L30](bugs/L30-partly-replayed-model.md) |
 
-So few runs show no change in the rate, and neither failure came from a sleep.
+So few runs show no gain, and no failure came from a sleep.
 
 - The page's test sends a span that began a second earlier. If the cluster and the browser were quick, that was before one region had started, and the center rightly did not call the trace complete. An earlier start gave the same failure. The test now waits until each region can recall two seconds.
-- The other was a bug of the system, [K11](bugs/K11-failed-round-thins-the-sample.md).
+- `TestRealTracesThroughFaults` showed a bug of the system, [K11](bugs/K11-failed-round-thins-the-sample.md).
+- In the last run an empty merge took over half a second, where it usually takes 25 ms. Regions pushed back, which failed `TestOperatorFindsThePlantedCause` and the test of the three minutes after a fault, and the page's test met incomplete windows.
+  In `TestOneOldDiskOfARegionLosesNothing` the audit wanted marks for a time in which its requests had passed its own limit of 2 s, as in G39. These four need a region that can carry their load, and were not changed.
 
 A new test found [K10](bugs/K10-check-waits-for-calls-that-it-skips.md), which could add five minutes to a test with a full spool.
 By reading, three tests chose a Collector's port among those of outgoing connections, so another test could take it first. They now claim ports as clusters do.

@@ -21,5 +21,5 @@ Once the segments are gone no fix is possible, since two models look the same ho
 **Tests.** `TestASpooledModelCountsThoughASnapshotReplayedPartOfIt` in `test/sim`, and `TestAWholeWindowCountsInPlaceOfWhatASnapshotHadOfIt` in `internal/center/ledger`.
 `TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore` in `test/sim` shows what is left.
 `TestAnOldSegmentThatNoReceiptKnowsCounts` shows the segment without a receipt, in 44 runs of 100. Its span is in no other model.
-On real processes, `go test ./test -old-device -run DeviceWentBack` shows it with no restore of the region: one voter's device goes back, and it starts with a lagging voter before the third. With the link cut, 2 runs of 9 lost most of a window's spans, though the third voter still had their segments. None of 9 did with the link up.
+On real processes, `go test ./test -old-device -run DeviceWentBack` shows it with no restore of the region: one voter's device goes back, and it starts with a lagging voter before the third. With the link cut, 3 runs of 11 lost spans, up to most of a window's, though the third voter still had their segments. None of 11 did with the link up.
 By the logs, the region took over the fingerprints of models that the center then did not apply, so the segments that it read again passed for counted. It should take those over only once the center has counted their models.

@@ -8,7 +8,7 @@
 
 **Cause.** Each fix or measurement had changed only the page nearest to it.
 
-**Fix.** The fault was tried on real processes, with the link up and with it cut. The spans are counted, so `faults.md` was the stale one. But [L30](L30-partly-replayed-model.md) lost some in 2 of 9 runs with the link cut, and the page now says so.
+**Fix.** The fault was tried on real processes, with the link up and with it cut. The spans are counted, so `faults.md` was the stale one. But [L30](L30-partly-replayed-model.md) lost some in 3 of 11 runs with the link cut, and the page now says so.
 A minute of both workloads was fitted again at 757cb055, and the sizes of the spool and the center now follow from that. All pages leave the size of a region's disks to one table.
 The sentences on the scrub, dropped keys, look-ups by id, a certificate's life, rows and the number of voters follow the code.
 The center's guides and sums were not measured again, and their page says so.
