@@ -110,3 +110,15 @@ func TestAFewLostSpansAndRefusedCallsAreNotMarkedAsProxied(t *testing.T) {
 		}
 	})
 }
+
+func TestHealthChecksAndOutsideNamesakesAreNotMarkedAsProxied(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(5, "monitor get client 30ms server.address=bank")
+		s.send(100, "shop get client 30ms server.address=bank.com")
+		s.send(300, "browser get client 25ms @lost", "bank serve server 20ms")
+		s.deliver("r1")
+		if body := s.promQL(allCalls+" > 0", "(caller not seen) bank 300", "monitor bank 5", "shop bank.com 100"); strings.Contains(body, query.MayBeProxied) {
+			t.Errorf("marked: %s", body)
+		}
+	})
+}

@@ -246,6 +246,11 @@ var renderings = map[string]rendering{
 		e.called("shop>bucket.s3.example", e.failed)
 		e.span(w, 180, 200, e.failed, "shop GET client"+httpTo+"bucket.s3.example")
 	}},
+	"a side call that outlives its call": {draw: func(e *event) {
+		e.called("shop>pay.example", false)
+		e.called("shop>login.example", false)
+		e.span(e.span(e.request(), 10, 110, false, "shop GET client"+httpTo+"pay.example"), 60, 150, false, "shop GET client"+httpTo+"login.example")
+	}},
 	"HTTP retries":   retries("pay client"+httpTo+"bank", "GET client"+httpTo+"bank"),
 	"Thrift retries": retries("pay client rpc.method=Pay server.address=bank", "Bank/Pay client rpc.method=Pay server.address=bank"),
 
@@ -322,6 +327,15 @@ var renderings = map[string]rendering{
 		e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank.prod", "bank")
 		s := e.spans[2]
 		s.Parent, s.Start, s.End = unsent.ID, s.Start-7e6, s.End-7e6
+	}},
+	"a silent proxy that retries a request which was shed": {bugs: whenApart(apartBehindAProxy), draw: func(e *event) {
+		for _, failed := range []bool{true, false} {
+			e.called("shop>bank", failed)
+			e.served("bank", failed)
+		}
+		e.span(e.request(), 10, 210, false, "shop GET client url.path=/u/a%40b"+httpTo+"bank")
+		e.span(unsent, 15, 16, true, "bank GET server url.path=/u/a@b")
+		e.span(unsent, 30, 50, false, "bank user server url.path=/u/a@b").Parent++
 	}},
 	"a silent proxy that rewrites paths": {bugs: whenApart(apartBehindAProxy), draw: func(e *event) {
 		e.arrived("shop", "bank", e.failed, 200, e.took)
@@ -573,6 +587,15 @@ var renderings = map[string]rendering{
 		e.called("tasks>mail", e.failed)
 		e.served("mail", e.failed)
 		e.span(e.message(nil, 0, false, "mail poll consumer"+onOrders+"=receive"), 90, 99, e.failed, "mail run consumer messaging.system=celery messaging.destination.name=tasks")
+	}},
+	"a batch whose libraries spell their system differently": {draw: func(e *event) {
+		poll := e.span(nil, 0, 300, false, "mail poll consumer messaging.system=Apache_Kafka messaging.destination.name=all messaging.operation=receive")
+		e.message(poll, 1, false, "mail process consumer"+onOrders+"=process")
+		e.message(poll, 100, e.failed, "mail process consumer"+onOrders+"=process")
+	}},
+	"a task under one listener of two": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.message(nil, 0, false, "mail process consumer"+onOrders+"=process")
+		e.span(e.message(nil, 0, false, "mail poll consumer"+onOrders+"=receive"), 1, 9, false, "mail run consumer messaging.system=celery messaging.destination.name=tasks")
 	}},
 	"a poll of a pattern": {draw: func(e *event) {
 		poll := e.span(nil, 0, 100, false, "mail poll consumer messaging.system=Kafka messaging.destination.name=ord* messaging.operation=receive")

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"net/url"
 	"path"
 	"strings"
 
@@ -54,14 +55,26 @@ func (l *layers) sign(s *span.Skeleton) uint64 {
 	case s.Kind == span.KindServer:
 		return l.batch.Resource(l.batch.Variables[s.First].Value()).Hash | 1<<63
 	case s.Kind == span.KindConsumer:
-		text = l.text(s, "messaging.system.name", "messaging.system")
+		text = spelling.Replace(strings.ToLower(l.text(s, "messaging.system.name", "messaging.system")))
 	case l.span(s).Target == call.Database:
 		text = l.text(s, span.KeyScopeName)
 	default:
-		_, text = path.Split(strings.TrimRight(l.path(s), "/"))
+		text = lastPart(l.path(s))
 	}
 	if text == "" {
 		return 0
 	}
-	return xxh3.HashString(strings.ToLower(text))
+	return xxh3.HashString(text)
+}
+
+// spelling takes out what libraries write differently in the name of one messaging system, as in "AmazonSQS" and "aws_sqs".
+var spelling = strings.NewReplacer(".", "", "_", "", "-", "", " ", "", "amazon", "", "aws", "", "azure", "", "google", "", "gcp", "", "apache", "")
+
+// lastPart returns that of a path, decoded and in lower case.
+func lastPart(p string) string {
+	_, last := path.Split(strings.TrimRight(p, "/"))
+	if decoded, err := url.PathUnescape(last); err == nil {
+		last = decoded
+	}
+	return strings.ToLower(last)
 }

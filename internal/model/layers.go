@@ -29,6 +29,7 @@ type layers struct {
 	driven   []driven
 	linker   tree.Linker
 	linked   bool
+	tasked   []bool  // by span: it receives, and has a call.Task under it
 	counts   []int32 // of the servers under each span, after that of those at the top
 }
 
@@ -96,6 +97,7 @@ func (l *layers) find(i int32, value string) { l.findings = append(l.findings, f
 
 func (l *layers) judge() {
 	l.counts = reuse.Zeroed(l.counts, len(l.spans)+1)
+	l.tasked = reuse.Zeroed(l.tasked, len(l.spans))
 	var siblings, nameless, named, queries bool
 	for i := range int32(len(l.spans)) {
 		switch s, own := &l.spans[i], l.at(i); {
@@ -249,6 +251,7 @@ func (l *layers) judgeMessage(i int32) {
 		}
 	} else if l.at(outer).Brings(l.at(i)) {
 		l.find(i, call.Task)
+		l.tasked[outer] = true
 	}
 	if l.at(i).To == l.at(outer).To {
 		l.find(i, call.Received)
@@ -259,7 +262,7 @@ func (l *layers) judgeMessage(i int32) {
 // A name alone does not show that, as a poll may state a subscription or a pattern.
 func (l *layers) brings(receive, i int32) bool {
 	outer, inner := l.at(receive), l.at(i)
-	if !outer.Brings(inner) || outer.To == inner.To {
+	if !outer.Brings(inner) || outer.MayShareTopic(inner) {
 		return outer.Brings(inner)
 	}
 	a, b := l.sign(&l.spans[receive]), l.sign(&l.spans[i])
@@ -421,7 +424,7 @@ func (l *layers) judgeReceive(i int32) {
 	switch {
 	case beside, none && !failed(s):
 		l.find(i, call.Empty)
-	case s.Kind == span.KindConsumer && failed(s) && (full || !lone) && (l.above(i) < 0 || l.spans[l.above(i)].Kind != span.KindConsumer):
+	case (l.tasked[i] || s.Kind == span.KindConsumer && failed(s) && (full || !lone)) && (l.above(i) < 0 || l.spans[l.above(i)].Kind != span.KindConsumer):
 		l.find(i, call.Apart)
 	case full:
 		l.find(i, call.Full)

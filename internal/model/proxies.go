@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"path"
 	"slices"
 	"sort"
 	"strings"
@@ -121,7 +120,7 @@ func (f *Fitter) callerAmong(clients []openClient, spans []span.Skeleton, server
 	var least [4]int64
 	for i := max(after-reach, 0); i < min(after+reach, len(clients)); i++ {
 		c, first := &spans[clients[i].place], clients[i].answer
-		noRetry := first != nil && (first.Op != s.Op || gap(c, s) > 0) // a proxy repeats only the same request, while its client waits
+		noRetry := first != nil && (first.Op != s.Op && !failed(first) && !f.layers.endAlike(first, s) || gap(c, s) > 0) // a proxy repeats only the same request, while its client waits
 		if clients[i].top == server || noRetry || !f.inTime(c, &spans[clients[i].top], s) || !f.layers.mayReach(c, s) {
 			continue
 		}
@@ -162,7 +161,13 @@ func (l *layers) mayReach(client, server *span.Skeleton) bool {
 		return c.MayName(s) && call.Crosses(c, s) && !other && (same || strings.Count(c.To[len(s.Service):], ".") == 1 || takesMost)
 	}
 	procedures := l.attrOf(client, "rpc.method") != nil && l.attrOf(server, "rpc.method") != nil
-	return !other || !l.twoMethods(client, server) && (strings.EqualFold(path.Base(l.path(client)), path.Base(l.path(server))) || takesMost && !procedures)
+	return !other || !l.twoMethods(client, server) && (l.endAlike(client, server) || takesMost && !procedures)
+}
+
+// endAlike reports whether two spans state paths with the same last part.
+func (l *layers) endAlike(a, b *span.Skeleton) bool {
+	p, q := l.path(a), l.path(b)
+	return p != "" && q != "" && lastPart(p) == lastPart(q)
 }
 
 func failed(s *span.Skeleton) bool { return s.Status == span.StatusError }

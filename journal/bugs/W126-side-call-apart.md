@@ -17,4 +17,6 @@ It also is if neither states a path, and a slow token comes from a host within t
 
 **What cannot be known.** With no paths, a slow token from a host in the call's domain makes the spans of a wrapper, such as S3's. One pair of paths in 511 has equal hashes. That and a thinned reserve leave a join as coarse as before, which is part of [W31](W31-layers-in-different-pieces.md).
 
+**Mended after an independent test of the fix, run by a model.** A join took a side call that outlived its call for the transport.
+
 **Tests.** "a token from another path at an address" and "a token that differs only in its address", in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.

@@ -13,4 +13,6 @@ Across a cut, the system is in the details of the stamps; see [W126](W126-side-c
 
 **Found on the way.** A root `receive` span that had counted as a message was never withdrawn when its own message came in a later model. A join now does that, and sums that are made again keep it counted.
 
+**Mended after an independent test of the fix, run by a model.** `aws_sqs` over `aws.sqs` made tasks of a batch, so spellings and destinations that contain each other now agree. A `receive` span with a task was taken for an empty poll if its service had other consumer spans, and then neither counted. Now it counts, or across a cut, the task does in its place, which is part of W31.
+
 **Tests.** The three cases that begin with "a task", and "a poll of a pattern", in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`. Also `TestFirstPollsAreWithdrawnOnceForTheirLateMessages` there.

@@ -20,4 +20,6 @@ Calls to and from a region that sends nothing have the same counts, and so does 
 
 **Cost.** A query of calls reads the block of `(caller not seen)` once more, and the callers of each service that has three such calls.
 
+**Mended after an independent test of the fix, run by a model.** Three untraced health checks marked a service with 2,000 requests from browsers, so the threshold also grows with the orphans that no open call explains. `bank.com` no longer passes for `bank`. The two kinds of call still need only share the query's range, and not a window.
+
 **Tests.** `TestProxiedCallsThatAreFittedApartMarkOnlyTheAnswersThatHaveThemTwice` and `TestAFewLostSpansAndRefusedCallsAreNotMarkedAsProxied` in `internal/center`. Expected to fail: "a silent proxy" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, when it is cut.

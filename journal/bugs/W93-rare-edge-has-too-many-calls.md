@@ -19,4 +19,6 @@ Unlike lost spans it recurs, since it follows from the program, so it passed the
 
 **Wrong guess.** The keys for late children had no part in it.
 
+**Mended after an independent test of the fix, run by a model.** A retry after a try that was shed has another operation, so a failed first try or a like path will do too. Paths are compared decoded.
+
 **Tests.** "another procedure, called from an unseen region", "the same procedure, called later from an unseen region" and "a lost client beside a call through a silent proxy", in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.

@@ -73,7 +73,7 @@ func (q *SumsQuery) ends() (caller, callee func(string) bool) {
 // As in a shard, a peer may add a namespace to the service's name.
 func (e *Engine) behindProxies(ctx context.Context, q SumsQuery, scopes []scope, u *usage, orphans map[string]uint64, takes func(ServiceCall) bool) (callees map[string]bool, worst ServiceCall, _ error) {
 	serviceAt := func(peer string) string {
-		if dot := strings.LastIndexByte(peer, '.'); dot >= 0 && orphans[peer] == 0 {
+		if dot := strings.LastIndexByte(peer, '.'); dot >= 0 && orphans[peer] == 0 && !slices.Contains([]string{".com", ".net", ".org", ".io"}, peer[dot:]) {
 			return peer[:dot]
 		}
 		return peer
@@ -82,10 +82,13 @@ func (e *Engine) behindProxies(ctx context.Context, q SumsQuery, scopes []scope,
 	q.MatchService, q.MatchKey = func(peer string) bool { return orphans[serviceAt(peer)] > 0 }, fmt.Sprintf("orphans %q", slices.Sorted(maps.Keys(orphans)))
 	q.MatchSpan = func(kind span.Kind, _ span.Status) bool { return kind == sums.ToService || kind == sums.ToHost }
 	edges, err := e.addUp(ctx, q, scopes, u)
-	direct := map[ServiceCall]uint64{}
+	direct, others := map[ServiceCall]uint64{}, maps.Clone(orphans) // those that no open call explains, as from browsers
 	for _, calls := range edges {
 		if calls.Kind == sums.ToService {
 			direct[ServiceCall{calls.Name, calls.Service}] = calls.Points[0].Count
+		} else {
+			to := serviceAt(calls.Service)
+			others[to] -= min(calls.Points[0].Count, others[to])
 		}
 	}
 	var most uint64
@@ -94,7 +97,7 @@ func (e *Engine) behindProxies(ctx context.Context, q SumsQuery, scopes []scope,
 		edge, v := ServiceCall{calls.Name, serviceAt(calls.Service)}, &calls.Points[0]
 		pairs := min(v.Count-min(v.Errors, v.Count), orphans[edge.Callee])
 		ownDomain := edge.Caller == edge.Callee && calls.Service != edge.Callee
-		if calls.Kind == sums.ToHost && !ownDomain && !sums.ByChance(pairs, direct[edge]) && takes(ServiceCall{calls.Name, calls.Service}) {
+		if calls.Kind == sums.ToHost && !ownDomain && !sums.ByChance(pairs, direct[edge]+others[edge.Callee]) && takes(ServiceCall{calls.Name, calls.Service}) {
 			if callees[edge.Callee] = true; pairs > most {
 				most, worst = pairs, edge
 			}

@@ -71,7 +71,7 @@ func (f *fragment) mayCarry(lead *end) bool {
 	}
 	same, other := f.top.compareSigns(f.parent)
 	same = !f.otherMethod(lead) && (same || !other && strings.HasSuffix(f.top.Span.To, "."+lead.Span.To))
-	return f.takesMost(lead) && -lag <= max(call.Moment, lead.duration()/100) || same && lag < call.Moment && -2*lag < lead.duration()
+	return lag < call.Moment && (f.takesMost(lead) && -lag <= max(call.Moment, lead.duration()/100) || same && -2*lag < lead.duration())
 }
 
 // aside reports whether a fragment's top may be call.Aside to an open call that it is under.
@@ -124,5 +124,5 @@ func drives(e *end, m making) bool {
 // isTask reports whether a fragment under a receive span is of another destination and messaging system, and so not that span's message.
 func (f *fragment) isTask() bool {
 	_, other := f.top.compareSigns(f.parent)
-	return other && f.top.Span.To != f.parent.Span.To
+	return other && !f.top.Span.MayShareTopic(&f.parent.Span)
 }

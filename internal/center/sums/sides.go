@@ -61,8 +61,8 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	}
 	if polls := s.Span.Target == call.Handles || d != nil; c.RootPoll && c.Status == span.StatusError { // it is a request if a message turns up under it
 		s.idle, s.Span.Target, s.Span.Apart = polls, call.Receives, true
-	} else {
-		s.message = c.RootPoll && !polls
+	} else if s.message = c.RootPoll && !polls; c.RootPoll && polls { // so a task under it counts in its place
+		s.Span.Target = call.Handles
 	}
 	if c.Caller != nil {
 		s.target = nodeOf(c.Caller)

@@ -43,7 +43,7 @@ const (
 	// Again is a span whose call or request other spans count.
 	Again = "true"
 	// Apart is a server, consumer or query that began after the one above it had ended, or a client that calls a procedure,
-	// or a consumer span that failed to receive.
+	// or a consumer span that failed to receive, or received a message for a Task.
 	Apart = "apart"
 	// Aside is a request under another that had hardly begun when it ended.
 	Aside = "aside"
@@ -208,6 +208,11 @@ func (s *Span) OfTopic() bool {
 // Brings reports whether a consumer span that has counted as a message only received one that a span under it processes.
 func (s *Span) Brings(child *Span) bool {
 	return s.Kind == span.KindConsumer && s.Target == Receives && !s.Around && child.Kind == span.KindConsumer && child.Target == Topic && !Crosses(s, child)
+}
+
+// MayShareTopic reports whether two spans' destinations may be one, as a queue's name is in its URL.
+func (s *Span) MayShareTopic(other *Span) bool {
+	return strings.Contains(s.To, other.To) || strings.Contains(other.To, s.To)
 }
 
 // Stores reports whether a span deals with a database or a topic. No span answers such a call, as a rule.
