@@ -492,8 +492,15 @@ var renderings = map[string]rendering{
 	}},
 	"a mapper whose driver traces each step": {draw: mapsInSteps(1)},
 	"a mapper with three queries in steps":   {bugs: bugs{"by span": apartInOneProcess}, draw: mapsInSteps(3)},
-	"a token for a query":                    underAQuery(11, 300),
-	"a call in a query's callback":           underAQuery(25, 20),
+	"a mapper with queries of two tables and no text": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		mapper := e.span(e.request(), 10, 90, false, "shop find client"+postgres+scope+"orm")
+		for i, failed := range []bool{e.failed, false} {
+			e.called("shop>app@pg", failed)
+			e.span(mapper, 20+20*i, 30+20*i, failed, "shop SELECT_"+"ab"[i:i+1]+" client db.operation.name=SELECT"+postgres+scope+"driver")
+		}
+	}},
+	"a token for a query":          underAQuery(11, 300),
+	"a call in a query's callback": underAQuery(25, 20),
 	"a query in another's callback": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
 		e.called("shop>app@pg", false)
 		e.called("shop>app@pg", e.failed)

@@ -80,12 +80,16 @@ func (l *layers) queriesAmong(steps []int32) (queries []int32) {
 // statement is equal for spans with equal ones, and zero for a span with none.
 type statement struct{ hash, digest uint64 }
 
-// statement returns a span's, or else its operation.
+// statement returns a span's. Without one, a span that states its operation goes by its name, which mostly has its table too.
 func (l *layers) statement(i int32) statement {
-	for _, key := range [...]string{"db.query.text", "db.statement", "db.operation.name", "db.operation"} {
-		if p, digest := l.valueOf(&l.spans[i], key); p != nil {
+	s := &l.spans[i]
+	for _, key := range [...]string{"db.query.text", "db.statement"} {
+		if p, digest := l.valueOf(s, key); p != nil {
 			return statement{p.Hash, digest}
 		}
+	}
+	if p := cmp.Or(l.attrOf(s, "db.operation.name"), l.attrOf(s, "db.operation")); p != nil {
+		return statement{p.Hash, l.batch.Row(s.Row).Op.Hash}
 	}
 	return statement{}
 }
