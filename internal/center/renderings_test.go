@@ -409,6 +409,12 @@ var renderings = map[string]rendering{
 		e.span(unsent, 0, 100, false, "bank report server url.path=/report"+scope+"http")
 		e.span(unsent, 40, 60, e.failed, "bank Bank/Pay server rpc.method=Pay"+scope+"grpc")
 	}},
+	"sibling layers of which one decodes its path": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.called("(caller not seen)>bank", e.failed)
+		e.served("bank", e.failed)
+		e.span(unsent, 0, 100, e.failed, "bank GET server url.path=/u/a%40b"+scope+"http")
+		e.span(unsent, 40, 60, e.failed, "bank user server url.path=/u/a@b"+scope+"framework")
+	}},
 	"a context that leaks between requests": {draw: func(e *event) {
 		var last *span.Span
 		for i := range 5 {

@@ -492,7 +492,7 @@ func (l *layers) repeats(inner, outer int32) bool {
 		return true
 	case caller < 0 && in.Parent == out.Parent: // which may be no client, and have made two calls at once
 		_, other := l.compareRequests(in, out)
-		return in.End <= out.End && l.twoLibraries(inner, outer) && (!other || l.fills(inner, outer))
+		return in.End <= out.End && l.twoLibraries(inner, outer) && (!other || l.endAlike(in, out) || l.fills(inner, outer))
 	}
 	return in.End <= out.End && (l.isAbove(caller, outerCaller) || l.isAbove(outerCaller, caller))
 }
