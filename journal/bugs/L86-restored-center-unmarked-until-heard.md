@@ -15,4 +15,6 @@ That answer is the one that it gave then: later windows are pending, and their m
 
 **Cost.** A center that was only moved shows those marks until each region's next heartbeat. They stay for a region that never reports again.
 
+**What went wrong first.** The marks went by the revision of the last heartbeat, which the keeper also rewrites for a silent region. An independent test, run by a model, saw them vanish after 11 s. They now go by a key of their own.
+
 **Tests.** `TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion` in `internal/center/ledger`, and `TestARegionTellsACenterWhatItHasForgotten` in `internal/link`.

@@ -34,9 +34,11 @@ func TestARestoredCenterMarksItsWindowsOnceItHearsTheRegion(t *testing.T) {
 func TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		r := c.recoverWith(ledger.Config{}, nil)
+		_, err := r.Ledger.Heard(t.Context(), "r1", link.Status{Confirmed: at(-1)}) // the keeper rewrites this one once the region is silent
+		must(t, err)
 		r.send(c.chain(0, "a", c.window(0, 0))...)
 		restored, _ := at(2).MarshalText()
-		_, err := r.etcd.Join(t.Context(), coord.Member{Name: "voter", ID: "voter"}).Txn(t.Context(), nil, coord.Put(coord.RestoredKey, restored))
+		_, err = r.etcd.Join(t.Context(), coord.Member{Name: "voter", ID: "voter"}).Txn(t.Context(), nil, coord.Put(coord.RestoredKey, restored))
 		must(t, err)
 		r.turnUp(nil)
 		r.expect("1? p")

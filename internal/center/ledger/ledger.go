@@ -161,7 +161,7 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 	if pulse.Began, pulse.BeganIn, err = l.began(ctx, region, status); err != nil {
 		return "", err
 	}
-	ops := []coord.Op{coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))}
+	ops := append(l.Cached().told(region, status), coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse)))
 	if !status.Since.IsZero() && l.First(region).IsZero() { // the first delivery must see it
 		ops = append(ops, coord.Put(tickKey, []byte{1}))
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/span"
@@ -48,6 +49,17 @@ func (r *Region) firstListed(e *spool.Entry) time.Time {
 		first = clock.Earlier(first, r.Pulse.Status.Since)
 	}
 	return first.UTC()
+}
+
+// kindTold is the key that a region's heartbeat writes when it first tells a copied center what was confirmed.
+const kindTold = "told"
+
+// told returns that write, if a heartbeat is the one. One that names no window counts only after a delivery.
+func (v *View) told(region string, status link.Status) []coord.Op {
+	if r := v.Region(region); r == nil || !r.unheard || status.Confirmed.IsZero() && r.headRev < v.copied {
+		return nil
+	}
+	return []coord.Op{coord.Put(key(region, kindTold, ""), []byte{1})}
 }
 
 // copied returns the revision at which the center last started from copies of its data, or 0. That is written before any node joins.

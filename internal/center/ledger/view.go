@@ -35,7 +35,7 @@ type Region struct {
 	Records   []*Record // by Start; they cover the windows that have not expired
 	Conflicts []*Record // by Start; models that came for windows already decided
 
-	pulseRev            int64
+	pulseRev, toldRev   int64
 	unheard             bool      // the center started from a copy, and the region has not said since what was confirmed to it
 	lost                []*Record // the runs of windows that have no model
 	empty               []*Record // those that have no spans from other models either
@@ -110,7 +110,7 @@ func (v *View) with(changes []coord.Entry, cfg Config) *View {
 	for _, d := range drafts {
 		d.finish()
 		d.dropped = d.findDropped()
-		d.unheard = d.headRev < v.copied && (d.pulseRev < v.copied || d.Pulse.Status.Confirmed.IsZero())
+		d.unheard = d.toldRev < v.copied
 	}
 	next.shareRestores()
 	return next
@@ -148,6 +148,9 @@ func (d *draft) update(kind, name string, e coord.Entry) error {
 	case kindPulse:
 		d.Pulse, d.pulseRev = new(Pulse), e.Rev
 		return format.UnwrapJSON(e.Value, d.Pulse)
+	case kindTold:
+		d.toldRev = e.Rev
+		return nil
 	case kindRollup:
 		var id rollupID
 		if _, err := fmt.Sscanf(name, rollupName, &id.start, &id.length, &id.profiles); err != nil {
