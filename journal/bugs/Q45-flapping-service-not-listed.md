@@ -10,4 +10,6 @@
 
 **Fix.** That guard is dropped if so many of the run's windows stand out that the usual ones would have had such a window too, but for one chance in 500. That takes at least nine usual windows.
 
+**Cost.** An independent test of the fix, run by a model, had 120 services that fail in random bursts. A range listed 10 to 15 of them, and 8 to 13 before.
+
 **Tests.** `TestTroubleInEverySecondWindowIsAChangeWhileItLasts` in `internal/center/webui`, and `readers/flapping_service_not_listed` in `test/cases`. Both failed before. The tests of false alarms are unchanged.

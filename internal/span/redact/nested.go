@@ -107,6 +107,25 @@ var (
 	comparison = regexp.MustCompile(`^(?i)(?:(?:NOT[\s+]+)?(?:IN[\s+]*\(|I?LIKE)|!=|<>)[\s+]*`)
 )
 
+var (
+	keyOfName = regexp.MustCompile(`(?i)["'],\s*["'](?:name|key)["']: ?["']$`)
+	// lastValue matches up to its closing quote.
+	lastValue = regexp.MustCompile(`(?i)\{\s*(?:"value": ?"((?:[^"\\]|\\.)*)|'value': ?'((?:[^'\\]|\\.)*))$`)
+)
+
+// valueBefore blanks the x in {"value":"x","name":"password"}, where that name starts at a place. It reads no stretch twice.
+func (s *scanner) valueBefore(name int) {
+	from := min(max(s.done, s.lookedBack), name)
+	key := keyOfName.FindString(s.text[max(name-reach, from):name])
+	if key == "" {
+		return
+	}
+	if found := lastValue.FindStringSubmatchIndex(s.text[from : name-len(key)]); found != nil {
+		s.blank(from+max(found[2], found[4]), name-len(key))
+	}
+	s.lookedBack = name
+}
+
 // apart looks for the value of a name that no separator follows. next is the character after the name, and after the first past any quotes and spaces.
 func (s *scanner) apart(next, after char) {
 	switch {

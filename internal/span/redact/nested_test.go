@@ -67,3 +67,13 @@ func TestALaterCommandKeepsItsArguments(t *testing.T) {
 func TestALongElementLosesItsChildren(t *testing.T) {
 	checkMarked(t, "<a><credentials>«"+strings.Repeat("<b>text</b>", 1000)+"»</credentials><c>kept</c></a>")
 }
+
+// X50
+func TestAValueThatComesBeforeItsNameIsBlanked(t *testing.T) {
+	for _, text := range []string{
+		`[{"value":"«a\"b»","name":"password"},{"value":"c","name":"user"}]`, `{'Value': '«a»', 'Key': 'X-Api-Key'}`,
+		`[{"name":"user","value":"c"},{"name":"password","value":"«a»"}]`, `{"value":"c","type":"password"}`,
+	} {
+		checkMarked(t, text)
+	}
+}

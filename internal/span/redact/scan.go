@@ -14,8 +14,9 @@ type scanner struct {
 	most   int
 	ahead  *[reach]byte // see match
 
-	at   int // of the next character
-	done int // the end of the last credential
+	at         int // of the next character
+	done       int // the end of the last credential
+	lookedBack int // see valueBefore
 
 	// What came before says where a value ends.
 	before  byte   // the last character, where 'a' stands for a word
@@ -237,6 +238,7 @@ func (s *scanner) named(name string) {
 	case separator.c == ':' && (secret || strings.EqualFold(name, "pwd") || name == "pass" && next.in(quotes)):
 		s.afterColon(name, separator)
 	case secret && next.in(quotes) && s.before == next.c && !s.sql:
+		s.valueBefore(s.at - len(name))
 		if at := max(s.match(nameThenValue, next.to), s.match(secondOfPair, next.to)); at >= 0 && (separator.c != ',' || s.nesting > 0) {
 			s.quoted(s.char(at))
 		}
