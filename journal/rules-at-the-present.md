@@ -47,6 +47,23 @@ The overlap of 3 s, and the guess about lagging rules, gave doubles and misses (
 
 The memory never makes a run start later than one window ago, so two rulers with one expression cannot make each other miss anything.
 
+## Knowing in place of guessing
+
+Each guess about the last run missed a case (W170 to W173). One generated test now crosses 20 rulers with 15 kinds of trouble. On the old code all 15 failed. Two facts are now stored, and the guesses are gone.
+
+- **What the last run read.** The nodes write their runs to etcd in batches, and watch each other's. No answer waits for that. A node that dies before it writes makes the next run read a window again.
+  Asking the other nodes directly was not built: it waits for a paused node, and forgets everything when a center of one node restarts.
+- **Which deliveries a join belongs to.** A step of the joins that comes late, or takes in a backlog, is kept as a part with its windows. A change counts with its own window if that is among them.
+  The changes to the windows just before count with the last ones, which lack as much. Every window then has a window's worth, so calls are read as spans are, and no range is widened.
+
+| Tried | Result |
+|---|---|
+| Working out a backlog's windows from the times of deliveries | Right after a sudden heal. In a slow one it read 26 for 20, and it read failures twice, since one file held joins that a run had read and others |
+| Dealing out the joins alone | Late callers read 26 for 20: a window's withdrawal came a turn before the late span that it withdraws, and was cut off at zero. The excess is now carried forward |
+| Carrying that excess for several regions at once | It vanished among the other region's calls, so it is read for each |
+
+It costs up to 240 small writes to etcd a window on each node that answers rules, and a second file for 70 minutes for each such step. Neither was measured under load.
+
 ## Graphs
 
 Each sum used to end where all its regions had delivered, but only if the sum was folded into the read. Any other form dipped, and `or vector(0)` and `absent` filled

@@ -11,6 +11,7 @@ import (
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/runs"
 	"tracefold/internal/link"
 	"tracefold/internal/node"
 )
@@ -20,6 +21,7 @@ type center struct {
 	node.Env
 	ledger  *ledger.Ledger
 	engine  *query.Engine
+	runs    *runs.Log
 	link    *link.Server
 	archive *archive.Archive
 	offered chan struct{} // closed once this run has told the others its offer
@@ -44,6 +46,7 @@ func Serve(ctx context.Context, env node.Env) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { c.clock.run(ctx); return nil })
 	g.Go(func() error { c.ledger.Run(ctx); return nil })
+	g.Go(func() error { c.runs.Share(ctx, env.Cluster, env.Cluster.Self().Name, func() {}); return nil })
 	g.Go(func() error { c.archive.Run(ctx); return nil })
 	g.Go(func() error { c.watchRoom(ctx); return nil })
 	g.Go(func() error { c.publishMetrics(ctx); return nil })
@@ -55,7 +58,7 @@ func Serve(ctx context.Context, env node.Env) error {
 // newCenter puts a node's parts together, without starting them.
 func newCenter(env node.Env) *center {
 	cfg := env.Config
-	c := &center{Env: env, offered: make(chan struct{}), clock: newSharedClock(env)}
+	c := &center{Env: env, offered: make(chan struct{}), clock: newSharedClock(env), runs: runs.New(cfg.Window)}
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
 		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now,
 		MemoryBytes: int64(cfg.MemoryBytes) / 2,

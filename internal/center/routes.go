@@ -15,7 +15,7 @@ func (c *center) handler() http.Handler {
 	routes := http.NewServeMux()
 	api.Mount(routes, c.engine)
 	webui.Mount(routes, c.engine, c.archive)
-	metrics := prom.New(c.engine, prom.Config{Window: c.Config.Window, Grace: c.Config.Grace, MaxSamples: int(c.Config.MemoryBytes / 512)})
+	metrics := prom.New(c.engine, prom.Config{Window: c.Config.Window, Grace: c.Config.Grace, Runs: c.runs, MaxSamples: int(c.Config.MemoryBytes / 512)})
 	metrics.Mount(routes)
 	c.archive.Mount(routes, c.engine, metrics.Unheard)
 	jaeger.Mount(routes, c.engine, c.archive, metrics)

@@ -130,7 +130,6 @@ func TestARuleCountsACallOnceWhileItsCallerIsLate(t *testing.T) {
 func TestACallersBacklogHidesNoNewCalls(t *testing.T) { requireNewCallsBesideBacklog(t, 70) }
 
 func TestACallersBacklogThatComesInPartsHidesNoNewCalls(t *testing.T) {
-	testenv.KnownBug(t, "W163", `in minute 6, 1 windows of 5 failures read as 0`)
 	requireNewCallsBesideBacklog(t, 40)
 }
 

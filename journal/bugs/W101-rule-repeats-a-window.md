@@ -7,6 +7,9 @@
 **How it shows.** A delivery took 3 s longer, and a rule ran in those seconds. It read the window before once more, so its runs added up to 6 failures for 3.
 
 **Cause.** A run that finds nothing new repeats the last range. Any other answer would make steady traffic dip, which the same promise rules out, so no answer keeps both.
-Two rarer causes could be fixed. A record's joins are one file, so those that a run had come again if more are filed on that record. And a `rate` is the mean of every window that had a join since the last run.
+A `rate` is also the mean of every window that had a join since the last run. Taking only the new joins, over the new window's time, would read a backlog of seven windows as seven times the traffic. That was reasoned, and not tried.
+
+**What is fixed.** A record's joins were one file, so those that a run had came again when more were filed on that record. A step that comes out of its usual time now has a file of its own too (`ledger/joinparts.go`).
+Without that, `TestEveryRulerSeesEachFailureOnceAndSteadyCallsAsSteady` in `internal/center` read 6 failures for 3.
 
 **Tests.** `TestARunThatFindsNothingNewRepeatsNothing` in `internal/center`.

@@ -119,13 +119,19 @@ func (v *View) dueJoin(r *Region) bool {
 // nextJoined returns how far r's next step goes. It takes in no model from after r's own windows while earlier ones wait.
 // If none does, ahead is the end of the last model that r then has taken in.
 func (v *View) nextJoined(r *Region) (next joinedUpTo, ahead time.Time) {
-	all, earlier := joinedUpTo{}, joinedUpTo{}
+	all, earlier, backlog := joinedUpTo{}, joinedUpTo{}, joinedUpTo{}
 	for _, other := range v.Regions {
 		for _, rec := range r.unjoined(other) {
 			if all[other.Name] = rec.End; !rec.End.After(r.Next) {
 				earlier[other.Name] = rec.End
 			}
+			if rec.End.Before(r.Next) {
+				backlog[other.Name] = rec.End
+			}
 		}
+	}
+	if len(backlog) > 0 { // rules count its joins with its own windows, so it gets steps of its own
+		earlier = backlog
 	}
 	next = joinedUpTo{}
 	if maps.Copy(next, r.joined); len(earlier) > 0 {
@@ -173,7 +179,7 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		}
 		if host == nil || now.name != host.name || (*joinsOf(now, ahead)).joinsFile() != (*joinsOf(host, ahead)).joinsFile() {
 			if staged, host, made = (change{region: r.Name}), now, *joinsOf(now, ahead); !joins.Empty() {
-				if made, err = l.stageJoins(ctx, &staged, host, made, joins); err != nil {
+				if made, err = l.stageStep(ctx, &staged, host, ahead, joins, v.stepOn(host, r, next), v.OnceJoined(r).Equal(host.Start)); err != nil {
 					return err
 				}
 			}
@@ -258,6 +264,12 @@ func ignoreReplaced(err error) error {
 
 // stageJoins returns host's old Joins or Ahead, which may be nil, with more changes.
 func (l *Ledger) stageJoins(ctx context.Context, c *change, host, old *Record, more *sums.Joins) (*Record, error) {
+	c.deleteFile(old.joinsFile())
+	return l.addJoins(ctx, c, host, old, more)
+}
+
+// addJoins is stageJoins, but keeps the old file.
+func (l *Ledger) addJoins(ctx context.Context, c *change, host, old *Record, more *sums.Joins) (*Record, error) {
 	var earlier sums.File
 	if old != nil {
 		data, err := l.files.Get(ctx, old.Sums.Name)
@@ -268,7 +280,6 @@ func (l *Ledger) stageJoins(ctx context.Context, c *change, host, old *Record, m
 			return nil, err
 		}
 		earlier = sums.File{Data: data, IndexBytes: old.Sums.IndexBytes}
-		c.deleteFile(old.Sums)
 	}
 	file, windows, err := more.Finish(host.Start, earlier)
 	if err != nil {

@@ -26,7 +26,7 @@ func (l *Ledger) keep(ctx context.Context, fence coord.Cond) {
 	steps := map[string]func(context.Context, coord.Cond) (more bool, err error){
 		"roll up sums": l.rollUp(false), "roll up profiles": l.rollUp(true), "look for dropped keys": l.searchUnlisted,
 		"expire windows": l.expire, "deal with lost files": l.findLosses, "join cut calls": l.join,
-		"note what rules have seen": l.saveSightings, "merge old records": l.merge,
+		"note what rules have seen": l.saveSightings, "merge old records": l.merge, "drop old parts of joins": l.dropOldParts,
 	}
 	for name, step := range steps {
 		jobs.Go(func() {

@@ -192,6 +192,8 @@ type Record struct {
 	// Joins has the Sums and the windows of the cut calls that were joined while this was the newest record.
 	// Its AppliedAt is when the last of them were.
 	Joins *Record `json:",omitempty"`
+	// Parts, in a record's Joins, is what adds up to those, unless all came in their usual time. See joinparts.go.
+	Parts []JoinsPart `json:",omitempty"`
 	// Ahead is like Joins, for those that other regions' models of the next window brought. They count as delivered with that window.
 	Ahead *Record `json:",omitempty"`
 	// Progress is how far the region's joins had come after the last of those steps. See rejoin.go.
@@ -258,7 +260,7 @@ func (r *Record) lastUse() time.Time {
 func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
 
 func (r *Record) files() []File {
-	return []File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Held, r.Reserve, r.Parents}
+	return append([]File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Held, r.Reserve, r.Parents}, r.Joins.partFiles()...)
 }
 
 // due is the time up to which a region's windows expire with the record.

@@ -114,7 +114,10 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string, joins *rejoin
 			c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Start, To: rec.End}})
 			rec.Withheld, rec.Anchors, rec.Answers = false, File{}, File{}
 		default:
-			continue
+			if !slices.ContainsFunc(rec.Joins.partFiles(), func(f File) bool { return f.Name == file }) {
+				continue
+			}
+			rec.Joins = rec.Joins.withoutPartFiles()
 		}
 		c.replace(old.kind(), old, &rec)
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -52,7 +53,7 @@ func (v *View) noteSightings(before *View, now time.Time) {
 			all[i].Joined = clock.Earlier(clock.Later(all[i].Joined, all[i-1].Joined), all[i].Next)
 		}
 		all = slices.CompactFunc(all, Sighting.sameState)
-		for len(all) > maxSightings || len(all) > 1 && now.Sub(all[1].At) > 2*r.Length {
+		for len(all) > maxSightings || len(all) > 1 && now.Sub(all[1].At) > 3*r.Length {
 			all = all[1:]
 		}
 		v.sightings[r.Name] = all
@@ -95,12 +96,15 @@ type Moment struct {
 	Rev int64
 }
 
+// AnyRev is the Rev of a Moment of which only the time is known.
+const AnyRev = math.MaxInt64
+
 // Moment returns that of an answer from v.
 func (v *View) Moment(now time.Time) Moment { return Moment{now, v.rev} }
 
 // Seen returns how far a region had come at a moment. Its Joined takes in the windows that were
 // delivered while joins were overdue, which they are for a window that is older than patience. So it never goes back.
-// For over two windows ago, the times in the records stand in.
+// For over three windows ago, the times in the records stand in.
 func (v *View) Seen(r *Region, m Moment, patience time.Duration) Sighting {
 	all, next := v.sightings[r.Name], r.NextAt(m.At)
 	seen, waived := Sighting{Next: next, Joined: next, Filed: m.At}, r.First
@@ -108,7 +112,7 @@ func (v *View) Seen(r *Region, m Moment, patience time.Duration) Sighting {
 		seen.Joined = clock.Earlier(next, all[0].Joined)
 	}
 	for i, s := range all {
-		if s.Rev > m.Rev || s.At.After(m.At) && m.Rev != v.rev {
+		if s.Rev > m.Rev || s.At.After(m.At) && m.Rev == AnyRev {
 			break
 		}
 		until := m.At
@@ -122,26 +126,4 @@ func (v *View) Seen(r *Region, m Moment, patience time.Duration) Sighting {
 	seen.Next = clock.Later(seen.Next, r.First) // it may have been yet to deliver
 	seen.Joined = clock.Earlier(clock.Later(seen.Joined, waived), seen.Next)
 	return seen
-}
-
-// JoinedOn is Brought, with only what was joined while each of those models was the newest.
-func (r *Region) JoinedOn(first, end, from, to time.Time) []Piece {
-	return slices.DeleteFunc(r.Brought(first, end, from, to), func(p Piece) bool {
-		host := r.Record(p.Record.Start)
-		return host == nil || host.Joins != p.Record
-	})
-}
-
-// JoinedSince returns the start of the first of r's records whose Joins have changed after a sighting, or Next.
-func (r *Region) JoinedSince(then Sighting) time.Time {
-	first := r.Next
-	for _, rec := range slices.Backward(r.Records) {
-		if rec.Joins != nil && rec.Joins.AppliedAt.After(then.Filed) {
-			first = rec.Start
-		}
-		if rec.Lost == "" && !rec.End.After(then.Next) { // it was the newest then
-			break
-		}
-	}
-	return first
 }

@@ -142,3 +142,11 @@ func (src *source) absentUntil(r *ledger.Region) (time.Time, bool) {
 	}
 	return time.Time{}, false
 }
+
+// delay returns how long the window that ends at a time took to be applied.
+func delay(r *ledger.Region, end time.Time) time.Duration {
+	if rec := r.Record(end.Add(-1)); rec != nil && rec.Lost == "" {
+		return rec.AppliedAt.Sub(end)
+	}
+	return 0
+}

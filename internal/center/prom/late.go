@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 )
 
@@ -17,7 +21,7 @@ const leastBacklog = 20
 
 // lateIn reads what the models of some windows brought for earlier ones, or for those before q.To if that is set.
 func (src *source) lateIn(ctx context.Context, g group, q query.SumsQuery, from, to time.Time) (map[query.Labels]query.Point, error) {
-	q.From, q.To, q.Step, q.ModelsFrom, q.ModelsTo, q.JoinsFrom = time.Time{}, cmp.Or(q.To, from), 0, from, to, time.Time{}
+	q.From, q.To, q.Step, q.ModelsFrom, q.ModelsTo = time.Time{}, cmp.Or(q.To, from), 0, from, to
 	series, err := src.Sums(ctx, g.regions, q)
 	late := make(map[query.Labels]query.Point, len(series))
 	for _, s := range series {
@@ -34,7 +38,7 @@ func (src *source) caughtUp(ctx context.Context, s *selector, m *metric, g group
 		return nil, nil
 	}
 	q := s.services(m).SumsQuery
-	q.By, q.CountsOnly, q.WithoutLost = query.ByService, true, !st.withLost
+	q.By, q.CountsOnly, q.WithoutLost, q.Brought = query.ByService, true, !st.withLost, s.brought(false)
 	backlog, err := src.lateIn(ctx, g, q, st.from, st.fresh)
 	if err != nil || len(backlog) == 0 {
 		return nil, err
@@ -96,6 +100,60 @@ func (src *source) keepSteady(ctx context.Context, q query.SumsQuery, g group, w
 		if p.Count > 2*max(before[labels].Count, each*uint64(st.to.Sub(st.from)/length)) {
 			withdrawn[labels] = before[labels]
 		}
+	}
+	return err
+}
+
+// keepToRange lessens what is withdrawn while a backlog drains, when each model withdraws several windows' worth, and afterwards. No window of
+// the range will lose more than an earlier one did, and together they keep about as many calls each as those kept.
+func (src *source) keepToRange(ctx context.Context, s *selector, q query.SumsQuery, g group, withdrawn map[query.Labels]query.Point) error {
+	st := g.list[0]
+	if len(withdrawn) == 0 || st.onlyJoins() || st.to.Sub(st.from) > query.LateReach {
+		return nil
+	}
+	windows := uint64(st.to.Sub(st.from) / g.regions[0].Length)
+	q.From, q.To, q.Step, q.ModelsFrom, q.ModelsTo = time.Time{}, st.from, query.PerWindow, st.from.Add(-query.LateReach), st.to
+	joins := q
+	joins.Withdrawals, joins.Brought = true, func(r *ledger.Region, first, end, from, to time.Time) []ledger.Piece {
+		return s.calls[r].Joins(time.Time{}, first, end, from, to)
+	}
+	lost, err := src.Sums(ctx, g.regions, joins)
+	if err != nil {
+		return err
+	}
+	joins.To = time.Time{}
+	lately, err := src.lateIn(ctx, g, joins, st.to.Add(-2*g.regions[0].Length), st.to)
+	most, oldest := map[query.Labels]query.Point{}, st.from
+	for _, series := range lost {
+		worst := slices.MaxFunc(series.Points, func(a, b query.Point) int { return cmp.Compare(a.Count, b.Count) })
+		usual, n := windows*worst.Count, withdrawn[series.Labels].Count
+		if usual > 0 && (n > usual+usual/4 || n > 0 && lately[series.Labels].Count == 0) {
+			most[series.Labels], oldest = worst, clock.Earlier(oldest, worst.Start)
+		}
+	}
+	if err != nil || len(most) == 0 {
+		return err
+	}
+	q.From, q.To, q.ModelsFrom, q.CountsOnly = oldest, st.to, oldest, true
+	kept, err := src.Sums(ctx, g.regions, q)
+	for _, series := range kept {
+		worst, draining := most[series.Labels]
+		if !draining {
+			continue
+		}
+		var excess float64
+		for _, p := range series.Points {
+			if p.Start.Equal(worst.Start) {
+				excess -= float64(windows * p.Count)
+			} else if !p.Start.Before(st.from) {
+				excess += float64(p.Count)
+			}
+		}
+		var less query.Point
+		for range min(int(math.Round(excess/float64(worst.Count))), int(min(windows, withdrawn[series.Labels].Count/worst.Count))) {
+			less.Add(&worst.Value)
+		}
+		withdrawn[series.Labels] = less
 	}
 	return err
 }

@@ -55,6 +55,8 @@ type selector struct {
 
 	// filled is the end of each region's windows that are delivered and wait for no more late spans.
 	filled map[*ledger.Region]time.Time
+	// calls is set for each region whose calls count by delivery.
+	calls map[*ledger.Region]callsOf
 	// filling is where the windows begin that get a warning. After an outage it is before filled, as that holds no graph back.
 	filling map[*ledger.Region]time.Time
 	// late has the regions in which the query may reach windows that still wait for some.

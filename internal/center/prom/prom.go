@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"golang.org/x/sync/semaphore"
 
-	"tracefold/internal/base/lru"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/runs"
 )
 
 const (
@@ -32,6 +32,8 @@ type Config struct {
 	Window, Grace time.Duration
 	// MaxSamples is the most that the engine holds for one query, at 16 bytes each; 5 million.
 	MaxSamples int
+	// Runs has the earlier runs of rules. Without it, a Server knows only those that it answered.
+	Runs *runs.Log
 }
 
 // Server answers queries. It is safe for concurrent use.
@@ -41,13 +43,14 @@ type Server struct {
 	engine          *promql.Engine
 	parser          parser.Parser
 	running, graphs *semaphore.Weighted
-	runs            runLog
 }
 
 // New returns a server of what data holds.
 func New(data *query.Engine, cfg Config) *Server {
 	s := &Server{cfg: cfg, data: data, parser: parser.NewParser(parser.Options{}), running: semaphore.NewWeighted(maxRunning), graphs: semaphore.NewWeighted(maxGraphs)}
-	s.runs.byText = lru.New[string, []run](runsBytes)
+	if cfg.Runs == nil {
+		s.cfg.Runs = runs.New(cfg.Window)
+	}
 	s.engine = promql.NewEngine(promql.EngineOpts{
 		Parser: s.parser, MaxSamples: cmp.Or(cfg.MaxSamples, 5_000_000), EnableAtModifier: true, EnableNegativeOffset: true,
 		Timeout: day, LookbackDelta: time.Millisecond, // package query limits the time
@@ -148,9 +151,7 @@ func (s *Server) evaluate(ctx context.Context, src *source, q Query) (*Result, e
 	if err != nil {
 		return nil, err
 	}
-	if since := src.now.Add(-keptWindows * s.cfg.Window); src.instant.After(since) {
-		src.runs = s.runs.add(q.Text, run{src.instant, src.Moment(src.now)}, since)
-	}
+	src.runs = s.cfg.Runs.Of(q.Text, src.now)
 	end, err := src.graphEnd(ctx, q)
 	if err == nil && end.Before(q.End) {
 		if q.End = end; end.Before(q.Start) {
@@ -170,6 +171,9 @@ func (s *Server) evaluate(ctx context.Context, src *source, q Query) (*Result, e
 		return nil, fmt.Errorf("%w: %w; ask for fewer series or a longer step", query.ErrLimit, result.Err)
 	case result.Err != nil:
 		return nil, fmt.Errorf("%w: %w", errEvaluation, result.Err)
+	}
+	if ctx.Err() == nil && slices.ContainsFunc(src.selectors, src.mayBeRule) {
+		s.cfg.Runs.Add(q.Text, runs.Run{Asked: src.instant, Moment: src.Moment(src.now)})
 	}
 	warnings, infos := result.Warnings.AsStrings(q.Text, maxNotes, maxNotes)
 	return &Result{result.Value, tidy(append(src.warnings, warnings...)), tidy(append(src.infos, infos...))}, nil

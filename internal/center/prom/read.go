@@ -28,24 +28,12 @@ type stretch struct {
 	partial bool
 	// byDelivery means that it is the spans that those windows' models brought, for any window.
 	byDelivery bool
-	// It then has the spans of windows before lateBefore as late ones, and those of its own windows from the models before modelsTo.
-	lateBefore, modelsTo time.Time
 	// withLost means that a rate has the spans of lost windows, since some are new to a rule, which must see every span.
 	withLost bool
 	// fresh is where the models begin that are new to a rule's rate. It is zero for an increase.
 	fresh time.Time
-	// had is set for calls. An increase over windows that the last run had is only what has come for them since.
-	had had
-}
-
-// had is the ends of the windows whose models, and whose models' joins, a rule's last run had.
-type had struct{ models, joins time.Time }
-
-// narrow has q read what the models of some windows brought.
-func (st stretch) narrow(q *query.SumsQuery, m mode, first, end time.Time) {
-	if q.ModelsFrom, q.ModelsTo = first, end; m == increase && !st.to.After(st.had.models) {
-		q.ModelsFrom, q.JoinsFrom = clock.Earlier(st.had.models, end), clock.Later(first, st.had.joins)
-	}
+	// read is set for calls. It is the end of the windows that the rule's last run read.
+	read time.Time
 }
 
 // group is regions that are read as one, since they are added up and have the same stretches.
@@ -99,7 +87,7 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region) []stretch {
 		if !g.shows(s, r, st.slot) || !st.partial && missing(gaps, st.to.Add(-1), st.to) > 0 || st.partial && missing(gaps, st.from, st.to) == st.to.Sub(st.from) {
 			continue
 		}
-		st.scale, st.known = 1, st.to.After(r.First) || s.mode == total && st.to.Equal(r.First)
+		st.scale, st.known = 1, st.to.After(r.First) && !st.onlyJoins() || s.mode == total && st.to.Equal(r.First)
 		switch {
 		case s.mode == rate:
 			if st.known {
@@ -154,6 +142,13 @@ type track struct {
 	hours  []query.Point // those with spans
 }
 
+// withdraw takes calls out of the last point.
+func (t *track) withdraw(less query.Point) {
+	if len(t.points) > 0 {
+		t.points[len(t.points)-1].Withdraw(&less.Value)
+	}
+}
+
 // tracks reads what a group's stretches need.
 func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.SumsQuery, g group) ([]*track, error) {
 	var all []*track
@@ -180,14 +175,18 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 	}
 	add := func(t *track, points []query.Point) { t.points = append(t.points, points...) }
 	q.WithoutLost = s.mode == rate && !g.list[0].withLost
-	withdrawn := map[query.Labels]query.Point{} // from the calls that earlier runs saw
-	if st, whole := g.list[0], q; st.byDelivery {
+	st, withdrawn := g.list[0], map[query.Labels]query.Point{} // from the calls that earlier runs saw
+	if st.byDelivery {
+		q.Brought = s.brought(false)
+		usual := q
+		q.Brought, q.ModelsFrom, q.ModelsTo = s.brought(st.onlyJoins()), st.from, st.to
+		whole := q
 		caughtUp, err := src.caughtUp(ctx, s, m, g)
 		// readLate gives the tracks the late spans of the models from a window on, of the services that have caught up or of the others.
 		readLate := func(first time.Time, ofCaughtUp bool) error {
 			q = among(whole, caughtUp, ofCaughtUp)
-			st.narrow(&q, s.mode, first, st.to)
-			return read(time.Time{}, st.lateBefore, 0, func(t *track, late []query.Point) {
+			q.ModelsFrom = first
+			return read(time.Time{}, st.from, 0, func(t *track, late []query.Point) {
 				late[0].Start = st.from
 				add(t, late)
 			})
@@ -199,19 +198,30 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 			err = readLate(st.fresh, true)
 		}
 		if q = whole; err == nil && s.readsEdges() {
-			st.narrow(&q, s.mode, st.from, st.to)
 			q.Withdrawals = true
-			err = read(time.Time{}, st.lateBefore, 0, func(t *track, less []query.Point) { withdrawn[t.Labels] = less[0] })
+			err = read(time.Time{}, st.from, 0, func(t *track, less []query.Point) { withdrawn[t.Labels] = less[0] })
 		}
-		if q = whole; err == nil {
-			err = src.keepSteady(ctx, q, g, withdrawn)
+		if err == nil {
+			err = src.keepSteady(ctx, usual, g, withdrawn)
 		}
-		if err != nil {
-			return nil, err
+		if err == nil {
+			err = src.keepToRange(ctx, s, usual, g, withdrawn)
 		}
 		// Newer models are left for the next run. A long range needs roll-ups, which hold them, but they hardly matter to it.
-		if st.narrow(&q, s.mode, st.from.Add(-span.MaxEarly-g.regions[0].Length), st.modelsTo); st.to.Sub(st.from) > time.Hour {
+		if q.ModelsFrom = st.from.Add(-span.MaxEarly - g.regions[0].Length); st.to.Sub(st.from) > time.Hour {
 			q.ModelsTo = time.Time{}
+		} else if err == nil && q.Withdrawals { // in a backlog, a window's joins count before its late spans do
+			withdraw := func(t *track, less []query.Point) { t.withdraw(less[0]) }
+			err = read(st.from, st.to, 0, withdraw)
+			for _, r := range g.regions {
+				if start := s.calls[r].BacklogStart(st.from); err == nil && start.Before(st.from) && !st.onlyJoins() {
+					q.Brought = s.partOfBacklog(r)
+					err = read(start, st.from, 0, withdraw)
+				}
+			}
+		}
+		if q.Withdrawals, q.Brought = false, whole.Brought; err != nil {
+			return nil, err
 		}
 	}
 	for _, p := range pieces(g.list) {
@@ -220,9 +230,7 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 		}
 	}
 	for labels, less := range withdrawn {
-		if t := byLabels[labels]; len(t.points) > 0 {
-			t.points[len(t.points)-1].Withdraw(&less.Value)
-		}
+		byLabels[labels].withdraw(less)
 	}
 	if s.positive {
 		return all, nil

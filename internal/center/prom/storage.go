@@ -17,6 +17,7 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/runs"
 )
 
 // source is the engine's storage for one query. It makes a sample for exactly the
@@ -30,9 +31,9 @@ type source struct {
 	now  time.Time
 	// instant is the time of an instant query, unless that is in the future.
 	instant time.Time
-	runs    []run // the earlier ones of its expression
-	ruler   bool  // see Query
-	graph   bool  // it is a range query
+	runs    []runs.Run // the earlier ones of its expression
+	ruler   bool       // see Query
+	graph   bool       // it is a range query
 
 	outagesAsGaps bool // see Query
 	// earliest is the first time at which the query evaluates a selector.

@@ -28,7 +28,7 @@ func (e *Engine) proxied(ctx context.Context, s *selection, q SumsQuery) ([]*Ser
 		}
 	}
 	base := SumsQuery{Filter: Filter{Service: q.Service}, CountsOnly: true, Peers: true, AsPeer: q.Peers || q.AsPeer,
-		ModelsFrom: q.ModelsFrom, ModelsTo: q.ModelsTo, JoinsFrom: q.JoinsFrom}
+		ModelsFrom: q.ModelsFrom, ModelsTo: q.ModelsTo, Brought: q.Brought}
 	unseen := base
 	unseen.Table, unseen.Service, unseen.By = sums.Calls, sums.CallerNotSeen, ByName
 	found, err := e.addUp(ctx, unseen, joined, &s.usage)

@@ -90,8 +90,8 @@ type SumsQuery struct {
 	Withdrawals bool
 	// ModelsFrom and ModelsTo, if set, narrow the answer to what the models of those windows brought.
 	ModelsFrom, ModelsTo time.Time
-	// JoinsFrom, if set, adds what was joined on the models from then up to those.
-	JoinsFrom time.Time
+	// Brought, if set, says what that is, in place of ledger.Region.Brought.
+	Brought Brought
 
 	// CountsOnly leaves the histograms out, which is quicker and smaller.
 	CountsOnly bool
@@ -101,6 +101,9 @@ type SumsQuery struct {
 	callerRegions []string
 	name          string // see Named
 }
+
+// Brought has the form of ledger.Region.Brought.
+type Brought func(r *ledger.Region, first, end, from, to time.Time) []ledger.Piece
 
 func (q *SumsQuery) calls() bool { return q.Table == sums.Calls || q.Table == sums.Callers }
 
@@ -248,13 +251,13 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 // ask the same, so it shares the work: the answer depends only on q and on
 // which windows of which immutable files it reads.
 func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usage) ([]*Series, error) {
+	if q.Brought == nil {
+		q.Brought = (*ledger.Region).Brought
+	}
 	pieces := make([][]ledger.Piece, len(scopes))
 	for i, sc := range scopes {
 		if !q.ModelsTo.IsZero() {
-			pieces[i] = sc.Brought(q.ModelsFrom, q.ModelsTo, sc.from, sc.to)
-			if !q.JoinsFrom.IsZero() {
-				pieces[i] = append(pieces[i], sc.JoinedOn(q.JoinsFrom, q.ModelsFrom, sc.from, sc.to)...)
-			}
+			pieces[i] = q.Brought(sc.Region, q.ModelsFrom, q.ModelsTo, sc.from, sc.to)
 			continue
 		}
 		r, err := e.unmixed(ctx, &q, sc)
