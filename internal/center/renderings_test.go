@@ -505,6 +505,15 @@ var renderings = map[string]rendering{
 			e.span(mapper, 20+20*i, 30+20*i, failed, "shop SELECT_"+"ab"[i:i+1]+" client db.operation.name=SELECT"+postgres+scope+"driver")
 		}
 	}},
+	"a mapper whose driver closes each statement": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		mapper := e.span(e.request(), 10, 90, false, "shop find client"+postgres+scope+"orm")
+		for i, failed := range []bool{e.failed, false} {
+			e.called("shop>app@pg", failed)
+			step := " client db.statement=" + "AB"[i:i+1] + postgres + scope + "driver"
+			e.span(mapper, 20+20*i, 25+20*i, failed, "shop sql.stmt.exec"+step)
+			e.span(mapper, 26+20*i, 30+20*i, false, "shop sql.stmt.close"+step)
+		}
+	}},
 	"a token for a query":          underAQuery(11, 300),
 	"a call in a query's callback": underAQuery(25, 20),
 	"a query in another's callback": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {

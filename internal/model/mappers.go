@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"tracefold/internal/model/call"
 )
@@ -60,14 +61,15 @@ func (l *layers) judgeMapper(mapper int32, steps []int32) {
 }
 
 // queriesAmong returns the last step of each query. Another statement begins a new one, and so does a step that is taken again.
-// If any steps have statements, the others only connect or fetch.
+// If any steps have statements, the others only connect or fetch. One that closes a statement has no part in its outcome.
 func (l *layers) queriesAmong(steps []int32) (queries []int32) {
 	stated := slices.ContainsFunc(steps, func(i int32) bool { return l.statement(i) != statement{} })
 	var taken []uint64
 	for _, i := range steps {
-		text, op := l.statement(i), l.batch.Row(l.spans[i].Row).Op.Hash
+		text, op, name := l.statement(i), l.batch.Row(l.spans[i].Row).Op.Hash, l.batch.Row(l.spans[i].Row).Op.Name
 		switch last := len(queries) - 1; {
 		case stated && text == statement{}:
+		case last >= 0 && (strings.HasSuffix(name, ".close") || strings.HasSuffix(name, ".Close")):
 		case last < 0 || text != l.statement(queries[last]) || slices.Contains(taken, op) || len(taken) == layerReach:
 			queries, taken = append(queries, i), append(taken[:0], op)
 		default:

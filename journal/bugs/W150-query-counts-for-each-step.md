@@ -10,7 +10,7 @@
 
 **Fix.** A shard groups a mapper's steps into queries. Another statement begins a new one, and so does a step that is taken again. With one query the mapper counts. With several, each one's last step with a statement does, and a mapper that alone failed stands for the last.
 
-**Wrong at first.** Spans with an operation and no text were grouped by the operation alone, which merged the queries of several tables. They now go by their names too.
+**Wrong at first.** Spans with an operation and no text were grouped by the operation alone, which merged the queries of several tables. They now go by their names too. And a step that closes a statement stood for its query, which hid a failure.
 
 **Found on the way.** Folding could drop a shard's findings from a row and keep its peer, so that calls were miscounted with no flag. The findings now go last.
 
