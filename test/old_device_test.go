@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
 	"tracefold/test/audit"
 )
@@ -34,7 +33,6 @@ func TestSpansThatOnlyTheThirdVoterHasCountAfterADeviceWentBack(t *testing.T) {
 	if !*oldDevice {
 		t.Skip("give -old-device")
 	}
-	testenv.KnownRace(t, "L30", `(?s)BROKEN \d+ times: an answer that claims to be complete.*that model was not applied`)
 	for _, link := range []string{"heal", "cut"} {
 		t.Run(link, func(t *testing.T) {
 			s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})

@@ -21,5 +21,18 @@ Once the segments are gone no fix is possible, since two models look the same ho
 **Tests.** `TestASpooledModelCountsThoughASnapshotReplayedPartOfIt` in `test/sim`, and `TestAWholeWindowCountsInPlaceOfWhatASnapshotHadOfIt` in `internal/center/ledger`.
 `TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore` in `test/sim` shows what is left.
 `TestAnOldSegmentThatNoReceiptKnowsCounts` shows the segment without a receipt, in 44 runs of 100. Its span is in no other model.
-On real processes, `go test ./test -old-device -run DeviceWentBack` shows it with no restore of the region: one voter's device goes back, and it starts with a lagging voter before the third. With the link cut, 3 runs of 11 lost spans, up to most of a window's, though the third voter still had their segments. None of 11 did with the link up.
-By the logs, the region took over the fingerprints of models that the center then did not apply, so the segments that it read again passed for counted. It should take those over only once the center has counted their models.
+
+## After one voter's device went back
+
+**How it showed.** On real processes, one voter's device went back, and it started with a lagging voter before the third. With the link cut, 3 runs of 11 lost up to most of a window's spans, though the third voter had whole models. A simulation of that failed in 10 runs of 10.
+
+**Cause.** There were two, both at the center. The third voter's models came in one delivery, and a later one was refused by the ledger as it was before the first had counted. And a model was refused for sharing spans with one that another had already replaced.
+
+**Fix.** After a second model that counts, the next is judged anew. A replaced model stands in no other's way. The simulation then passed 100 runs of 100, over ten moments of the snapshot, and real processes passed 15 of 15 with the link cut.
+
+**What is left of it.** Those runs had windows of 5 s. With windows of a minute, a device that goes back by 25 s and a restart at once, the simulation still lost up to 6 of a window's 583 spans in the cases that we read.
+The likely cause is the open part above, as the region restarts while the snapshot's window is still open.
+
+**A wrong guess.** The logs suggested that the region should not have taken over those models' fingerprints. It was right to, since the models could count.
+
+**Tests.** `TestModelsThatOnlyTheThirdVoterHasCountAfterADeviceWentBack` in `test/sim`, and `go test ./test -old-device -run DeviceWentBack`.

@@ -116,11 +116,11 @@ func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
 
 // unbroken returns how many arrivals come before the first that stored models may precede, other than the one with some hash.
 // That is one after a gap, a break in the chain or a restore, or the region's first.
-// A second model is judged against r alone, so none follows another arrival.
+// A second model is judged against r alone, so none follows another arrival. Nor is one refused after one that counts, which may make room for it.
 func (r *Region) unbroken(arrivals []*arrival, searched string) int {
 	hash, next, restored := r.Hash, r.Next, r.Restored
 	for i, a := range arrivals {
-		if a.counts && i > 0 {
+		if i > 0 && (a.counts || a.conflict && arrivals[0].counts) {
 			return i
 		}
 		if a.conflict {

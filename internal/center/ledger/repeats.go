@@ -15,7 +15,7 @@ import (
 func (r *Region) repeats(e *spool.Entry) bool {
 	return r.writers().replays(e) && slices.ContainsFunc(r.models, func(rec *Record) bool {
 		sameWindows := rec.Oldest.Before(e.Newest.Add(e.Length)) && e.Oldest.Before(rec.Newest.Add(rec.Length))
-		return sameWindows && rec.mayBeReplayedBy(e) && !rec.knew(e)
+		return sameWindows && rec.mayBeReplayedBy(e) && !rec.knew(e) && !r.Replaced(rec)
 	})
 }
 
