@@ -50,13 +50,14 @@ func (s *Service) hideRows(rows []*span.Row) error {
 }
 
 // blankRows takes out of a service's rows the credentials that an earlier release let in. Rows and operations keep their hashes.
-func blankRows(rows []*span.Row) {
+func blankRows(rows []*span.Row, service string) {
 	var stored, shown *span.Op
 	for _, row := range rows {
 		if row.Op != stored {
 			stored, shown = row.Op, row.Op
-			if name := redact.Name.Redact(stored.Name); name != stored.Name {
+			if name := redact.Name.Redact(stored.Name); name != stored.Name || service != stored.Service {
 				shown = stored.Renamed(name)
+				shown.Service = service
 			}
 		}
 		row.Op = shown
@@ -67,6 +68,25 @@ func blankRows(rows []*span.Row) {
 			}
 		}
 	}
+}
+
+// Shown returns the service's name, which after Hide has no credential.
+func (s *Service) Shown() string {
+	if !s.model.hidden.asked {
+		return s.Name
+	}
+	return redact.Name.Redact(s.Name)
+}
+
+// Named returns the services that a name stands for. Only one with a blank in it can have several.
+func (m *Model) Named(name string) (all []*Service, _ error) {
+	for s, err := range m.services(name) {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, s)
+	}
+	return all, nil
 }
 
 // hideWords is hideValues for a model of version 2, whose blocks only number their words.

@@ -33,7 +33,7 @@ func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series
 			return err
 		}
 		for _, one := range series {
-			fn(s.Name, m.Start(one.Window), SeriesWithout(m.hidden.dropped, m.hidden.start, one))
+			fn(s.Shown(), m.Start(one.Window), SeriesWithout(m.hidden.dropped, m.hidden.start, one))
 		}
 	}
 	return nil

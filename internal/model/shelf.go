@@ -14,6 +14,7 @@ import (
 	"tracefold/internal/model/text"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/redact"
 )
 
 // shelfRef is what the index says of a range's services.
@@ -97,10 +98,10 @@ func (m *Model) Service(name string) (*Service, error) {
 	return nil, nil
 }
 
-// services yields the service of that name, or all if it is empty. It stops at an error.
+// services yields the services that a name stands for, or all if it is empty. It stops at an error.
 func (m *Model) services(name string) iter.Seq2[*Service, error] {
 	return func(yield func(*Service, error) bool) {
-		if name != "" {
+		if name != "" && (!m.hidden.asked || !redact.HasBlank(name)) {
 			if s, err := m.Service(name); s != nil || err != nil {
 				yield(s, err)
 			}
@@ -113,7 +114,7 @@ func (m *Model) services(name string) iter.Seq2[*Service, error] {
 				return
 			}
 			for _, s := range sh.services {
-				if !yield(s, nil) {
+				if (name == "" || redact.StandsFor(name, s.Name)) && !yield(s, nil) {
 					return
 				}
 			}
@@ -143,7 +144,7 @@ func (s *Service) Rows() ([]*span.Row, error) {
 		s.model.held.Add(128*int64(s.stored.Ops) + 96*int64(len(rows)))
 		if err == nil {
 			err = s.hideRows(rows)
-			blankRows(rows)
+			blankRows(rows, s.Shown())
 		}
 		return rows, err
 	})

@@ -17,6 +17,7 @@ import (
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/pspan"
 	"tracefold/internal/span/record"
+	"tracefold/internal/span/redact"
 )
 
 // Query selects the real traces that have a span which ends in the range and
@@ -34,7 +35,7 @@ type Query struct {
 
 // Passes applies the filters that an index can. The names are those that the span is counted under.
 func (q *Query) Passes(service, operation string, failed bool, d time.Duration) bool {
-	return (q.Service == "" || service == q.Service) && (q.Operation == "" || operation == q.Operation) &&
+	return (q.Service == "" || redact.StandsFor(q.Service, service)) && (q.Operation == "" || redact.StandsFor(q.Operation, operation)) &&
 		(failed || !q.Errors) && d >= q.MinDuration && (q.MaxDuration == 0 || d <= q.MaxDuration)
 }
 

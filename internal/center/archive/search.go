@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/center/query"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
+	"tracefold/internal/span/redact"
 )
 
 const (
@@ -114,7 +115,7 @@ func (q *Query) promising(e *entry) bool {
 		return false
 	}
 	_, ok := slices.BinarySearch(d.services, serviceHash(q.Service))
-	return ok || q.Service == ""
+	return ok || q.Service == "" || redact.HasBlank(q.Service)
 }
 
 // matches returns the rows that have a span which passes the filters, newest first.

@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/span/redact"
 )
 
 // BadClock says that a service sent data with times that its region did not believe. That data counts at its arrival, in some of the windows from Start to End.
@@ -37,12 +38,12 @@ func (r *Region) BadClocks(from, to time.Time, service string) []BadClock {
 			found[name] = BadClock{r.Name, name, clock.Earlier(start, cmp.Or(before.Start, start)), clock.Later(end, before.End)}
 		}
 		for _, name := range rec.BadClocks {
-			if service == "" || name == service {
+			if name = redact.Name.Redact(name); service == "" || name == service {
 				add(name)
 			}
 		}
 		// The names are in order, so only those after the last can have been left out.
-		if len(rec.BadClocks) == maxBadClocks && (service == "" || service > rec.BadClocks[maxBadClocks-1]) {
+		if len(rec.BadClocks) == maxBadClocks && (service == "" || redact.HasBlank(service) || service > rec.BadClocks[maxBadClocks-1]) {
 			add("")
 		}
 	}
@@ -70,6 +71,11 @@ func (w *Window) nameBadClocks(rec *Record, start time.Time) {
 	if len(rec.BadWindows) > 0 && !rec.BadWindows.Overlaps(spool.Times{{start.Unix(), start.Unix()}}) {
 		return
 	}
-	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.BadClocks, rec.BadClocks))))
+	names := slices.Clone(w.BadClocks)
+	for _, name := range rec.BadClocks {
+		names = append(names, redact.Name.Redact(name)) // an earlier release may have left a credential in it
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
 	w.BadClocks = names[:min(len(names), maxBadClocks)]
 }

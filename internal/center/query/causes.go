@@ -94,10 +94,10 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 			share, known := a.nesting[opKey{row.Op.Name, row.Op.Kind}]
 			return takes && (operation == "" || row.Op.Name == operation) && (!known || share.nested != share.all)
 		}
-		read := func(i int) (a attributes, err error) {
-			err = e.each(ctx, s, chosen[i:i+1], func(m Model) error {
+		read := func(i int) (found []attributes, err error) {
+			err = e.eachService(ctx, s, chosen[i:i+1], func(m Model) error {
 				v, err := e.valuesOf(ctx, m, f.Service)
-				a.table, a.rows = v.together, v.rows
+				a := attributes{table: v.together, rows: v.rows}
 				if err == nil && a.table != nil && f.Kind == Served {
 					var all nesting
 					all, err = e.nesting(ctx, m, f, func(w time.Time) (time.Time, bool) { return time.Time{}, m.Keep(w) })
@@ -107,12 +107,16 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 				if err == nil && a.table != nil && ((some || v.divided) && len(a.table.Causes()) > 0 || values.IsQuiet(a.table)) {
 					a.durations, err = e.rowDurations(ctx, m, f.Service, operation)
 				}
+				found = append(found, a)
 				return err
 			})
-			return a, err
+			return found, err
 		}
-		err = inOrder(ctx, len(chosen), read, func(a attributes) error {
-			if a.table != nil {
+		err = inOrder(ctx, len(chosen), read, func(found []attributes) error {
+			for _, a := range found {
+				if a.table == nil {
+					continue
+				}
 				takes := func(row *span.Row) bool { return wanted(&a, row) }
 				c.nested = c.nested || slices.ContainsFunc(a.rows, func(row *span.Row) bool {
 					return takes(row) && a.nesting[opKey{row.Op.Name, row.Op.Kind}].nested != [2]uint64{}
@@ -134,7 +138,7 @@ func durationsIn(all map[sums.Key]hist.Histogram) func(*span.Row, span.Status) h
 // rowDurations returns the histograms of a service's rows in a model, in the answer's windows and in its others. If operation is set, they are only that one's.
 func (e *Engine) rowDurations(ctx context.Context, m Model, service, operation string) ([2]map[sums.Key]hist.Histogram, error) {
 	both := [2]map[sums.Key]hist.Histogram{{}, {}}
-	s := &scanner{Engine: e, region: m.Region, table: sums.Rows, service: service}
+	s := &scanner{Engine: e, region: m.Region, table: sums.Rows, service: service, stored: m.stored}
 	return both, s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
 		return func(r *sums.Row) {
 			if operation == "" || string(r.Name) == operation {

@@ -110,7 +110,7 @@ func (a *adder) noteEnds(ctx context.Context, h heldBy) error {
 		}
 		switch topic := catch == sums.OtherTopics; {
 		case takesCatch(catch) && (topic || a.MatchSpan == nil || a.MatchSpan(sums.ToHost, 0)),
-			table == a.Table && x.Has(a.Service), // which is a service that is up, and no topic or host
+			table == a.Table && x.HasShown(a.Service), // which is a service that is up, and no topic or host
 			topic && !a.takesSpans(sums.Key{Kind: sums.FromTopic}):
 			continue
 		}
@@ -147,14 +147,14 @@ func (a *adder) noteServices(ctx context.Context, h heldBy) error {
 	err = s.scan(ctx, h.piece, func(service string) func(*sums.Row) {
 		return func(r *sums.Row) { partly[service] = partly[service] || string(r.Name) == model.GaveUpServices }
 	})
-	whole := func(service string) bool { return x.Has(service) && !partly[service] }
+	whole := func(service string) bool { return x.HasShown(service) && !partly[service] }
 	if a.Service != "" && whole(a.Service) {
 		return err
 	}
 	var own []string
 	for i := 0; i < x.Len() && a.Service == "" && a.By&ByService != 0; i++ {
-		if whole(x.Service(i)) {
-			own = append(own, x.Service(i))
+		if whole(x.Shown(i)) {
+			own = append(own, x.Shown(i))
 		}
 	}
 	for at := range steps {

@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/model"
+	"tracefold/internal/span/redact"
 )
 
 // Model is an applied model, and which of its windows belong in an answer.
@@ -24,6 +25,25 @@ type Model struct {
 	windows []time.Time
 	sums    ledger.File
 	usage   *usage
+	stored  string // if set, the only one to read of the stored services that a blanked name stands for
+}
+
+// eachStored calls fn with m narrowed to each of the services that a name stands for.
+func (m Model) eachStored(name string, fn func(Model) error) error {
+	if !redact.HasBlank(name) {
+		return fn(m)
+	}
+	services, err := m.Named(name)
+	for i := 0; i < len(services) && err == nil; i++ {
+		m.stored = services[i].Name
+		err = fn(m)
+	}
+	return err
+}
+
+// Service is that of the model, within eachStored too.
+func (m Model) Service(name string) (*model.Service, error) {
+	return m.Model.Service(cmp.Or(m.stored, name))
 }
 
 // Keep reports whether the model's data for a window belongs in the answer.
@@ -103,6 +123,11 @@ func (e *Engine) each(ctx context.Context, s *selection, models []heldBy, add fu
 		}
 	}
 	return nil
+}
+
+// eachService is each, once for every stored service that the selection's name stands for.
+func (e *Engine) eachService(ctx context.Context, s *selection, models []heldBy, add func(Model) error) error {
+	return e.each(ctx, s, models, func(m Model) error { return m.eachStored(s.Service, add) })
 }
 
 // readers is how many files a query about one service reads at once. An hour's files do not fit in memory, so it may wait for the disk.

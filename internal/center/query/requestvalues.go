@@ -31,7 +31,7 @@ type nesting struct {
 // nesting reads that of f's service. partOf names the part that a window belongs to, if any.
 func (e *Engine) nesting(ctx context.Context, m Model, f Filter, partOf func(window time.Time) (time.Time, bool)) (all nesting, err error) {
 	all = nesting{shares: map[time.Time]map[opKey]nestedShare{}, ops: map[opKey]bool{}}
-	s := &scanner{Engine: e, region: m.Region, table: sums.Operations, service: f.Service}
+	s := &scanner{Engine: e, region: m.Region, table: sums.Operations, service: f.Service, stored: m.stored}
 	if len(f.Dimensions) > 0 {
 		s.table = sums.Rows
 	}

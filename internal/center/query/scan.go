@@ -7,6 +7,7 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
+	"tracefold/internal/span/redact"
 )
 
 // fewServices is the most blocks of one file that are read one by one. More are
@@ -21,6 +22,7 @@ type scanner struct {
 	// Only service is read if it is set, and else those that match, if that is set.
 	service string
 	match   func(service string) bool
+	stored  string // see Model.stored
 
 	row sums.Row
 }
@@ -69,7 +71,7 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 	return nil
 }
 
-// show returns a block's rows as a query sees them: with its callees' present names, and if hide is set, without some dropped keys.
+// show returns a block's rows as a query sees them: with its callees' present names, without credentials, and if hide is set, without some dropped keys.
 func (s *scanner) show(x *sums.Index, b sums.Block, dropped sums.Drops, hide bool) (shown []sums.Block, err error) {
 	shown = []sums.Block{b}
 	if s.table == sums.Calls || s.table == sums.Callers {
@@ -82,6 +84,9 @@ func (s *scanner) show(x *sums.Index, b sums.Block, dropped sums.Drops, hide boo
 			without, err = x.Without(s.table, named[i], dropped)
 			shown = append(shown, without...)
 		}
+	}
+	for i := 0; x.Renames() && i < len(shown) && err == nil; i++ {
+		shown[i], err = x.Renamed(s.table, shown[i])
 	}
 	return slices.DeleteFunc(shown, func(b sums.Block) bool { return b.Rows == nil || !s.takes(b.Service) }), err
 }
@@ -103,14 +108,17 @@ func (e *Engine) index(ctx context.Context, region string, f ledger.File) (*sums
 // choose returns the numbers of the services to read that have rows.
 func (s *scanner) choose(x *sums.Index) (chosen []int) {
 	lo, hi := 0, x.Len()
-	if s.service != "" {
+	if s.service != "" && (!x.Renames() || !redact.HasBlank(s.service)) {
 		lo, _ = x.Find(s.service)
 		if hi = min(lo+1, hi); s.table == sums.Callers {
 			hi, _ = x.Find(s.service + "/") // which is past its names with dots
 		}
 	}
 	for i := lo; i < hi; i++ {
-		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && (s.takes(x.Service(i)) || s.table == sums.Callers && s.takes(s.ledger.Known().ServiceAt(x.Service(i)))) {
+		if s.stored != "" && s.stored != x.Service(i) {
+			continue
+		}
+		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && (s.takes(x.Shown(i)) || s.table == sums.Callers && s.takes(s.ledger.Known().ServiceAt(x.Service(i)))) {
 			chosen = append(chosen, i)
 		}
 	}

@@ -132,7 +132,7 @@ func spreadInEach(all []heldBy, most int) (chosen []heldBy) {
 // affordable lowers a number of models until the service's groups take about so many bytes, going by a typical one.
 func (e *Engine) affordable(ctx context.Context, s *selection, models []heldBy, most int, bytes int64) (int, error) {
 	each := int64(1)
-	err := e.each(ctx, s, spread(models, 1), func(m Model) error {
+	err := e.eachService(ctx, s, spread(models, 1), func(m Model) error {
 		service, err := m.Service(s.Service)
 		if service == nil {
 			return err
@@ -184,6 +184,10 @@ const (
 )
 
 func (c *census) addModel(ctx context.Context, m Model) error {
+	return m.eachStored(c.Service, func(m Model) error { return c.addService(ctx, m) })
+}
+
+func (c *census) addService(ctx context.Context, m Model) error {
 	service, err := m.Service(c.Service)
 	if service == nil {
 		return err

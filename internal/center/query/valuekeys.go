@@ -23,10 +23,10 @@ func (e *Engine) ValueKeys(ctx context.Context, f Filter, most int) (keys []stri
 		found, chosen := map[string]bool{}, spread(having, most)
 		sampled = len(chosen) < len(having)
 		err = inOrder(ctx, len(chosen), func(i int) (own []string, err error) {
-			err = e.each(ctx, s, chosen[i:i+1], func(m Model) error {
+			err = e.eachService(ctx, s, chosen[i:i+1], func(m Model) error {
 				v, err := e.valuesOf(ctx, m, f.Service)
 				if err == nil && v.Reader != nil {
-					own = v.Keys()
+					own = append(own, v.Keys()...)
 				}
 				return err
 			})

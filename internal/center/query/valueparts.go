@@ -49,7 +49,7 @@ func (v *modelValues) partOf(window time.Time) (time.Time, bool) {
 func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v modelValues, err error) {
 	var in, out uint64 // its spans in the answer's windows, and in others
 	spans := map[time.Time]uint64{}
-	s := &scanner{Engine: e, region: m.Region, table: sums.Brief, service: service}
+	s := &scanner{Engine: e, region: m.Region, table: sums.Brief, service: service, stored: m.stored}
 	err = s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
 		return func(r *sums.Row) {
 			if n := r.Value(false).Count; m.Keep(r.Window) {
@@ -62,7 +62,7 @@ func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v model
 	if err != nil || in == 0 {
 		return v, err
 	}
-	if v.Reader, v.rows, err = m.Values(service); err != nil {
+	if v.Reader, v.rows, err = m.Values(cmp.Or(m.stored, service)); err != nil {
 		return v, err
 	}
 	windows := slices.SortedFunc(maps.Keys(spans), time.Time.Compare)

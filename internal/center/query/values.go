@@ -78,6 +78,10 @@ type valueCounter struct {
 }
 
 func (c *valueCounter) addModel(ctx context.Context, m Model) error {
+	return m.eachStored(c.Service, func(m Model) error { return c.addService(ctx, m) })
+}
+
+func (c *valueCounter) addService(ctx context.Context, m Model) error {
 	v, err := c.valuesOf(ctx, m, c.Service)
 	if err != nil || len(v.parts) == 0 {
 		return err

@@ -164,7 +164,7 @@ func (e *Engine) findCoarsened(ctx context.Context, sc scope, service string, li
 		if err != nil {
 			return err
 		}
-		if s.service, s.match = service, nil; service != "" && !x.Has(service) { // the others' flag is then the service's
+		if s.service, s.match = service, nil; service != "" && !x.HasShown(service) { // the others' flag is then the service's
 			s.service, s.match = "", func(name string) bool { return name == service || name == names.OtherServices }
 		}
 		err = s.scan(ctx, &p, func(flagged string) func(*sums.Row) {

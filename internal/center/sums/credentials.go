@@ -2,6 +2,7 @@ package sums
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -32,6 +33,45 @@ func (k Key) blanked() Key {
 	}
 	k.Name, k.Dimensions = redact.Name.Redact(k.Name), Dimensions(dimensions)
 	return k
+}
+
+// A service's name is a key for joins and roll-ups, so those keep it as it was stored, and only queries blank it.
+// Both ends of a call are in the index, which therefore tells whether any row needs that.
+
+func hasCredential(service string) bool { return redact.Name.Redact(service) != service }
+
+func (x *Index) findCredentials() {
+	for i := range x.Len() {
+		if hasCredential(x.Service(i)) {
+			x.renamed = append(x.renamed, i)
+		}
+	}
+}
+
+// Renames reports whether any service is shown under another name than it was stored with.
+func (x *Index) Renames() bool { return len(x.renamed) > 0 }
+
+// Shown is Service without any credential. Several services may have the same result.
+func (x *Index) Shown(i int) string {
+	if _, ok := slices.BinarySearch(x.renamed, i); ok {
+		return redact.Name.Redact(x.Service(i))
+	}
+	return x.Service(i)
+}
+
+// HasShown is Has for a name that Shown returns.
+func (x *Index) HasShown(service string) bool {
+	return x.Has(service) || redact.HasBlank(service) && slices.ContainsFunc(x.renamed, func(i int) bool { return x.Shown(i) == service && x.Has(x.Service(i)) })
+}
+
+// Renamed returns a block without credentials in the names of its service, and of the other ends of its calls.
+func (x *Index) Renamed(t Table, b Block) (Block, error) {
+	shown := Block{Service: redact.Name.Redact(b.Service)}
+	if t != Calls && t != Callers && t != Deployments {
+		return Block{shown.Service, b.Rows}, nil
+	}
+	err := x.Scan(b.Rows, new(Row), func(time.Time) bool { return true }, func(r *Row) { shown.Rows = x.appendRow(shown.Rows, r, r.Key().blanked()) })
+	return shown, err
 }
 
 // appendRow appends one of the file's rows under another key, as its version has it.

@@ -259,6 +259,7 @@ type Index struct {
 	nameEnds  []uint32
 	offsets   []uint32 // of the blocks, by table and then service, and of the file's end
 	partial   []int    // the services that some model of a merged file may have folded away, in order
+	renamed   []int    // those with a credential in their names, in order
 }
 
 // ReadIndex decodes the index that a file starts with.
@@ -291,11 +292,19 @@ func ReadIndex(b []byte) (*Index, error) {
 		}
 		x.offsets = append(x.offsets, uint32(offset))
 	}
+	mayHaveCredentials := x.unblanked
 	for in.Len() > 0 && in.Err() == nil {
-		i := in.Uvarint()
-		if x.partial = append(x.partial, int(i)); i >= uint64(x.Len()) {
+		switch i := in.Uvarint(); {
+		case i < uint64(x.Len()):
+			x.partial = append(x.partial, int(i))
+		case i == uint64(x.Len()):
+			mayHaveCredentials = true
+		default:
 			in.Fail("a service past the end")
 		}
+	}
+	if mayHaveCredentials {
+		x.findCredentials()
 	}
 	return x, in.Err()
 }

@@ -114,6 +114,9 @@ func (w *writer) finish(after ...[]byte) File {
 			index = binary.AppendUvarint(index, uint64(i))
 		}
 	}
+	if slices.ContainsFunc(names, hasCredential) {
+		index = binary.AppendUvarint(index, uint64(len(names)))
+	}
 	blocks[0] = format.Wrap(nil, index)
 	return File{Data: bytes.Join(append(blocks, after...), nil), IndexBytes: len(blocks[0])}
 }

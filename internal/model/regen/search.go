@@ -50,16 +50,16 @@ func newSearch(e *engine, q Query, fn func(*Trace) error) *search {
 // scope is a query's filters as they apply to one source.
 type scope struct {
 	*search
-	src            *source
-	spans          uint64 // in the query's windows
-	firstOp, endOp uint32
-	groups         []int // those that may have a span that the query wants
+	src      *source
+	spans    uint64           // in the query's windows
+	services []*model.Service // those that the query names, if it names any
+	groups   []int            // those that may have a span that the query wants
 }
 
 func (s *search) scopeOf(src *source) *scope {
 	sc := s.bySource[src]
 	if sc == nil {
-		sc = &scope{search: s, src: src, endOp: math.MaxUint32}
+		sc = &scope{search: s, src: src}
 		for _, w := range src.Model.Summary().Windows {
 			if sc.inRange(w.Start.UnixNano() / src.length) {
 				sc.spans += w.Spans
@@ -86,15 +86,21 @@ func (s *search) scopes() (scopes []*scope) {
 
 // open finds the query's service and its groups in the source, and reports whether it is there.
 func (sc *scope) open() bool {
-	var service *model.Service
 	if sc.Service != "" {
-		if service = must(sc.src.Model.Service(sc.Service)); service == nil {
+		if sc.services = must(sc.src.Model.Named(sc.Service)); sc.services == nil {
 			return false
 		}
-		sc.firstOp, sc.endOp = service.FirstRow, service.EndRow
 	}
 	catalog := sc.src.catalog()
-	sc.groups = slices.DeleteFunc(catalog.With(service), func(g int) bool { return !sc.overlaps(&catalog.Groups[g]) })
+	var groups []int
+	if sc.services == nil {
+		groups = catalog.With(nil)
+	}
+	for _, service := range sc.services {
+		groups = append(groups, catalog.With(service)...)
+	}
+	slices.Sort(groups)
+	sc.groups = slices.DeleteFunc(slices.Compact(groups), func(g int) bool { return !sc.overlaps(&catalog.Groups[g]) })
 	return true
 }
 
@@ -107,7 +113,8 @@ func (sc *scope) inRange(window int64) bool {
 }
 
 func (sc *scope) wantsOp(op uint32, status span.Status, window int64) bool {
-	return op >= sc.firstOp && op < sc.endOp && sc.wantsStatus(status) && (sc.Clip && sc.filtered() || sc.inRange(window)) &&
+	own := sc.services == nil || slices.ContainsFunc(sc.services, func(s *model.Service) bool { return s.FirstRow <= op && op < s.EndRow })
+	return own && sc.wantsStatus(status) && (sc.Clip && sc.filtered() || sc.inRange(window)) &&
 		(sc.Operation == "" || sc.src.op(op).Name == sc.Operation) && (sc.Rows == nil || sc.Rows(sc.src.op(op).row))
 }
 

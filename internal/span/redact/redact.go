@@ -27,6 +27,14 @@ func Stored(key, text string) string {
 	return Value(key, text)
 }
 
+// HasBlank reports whether a name may stand for others, which an earlier release stored with their credentials.
+func HasBlank(name string) bool { return strings.Contains(name, Blank) }
+
+// StandsFor reports whether a name in a query means a stored one.
+func StandsFor(name, stored string) bool {
+	return name == stored || HasBlank(name) && name == Name.Redact(stored)
+}
+
 // Kind is what a key or a place says about a text.
 type Kind uint8
 
