@@ -16,15 +16,19 @@ type piece struct {
 	leaf   int32 // a function, or -1
 	nanos  uint64
 	middle []uint32
+	demand *demand // that placed its leaf, if any did
 }
 
 // dealer turns a tree's folded times back into stacks.
 type dealer struct {
 	*tree
-	cuts   []int32              // the nodes that have cut time
-	free   map[int32]uint64     // of those, the time that has no leaf yet
+	cuts   []int32              // the nodes that have cut time without a leaf
+	free   map[int32]uint64     // that time
 	under  map[uint32][]stretch // for each function, the nodes that have it on their path
 	pieces []piece
+	next   int // the piece that was last offered a middle
+	sets   []*namesakeSet
+	setOf  []*namesakeSet // by function; nil if it has no namesake
 }
 
 // stretch is the nodes from one up to another, in preorder.
@@ -44,7 +48,10 @@ func (t *tree) deal() []piece {
 		return nil
 	}
 	d.findSubtrees()
-	d.dealLeaves(d.dealRecursiveLeaves())
+	d.findNamesakes()
+	left := d.dealRecursiveLeaves()
+	d.dealNamesakeLeaves(left)
+	d.dealLeaves(left)
 	d.dealMiddles()
 	return d.pieces
 }
@@ -76,42 +83,49 @@ func within(stretches []stretch, node int32) bool {
 func (d *dealer) dealRecursiveLeaves() []uint64 {
 	left := make([]uint64, len(d.folded))
 	for fn, f := range d.folded {
-		left[fn] = f.self
-		for left[fn] > f.total {
-			placed := d.place(uint32(fn), left[fn]-f.total, map[uint32]bool{})
-			if placed == 0 {
-				break
-			}
-			left[fn] -= placed
+		if left[fn] = f.self; f.self > f.total {
+			left[fn] -= d.placeAll(&demand{fn: uint32(fn), where: d.under[uint32(fn)]}, f.self-f.total)
 		}
 	}
 	return left
 }
 
-// place puts up to nanos of a leaf under its own nodes, moving other leaves
+// demand is self time of a function that must go to certain nodes.
+type demand struct {
+	fn    uint32
+	where []stretch
+}
+
+// placeAll puts as much as it can of nanos where a demand wants them, and returns how much.
+func (d *dealer) placeAll(want *demand, nanos uint64) (placed uint64) {
+	for n := nanos; n > 0 && placed < nanos; placed += n {
+		n = d.place(want, nanos-placed, map[*demand]bool{})
+	}
+	return placed
+}
+
+// place puts up to nanos of a leaf where it is wanted, moving other leaves
 // aside if it must: one augmenting path of a maximum flow. It returns how much.
-func (d *dealer) place(fn uint32, nanos uint64, tried map[uint32]bool) uint64 {
-	tried[fn] = true
-	for _, s := range d.under[fn] {
-		first, _ := slices.BinarySearch(d.cuts, s.from)
-		for _, node := range d.cuts[first:] {
-			if node >= s.to {
-				break
+func (d *dealer) place(want *demand, nanos uint64, tried map[*demand]bool) uint64 {
+	for _, s := range want.where {
+		if at, _ := slices.BinarySearch(d.cuts, s.from); at < len(d.cuts) && d.cuts[at] < s.to {
+			node := d.cuts[at]
+			n := min(nanos, d.free[node])
+			if d.free[node] -= n; d.free[node] == 0 {
+				d.cuts = slices.Delete(d.cuts, at, at+1)
 			}
-			if n := min(nanos, d.free[node]); n > 0 {
-				d.free[node] -= n
-				d.pieces = append(d.pieces, piece{node: node, leaf: int32(fn), nanos: n})
-				return n
-			}
+			d.pieces = append(d.pieces, piece{node: node, leaf: int32(want.fn), nanos: n, demand: want})
+			return n
 		}
 	}
+	tried[want] = true
 	for i, p := range d.pieces {
-		if p.nanos == 0 || tried[uint32(p.leaf)] || !within(d.under[fn], p.node) {
+		if p.nanos == 0 || !within(want.where, p.node) || tried[p.demand] {
 			continue
 		}
-		if n := d.place(uint32(p.leaf), min(nanos, p.nanos), tried); n > 0 {
+		if n := d.place(p.demand, min(nanos, p.nanos), tried); n > 0 {
 			d.pieces[i].nanos -= n
-			d.pieces = append(d.pieces, piece{node: p.node, leaf: int32(fn), nanos: n})
+			d.pieces = append(d.pieces, piece{node: p.node, leaf: int32(want.fn), nanos: n, demand: want})
 			return n
 		}
 	}
@@ -151,22 +165,35 @@ func (d *dealer) dealMiddles() {
 		}
 	}
 	slices.SortStableFunc(order, func(a, b uint32) int { return cmp.Compare(need[b], need[a]) })
-	next := 0
 	for _, fn := range order {
-		spans := d.under[fn]
-		for tries := len(d.pieces); need[fn] > 0 && tries > 0; tries-- {
-			next = (next + 1) % len(d.pieces)
-			p := d.pieces[next]
-			if p.leaf == int32(fn) || within(spans, p.node) {
-				continue
-			}
-			if p.nanos > need[fn] {
-				rest := p
-				rest.nanos, rest.middle, p.nanos = p.nanos-need[fn], slices.Clone(p.middle), need[fn]
-				d.pieces = append(d.pieces, rest)
-			}
-			p.middle = append(p.middle, fn)
-			d.pieces[next], need[fn] = p, need[fn]-p.nanos
+		switch {
+		case need[fn] == 0 || isOverlap(d.names[fn]):
+		case d.setOf[fn] != nil:
+			d.dealNamesakeMiddles(d.setOf[fn], need)
+		default:
+			d.dealMiddle(fn, need[fn], anyPiece)
 		}
 	}
+}
+
+func anyPiece(*piece) bool { return true }
+
+// dealMiddle adds a function to up to nanos of the pieces that lack it and suit. It returns how much.
+func (d *dealer) dealMiddle(fn uint32, nanos uint64, suits func(*piece) bool) uint64 {
+	need, spans := nanos, d.under[fn]
+	for tries := len(d.pieces); need > 0 && tries > 0; tries-- {
+		d.next = (d.next + 1) % len(d.pieces)
+		p := d.pieces[d.next]
+		if p.leaf == int32(fn) || len(p.middle) > 0 && p.middle[len(p.middle)-1] == fn || within(spans, p.node) || !suits(&d.pieces[d.next]) {
+			continue
+		}
+		if p.nanos > need {
+			rest := p
+			rest.nanos, rest.middle, p.nanos = p.nanos-need, slices.Clone(p.middle), need
+			d.pieces = append(d.pieces, rest)
+		}
+		p.middle = append(p.middle, fn)
+		d.pieces[d.next], need = p, need-p.nanos
+	}
+	return nanos - need
 }

@@ -171,12 +171,18 @@ func (m *Merger) Functions() []Function {
 		if s.Part == SamplesOnly {
 			return
 		}
-		s = s.renamed(title)
+		s = s.renamed(func(symbol string) string {
+			if isOverlap(symbol) {
+				return overlapMark
+			}
+			return title(symbol)
+		})
 		for fn, t := range s.weigh().timesUnder(math.MaxUint64) {
 			name := s.names[fn]
 			byName[name] = Function{name, byName[name].Self + t.self, byName[name].Total + t.total}
 		}
 	})
+	delete(byName, overlapMark)
 	return slices.SortedFunc(maps.Values(byName), func(a, b Function) int {
 		return cmp.Or(cmp.Compare(b.Self, a.Self), cmp.Compare(b.Total, a.Total), cmp.Compare(a.Name, b.Name))
 	})

@@ -3,11 +3,10 @@ package stacks
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/google/pprof/profile"
-
-	"tracefold/internal/testenv"
 )
 
 func TestAFunctionHasOneSymbolWhateverElseItsProfileHas(t *testing.T) {
@@ -95,7 +94,6 @@ func TestWithinAVersionAnotherPathIsAnotherFunction(t *testing.T) {
 
 // All the time of the second get lies under the first, in branches that are folded.
 func TestNamesakesKeepTheirTotalWhenBranchesAreFolded(t *testing.T) {
-	testenv.KnownBug(t, "V35", `the functions named get have \d+ ns together, and had`)
 	p := oneSample(1e7, []int64{0, 0}, "samples/count", "wall/nanoseconds", "wall/nanoseconds")
 	add := func(leafFirst ...string) {
 		s := &profile.Sample{Value: []int64{1, 1e7}}
@@ -113,5 +111,54 @@ func TestNamesakesKeepTheirTotalWhenBranchesAreFolded(t *testing.T) {
 	want.addPprof(p)
 	if got := served(block).total["get"]; got != want.total["get"] && !block.Report.Coarsened {
 		t.Errorf("the functions named get have %d ns together, and had %d of %d", got, want.total["get"], want.nanos)
+	}
+}
+
+// randomNamesakes returns a profile of many light stacks, in which the functions f0 to f2 are in three files each.
+func randomNamesakes(r *rand.Rand) *profile.Profile {
+	p := oneSample(1e7, []int64{0, 0}, "samples/count", "wall/nanoseconds", "wall/nanoseconds")
+	var locations []*profile.Location
+	for i := range 9 {
+		locations = append(locations, addLocation(p, fmt.Sprintf("f%d\x00%d.py", i/3, i%3)))
+	}
+	for i := range r.IntN(20) {
+		locations = append(locations, addLocation(p, fmt.Sprint("step", i)))
+	}
+	byDepth := make([][]int, 2+r.IntN(6))
+	for depth := range byDepth {
+		byDepth[depth] = r.Perm(len(locations))[:1+r.IntN(len(locations))]
+	}
+	for range 900 {
+		s := &profile.Sample{Value: []int64{1, 1e7}}
+		for _, choices := range byDepth {
+			s.Location = append(s.Location, locations[choices[r.IntN(len(choices))]])
+		}
+		p.Sample = append(p.Sample, s)
+	}
+	return p
+}
+
+func TestNamesakesKeepTheirTotalInRandomProfiles(t *testing.T) {
+	for seed := range uint64(300) {
+		r, want, m := rand.New(rand.NewPCG(seed, 1)), newTally(), NewMerger()
+		var blocks []Block
+		for range 1 + seed%3 {
+			p := randomNamesakes(r)
+			b := tableOf(t, 1<<30, compactAll([][]byte{marshal(p)})...).Encode("s", int(seed%2), light)
+			blocks = append(blocks, b)
+			want.addPprof(p)
+			m.Add("s", must(Decode(b.Symbols, b.Data, nil))[0])
+		}
+		got := served(blocks...)
+		for name := range want.total {
+			if nanos := got.total[name]; nanos != want.total[name] || got.self[name] != want.self[name] {
+				t.Errorf("seed %d: %q has %d ns, and had %d of %d", seed, name, nanos, want.total[name], want.nanos)
+			}
+		}
+		for _, f := range m.Functions() {
+			if f.Name == "" || isOverlap(f.Name) {
+				t.Errorf("seed %d: there is a function %q", seed, f.Name)
+			}
+		}
 	}
 }

@@ -189,7 +189,7 @@ func (w *weighed) prune(minNode, minFunction uint64) tree {
 	namesakes := w.namesakes(folded)
 	for fn, f := range folded {
 		if namesakes != nil {
-			f.total = max(f.total, namesakes[sourceOf(w.names[fn]).name])
+			f.total = max(f.total, namesakes[sourceOf(strings.TrimPrefix(w.names[fn], overlapMark)).name])
 		}
 		forget := under(f.total, max(minFunction, 1)) &^ uint64(index[fn])
 		forgotten, names[n], index[fn] = max(forgotten, f.total&-forget), uint32(fn), uint32(n)
@@ -202,6 +202,7 @@ func (w *weighed) prune(minNode, minFunction uint64) tree {
 	for i := 1; i < len(out.nodes); i++ {
 		out.nodes[i].fn = index[out.nodes[i].fn]
 	}
+	w.addOverlaps(&out, minNode)
 	return out
 }
 
