@@ -58,7 +58,9 @@ func (s *Server) complete(ctx context.Context, region string, p *Parcel, base, n
 		return in.draft.Bytes[offset : offset+n : offset+n], nil
 	})
 	// Its shipper may be dead. The chunks are kept, so little is lost by giving way.
-	if !in.await(ctx, 0, len(in.draft.Bytes), func(idle time.Duration) bool { return idle > callLimit || isStall(idle) && s.holdsUpAnother(region) }) {
+	if !in.await(ctx, 0, len(in.draft.Bytes), func(idle time.Duration) bool {
+		return idle > callLimit || isStall(idle) && s.deliveries(region).Load() > 1
+	}) {
 		return nil, errMissing
 	}
 	p.LinkBytes += int64(rest.Bytes)

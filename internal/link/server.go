@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,7 +66,7 @@ type Server struct {
 	fetches  map[string]fetchHandler
 	uploads  uploads
 	turns    sync.Map // by region: a channel that holds a value while one of its deliveries runs
-	wanted   sync.Map // by region: when a delivery last came to wait for its turn
+	pending  sync.Map // by region: an *atomic.Int32 with how many run or wait
 	running  sync.Map // by region: when that one began
 	complain rate.Sometimes
 }
@@ -211,7 +212,8 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 func (s *Server) inTurn(ctx context.Context, region string, deliver func() error) error {
 	stored, _ := s.turns.LoadOrStore(region, make(chan struct{}, 1))
 	turn := stored.(chan struct{})
-	s.wanted.Store(region, time.Now())
+	s.deliveries(region).Add(1)
+	defer s.deliveries(region).Add(-1)
 	select {
 	case turn <- struct{}{}:
 		defer func() { <-turn }()
@@ -226,11 +228,10 @@ func (s *Server) inTurn(ctx context.Context, region string, deliver func() error
 	return deliver()
 }
 
-// holdsUpAnother reports whether another of a region's deliveries has come since the running one began.
-func (s *Server) holdsUpAnother(region string) bool {
-	wanted, _ := s.wanted.Load(region)
-	began, running := s.running.Load(region)
-	return running && wanted.(time.Time).After(began.(time.Time))
+// deliveries counts those of a region that have their turn, or wait for it.
+func (s *Server) deliveries(region string) *atomic.Int32 {
+	count, _ := s.pending.LoadOrStore(region, new(atomic.Int32))
+	return count.(*atomic.Int32)
 }
 
 func (s *Server) status(ctx context.Context, region string, body []byte) ([]byte, error) {
