@@ -146,10 +146,8 @@ func TestDrainedNodeLeavesForGood(t *testing.T) {
 	s.underLoad(40*time.Second, func() {
 		s.run("drain", "--config", config, edges[3].Name)
 		betweenFaults(3 * window)
-		eventually(t, "the node may go", func() bool { return strings.Contains(s.run("drain", "--config", config, edges[3].Name), "may go") })
 		s.must(s.Signal(edges[3], syscall.SIGTERM))
 		faultLasts(3 * window)
-		s.awaitDown(edges[3])
 		s.run("forget", "--config", config, edges[3].Name)
 	})
 	if out := s.run("status", "--edge", edges[0].HTTP); !strings.Contains(out, "3 of 3 up") {

@@ -125,7 +125,6 @@ func TestThreeNodesOfSevenDeclaredLost(t *testing.T) {
 		a.Destroyed(safe)
 		s.link("r1", "heal")
 		faultLasts(settle + grace)
-		s.awaitDown(s.edges()[4:]...)
 		s.run("declare-lost", "--config", configPath(s.edges()[0]))
 		trafficFlows(settle)
 	})

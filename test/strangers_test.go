@@ -94,11 +94,13 @@ func TestOneRegionCannotWriteAnothersWindows(t *testing.T) {
 		_, err := s.Start(impostor)
 		s.must(err)
 		faultLasts(2 * window)
-		s.awaitLog(impostor, "certificate")
 	})
 	for _, w := range finalWindows(record) {
 		if len(w.Incomplete) > 0 {
 			t.Error(w)
 		}
+	}
+	if log, _ := os.ReadFile(impostor.Log); !strings.Contains(string(log), "certificate") {
+		t.Errorf("the node does not say what is wrong:\n%s", log)
 	}
 }

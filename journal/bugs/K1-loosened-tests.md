@@ -104,6 +104,8 @@ Every deleted or changed line of a test, of a harness and of `scripts/test` was 
 | T46 | `TestFieldCase29FailuresThatOnlyTheCallerSees` | Its clients now name the service. The first two workloads are a test of their own, which wants the same share of failures on two edges |
 | T47 | The audit's calls | It skipped the new node `(caller not seen)`. Those calls and the joined ones together may now not exceed what was sent. `check` and `TestEveryViewAgreesWithTheRecord` still skip that node, and judge all other edges as before |
 | T48 | The audit, the simulation's oracle and `test/unknowns` | They skip some checks in a coarsened window, and lost traits have become a kind of coarsening. That flag now excuses nothing |
+| T57 | `TestDrainedNodeLeavesForGood`, `TestThreeNodesOfSevenDeclaredLost` and `TestOneRegionCannotWriteAnothersWindows` | A drain, a lease's end and a log line had each been given three more minutes |
+| T58 | `TestNoEdgeRemovesDataThatIsNeitherCountedNorElsewhere` | It had let a copy of an uncommitted segment go, and the last copy of a model without a name |
 
 **Changed with the behaviour that a fix asks for.**
 
@@ -149,7 +151,6 @@ The same model was asked whether any system could fix these.
 | `check`'s bound on calls | It is now the true count, since a server whose client was lost may be paired (V3). Each lost client can hide one call too many |
 | The audit's check of gaps | Profiles, totals and edges may show in a lost window that lists no spans (V5) |
 | `TestCallsAddUpToRequests` and the story of `center/query` | Their workloads avoid the rule of V2 |
-| The tests of a crash after each write | Six more writes than a commit has pass their guard. Each is still a point of a crash with `-every-write` |
 | The scripts of V5 and D16+ | The edge now makes their model again, so they no longer reach a lost one. Only the Go tests of those bugs do |
 | The rulers of `once_a_window_test.go` | Those that ask about windows' ends send a `step`. One that does not is W102 |
 | "A quiet gateway" in `renderings_test.go` | It wanted the failed calls on the gateway's edge, as c298602d had them, and was expected to fail. It now wants them on the edge to `bank`, which they never reached, in a marked answer (W60). Its spans are those of a dead `bank` behind an alias, so one of the two must be a guess unless both stay on the edge of the name that they state |

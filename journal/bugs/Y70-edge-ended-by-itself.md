@@ -9,6 +9,6 @@
 **Cause.** It is not known. Seven other runs did not show it, and two of those kept their logs, which have no sign of it. `--keep` saves them.
 
 An independent test of the core, run by a model, later saw an edge end so, with status 0. Its drill ran in the background, and the shell that began it ended while the edge was paused. The kernel then sends SIGHUP to a process group that has a stopped member, and a node takes that as an order to stop.
-That fits, but the first run's logs are gone. An edge now logs the signal that stops it.
+A second trial confirmed that there only the stopped process gets the signal. That fits, but the first run's logs are gone. An edge now logs the signal that stops it.
 
 **Tests.** None is expected to fail, as it has no known trigger and could not be reproduced. The drill fails whenever a node has ended by itself.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -25,6 +26,8 @@ import (
 // It judges segments, records that were set aside, spooled models, and the center's models and sums. The world must be too short for any to expire.
 type custodian struct {
 	t *testing.T
+	// strict also forbids removing any copy of an uncommitted segment, and the last copy of any model.
+	strict atomic.Bool
 
 	mu        sync.Mutex
 	dropKeys  []string // of the last node that started with any
@@ -126,7 +129,7 @@ func (c *custodian) judgeSegment(from *machine, id segment.ID, name string, data
 	}
 	lengths := slices.Sorted(maps.Values(copies))
 	acked := min(lengths[len(lengths)-min(len(from.w.edges), 2)], syncedOf(data)) // a frame takes two copies
-	if acked > max(left, c.committed[id]) {
+	if acked > max(left, c.committed[id]) || c.strict.Load() && min(syncedOf(data), left) > c.committed[id] {
 		c.t.Errorf("%s has removed %s with %d acknowledged bytes, of which %d are committed and %d on another disk", from.cfg.Name, name, acked, c.committed[id], left)
 	}
 }
@@ -183,6 +186,9 @@ func (c *custodian) has(match func(storedCopy) bool) bool {
 func (c *custodian) spare(f storedCopy) bool {
 	kind, base := path.Split(f.name)
 	window := base[:strings.LastIndex(base, "-")+1]
+	if c.strict.Load() && (kind == spool.FilePrefix || kind == "model/") {
+		return false
+	}
 	switch kind {
 	case spool.FilePrefix:
 		return !c.named[f.name] || c.delivered(window, f.data) || c.deliveredWithoutKeys(window, f.data)

@@ -61,6 +61,7 @@ func TestNoEdgeRemovesDataThatIsNeitherCountedNorElsewhere(t *testing.T) {
 				for _, m := range w.machines() {
 					w.afflict(m)
 				}
+				w.custodian.strict.Store(true)
 				for range 3 {
 					w.every.Store(5 + w.rng.Int64N(20))
 					w.strike(w.edges[w.rng.IntN(len(w.edges))])
@@ -68,6 +69,7 @@ func TestNoEdgeRemovesDataThatIsNeitherCountedNorElsewhere(t *testing.T) {
 					w.every.Store(0)
 					time.Sleep(50 * time.Second)
 				}
+				w.custodian.strict.Store(false)
 				crashAll(append(w.edges, w.center)...)
 				w.center.start()
 				w.startEdges()
