@@ -239,6 +239,26 @@ func TestAScriptThatAsksAboutEachNewWindowGetsOnlyThat(t *testing.T) {
 	}
 }
 
+func TestAScriptThatPollsForEachWindowGetsOnlyThat(t *testing.T) {
+	withSite(t, func(s *site) {
+		const expr = `sum(increase(` + spans + `[1m]))`
+		for i := range 6 {
+			s.send(20-i, "shop get server 5ms")
+			var window held
+			window.seal(s, "r1")
+			s.deliver()
+			for range 15 {
+				s.valueAt(expr, s.window)
+				time.Sleep(time.Second)
+			}
+			window.heal(s, "r1")
+			if got := s.valueAt(expr, s.window); got != float64(20-i) {
+				t.Errorf("window %d has %v of its %d spans", i, got, 20-i)
+			}
+		}
+	})
+}
+
 func TestARulerThatAsksAsAScriptDoesSeesLateSpans(t *testing.T) {
 	testenv.KnownBug(t, "W102", `saw 0 of`)
 	if n := (ruler{phase: 40 * time.Second, lag: 30 * time.Second, aligned: true, noStep: true}).failuresSeen(t, 0); n != 3 {

@@ -73,6 +73,34 @@ func TestCallsStaySteadyAfterACut(t *testing.T) {
 	}
 }
 
+// The last window before the heal has no joins, so the last run knows of no time at which any were filed.
+func TestAHealRepeatsNoJoinThatARuleReadDuringTheCut(t *testing.T) {
+	withSite(t, func(s *site) {
+		var cut held
+		var late []querytest.Trace
+		var failed float64
+		for minute := range 11 {
+			s.send(2, "depot get client 30ms @r2", "auth check server 20ms")
+			switch minute {
+			case 4:
+				s.send(3, "api post client 30ms", "auth check server 20ms failed @late")
+				late = s.pending["late"]
+			case 5:
+				s.pending["r1"] = append(s.pending["r1"], late...)
+			}
+			cut.seal(s, "r2")
+			if s.deliver("r1"); minute < 2 || minute > 8 {
+				cut.heal(s, "r2")
+			}
+			time.Sleep(10 * time.Second)
+			failed += s.rule(failedCalls, 0)
+		}
+		if failed != 3 {
+			t.Errorf("the runs saw %v of 3 failed calls", failed)
+		}
+	})
+}
+
 // lateCallee checks a ruler with a delay. The regions deliver 5 s apart, in the order that is given for each window.
 func lateCallee(t *testing.T, order func(minute int) [2]string) {
 	withSite(t, func(s *site) {

@@ -64,12 +64,12 @@ func (t Turns) Brought(first, end, from, to time.Time) []Piece {
 			pieces = t.add(pieces, host.Ahead, t.ofAhead(host.Ahead), first, end, from, to)
 		}
 	}
-	return append(pieces, t.Joins(time.Time{}, first, end, from, to)...)
+	return append(pieces, t.Joins(Sighting{}, first, end, from, to)...)
 }
 
-// Joins is Brought, with only the joins that were filed after a time.
-func (t Turns) Joins(after, first, end, from, to time.Time) (pieces []Piece) {
-	for p := range t.filed(first, after) {
+// Joins is Brought, with only the joins that were filed after a sighting.
+func (t Turns) Joins(then Sighting, first, end, from, to time.Time) (pieces []Piece) {
+	for p := range t.filed(clock.Later(first, then.Next.Add(-1)), then.Filed) {
 		if p.From.Before(end) && p.To.After(first) {
 			pieces = t.add(pieces, p.Joins, p.turn, first, end, from, to)
 		}

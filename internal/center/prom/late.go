@@ -115,7 +115,7 @@ func (src *source) keepToRange(ctx context.Context, s *selector, q query.SumsQue
 	q.From, q.To, q.Step, q.ModelsFrom, q.ModelsTo = time.Time{}, st.from, query.PerWindow, st.from.Add(-query.LateReach), st.to
 	joins := q
 	joins.Withdrawals, joins.Brought = true, func(r *ledger.Region, first, end, from, to time.Time) []ledger.Piece {
-		return s.calls[r].Joins(time.Time{}, first, end, from, to)
+		return s.calls[r].Joins(ledger.Sighting{}, first, end, from, to)
 	}
 	lost, err := src.Sums(ctx, g.regions, joins)
 	if err != nil {

@@ -19,7 +19,7 @@ func (src *source) mayBeRule(s *selector) bool {
 // callsOf is how a rule reads a region's calls.
 type callsOf struct {
 	ledger.Turns
-	filed time.Time // of the newest joins that the last run had
+	then ledger.Sighting // what the last run had
 }
 
 // byDelivery returns the stretch of windows whose models make up a rate at the present: its range's worth, and any that
@@ -34,14 +34,14 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 
 	// A question that names a delivered window gets exactly that, unless it is a rule's. A time inside the newest one names none.
 	// A script can ask about each window's end on a schedule too, so that alone only brings back what its last answer lacked.
-	isRule := src.ruler || src.instant.After(delivered) || regular && !ledger.Floor(src.instant, r.Length).Equal(src.instant)
+	isRule := src.ruler || src.instant.After(delivered) || (regular || src.wasOnSchedule(r)) && !ledger.Floor(src.instant, r.Length).Equal(src.instant)
 	inNewest := src.instant.After(delivered.Add(-r.Length)) && src.instant.Before(delivered)
 	last := src.runBefore(r, r.Length)
 	if isRule {
 		last = new(src.lastRun(r))
 	}
 	read, then := to, src.seen(r, src.Moment(src.now)) // by the last run
-	if last != nil && (isRule || inNewest || regular || src.punctual(r, *last, r.Length)) {
+	if last != nil && (isRule || inNewest || regular || src.punctual(r, *last, r.Length) && !src.repeated()) {
 		then = src.seen(r, last.Moment)
 		if read = clock.Earlier(then.Next, ledger.Ceil(last.Asked, r.Length)); s.readsEdges() {
 			read = clock.Earlier(read, then.Joined)
@@ -50,7 +50,7 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 	unread := read
 	if s.readsEdges() {
 		turns := r.Turns(slack(r))
-		s.calls[r], unread = callsOf{turns, then.Filed}, clock.Earlier(read, turns.First(then))
+		s.calls[r], unread = callsOf{turns, then}, clock.Earlier(read, turns.First(then))
 	}
 	if !src.onTime(r) && !unread.Before(r.Next) || !isRule && !inNewest && !unread.Before(from) && !src.instant.After(s.filled[r]) {
 		return st, false
@@ -81,7 +81,7 @@ func (s *selector) brought(onlyJoins bool) query.Brought {
 	return func(r *ledger.Region, first, end, from, to time.Time) []ledger.Piece {
 		calls := s.calls[r]
 		if onlyJoins {
-			return calls.Joins(calls.filed, first, end, from, to)
+			return calls.Joins(calls.then, first, end, from, to)
 		}
 		return calls.Brought(first, end, from, to)
 	}

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -41,11 +42,19 @@ func (src *source) punctual(r *ledger.Region, e runs.Run, ago time.Duration) boo
 	return (src.now.Sub(e.At) - ago).Abs() <= slack(r)
 }
 
-// onSchedule reports whether most runs that asked about this point of a window came as long after it. If this one is slow, the last two will do.
+// wasOnSchedule reports whether the last two runs came a window apart, however slow this one is.
+func (src *source) wasOnSchedule(r *ledger.Region) bool {
+	a, b := src.runBefore(r, r.Length), src.runBefore(r, 2*r.Length)
+	return a != nil && b != nil && (a.At.Sub(b.At)-r.Length).Abs() <= slack(r) && (src.instant.Sub(b.Asked)-2*r.Length).Abs() <= time.Millisecond
+}
+
+// repeated reports whether this very question was asked before, as by a script that polls.
+func (src *source) repeated() bool {
+	return slices.ContainsFunc(src.runs, func(e runs.Run) bool { return e.Asked.Equal(src.instant) })
+}
+
+// onSchedule reports whether most runs that asked about this point of a window came as long after it.
 func (src *source) onSchedule(r *ledger.Region) bool {
-	if a, b := src.runBefore(r, r.Length), src.runBefore(r, 2*r.Length); a != nil && b != nil && (a.At.Sub(b.At)-r.Length).Abs() <= slack(r) {
-		return true
-	}
 	votes := 0
 	for _, e := range src.runs {
 		switch apart := src.instant.Sub(e.Asked).Round(r.Length); {
