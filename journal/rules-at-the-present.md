@@ -61,6 +61,7 @@ Each guess about the last run missed a case (W170 to W173). One generated test n
 | Working out a backlog's windows from the times of deliveries | Right after a sudden heal. In a slow one it read 26 for 20, and it read failures twice, since one file held joins that a run had read and others |
 | Dealing out the joins alone | Late callers read 26 for 20: a window's withdrawal came a turn before the late span that it withdraws, and was cut off at zero. The excess is now carried forward |
 | Giving any client what its answer of a window ago lacked | A script that polls for each window got two. A question that was asked before now needs a schedule for that |
+| Taking the first run within 3 s of a window ago for the last | Rules a second apart took each other's runs, and read a burst twice. One within 250 ms now comes first |
 | Carrying that excess for several regions at once | It vanished among the other region's calls, so it is read for each |
 
 It costs up to 240 small writes to etcd a window on each node that answers rules, and a second file for 70 minutes for each such step. Neither was measured under load.

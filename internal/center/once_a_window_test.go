@@ -239,6 +239,34 @@ func TestAScriptThatAsksAboutEachNewWindowGetsOnlyThat(t *testing.T) {
 	}
 }
 
+func TestRulesASecondApartDoNotTakeEachOthersRuns(t *testing.T) {
+	withSite(t, func(s *site) {
+		var running sync.WaitGroup
+		defer running.Wait()
+		for phase := 23500 * time.Millisecond; phase < 28*time.Second; phase += time.Second {
+			began := s.window
+			running.Go(func() {
+				var seen float64
+				for i := range time.Duration(6) {
+					time.Sleep(time.Until(began.Add(i*time.Minute + phase + i%2*100*time.Millisecond)))
+					var answer struct {
+						Data struct{ Result []struct{} }
+					}
+					s.get("/api/v1/query?query="+url.QueryEscape(`increase(traces_spanmetrics_calls_total{service="shop2"}[1m]) > 0`), http.StatusOK, &answer)
+					seen += float64(len(answer.Data.Result))
+				}
+				if seen != 1 {
+					t.Errorf("the rule at %s saw a span in %v runs", phase, seen)
+				}
+			})
+		}
+		for i := range 5 {
+			s.send(1, fmt.Sprint("shop", i, " get server 5ms"))
+			s.deliver("r1")
+		}
+	})
+}
+
 func TestAScriptThatPollsForEachWindowGetsOnlyThat(t *testing.T) {
 	withSite(t, func(s *site) {
 		const expr = `sum(increase(` + spans + `[1m]))`

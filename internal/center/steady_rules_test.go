@@ -83,7 +83,7 @@ func TestAHealRepeatsNoJoinThatARuleReadDuringTheCut(t *testing.T) {
 			s.send(2, "depot get client 30ms @r2", "auth check server 20ms")
 			switch minute {
 			case 4:
-				s.send(3, "api post client 30ms", "auth check server 20ms failed @late")
+				s.send(3, "api post client 30ms failed @late", "auth check server 20ms")
 				late = s.pending["late"]
 			case 5:
 				s.pending["r1"] = append(s.pending["r1"], late...)

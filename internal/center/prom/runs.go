@@ -12,6 +12,8 @@ import (
 const (
 	// runSlack is how much later than its interval a rule may run again.
 	runSlack = 3 * time.Second
+	// runJitter is how far the times of a client that states when it runs usually wander.
+	runJitter = 250 * time.Millisecond
 	// clockSkew is how far the clocks of rulers and center nodes are taken to differ.
 	clockSkew = 50 * time.Millisecond
 )
@@ -25,8 +27,10 @@ func (src *source) runBefore(r *ledger.Region, ago time.Duration) (found *runs.R
 		var likely int
 		switch exact := askedOff <= time.Millisecond; {
 		case exact && punctual:
-			likely = 3
+			likely = 4
 		case exact:
+			likely = 3
+		case punctual && askedOff <= runJitter:
 			likely = 2
 		case punctual && askedOff <= slack(r):
 			likely = 1
