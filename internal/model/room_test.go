@@ -71,7 +71,6 @@ func TestASmallWindowIsTimedAfterALargeOne(t *testing.T) {
 }
 
 func TestTreesThatAShortLinkLeavesUntimedAreFlagged(t *testing.T) {
-	testenv.KnownBug(t, "M11", `0 trees are timed, and the flags are map\[\]`)
 	f := model.NewFitter(model.Config{})
 	addCalls(f, 20_000, time.Second)
 	parts := f.Seal()

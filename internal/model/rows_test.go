@@ -175,7 +175,14 @@ func TestAWideDimensionFoldsFirstAndAlone(t *testing.T) {
 		if len(rows) != 1+6+2 || calm.Count != spans/12 || wild.Count != spans/4 || calm.Coarsened || wild.Coarsened {
 			t.Errorf("by %s, there are %d rows, with %+v and %+v", name, len(rows), calm, wild)
 		}
-		if flags := flagged(m); len(flags) != 1 || !slices.Contains(flags["s"], model.GaveUpDimensions) || slices.Contains(flags["s"], model.GaveUpBands) {
+		flags := flagged(m)
+		if test.hard > 0 && timedTrees(t, m) < timedTrees(t, roomy) { // even with the dimension folded, the link has no room for its caller's times
+			if !slices.Equal(flags["front"], []string{model.GaveUpTraits}) {
+				t.Errorf("by %s, the caller lost its times, and the flags are %v", name, flags)
+			}
+			delete(flags, "front")
+		}
+		if len(flags) != 1 || !slices.Contains(flags["s"], model.GaveUpDimensions) || slices.Contains(flags["s"], model.GaveUpBands) {
 			t.Errorf("by %s, the flags are %v", name, flags)
 		}
 	}

@@ -1,6 +1,6 @@
 # M11: no flag says that trees were not timed
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model's reading of the documents.
 
@@ -8,9 +8,10 @@
 
 **Cause.** Shards chose the trees to time by the window before. And a service whose times find no room on the link is flagged only if it also loses traits.
 
-**What is fixed.** A shard logs the times of its first spans whatever their rank, so a window of up to two million spans is timed after any other (`TestASmallWindowIsTimedAfterALargeOne`).
+**Fix.** A shard logs the times of its first spans whatever their rank, so a window of up to two million spans is timed after any other (`TestASmallWindowIsTimedAfterALargeOne`).
 
-**What failed.** We built a flag for lost times. It also flagged the caller of a service with a wide dimension, though another rule says that such a service gives way alone (`TestAWideDimensionFoldsFirstAndAlone`). The plan would have to take the offender further down the ladder first.
-So a service with no trait at all, not even a resource's attribute, can still lose its times unflagged.
+A service whose chosen trees find no room for their times is flagged `values shared within a trace`, whether or not it has traits.
+
+**A wrong guess.** That flag was once taken out again, as it also flagged the caller of a service with a wide dimension in `TestAWideDimensionFoldsFirstAndAlone`. We thought that the plan should take the offender further down the ladder. But the offender was already down to 132 bytes, and its caller's times needed 484. The caller truly loses them, so the test now requires the flag.
 
 **Tests.** `TestTreesThatAShortLinkLeavesUntimedAreFlagged` in `internal/model`.

@@ -10,6 +10,8 @@
 
 **What is fixed.** A shard notices when a row goes from one steady value of a key to another, and keeps that key as a trait of the service for the rest of the window (`TestABriefValueRegeneratesWhenItOccurred`).
 
-**What is left.** It misses a value that only some requests have for a while. A busy shard also looks at one trace in 32, so it is late to notice a change in a quiet row.
+It also notices a change between one value and a mix: a run that is four times as long as the 16 before or after it together (`TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred`).
 
-**Tests.** `TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred` in `internal/model/regen`.
+**What is left.** It misses a value that few requests have for a while, such as one in 100, and the first few spans of a mix that begins within a window. A flag would have to know which values a tree vouches for, and the guide does not keep that. A busy shard also looks at one trace in 32, so it is late to notice a change in a quiet row.
+
+**Tests.** `TestABriefValueOfFewRequestsRegeneratesWhenItOccurred` in `internal/model/regen`.

@@ -149,7 +149,7 @@ func (q *search) attributes(derived bool) (found map[string]string, whole bool) 
 	for key, value := range q.tags {
 		own, ofResource := strings.CutPrefix(key, resourcePrefix)
 		switch {
-		case key == keyError && value == "", slices.Contains([]string{keyStatus, keyKind, keyTraceState, regen.KeyCoarsened, regen.KeyFragment}, key):
+		case key == keyError && value == "", slices.Contains([]string{keyStatus, keyKind, keyTraceState, regen.KeyCoarsened, regen.KeyFragment, regen.KeyUnpaired}, key):
 			whole = false
 		case derived && ofResource:
 			found[own], whole = value, false

@@ -15,7 +15,7 @@ import (
 // Builder makes groups, and reuses its memory from one to the next. The zero value is ready.
 type Builder struct {
 	// Of the last group; see Options.NoExtras.
-	LeftOut   bool // it lacks some extras
+	LeftOut   bool // it lacks some times or extras
 	ExtraKeys int
 
 	forest  *tree.Forest
@@ -116,8 +116,8 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	b.forest, b.members, b.paths = forest, slices.Grow(b.members[:0], len(pieces)), reuse.Resize(b.paths, spans)
 	for free := b.paths; len(b.members) < len(pieces); {
 		p := pieces[len(b.members)]
-		timed := o.Timed && p.HasExact() && p.Rank >= o.Cutoff && len(p.Nodes) <= MaxTimed
-		if timed && o.NoExtras && len(p.Nodes) > LargeTree {
+		timed := p.HasExact() && p.Rank >= o.Cutoff && len(p.Nodes) <= MaxTimed
+		if timed && (!o.Timed || o.NoExtras && len(p.Nodes) > LargeTree) {
 			timed, b.LeftOut = false, true
 		}
 		b.members = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket, step: p.Step, timed: timed})

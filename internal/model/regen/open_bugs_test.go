@@ -16,8 +16,12 @@ import (
 func TestABriefValueRegeneratesWhenItOccurred(t *testing.T) { checkBriefValue(t, 1) }
 
 func TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred(t *testing.T) {
-	testenv.KnownBug(t, "N10", `are over 5 s from when it occurred`)
 	checkBriefValue(t, 3)
+}
+
+func TestABriefValueOfFewRequestsRegeneratesWhenItOccurred(t *testing.T) {
+	testenv.KnownBug(t, "N10", `are over 5 s from when it occurred`)
+	checkBriefValue(t, 100)
 }
 
 // checkBriefValue gives a value to one request in so many, for 20 s.
@@ -50,7 +54,6 @@ func checkBriefValue(t *testing.T, oneIn int) {
 }
 
 func TestASpanWithValuesThatNeverMetIsFlagged(t *testing.T) {
-	testenv.KnownBug(t, "V26", `pair values that never met, with no flag`)
 	f, r, sent := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(1, 2)), map[uint64]bool{}
 	for i := range 2000 {
 		step := sp("step", span.KindInternal, 2, 1, 1001, 1002)
@@ -62,7 +65,10 @@ func TestASpanWithValuesThatNeverMetIsFlagged(t *testing.T) {
 	}
 	invented := 0
 	for _, tr := range traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{}) {
-		if s := tr.Spans[1]; !s.Coarsened && !sent[s.Attrs[0].Hash+s.Attrs[1].Hash] {
+		if tr.Spans[0].Unpaired {
+			t.Fatal("a span without attributes is flagged")
+		}
+		if s := tr.Spans[1]; !s.Unpaired && !sent[s.Attrs[0].Hash+s.Attrs[1].Hash] {
 			invented++
 		}
 	}

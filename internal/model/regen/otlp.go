@@ -17,6 +17,7 @@ import (
 const (
 	KeySynthetic = "tracefold.synthetic" // on every resource
 	KeyCoarsened = "tracefold.coarsened" // see Span.Coarsened
+	KeyUnpaired  = "tracefold.unpaired"  // see Span.Unpaired
 	KeyFragment  = "tracefold.fragment"  // on a top span whose parent no model holds
 	KeyRegion    = "tracefold.region"    // on every resource: the region that received the spans
 	// KeyCloudRegion is KeyRegion too, on a resource that was sent without it.
@@ -115,6 +116,7 @@ type scopeID struct {
 var (
 	synthetic = span.NewPair(KeySynthetic, span.TypeBool, "\x01")
 	coarsened = span.NewPair(KeyCoarsened, span.TypeBool, "\x01")
+	unpaired  = span.NewPair(KeyUnpaired, span.TypeBool, "\x01")
 	fragment  = span.NewPair(KeyFragment, span.TypeBool, "\x01")
 )
 
@@ -163,6 +165,9 @@ func (p *parts) split(s *Span) {
 	}
 	if s.Coarsened {
 		p.attributes.put(coarsened)
+	}
+	if s.Unpaired {
+		p.attributes.put(unpaired)
 	}
 	if s.Fragment {
 		p.attributes.put(fragment)

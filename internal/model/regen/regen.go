@@ -69,6 +69,7 @@ type Span struct {
 	span.Span
 	Region    string
 	Coarsened bool // the model gave up something of its row, of its service's traces, or of its own tree
+	Unpaired  bool // it may have values that no real span had together
 	Fragment  bool // no source holds its parent
 	OnTime    bool // it ends within a model.Tick of the real span that it stands for. Any other is only sure to be in its window
 }

@@ -277,6 +277,7 @@ func (e *engine) dealValues() {
 		if e.facts[i].op.table() != nil {
 			s := e.seatOf(i)
 			e.attrs = s.hand.Fill(s.seat, &spans[i].Span, e.attrs)
+			spans[i].Unpaired = s.hand.Unpaired()
 			showRow(&spans[i].Span)
 		}
 	}

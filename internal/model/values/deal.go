@@ -179,6 +179,9 @@ func gcd(a, b uint64) uint64 {
 	return a
 }
 
+// Unpaired reports whether some of the hand's keys were counted apart, so that a seat may have values that no real span had together.
+func (h *Hand) Unpaired() bool { return len(h.class.factors) > 1 }
+
 // Fill gives a span the resource and attributes of a seat. It appends those to room, and returns that.
 // A placeholder is an Opaque pair.
 func (h *Hand) Fill(seat int32, s *span.Span, room []span.Attr) []span.Attr {
