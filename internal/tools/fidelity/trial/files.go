@@ -116,7 +116,12 @@ func (f Files) judgeFiles(ctx context.Context, in *input, result *Result) (*cont
 		}
 	})
 	c := f.contest(in, result, f.ModelBytes, flagged)
-	eachTrace(other, func(_ span.TraceID, spans []fidelity.Span) { c.regenerated.add(spans) })
+	eachTrace(other, func(_ span.TraceID, spans []fidelity.Span) {
+		for i := range spans { // or the classifier would know them by that mark
+			spans[i].Attrs = slices.DeleteFunc(slices.Clone(spans[i].Attrs), func(a span.Attr) bool { return a.Key == regen.KeyUnpaired })
+		}
+		c.regenerated.add(spans)
+	})
 	var sent, served fidelity.Stacks
 	if err := cmp.Or(addAll(&sent, in.Profiles), addAll(&served, other.Profiles)); err != nil {
 		return nil, err
