@@ -263,7 +263,7 @@ func (c *Cluster) gaveUp(name string) bool {
 			return false
 		}
 	}
-	return slices.ContainsFunc(c.view[votersKey].list.Former, func(f formerVoter) bool { return f.Name == name && f.ID == "" })
+	return slices.ContainsFunc(c.view[votersKey].list.Former, func(f formerVoter) bool { return f.Name == name && (f.ID == "" || f.ID == name) }) // see RemoveVoter
 }
 
 // WrittenOff returns how many nodes from before a loss of etcd's data were forgotten, and have not been members since.

@@ -299,3 +299,24 @@ func TestVotersThatWereGivenUpCanBeForgottenThoughEtcdLostItsData(t *testing.T) 
 	g.launch("b")
 	eventually(t, "b is back", func() bool { return g.node("a").WrittenOff() == 0 })
 }
+
+// L130
+func TestARemovedVoterCanBeForgottenThoughEtcdHasNoRecordOfIt(t *testing.T) {
+	testenv.Long(t)
+	g := newGroup(t, "a", "b", "c")
+	g.start("a", "b", "c")
+	g.awaitBeats("a", "b", "c")
+	g.stop("c")
+	eventually(t, "c's record is gone", func() bool {
+		ok, _ := g.node("a").Txn(t.Context(), nil, Delete(knownPrefix+"c"))
+		return ok
+	})
+	eventually(t, "c is removed", func() bool {
+		_ = g.node("a").RemoveVoter(t.Context(), "c")
+		return len(g.node("a").Voters()) == 2
+	})
+	eventually(t, "c counts as written off", func() bool {
+		_ = g.node("a").Forget(t.Context(), "c")
+		return g.node("a").WrittenOff() == 1
+	})
+}
