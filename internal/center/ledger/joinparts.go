@@ -59,9 +59,20 @@ func (r *Record) asOnePart(from, to time.Time) *Record {
 }
 
 // withoutPartFiles returns a record's Joins as one part.
-func (r *Record) withoutPartFiles() *Record {
-	all := r.parts()[0]
-	for _, p := range r.parts() {
+func (r *Record) withoutPartFiles() *Record { return r.inPlaceOf(r, false) }
+
+// inPlaceOf returns some joins, which may be nil, as those of the same windows as old ones. With keepParts, the old parts must add up to them.
+func (r *Record) inPlaceOf(old *Record, keepParts bool) *Record {
+	if r == nil {
+		return nil
+	}
+	if keepParts && len(old.Parts) > 1 {
+		whole := *r
+		whole.Parts = old.Parts
+		return &whole
+	}
+	all := old.parts()[0]
+	for _, p := range old.parts() {
 		all = all.widened(p)
 	}
 	return r.asOnePart(all.From, all.To)

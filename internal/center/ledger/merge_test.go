@@ -414,3 +414,27 @@ func TestCallsAcrossTheLastMergedRecordAreRecovered(t *testing.T) {
 		}
 	})
 }
+
+// L121: the copy of etcd's data ends within the windows of a merged file, and the region stays silent.
+func TestAMergedFileCountsThoughItReachesPastTheLedger(t *testing.T) {
+	const next = 40
+	run(t, fewRecords, func(t *testing.T, c center) {
+		r, parcels := c.recoverWith(fewRecords, nil), c.story()[:196]
+		r.tell(parcels[:next-2])
+		entries, err := r.etcd.Join(t.Context(), coord.Member{Name: "center"}).List(t.Context(), "")
+		must(t, err)
+		r.tell(parcels[next-2:])
+		want := r.windows(22, 100)
+		if rec := r.Ledger.Cached().Region("r1").Record(at(next - 1)); rec.Merged == nil || !rec.End.Equal(at(70)) {
+			t.Fatalf("the copy ends in %+v", rec)
+		}
+		r.etcd = coord.NewMem(1)
+		r.etcd.Restore(entries)
+		r.turnUp(nil)
+		for i, w := range r.windows(22, 100) {
+			if w.State != ledger.Applied || w.Spans != want[i].Spans {
+				t.Fatalf("%+v was %+v", w, want[i])
+			}
+		}
+	})
+}

@@ -87,7 +87,7 @@ func (l *Ledger) mendJoins(ctx context.Context, r *Region, c *change, rec *Recor
 	if c.ops = append(c.ops, again.staged.ops...); rec.Joins == nil {
 		rec.Ahead = again.joins
 	} else {
-		rec.Joins, rec.Ahead = again.joins, nil
+		rec.Joins, rec.Ahead = again.joins.inPlaceOf(rec.Joins, again.exact && rec.Ahead == nil), nil
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -93,4 +94,48 @@ func TestLostJoinsAreMarkedIfTheirEndsAreLostToo(t *testing.T) {
 			t.Errorf("the callee's window has no mark: %v", err)
 		}
 	})
+}
+
+// L120: r2's backlog is joined in several steps, all on r1's newest record.
+func TestLostJoinsOfABacklogKeepTheirTurns(t *testing.T) {
+	for name, partsToo := range map[string]bool{"the whole": false, "the parts too": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, ledger.Config{}, func(t *testing.T, c center) {
+				const windows = 6
+				time.Sleep(time.Until(at(windows)))
+				for region, kind := range []span.Kind{span.KindClient, span.KindServer} {
+					for i := range windows {
+						trace := half(kind)
+						s := &trace.Spans[0]
+						trace.ID[0], s.Start, s.End = byte(i), at(i).UnixNano()+1e9, at(i).UnixNano()+2e9
+						c.Deliver([]string{"r1", "r2"}[region], spool.Window{Start: at(i), Model: querytest.Fit(t, time.Minute, trace)})
+						time.Sleep(10 * time.Second)
+					}
+				}
+				turns := func() (all [windows][]time.Time) {
+					for i := range all {
+						for _, p := range c.Ledger.Cached().Region("r1").Turns(0).Brought(at(i), at(i+1), at(0), at(windows)) {
+							all[i] = append(all[i], p.Windows()...)
+						}
+					}
+					return all
+				}
+				joins := func() *ledger.Record { return c.Ledger.Cached().Region("r1").Record(at(windows - 1)).Joins }
+				want, old := turns(), joins()
+				if c.loseJoins(1, 0); partsToo {
+					for _, p := range old.Parts {
+						must(t, c.Disk.Remove(c.Ledger.CopyOf(t.Context(), p.Joins.Sums.Name, c.Disk)))
+					}
+				}
+				c.Center = c.Restart()
+				time.Sleep(10 * time.Minute)
+				if got := turns(); joins().Sums == old.Sums || fmt.Sprint(got) != fmt.Sprint(want) {
+					t.Errorf("with %s, the windows bring\n%v, not\n%v", joins().Sums.Name, got, want)
+				}
+				if len(old.Parts) < 2 || !partsToo && len(joins().Parts) != len(old.Parts) {
+					t.Errorf("%d parts are left of %d", len(joins().Parts), len(old.Parts))
+				}
+			})
+		})
+	}
 }

@@ -106,13 +106,13 @@ func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
 // have left some, so it returns only those that are known to be confirmed, or never to come again
 // since the region goes on with an entry of another history. That entry is next, which may be nil.
 // Labels tell that only to a ledger that has nothing of the region, or whose last window one of
-// them follows. Otherwise they may be another installation's, and only the region's word counts.
+// them follows or has merged. Otherwise they may be another installation's, and only the region's word counts.
 func remainsOf(r *Region, orphans []store.Orphan, next *spool.Entry) []*remains {
 	confirmed := cmp.Or(next, new(spool.Entry)).Start
 	all := slices.DeleteFunc(groupRemains(r.Name, orphans), func(w *remains) bool { return w.Conflict })
 	claimed, behind := confirmed, r.Epoch == 0
 	for _, w := range all {
-		claimed, behind = clock.Later(claimed, w.Confirmed), behind || w.Entry.Prev == r.Hash
+		claimed, behind = clock.Later(claimed, w.Confirmed), behind || w.Entry.Prev == r.Hash || w.State != nil && w.Record.isOf(r.Hash, r.Next.Add(-1))
 	}
 	if behind {
 		confirmed = claimed
