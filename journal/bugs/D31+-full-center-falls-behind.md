@@ -12,3 +12,6 @@ The argument in D39 covers it. Six nodes with a limit of L keep 2 L, whose two c
 One could last longer, by not repairing old files or by keeping less at all times. The first leaves history on one disk, and the second expires some at the upgrade.
 
 **Tests.** `TestACenterAtItsLimitGoesOnWithoutTwoOfFiveNodes` in `internal/center`. Expected to fail: `TestACenterAtItsLimitGoesOnWithoutThreeOfSixNodes`.
+
+**The argument, checked by another model.** It holds only for the present limit of 2 L, and for disks with less than 4/3 L of real room. By the same sums, six nodes that kept under 1.875 L would fit on three.
+So this is a trade of history for availability, and no proof that a fix is impossible.

@@ -33,3 +33,6 @@ So an upgrade, one smaller replacement, or another program on one disk for an ho
 **What went wrong first.** The first version went by each node's room, so one wrong `disk_bytes` and an hour's absence would have expired nearly everything.
 
 **Tests.** `TestACenterGoesOnWithALargeNodeAndASmallOne` in `internal/center`. `TestASmallCenterNodeConfirmsThroughoutALargeOnesFirstHourAway` shows what is left.
+
+**The argument, checked by another model.** It holds under its two rules, also for several small disks if S is their sum. It shows that the center must stop at some time, but not that it stops as late as it could: old files and repair take some of S.
+That H may exceed S is a choice of how much history to keep.

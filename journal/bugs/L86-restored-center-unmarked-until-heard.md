@@ -16,5 +16,6 @@ That answer is the one that it gave then: later windows are pending, and their m
 **Cost.** A center that was only moved shows those marks until each region's next heartbeat. They stay for a region that never reports again.
 
 **What went wrong first.** The marks went by the revision of the last heartbeat, which the keeper also rewrites for a silent region. An independent test, run by a model, saw them vanish after 11 s. They now go by a key of their own.
+The same test then found that an upgrade marked a silent region's last day if c298602d had ever started from a copy. Only a start by a later release counts now (`TestACenterThatAnEarlierReleaseMovedMarksNothing`).
 
 **Tests.** `TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion` in `internal/center/ledger`, and `TestARegionTellsACenterWhatItHasForgotten` in `internal/link`.

@@ -12,3 +12,7 @@ The center would have to keep the guide and the notes on disk.
 **Fixed beside it.** A model kept all its memory for summing while its files were stored, so a slow disk held up other regions. It now keeps only the size of those files.
 
 **Tests.** `TestRecentLateWindowsAreBounded` in `internal/edge`, and `TestAModelThatIsBeingStoredKeepsNoOtherFromBeingSummed` in `internal/center/ledger`. Expected to fail: `TestFifteenWindowsOfManyRowsFitASmallCenter` in `internal/center/ledger`.
+
+**Tried, and not kept.** A model of 300,000 rows in 15 windows, with one span in each, is 3.1 MB. Summing it on three cores peaked at 2,463 MB of heap, against an estimate of 2,354 MB.
+The largest part was the classes of values that the guide needs, at 1,069 MB. The guide itself was 264 MB. A prototype kept no classes for services whose values do not vary, and discarded the guide as if it went to disk.
+It still peaked at 833 MB, of which the outlines were 398 MB and the notes 271 MB. To fit 512 MiB, those two must be read in parts as well, which is a redesign of the tally.

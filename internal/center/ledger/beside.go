@@ -27,7 +27,7 @@ var labelledKinds = []string{modelKind, sumsKind, anchorsKind, answersKind, rese
 // stageBeside stores such a file of rec. Its label has the Anchors and the LastAnswer that go with it.
 func (l *Ledger) stageBeside(ctx context.Context, kind, region string, rec *Record, data []byte) (File, coord.Op, error) {
 	of := Record{Start: rec.Start, Hash: rec.Hash, Anchors: rec.Anchors, LastAnswer: rec.LastAnswer}
-	file, ref, err := l.stageLabelled(ctx, kind, label{Region: region, Entry: spool.Entry{Start: rec.Start, Length: rec.Length}, Record: of}, sums.File{Data: data})
+	file, ref, err := l.stageLabelled(ctx, kind, label{Region: region, Entry: spool.Entry{Start: rec.Start, Length: rec.Length}, Conflict: rec.second(), Record: of}, sums.File{Data: data})
 	return file, ref.Op(), err
 }
 

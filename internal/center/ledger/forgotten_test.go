@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/link"
@@ -38,7 +39,7 @@ func TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion(t *testing.T) {
 		must(t, err)
 		r.send(c.chain(0, "a", c.window(0, 0))...)
 		restored, _ := at(2).MarshalText()
-		_, err = r.etcd.Join(t.Context(), coord.Member{Name: "voter", ID: "voter"}).Txn(t.Context(), nil, coord.Put(coord.RestoredKey, restored))
+		_, err = r.etcd.Join(t.Context(), coord.Member{Name: "voter", ID: "voter"}).Txn(t.Context(), nil, coord.Put(coord.RestoredKey, restored), coord.Put(coord.CopiedKey, restored))
 		must(t, err)
 		r.turnUp(nil)
 		r.expect("1? p")
@@ -48,5 +49,17 @@ func TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion(t *testing.T) {
 			synctest.Wait()
 			r.expect([]string{"1? p", "1 p"}[i])
 		}
+	})
+}
+
+// Such a release kept no record of having heard the region since.
+func TestACenterThatAnEarlierReleaseMovedMarksNothing(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		r := c.recoverWith(ledger.Config{}, nil)
+		r.send(c.chain(0, "a", c.window(0, 0))...)
+		_, err := r.etcd.Join(t.Context(), coord.Member{Name: "voter", ID: "voter"}).Txn(t.Context(), nil, coord.Put(coord.RestoredKey, []byte(at(2).Format(time.RFC3339))))
+		must(t, err)
+		r.turnUp(nil)
+		r.expect("1 p")
 	})
 }

@@ -152,3 +152,21 @@ func TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld(t *testing.T) {
 		c.expect("1 l 1")
 	})
 }
+
+// L122.
+func TestASecondModelsAnswersOutliveTheCentersEtcdData(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		caller := withheld(t, 2, half(span.KindClient))
+		c.sendWithASecondModel(halfOfACall(t, 2, span.KindServer), caller)
+		c.answer("r1", caller)
+		c.Deliver("r2", c.window(3))
+		later := sealedBy("former", nil, c.chain(0, "fork", c.idle(2, 7)...))[3:]
+		c = c.withoutEtcd(ledger.Config{})
+		for _, p := range later {
+			time.Sleep(5 * time.Minute)
+			c.send(p)
+		}
+		c.requireTheCallInTheGraph()
+		c.requireOneWholeCall()
+	})
+}

@@ -63,9 +63,10 @@ func (v *View) told(region string, status link.Status) []coord.Op {
 }
 
 // copied returns the revision at which the center last started from copies of its data, or 0. That is written before any node joins.
+// A start by a release up to c298602d does not count, as nothing says which regions have been heard since.
 func (l *Ledger) copied(ctx context.Context) int64 {
 	for {
-		if e, err := l.cluster.Get(ctx, coord.RestoredKey); err == nil || l.cluster.Context().Err() != nil || !clock.Sleep(ctx, time.Second/4) {
+		if e, err := l.cluster.Get(ctx, coord.CopiedKey); err == nil || l.cluster.Context().Err() != nil || !clock.Sleep(ctx, time.Second/4) {
 			return e.Rev
 		}
 	}

@@ -256,8 +256,8 @@ func (r *Region) outlives(lab label) bool {
 	if lab.ofMerged() {
 		return !lab.Entry.End().After(r.Horizon.Sums) || r.replaced(lab)
 	}
-	if lab.Kind != modelKind && lab.Kind != sumsKind { // its window has been applied with it, or without
-		return true
+	if lab.Kind != modelKind && lab.Kind != sumsKind { // its window has been applied with it, or without. A second model comes later.
+		return !lab.Conflict || r.recordOf(lab) != nil || !lab.Entry.End().After(r.Horizon.Sums)
 	}
 	horizon, isSums := r.Horizon.Sums, lab.Kind == sumsKind
 	if !isSums {

@@ -187,6 +187,12 @@ func (l *Ledger) applySecond(ctx context.Context, r *Region, w *remains) error {
 	}
 	slog.Warn("counting a stored model that turned up after its window was decided", "region", r.Name, "window", a.Start)
 	a.conflict, a.counts = true, true
+	if a.record != nil && a.record.Withheld {
+		if err := l.resumeAsking(ctx, r.Name, []*remains{w}); err != nil {
+			return err
+		}
+		w.attach(a)
+	}
 	_, err = l.apply(ctx, r, []*arrival{a})
 	return err
 }

@@ -19,7 +19,7 @@ type View struct {
 	Regions []*Region // by name
 
 	rev      int64 // of tickKey
-	copied   int64 // the revision of coord.RestoredKey
+	copied   int64 // the revision of coord.CopiedKey
 	err      error // a record could not be read
 	replaced chan struct{}
 

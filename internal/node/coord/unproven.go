@@ -19,6 +19,9 @@ import (
 // and so may have lost whatever it did after they were made. It holds the time, as text.
 const RestoredKey = "restored"
 
+// CopiedKey is written with RestoredKey, but was not by releases up to c298602d.
+const CopiedKey = "copied"
+
 // KeptDir is the folder of a node that has a directory for each time that its files were the last of something.
 const KeptDir = "kept"
 
@@ -103,6 +106,7 @@ func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 	if !usable.any(func(r report) bool { return !r.Copied }) {
 		slog.Warn("the group starts from copies of its voters' directories, which may be out of date")
 		o.Marked, keys[RestoredKey] = true, []byte(time.Now().UTC().Format(time.RFC3339Nano))
+		keys[CopiedKey] = keys[RestoredKey]
 	} else if forced || len(whole) < n.voter.majority() {
 		key, value := o.loss("most voters' disks were absent, empty, damaged or old when they started again, so acknowledged data may be lost")
 		o.Marked, keys[key] = true, value
