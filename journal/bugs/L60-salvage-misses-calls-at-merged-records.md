@@ -14,5 +14,5 @@ The fix is to label every file of joins with how far it reaches.
 **What a fix must handle.** Since [W92](W92-lost-joins-are-not-made-again.md), each record says how far its joins had come, so a recovery could go on from there. But regions are recovered one at a time. One that took another's models
 for joined before those were back would miss their calls with no mark, and a window that did not come back would have rows withdrawn that it no longer has.
 
-**Tried, and not kept.** A prototype labelled each file of joins with its windows and its progress. A recovery named those files again, and went on from the last progress. The test then had 528 of its 530 calls, and the last two were not traced.
+**Tried, and not kept.** A prototype labelled each file of joins with its windows and its progress. A recovery named those files again, and went on from the last progress. The test then had 528 of its 530 calls, against 515 today, and the last two were not traced.
 With one file of joins removed it had 526, and the ledger had no note for those windows. Today's recovery would join those calls again. So each label must also name the file before it, and a break must be replayed as in W92. `Ahead`, `Parts` and several regions were not handled.
