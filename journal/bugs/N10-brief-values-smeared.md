@@ -10,8 +10,9 @@
 
 **What is fixed.** A shard notices when a row goes from one steady value of a key to another, and keeps that key as a trait of the service for the rest of the window (`TestABriefValueRegeneratesWhenItOccurred`).
 
-It also notices a change between one value and a mix: a run that is four times as long as the 16 before or after it together (`TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred`).
+**What is left.** It misses a value that only some requests have for a while. A busy shard also looks at one trace in 32, so it is late to notice a change in a quiet row.
 
-**What is left.** It misses a value that few requests have for a while, such as one in 100, and the first few spans of a mix that begins within a window. A flag would have to know which values a tree vouches for, and the guide does not keep that. A busy shard also looks at one trace in 32, so it is late to notice a change in a quiet row.
+**What failed.** We also had a shard notice a change between one value and a mix, which passed the test. An independent test of that, run by a model, showed that a busy service's mix then used up the shard's 65,536 guessed traits, so 330 of another service's 600 tasks got the wrong tenant.
+A key also remembers only one service that switched, and a mix took that from another. It was undone. Both limits would have to be kept by service first.
 
-**Tests.** `TestABriefValueOfFewRequestsRegeneratesWhenItOccurred` in `internal/model/regen`.
+**Tests.** `TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred` in `internal/model/regen`.

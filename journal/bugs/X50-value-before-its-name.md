@@ -10,4 +10,6 @@
 
 **Fix.** At such a name it looks back for the value, over text that it has not searched so before. It does not read through further escapes there.
 
+**Wrong at first.** It missed a space before the colon, and a value that is not the first entry.
+
 **Tests.** `TestAValueThatComesBeforeItsNameIsBlanked` in `internal/span/redact` failed before.

@@ -22,6 +22,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 func TestMain(m *testing.M) {
@@ -467,7 +468,15 @@ func TestDamagedFilesOfASingleCenter(t *testing.T) {
 	})
 }
 
-func TestLostJoinsOfAnEarlierReleaseMarkTheirWindows(t *testing.T) {
+func TestLostJoinsOfAnEarlierReleaseMarkTheirWindows(t *testing.T) { loseEarlierJoins(t, 1) }
+
+func TestLostJoinsOfAnEarlierReleaseAreMadeAgain(t *testing.T) {
+	testenv.KnownBug(t, "W92+", `the center lost some calls`)
+	loseEarlierJoins(t, 0)
+}
+
+// loseEarlierJoins requires either a mark or the call.
+func loseEarlierJoins(t *testing.T, marks int) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		call := querytest.Call(1, "op", at(0).Add(time.Second), time.Millisecond, span.StatusOK)
 		call.Spans[0].Op = span.NewOp("front", "call", span.KindClient)
@@ -490,8 +499,8 @@ func TestLostJoinsOfAnEarlierReleaseMarkTheirWindows(t *testing.T) {
 		}
 		must(t, c.Ledger.DateJoins(t.Context(), "r1"))
 		c.damage(slices.DeleteFunc(c.Disk.Files(), func(f string) bool { return slices.Contains(before, f) }), "TFSM")
-		expect(0, 1)
-		if w := c.windows(0, 1)[0]; w.Spans != 1 || len(w.Incomplete) != 1 {
+		expect(1-marks, marks)
+		if w := c.windows(0, 1)[0]; w.Spans != 1 || len(w.Incomplete) != marks {
 			t.Errorf("%+v", w)
 		}
 	})

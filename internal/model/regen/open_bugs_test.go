@@ -16,12 +16,8 @@ import (
 func TestABriefValueRegeneratesWhenItOccurred(t *testing.T) { checkBriefValue(t, 1) }
 
 func TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred(t *testing.T) {
-	checkBriefValue(t, 3)
-}
-
-func TestABriefValueOfFewRequestsRegeneratesWhenItOccurred(t *testing.T) {
 	testenv.KnownBug(t, "N10", `are over 5 s from when it occurred`)
-	checkBriefValue(t, 100)
+	checkBriefValue(t, 3)
 }
 
 // checkBriefValue gives a value to one request in so many, for 20 s.

@@ -1,8 +1,6 @@
 package trait
 
 import (
-	"math"
-
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -31,36 +29,22 @@ func swap(table []lastSeen, word uint64, v Value) (last Value, known bool) {
 	return last, known
 }
 
-// run follows a row's uses of a key, to see whether it changes over from one value to another, or between one value and a mix.
+// run follows a row's uses of a key, to see whether it changes over from one value to another.
 type run struct {
 	word          uint64
 	value, steady Value // the last, and the last that came leastRun times in turn
 	length        uint32
-	lengths       [lastRuns]uint16 // of the runs before this one, the newest first
-	ended         uint32           // the sum of those
 }
 
-const (
-	leastRun = 16
-	lastRuns = 16
-	// A run that is so many times as long as the lastRuns before or after it seldom comes by chance.
-	outlasts = 4
-)
+const leastRun = 16
 
 // switches takes a trace's use, and reports whether it completes a change.
 func (r *run) switches(word uint64, v Value) bool {
 	if r.word != word {
 		*r = run{word: word}
 	}
-	if r.value != v {
-		oldest, last := uint32(r.lengths[lastRuns-1]), min(r.length, math.MaxUint16)
-		copy(r.lengths[1:], r.lengths[:])
-		r.lengths[0], r.ended = uint16(last), r.ended+last-oldest
+	if r.length++; r.value != v {
 		r.value, r.length = v, 1
-		return oldest > outlasts*r.ended
-	}
-	if r.length++; r.lengths[lastRuns-1] > 0 && r.length == outlasts*r.ended {
-		return true
 	}
 	if r.length != leastRun {
 		return false

@@ -108,9 +108,9 @@ var (
 )
 
 var (
-	keyOfName = regexp.MustCompile(`(?i)["'],\s*["'](?:name|key)["']: ?["']$`)
+	keyOfName = regexp.MustCompile(`(?i)["'],\s*["'](?:name|key)["'] ?: ?["']$`)
 	// lastValue matches up to its closing quote.
-	lastValue = regexp.MustCompile(`(?i)\{\s*(?:"value": ?"((?:[^"\\]|\\.)*)|'value': ?'((?:[^'\\]|\\.)*))$`)
+	lastValue = regexp.MustCompile(`(?i)[{,]\s*(?:"value" ?: ?"((?:[^"\\]|\\.)*)|'value' ?: ?'((?:[^'\\]|\\.)*))$`)
 )
 
 // valueBefore blanks the x in {"value":"x","name":"password"}, where that name starts at a place. It reads no stretch twice.

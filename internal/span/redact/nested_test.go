@@ -73,6 +73,7 @@ func TestAValueThatComesBeforeItsNameIsBlanked(t *testing.T) {
 	for _, text := range []string{
 		`[{"value":"«a\"b»","name":"password"},{"value":"c","name":"user"}]`, `{'Value': '«a»', 'Key': 'X-Api-Key'}`,
 		`[{"name":"user","value":"c"},{"name":"password","value":"«a»"}]`, `{"value":"c","type":"password"}`,
+		`{ "value" : "«a»", "name" : "password" }`, `{"type":"text","value":"«a»","name":"password"}`,
 	} {
 		checkMarked(t, text)
 	}
