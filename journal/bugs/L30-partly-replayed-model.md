@@ -16,6 +16,7 @@ A segment that is read again now needs [only the last receipt](../progress-in-re
 **What went wrong first.** A roll-up counted as outdated until the region's next window came, so the keeper made it again without end.
 
 **What is left.** The snapshot's model may have new spans too. Or a segment is read again without any receipt, and then adds no late or early spans to a window for which the forgotten models have some.
+After two snapshots of one window are restored in turn, the whole model is refused too, as a model is replaced only once. An independent test of the fix, run by a model, lost 60 of 2,280 spans so.
 Once the segments are gone no fix is possible, since two models look the same however many spans they share. While they are there, the center could tell the region which frames it has counted, if each model brought its progress along. This has not been tried.
 
 **Tests.** `TestASpooledModelCountsThoughASnapshotReplayedPartOfIt` in `test/sim`, and `TestAWholeWindowCountsInPlaceOfWhatASnapshotHadOfIt` in `internal/center/ledger`.
