@@ -45,19 +45,25 @@ func (src *source) caughtUp(ctx context.Context, s *selector, m *metric, g group
 	}
 	// Spans that come in batches were late before the range too. Of two windows in a row, at most one ended with none waiting.
 	usual, earlier := map[query.Labels]uint64{}, st.from.Add(-min(st.to.Sub(st.from), query.LateReach.Truncate(length)))
+	usualErrors := map[query.Labels]uint64{}
 	for _, models := range [][2]time.Time{{st.fresh, st.to}, {earlier, st.from}, {earlier.Add(-length), st.from}} {
 		late, err := src.lateIn(ctx, g, q, models[0], models[1])
 		if err != nil {
 			return nil, err
 		}
 		for labels, p := range late {
-			usual[labels] = max(usual[labels], p.Count)
+			usual[labels], usualErrors[labels] = max(usual[labels], p.Count), max(usualErrors[labels], p.Errors)
 		}
 	}
 	q.From, q.To, q.ModelsFrom, q.ModelsTo = st.to.Add(-length), st.to, st.fresh, st.to
 	own, err := src.Sums(ctx, g.regions, q)
 	services := map[string]bool{}
+	// A late callee adds its failure but no call, so its service seems to be on time. About the usual number of those is no backlog.
+	failedCalls := s.readsEdges() && m.measure == failures
 	for _, s := range own {
+		if n := usualErrors[s.Labels]; failedCalls && n > 0 && backlog[s.Labels].Errors <= 2*n {
+			continue
+		}
 		if n := s.Points[0].Count; float64(usual[s.Labels]) <= query.TailShare*float64(n) && backlog[s.Labels].Count >= max(n/2, leastBacklog) {
 			services[s.Service] = true
 		}
