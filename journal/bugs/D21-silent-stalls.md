@@ -23,3 +23,6 @@ Two more were seen only on starved cores:
 **Cost.** A link with over a dozen connections makes the others anew for each window.
 
 **Tests.** None shows the six stalls, which have no known trigger. `TestALookUpThatWasGivenUpStillAsksTheNextServer` in `internal/node/peer` and `TestANATThatForgetsIdleConnectionsDelaysNoWindow` in `internal/link` show the rest.
+
+**One cause is known.** A full run of the tests was started at a raised priority beside other work, with a load average of over 400 on 32 cores. Nodes lower their fitting and summing to the least priority, so that work would get almost no time.
+Eight tests on real processes then stalled within the same six minutes. In one, every request timed out for 40 s, and no window was marked for it.
