@@ -26,7 +26,6 @@ func exactly(t *testing.T, edges int, tune func(*config.Node), scenario func(*wo
 	testenv.Long(t)
 	simulate(t, 86, edges, tune, func(w *world) {
 		w.oracle.lossy = true // so windows may be marked
-		w.guard()
 		w.oracle.finish()
 		w.untilSecond(0)
 		time.Sleep(4 * w.cfg.Window)
@@ -107,32 +106,36 @@ func (h *halt) await(within time.Duration, machines ...*machine) *machine {
 	return last.Load()
 }
 
-// backup is a copy of a running region.
+// backup is a copy of a running group.
 type backup struct {
+	of      []*machine
 	records []coord.Op
 	disks   []*vfs.Mem
 }
 
-func (w *world) backUp() (b backup) {
+func (w *world) backUp() backup { return w.backUpOf(w.edges...) }
+
+func (w *world) backUpOf(group ...*machine) (b backup) {
 	synctest.Wait() // so that nothing writes until time passes
-	entries, err := w.edges[0].member.Load().List(w.t.Context(), "")
+	b.of = group
+	entries, err := group[0].member.Load().List(w.t.Context(), "")
 	w.must(err)
 	for _, e := range entries {
 		if !strings.HasPrefix(e.Key, "coord/") {
 			b.records = append(b.records, coord.Put(e.Key, e.Value))
 		}
 	}
-	for _, m := range w.edges {
+	for _, m := range group {
 		b.disks = append(b.disks, m.disk.Clone())
 	}
 	return b
 }
 
-// restore puts a backup on edges that are down. Their newer files stay, unless the disks are emptied first.
+// restore puts a backup on its machines, which are down. Their newer files stay, unless the disks are emptied first.
 func (w *world) restore(b backup, empty bool) {
-	emptyEtcd(w.edges...)
-	w.edges[0].etcd.Preload(append(b.records, coord.Put(coord.RestoredKey, []byte(time.Now().Format(time.RFC3339Nano))))...)
-	for i, m := range w.edges {
+	emptyEtcd(b.of...)
+	b.of[0].etcd.Preload(append(b.records, coord.Put(coord.RestoredKey, []byte(time.Now().Format(time.RFC3339Nano))))...)
+	for i, m := range b.of {
 		if empty {
 			m.disk = b.disks[i].Clone()
 		}

@@ -23,14 +23,14 @@ import (
 )
 
 // custodian fails the test when a node removes or renames data that is neither counted nor sound on another disk.
-// It judges segments, records that were set aside, spooled models, and the center's models and sums. The world must be too short for any to expire.
+// It judges segments, records that were set aside, spooled models, and the center's models and sums. A world is too short for any to expire by age.
 type custodian struct {
 	t *testing.T
 	// strict also forbids removing any copy of an uncommitted segment, and the last copy of any model.
 	strict atomic.Bool
 
 	mu        sync.Mutex
-	dropKeys  []string // of the last node that started with any
+	dropping  bool // some node has started with keys to drop
 	disks     map[*machine]*vfs.Mem
 	committed map[segment.ID]int64              // the offset up to which models have had it
 	synced    map[segment.ID]map[*machine]int64 // the lengths of its copies, as of any removal
@@ -40,26 +40,18 @@ type custodian struct {
 	states    map[*coord.Mem]cut.State          // the latest
 }
 
-// guard has a custodian judge every removal from now on.
+// guard has a custodian judge every removal.
 func (w *world) guard() {
 	w.custodian = &custodian{
 		t: w.t, disks: map[*machine]*vfs.Mem{}, committed: map[segment.ID]int64{}, synced: map[segment.ID]map[*machine]int64{},
 		named: map[string]bool{}, spooled: map[string]string{}, waiting: map[string]bool{}, states: map[*coord.Mem]cut.State{},
 	}
-	for _, m := range w.machines() {
-		w.custodian.watch(m)
-	}
 }
 
 // watch takes in a machine's present disk and etcd.
 func (c *custodian) watch(m *machine) {
-	if c == nil {
-		return
-	}
 	c.mu.Lock()
-	if c.disks[m] = m.disk; len(m.cfg.DropKeys) > 0 {
-		c.dropKeys = m.cfg.DropKeys
-	}
+	c.disks[m], c.dropping = m.disk, c.dropping || len(m.cfg.DropKeys) > 0
 	c.mu.Unlock()
 	etcd := m.etcd
 	etcd.Observe(func(e coord.Entry) { c.observe(etcd, e) })
@@ -68,7 +60,7 @@ func (c *custodian) watch(m *machine) {
 		defer c.mu.Unlock()
 		if id, isSegment := strings.CutSuffix(path.Base(name), ".seg"); isSegment {
 			c.judgeSegment(m, segment.ID(id), name, data)
-		} else if f := readCopy(data); f.name != "" && !strings.HasSuffix(name, vfs.TempSuffix) && !c.anywhere(name, f) && !c.spare(f) {
+		} else if f := readCopy(data); f.name != "" && !strings.HasSuffix(name, vfs.TempSuffix) && !c.anywhere(name, f) && !c.spare(f) && !c.expires(m, f) {
 			c.t.Errorf("%s has removed the last copy of %s", m.cfg.Name, f.name)
 		}
 	})
@@ -108,7 +100,7 @@ func (c *custodian) observe(etcd *coord.Mem, e coord.Entry) {
 
 // reads decodes a record into v, if its key has a prefix.
 func (c *custodian) reads(e coord.Entry, prefix string, v any) bool {
-	if e.Value == nil || !strings.HasPrefix(e.Key, prefix) {
+	if !bytes.HasPrefix(e.Value, []byte("TF")) || !strings.HasPrefix(e.Key, prefix) { // it is deleted, or a test has damaged it
 		return false
 	}
 	if err := (codec.Format{Magic: string(e.Value[:4]), Version: codec.VersionOf(e.Value)}).UnwrapJSON(e.Value, v); err != nil {
@@ -185,7 +177,7 @@ func (c *custodian) has(match func(storedCopy) bool) bool {
 // spare reports whether nothing is lost with the last copy of a file. If a model was withdrawn or never had a name, its segments are judged instead.
 func (c *custodian) spare(f storedCopy) bool {
 	kind, base := path.Split(f.name)
-	window := base[:strings.LastIndex(base, "-")+1]
+	window := windowOf(base)
 	if c.strict.Load() && (kind == spool.FilePrefix || kind == "model/") {
 		return false
 	}
@@ -202,6 +194,15 @@ func (c *custodian) spare(f storedCopy) bool {
 	return true
 }
 
+// expires reports whether a center with a small disk gives up a model whose counts it keeps.
+func (c *custodian) expires(m *machine, f storedCopy) bool {
+	base, isModel := strings.CutPrefix(f.name, "model/")
+	return isModel && m.cfg.DiskBytes <= 1<<20 && c.has(func(other storedCopy) bool { return strings.HasPrefix(other.name, "sums/"+windowOf(base)) })
+}
+
+// windowOf returns the start of a file's name, which is its region and its window.
+func windowOf(base string) string { return base[:strings.LastIndex(base, "-")+1] }
+
 // delivered reports whether the center has a model, which its guide follows there.
 func (c *custodian) delivered(window string, file []byte) bool {
 	bare, err := model.Bare(file)
@@ -210,7 +211,23 @@ func (c *custodian) delivered(window string, file []byte) bool {
 	})
 }
 
+// deliveredWithoutKeys reports whether the center has a model that may be that one, as a shipper rewrites it when keys are dropped.
 func (c *custodian) deliveredWithoutKeys(window string, file []byte) bool {
-	without, err := model.Without(file, c.dropKeys)
-	return err == nil && c.delivered(window, without)
+	return c.dropping && c.has(func(f storedCopy) bool {
+		return strings.HasPrefix(f.name, "model/"+window) && maps.Equal(c.spansOf(f.data), c.spansOf(file))
+	})
+}
+
+// spansOf returns how many spans a model has in each window.
+func (c *custodian) spansOf(file []byte) map[int64]uint64 {
+	spans := map[int64]uint64{}
+	m, err := model.OpenAt(int64(len(file)), func(at, n int64) ([]byte, error) { return file[at : at+n], nil })
+	if err != nil {
+		c.t.Error(err)
+		return spans
+	}
+	for _, w := range m.Summary().Windows {
+		spans[w.Start.Unix()] = w.Spans
+	}
+	return spans
 }

@@ -2,30 +2,23 @@ package sim
 
 import (
 	"bytes"
-	"compress/gzip"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
-	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
 
-	"tracefold/internal/center/api"
-	"tracefold/internal/center/archive"
-	"tracefold/internal/center/jaeger"
-	"tracefold/internal/center/prom"
-	"tracefold/internal/center/webui"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/span"
+	"tracefold/test/routes"
 )
 
 var plantedKeys = []string{
@@ -75,8 +68,17 @@ func (m *machine) plant(word string) {
 	}
 	request, err := new(ptrace.ProtoMarshaler).MarshalTraces(td)
 	m.w.must(err)
+	// The Collector's library writes a message's last field first, and an SDK's writes it last. These are other traces.
+	var fromSDK tracepb.TracesData
+	m.w.must(proto.Unmarshal(request, &fromSDK))
+	for _, s := range fromSDK.ResourceSpans[0].ScopeSpans[0].Spans {
+		s.TraceId[1]++
+	}
+	inOrder, err := proto.Marshal(&fromSDK)
+	m.w.must(err)
 	for path, body := range map[string][]byte{
-		"/v1/traces": request,
+		"/v1/traces":     request,
+		"/v1/traces?sdk": inOrder,
 		fmt.Sprintf("/ingest?name=shop%%7Bversion=%s,email=%[1]s%%7D&until=%d", word, now.Unix()): []byte("main;charge 7\n"),
 	} {
 		answer, r := httptest.NewRecorder(), httptest.NewRequestWithContext(m.w.t.Context(), http.MethodPost, path, bytes.NewReader(body))
@@ -87,38 +89,8 @@ func (m *machine) plant(word string) {
 	}
 }
 
-// centerRoutes returns the path of every route that the center's packages register. A ServeMux has no method for that.
-func centerRoutes() (paths []string) {
-	mux, metrics := http.NewServeMux(), prom.New(nil, prom.Config{Window: time.Minute})
-	api.Mount(mux, nil)
-	webui.Mount(mux, nil, nil)
-	metrics.Mount(mux)
-	new(archive.Archive).Mount(mux, nil, nil)
-	jaeger.Mount(mux, nil, nil, metrics)
-	for _, patterns := range reflect.ValueOf(mux).Elem().FieldByName("index").FieldByName("segments").Seq2() {
-		for _, pattern := range patterns.Seq2() {
-			if path, ok := strings.CutPrefix(pattern.Elem().FieldByName("str").String(), "GET "); ok && strings.Count(path, "/") > 1 && !strings.Contains(path, ".") {
-				paths = append(paths, strings.NewReplacer("{service}", "shop", "{name}", "http_route", "{id}", fmt.Sprintf("%x", [16]byte{'a'})).Replace(path))
-			}
-		}
-	}
-	slices.Sort(paths)
-	return slices.Compact(paths)
-}
-
-// showing returns those of some requests to the center whose answers have a word.
 func (w *world) showing(word string, requests []string) []string {
-	return slices.DeleteFunc(slices.Clone(requests), func(request string) bool {
-		resp, err := w.oracle.client.Get("http://" + w.center.cfg.HTTP + request)
-		w.must(err)
-		defer resp.Body.Close()
-		body, err := io.ReadAll(resp.Body)
-		if profile, notOne := gzip.NewReader(bytes.NewReader(body)); notOne == nil {
-			body, err = io.ReadAll(profile)
-		}
-		w.must(err)
-		return !bytes.Contains(body, []byte(word))
-	})
+	return routes.Showing(w.t, w.oracle.client, "http://"+w.center.cfg.HTTP, word, requests)
 }
 
 // A simulated edge keeps no real traces. Packages archive and supply test those.
@@ -135,16 +107,9 @@ func TestADroppedKeyIsInNoAnswerWhateverBefallsTheCenter(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		from := time.Now().Truncate(10 * time.Minute).Unix()
-		var all []string
-		for _, route := range centerRoutes() {
-			for _, query := range []string{
-				"", "service=shop", "query.serviceName=shop", "match[]=" + url.QueryEscape(`{__name__=~".+"}`), fmt.Sprint("query=traces_span_metrics_calls_total&time=", from+300),
-				"RANGE", "RANGE&service=shop", "RANGE&peers=true", "RANGE&service=shop&operation=GET", "RANGE&service=shop&key=email", "RANGE&service=shop&key=tenant",
-				"RANGE&by=tenant,http.route,peer.service,db.namespace,service.version,service.namespace,deployment.environment.name",
-			} {
-				all = append(all, route+"?"+strings.Replace(query, "RANGE", fmt.Sprintf("from=%d&to=%d", from, from+600), 1))
-			}
-		}
+		all := routes.Subject{
+			Service: "shop", Operation: "GET", Keys: []string{"email", "tenant"}, Dimensions: []string{"tenant"}, Trace: span.TraceID{'a'}.String(), From: from, To: from + 600,
+		}.Requests()
 		for range 2 { // so that there is something to roll up
 			time.Sleep(time.Minute)
 			w.edges[0].plant(stored)
@@ -160,9 +125,11 @@ func TestADroppedKeyIsInNoAnswerWhateverBefallsTheCenter(t *testing.T) {
 			}
 		}
 
+		ofCenter := w.backUpOf(w.center)
 		w.center.crash()
 		w.edges[0].plant(spooled)
 		time.Sleep(2 * time.Minute)
+		ofRegion := w.backUp()
 		restart(plantedKeys, w.edges...)
 		w.center.start()
 		time.Sleep(time.Minute)
@@ -183,6 +150,19 @@ func TestADroppedKeyIsInNoAnswerWhateverBefallsTheCenter(t *testing.T) {
 		restart(plantedKeys, w.edges...)
 		time.Sleep(2 * time.Minute)
 		hidden("once the region is back", stored, all)
+
+		crashAll(w.edges...)
+		w.restore(ofRegion, true)
+		restart(plantedKeys, w.edges...)
+		time.Sleep(2 * time.Minute)
+		hidden("after a restore of the region from before the drop", stored, all)
+		hidden("after a restore of the region from before the drop", spooled, all)
+
+		w.center.crash()
+		w.restore(ofCenter, false)
+		w.center.start()
+		time.Sleep(time.Minute)
+		hidden("after a restore of the center from before the drop", stored, all)
 
 		// The center now shows all that it has, and so what has crossed the link.
 		restart(nil, w.edges...)

@@ -38,7 +38,6 @@ func quietly(t *testing.T, seed uint64, scenario func(*world)) {
 	simulateNow(t, seed, 3, minuteWindows, func(w *world) {
 		w.oracle.lossy = true
 		w.oracle.finish()
-		w.guard()
 		time.Sleep(3 * time.Minute)
 		scenario(w)
 	})

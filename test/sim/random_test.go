@@ -176,7 +176,6 @@ func (w *world) awaitSeal() {
 // randomFaults strikes four times, and settles.
 func (w *world) randomFaults() {
 	names := slices.Sorted(maps.Keys(faults))
-	w.guard()
 	time.Sleep(20 * time.Second)
 	for range 4 {
 		name, role := names[w.rng.IntN(len(names))], []string{leader.Role, "shipper", "any"}[w.rng.IntN(3)]

@@ -54,7 +54,6 @@ func TestNoEdgeRemovesDataThatIsNeitherCountedNorElsewhere(t *testing.T) {
 			simulate(t, seed, 1+int(seed%4), nil, func(world *world) {
 				w := &failingReads{world: world}
 				w.oracle.lossy = true // so marks are allowed, but not a missing span
-				w.guard()
 				time.Sleep(30 * time.Second)
 				w.cutLink()
 				time.Sleep(5 * time.Second)

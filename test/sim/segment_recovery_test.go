@@ -41,7 +41,6 @@ func (w *world) requireCountedInTime() {
 func losingEtcd(t *testing.T, crash func(*world), start func(*world, *coord.Mem)) {
 	simulate(t, 85, 3, func(c *config.Node) { c.Window, c.Grace = 5*time.Second, 10*time.Second }, func(w *world) {
 		w.oracle.lossy = true
-		w.guard()
 		w.oracle.pace.Store(int64(200 * time.Millisecond))
 		time.Sleep(28 * time.Second)
 		crash(w)
@@ -106,7 +105,6 @@ func TestSegmentsThatAnOldVoterKnowsAsEmptyAreCounted(t *testing.T) {
 func returnWithOldDisk(t *testing.T, age time.Duration, swap func(*machine, *vfs.Mem)) {
 	simulate(t, 86, 2, nil, func(w *world) {
 		w.oracle.lossy = true
-		w.guard()
 		time.Sleep(25 * time.Second)
 		voter, other := w.edges[0], w.edges[1]
 		synctest.Wait()

@@ -60,7 +60,7 @@ type world struct {
 	edges     []*machine
 	center    *machine
 	oracle    *oracle
-	custodian *custodian  // nil unless the scenario calls guard
+	custodian *custodian
 	script    []string    // the faults, with their times
 	mayStop   atomic.Bool // nodes may stop by themselves
 }
@@ -98,6 +98,7 @@ func simulateNow(t *testing.T, seed uint64, edges int, tune func(*config.Node), 
 		}
 		time.Sleep(time.Duration(w.rng.Int64N(int64(time.Minute))))
 		w.build(edges)
+		w.guard()
 		defer w.stop()
 		for _, m := range append(w.edges, w.center) {
 			m.start()
