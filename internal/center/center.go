@@ -46,7 +46,7 @@ func Serve(ctx context.Context, env node.Env) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { c.clock.run(ctx); return nil })
 	g.Go(func() error { c.ledger.Run(ctx); return nil })
-	g.Go(func() error { c.runs.Share(ctx, env.Cluster, env.Cluster.Self().Name, func() {}); return nil })
+	g.Go(func() error { c.runs.Share(ctx, env.Cluster, env.Cluster.Self().Name); return nil })
 	g.Go(func() error { c.archive.Run(ctx); return nil })
 	g.Go(func() error { c.watchRoom(ctx); return nil })
 	g.Go(func() error { c.publishMetrics(ctx); return nil })

@@ -34,13 +34,20 @@ type reading struct {
 	warned bool
 }
 
+// slowWatch takes a moment to begin a watch, so a node that has just started is asked before it has heard from the others.
+type slowWatch struct{ coord.KV }
+
+func (kv slowWatch) Watch(ctx context.Context, prefix string, fn func(bool, []coord.Entry)) {
+	time.Sleep(time.Millisecond)
+	kv.KV.Watch(ctx, prefix, fn)
+}
+
 // answerer starts what one center node has to answer rules.
 func (s *site) answerer(kv coord.KV, name string) (_ *prom.Server, stop func()) {
 	ctx, cancel := context.WithCancel(s.t.Context())
-	log, loaded := runs.New(time.Minute), make(chan struct{})
+	log := runs.New(time.Minute)
 	var sharing sync.WaitGroup
-	sharing.Go(func() { log.Share(ctx, kv, name, func() { close(loaded) }) })
-	<-loaded
+	sharing.Go(func() { log.Share(ctx, slowWatch{kv}, name) })
 	return prom.New(s.Engine, prom.Config{Window: time.Minute, Grace: 20 * time.Second, Runs: log}), func() { cancel(); sharing.Wait() }
 }
 

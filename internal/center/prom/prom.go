@@ -32,7 +32,7 @@ type Config struct {
 	Window, Grace time.Duration
 	// MaxSamples is the most that the engine holds for one query, at 16 bytes each; 5 million.
 	MaxSamples int
-	// Runs has the earlier runs of rules. Without it, a Server knows only those that it answered.
+	// Runs has the earlier runs of rules, and must be shared. Without it, a Server knows only those that it answered.
 	Runs *runs.Log
 }
 
@@ -43,12 +43,13 @@ type Server struct {
 	engine          *promql.Engine
 	parser          parser.Parser
 	running, graphs *semaphore.Weighted
+	sharesRuns      bool
 }
 
 // New returns a server of what data holds.
 func New(data *query.Engine, cfg Config) *Server {
 	s := &Server{cfg: cfg, data: data, parser: parser.NewParser(parser.Options{}), running: semaphore.NewWeighted(maxRunning), graphs: semaphore.NewWeighted(maxGraphs)}
-	if cfg.Runs == nil {
+	if s.sharesRuns = cfg.Runs != nil; !s.sharesRuns {
 		s.cfg.Runs = runs.New(cfg.Window)
 	}
 	s.engine = promql.NewEngine(promql.EngineOpts{
@@ -150,6 +151,11 @@ func (s *Server) evaluate(ctx context.Context, src *source, q Query) (*Result, e
 	prepared, err := s.prepare(ctx, src, q)
 	if err != nil {
 		return nil, err
+	}
+	if s.sharesRuns && slices.ContainsFunc(src.selectors, src.mayBeRule) {
+		if err := s.cfg.Runs.Await(ctx); err != nil {
+			return nil, err
+		}
 	}
 	src.runs = s.cfg.Runs.Of(q.Text, src.now)
 	end, err := src.graphEnd(ctx, q)

@@ -1,5 +1,5 @@
 // Package runs remembers the instant queries that the center's nodes have answered, since a request
-// does not say when its rule last ran. The nodes share them through etcd, and no answer waits for that.
+// does not say when its rule last ran. The nodes share them through etcd. Only a node that has just started waits for that.
 package runs
 
 import (
@@ -46,6 +46,7 @@ type entry struct {
 type Log struct {
 	window time.Duration
 	added  chan struct{}
+	loaded chan struct{} // closed once Share has the runs from before
 
 	mu     sync.Mutex
 	byExpr *lru.Cache[uint64, []Run]
@@ -54,7 +55,7 @@ type Log struct {
 
 // New returns a log for windows of some length. It has only this node's runs until it is shared.
 func New(window time.Duration) *Log {
-	return &Log{window: window, added: make(chan struct{}, 1), byExpr: lru.New[uint64, []Run](keptBytes)}
+	return &Log{window: window, added: make(chan struct{}, 1), loaded: make(chan struct{}), byExpr: lru.New[uint64, []Run](keptBytes)}
 }
 
 // Of returns an expression's recent runs, in the order in which they were answered. They must not be changed.
@@ -98,15 +99,14 @@ func (l *Log) insert(e entry) {
 	l.byExpr.Add(e.expr, slices.Concat(all[:i], []Run{e.Run}, all[i:]), entryBytes+runBytes*len(all))
 }
 
-// Share gives the other nodes this one's runs, and takes in theirs, until ctx ends. It calls loaded once it has those from before.
-func (l *Log) Share(ctx context.Context, kv coord.KV, node string, loaded func()) {
+// Share gives the other nodes this one's runs, and takes in theirs, until ctx ends. It is called at most once.
+func (l *Log) Share(ctx context.Context, kv coord.KV, node string) {
 	ctx, stop := context.WithCancel(ctx)
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	defer stop()
 	sending.Go(func() { l.send(ctx, kv, node) })
-	loaded = sync.OnceFunc(loaded)
-	defer loaded()
+	loaded := sync.OnceFunc(func() { close(l.loaded) })
 	kv.Watch(ctx, prefix, func(_ bool, changed []coord.Entry) {
 		for _, batch := range changed {
 			l.mu.Lock()
@@ -117,6 +117,16 @@ func (l *Log) Share(ctx context.Context, kv coord.KV, node string, loaded func()
 		}
 		loaded()
 	})
+}
+
+// Await returns once Share has taken in the runs from before it began.
+func (l *Log) Await(ctx context.Context) error {
+	select {
+	case <-l.loaded:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func (l *Log) send(ctx context.Context, kv coord.KV, node string) {

@@ -13,7 +13,7 @@ import (
 func TestAFloodOfQueriesLeavesABoundedNumberOfKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		kv, log := coord.NewMem(1).Join(t.Context(), coord.Member{Name: "a"}), New(time.Second)
-		go log.Share(t.Context(), kv, "a", func() {})
+		go log.Share(t.Context(), kv, "a")
 		for i := range 8000 {
 			log.Add(fmt.Sprint(i), Run{time.Now(), ledger.Moment{At: time.Now()}})
 			time.Sleep(time.Millisecond)
