@@ -112,6 +112,27 @@ func TestADroppedKeyOfEarlySpansStaysHiddenInARollUp(t *testing.T) {
 	})
 }
 
+func TestARollUpHidesNothingFromAfterAKeyWasDropped(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.drop("r1")
+		s.window = s.window.Truncate(time.Hour).Add(time.Hour)
+		hour := fmt.Sprintf("&from=%d&to=%d", s.window.Unix(), s.window.Unix()+3600)
+		for minute := range 63 {
+			peer := "server.address=secret"
+			if minute == 13 {
+				s.drop("r1", "server.address")
+			}
+			if minute >= 13 {
+				peer = "peer.service=maps"
+			}
+			s.send(1, "shop call client 5ms "+peer)
+			s.deliver("r1")
+		}
+		time.Sleep(30 * time.Minute)
+		s.rows("edges?peers=true"+hour, "shop host (other peers): 0/13 5-5ms", "shop host maps: 0/47 5-5ms")
+	})
+}
+
 func TestADroppedKeyLeavesBothEndsOfCallsBetweenRegions(t *testing.T) {
 	withSite(t, func(s *site) {
 		const hidden, kept = " service.namespace=secret-1 deployment.environment=secret-2", " @r2 service.namespace=kept"

@@ -152,7 +152,7 @@ func (r *Region) cover(from, to time.Time, step time.Duration, profiles bool) []
 	from, to = clock.Later(from, r.horizon(profiles)), clock.Earlier(to, r.Next)
 	var all, chosen []*Rollup
 	for _, u := range r.rollups {
-		if u.Profiles == profiles && !u.TooLarge && step%u.Length == 0 && !u.Start.Before(from) && !u.end().After(to) && !r.outdated(u) {
+		if u.Profiles == profiles && !u.TooLarge && step%u.Length == 0 && !u.Start.Before(from) && !u.end().After(to) && !r.outdated(u) && !r.spansADrop(u) {
 			all = append(all, u)
 		}
 	}
@@ -168,6 +168,16 @@ func (r *Region) cover(from, to time.Time, step time.Duration, profiles bool) []
 		}
 	}
 	return chosen
+}
+
+// spansADrop reports whether only some of a roll-up's windows may have a dropped key. Its rows have one time, so queries would hide it in all.
+func (r *Region) spansADrop(u *Rollup) bool {
+	for _, from := range r.dropped {
+		if from.After(u.Start) && from.Before(u.end()) {
+			return true
+		}
+	}
+	return false
 }
 
 // compare is 0 if u covers t.
