@@ -19,7 +19,7 @@ const (
 // seniority remembers since when requests have been refused.
 type seniority struct {
 	since *simplelru.LRU[uint64, time.Time] // by the hash of a request
-	usual *simplelru.LRU[string, float64]   // by connection: the seconds that its tries have waited
+	usual *simplelru.LRU[string, float64]   // by connection, and by host: the seconds that its tries have waited
 }
 
 func newSeniority() *seniority {
@@ -37,7 +37,13 @@ func (s *seniority) try(from string, request uint64, now time.Time) float64 {
 		s.since.Add(request, now)
 	}
 	waited := now.Sub(since).Seconds()
-	usual, _ := s.usual.Get(from)
+	// A new connection starts from its host's. With none, all its retries would rank first, and a sender of HTTP/1 makes many.
+	ofHost, _ := s.usual.Get(host(from))
+	usual, ok := s.usual.Get(from)
+	if !ok {
+		usual = ofHost
+	}
+	s.usual.Add(host(from), ofHost+(waited-ofHost)/usualOf)
 	s.usual.Add(from, usual+(waited-usual)/usualOf)
 	return (waited - 2*usual) / (waited + 2*usual + 2)
 }

@@ -3,6 +3,7 @@ package edge
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 type retrier struct {
 	perSecond, inFlight int
 	giveUp              time.Duration
+	connections         int // of HTTP/1, over which it spreads its tries; or 0 for one
 
 	waiting, dropped int
 	waits            []time.Duration // of the requests that were taken, after the first minute
@@ -39,6 +41,9 @@ func retry(senders map[string]*retrier, order ...string) {
 		}
 		for _, r := range due[now] {
 			s, ticket := senders[r.from], &intake.Ticket{From: r.from, Content: fixedHash(r.hash)}
+			if s.connections > 0 {
+				ticket.From += strconv.Itoa(random.IntN(s.connections))
+			}
 			switch {
 			case q.admit(ticket, quotaLimit):
 				q.settle(ticket, 0, size)
@@ -84,6 +89,19 @@ func TestWaitingLongerWinsASenderNoLargerShare(t *testing.T) {
 		p, h := len(patient.waits), len(hasty.waits)
 		if t.Log(p, h, light.dropped); min(p, h) < max(p, h)*2/3 || light.dropped > 30 {
 			t.Errorf("the patient sender got %d requests in and the hasty one %d, and the light one lost %d of 3,000", p, h, light.dropped)
+		}
+	})
+}
+
+// A sender of HTTP/1 may open a connection for each try.
+func TestRetriesOnNewConnectionsWinASenderNoLargerShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		steady := &retrier{perSecond: 200, inFlight: 2000, giveUp: time.Hour}
+		anew := &retrier{perSecond: 200, inFlight: 2000, giveUp: time.Hour, connections: 1 << 30}
+		retry(map[string]*retrier{"10.0.0.1:1": steady, "10.0.0.2:1": anew}, "10.0.0.1:1", "10.0.0.2:1")
+		s, a := len(steady.waits), len(anew.waits)
+		if t.Log(s, a); min(s, a) < max(s, a)*2/3 {
+			t.Errorf("the sender with one connection got %d requests in, and the other %d", s, a)
 		}
 	})
 }
