@@ -21,7 +21,7 @@ func changesOf(who subject, tracks []*track, ofValues []finding, until time.Time
 			return slices.ContainsFunc(found, func(f finding) bool { return f.measure == sum.measure && f.overlaps(sum) })
 		})...)
 	}
-	if found = withValues(found, ofValues); !who.served {
+	if found = withValues(withoutEbb(found), ofValues); !who.served {
 		found = withoutNewInstrumentation(found)
 	}
 	slices.SortStableFunc(found, func(a, b finding) int { return cmp.Compare(b.harm, a.harm) })
@@ -99,6 +99,20 @@ func (t *track) onlyGrew(m *measure, worst *track, tracks []*track, earlier, lat
 	// The first windows of a ramp differ too little from the usual to show that a region lacks it.
 	mayHave := grows && rise(early, late) > rise(usual, early)/2 && len(worstLevel) > 0 && m.t(usual.variance(), level, worstLevel) < edgeT
 	return mayHave || slices.Contains(earlier.Regions, t.region) || rise(usual, level) > max(rise(worstUsual, worstLevel), 0)/3
+}
+
+// withoutEbb leaves out a fall in traffic that is only the end of a surge. Chance may show the surge in other regions than the fall.
+func withoutEbb(found []finding) []finding {
+	return slices.DeleteFunc(slices.Clone(found), func(f finding) bool {
+		return f.Measure == traffic && f.After < f.Before && slices.ContainsFunc(found, func(surge finding) bool {
+			if surge.Measure != traffic || surge.After < surge.Before || surge.over == 0 || f.start().Sub(surge.end()).Abs() > 2*f.window {
+				return false
+			}
+			all := surge.measure.samples(f.track)
+			usual, windows := all[:all.from(f.index(surge.start()))].mean()
+			return windows > 0 && trafficRatio*f.After*f.window.Seconds() > usual
+		})
+	})
 }
 
 // withoutNewInstrumentation is for spans that are not requests. A release may add or drop some of those,

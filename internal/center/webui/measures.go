@@ -61,9 +61,12 @@ func shareMeasure(name string, least threshold, gravity float64, of func(*readin
 	}
 }
 
-// trafficMeasure is a rise, or with a negative sign a fall. Traffic varies all day, so it must double or halve, and in a step.
+// trafficRatio is the least by which traffic must rise or fall, as it varies all day.
+const trafficRatio = 2
+
+// trafficMeasure is a rise, or with a negative sign a fall. It must come in a step.
 func trafficMeasure(sign float64) measure {
-	const leastWindows, ratio, step, leastBursts = 3, 2, 4, 5 * leastEvidence
+	const leastWindows, step, leastBursts = 3, 4, 5 * leastEvidence
 	return measure{
 		sample: func(r *reading) sample {
 			return sample{value: sign * float64(r.count), weight: 1}
@@ -73,7 +76,7 @@ func trafficMeasure(sign float64) measure {
 			before, m := usual.mean()
 			after, n := run.mean()
 			low, high := min(sign*before, sign*after), max(sign*before, sign*after)
-			if n < leastWindows || high < ratio*low || max(usual.bursts()/m, run.bursts()/n)*n < leastBursts || high-low < step*math.Sqrt(usual.variance()) {
+			if n < leastWindows || high < trafficRatio*low || max(usual.bursts()/m, run.bursts()/n)*n < leastBursts || high-low < step*math.Sqrt(usual.variance()) {
 				return shift{}, 0
 			}
 			// The windows in which it began and ended have some of both rates. It may have moved again since.
