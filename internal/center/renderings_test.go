@@ -218,6 +218,10 @@ func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not se
 
 func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
 
+func failsAboveItsRequest(t *testing.T) {
+	testenv.KnownBug(t, "W194", `got map\[shop>maps.example:\{60 0\}`)
+}
+
 var renderings = map[string]rendering{
 	"HTTP":                                 {draw: answers("GET client"+httpTo+"bank", "bank")},
 	"RPC at an address":                    {draw: answers("Bank/Pay client"+grpcTo+"10.0.0.7", "bank")},
@@ -398,6 +402,43 @@ var renderings = map[string]rendering{
 		outer := e.span(nil, 0, 1, e.failed, "bank GET server")
 		e.span(outer, 1, 2, e.failed, "bank route server")
 		outer.End -= 1e5
+	}},
+	"a framework's span that begins after its client has gone": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		const get = " server http.request.method=GET url.path=/cart"
+		e.served("bank", e.failed)
+		e.span(e.span(nil, 0, 10, e.failed, "bank GET"+get+scope+"http"), 30, 60, false, "bank cart"+get+scope+"framework")
+	}},
+	"a context that leaks from a framework's span": {draw: func(e *event) {
+		const get = " server http.request.method=GET url.path=/cart"
+		var last *span.Span
+		for i := range 2 {
+			e.served("bank", e.failed && i == 1)
+			last = e.span(last, 400*i, 400*i+10, e.failed && i == 1, "bank GET"+get+scope+"http")
+			last = e.span(last, 400*i+1, 400*i+9, e.failed && i == 1, "bank cart"+get+scope+"framework")
+		}
+	}},
+	"messages after a socket's upgrade": {draw: func(e *event) {
+		e.served("bank", false)
+		e.served("bank", e.failed)
+		e.span(e.span(nil, 0, 10, false, "bank GET server http.request.method=GET url.path=/ws"+scope+"http"), 400, 410, e.failed, "bank chat server"+scope+"socket")
+	}},
+	"a retry in its request's callback": {draw: func(e *event) {
+		e.called("shop>maps.example", true)
+		e.called("shop>maps.example", e.failed)
+		e.span(e.span(e.request(), 10, 50, true, "shop GET client http.response.status_code=503"+httpTo+"maps.example"), 60, 90, e.failed, "shop GET client http.response.status_code=200"+httpTo+"maps.example")
+	}},
+	"a redirect in its request's callback": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.called("shop>maps.example", false)
+		e.called("shop>maps.example", e.failed)
+		e.span(e.span(e.request(), 10, 50, false, "shop GET client http.response.status_code=302"+scope+"http"+httpTo+"maps.example"), 49, 90, e.failed, "shop GET client http.response.status_code=200"+scope+"http"+httpTo+"maps.example")
+	}},
+	"an RPC to an outside host that fails over HTTP": {bugs: bugs{"": failsAboveItsRequest}, draw: func(e *event) {
+		e.called("shop>maps.example", e.failed)
+		e.span(e.span(e.request(), 10, 90, e.failed, "shop M/Get client rpc.grpc.status_code=13 server.address=maps.example"), 11, 89, false, "shop POST client http.response.status_code=200"+scope+"b"+httpTo+"maps.example")
+	}},
+	"a traced retry in its request's callback": {before: answers("GET client"+httpTo+"bank", "bank"), draw: func(e *event) {
+		e.call(e.refused(e.request(), 10, "GET client"+httpTo+"bank", "bank"), 120, e.failed, "GET client"+httpTo+"bank", "bank")
+		e.client["shop>bank"] = append(e.client["shop>bank"], 100)
 	}},
 	"sibling server spans":             twoServerSpans("route"),
 	"sibling server spans of one name": twoServerSpans("GET"),

@@ -212,7 +212,8 @@ func TestFirstPollsAreWithdrawnOnceForTheirLateMessages(t *testing.T) {
 
 // These still miscount if their spans come in any order, but not in the order in which senders have them.
 func TestLayersAreToldApartAcrossASeal(t *testing.T) {
-	for _, name := range []string{"a context that leaks between quick requests", "a mapper over its driver", "a query in another's callback"} {
+	for _, name := range []string{"a context that leaks between quick requests", "a mapper over its driver", "a query in another's callback",
+		"a retry in its request's callback", "a traced retry in its request's callback"} {
 		t.Run(name, func(t *testing.T) {
 			withSite(t, func(s *site) {
 				window := s.window.Add(time.Minute)

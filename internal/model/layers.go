@@ -227,11 +227,27 @@ func (l *layers) judgeRequest(i int32) {
 	switch {
 	case l.brings(outer, i): // see judgeMessage
 	case !later, in.Kind == span.KindServer && l.compareProcesses(i, outer) != 0: // no context leaks to another process, and its clock may differ
+	case in.Kind == span.KindServer && l.outlivesClient(i, outer):
 	case in.Kind == span.KindServer || in.Op == out.Op || ofTopic && l.at(i).To != l.at(outer).To:
 		l.find(i, call.Apart)
 	case ofTopic && !failed(out): // a poll that names no operation
 		l.find(outer, call.Again)
 	}
+}
+
+// outlivesClient reports whether a server that began after the one above it had ended is a further layer of its request, as when the client gave up first.
+// A context that leaks brings a library's span under one of its own, so all the servers above must be at hand.
+func (l *layers) outlivesClient(i, outer int32) bool {
+	in, out := &l.spans[i], &l.spans[outer]
+	if _, other := l.compareRequests(in, out); other || l.method(in) == "" || l.method(in) != l.method(out) {
+		return false
+	}
+	for n := 0; n < layerReach && outer >= 0 && l.spans[outer].Kind == span.KindServer && l.twoLibraries(i, outer); n, outer = n+1, l.above(outer) {
+		if s, p := &l.spans[outer], l.parents[outer]; s.Parent == 0 || s.Flags&span.RemoteParent != 0 || p >= 0 && l.compareProcesses(outer, p) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // judgeMessage compares a consumer span with the receive span above it. That is no request, unless it alone failed: then it stands for its last message.
@@ -302,7 +318,7 @@ func (l *layers) judgeWrapper(server int32) bool {
 	if outer < 0 || l.spans[outer].Kind != span.KindClient {
 		return false
 	}
-	if in, out := l.at(inner), l.at(outer); out.Names(l.at(server)) && in.To != "" && in.To != out.To {
+	if in, out := l.at(inner), l.at(outer); out.Names(l.at(server)) && in.To != "" && in.To != out.To && !l.followsUp(inner, outer) {
 		l.find(outer, call.Again)
 	}
 	return true
@@ -311,6 +327,10 @@ func (l *layers) judgeWrapper(server int32) bool {
 // judgeTransport finds a call that spells its peer otherwise than the request under it, but had no time left to make another, or was over half done when its last try ended.
 func (l *layers) judgeTransport(i int32) {
 	outer := l.above(i)
+	if outer >= 0 && l.followsUp(i, outer) {
+		l.find(i, call.Apart)
+		return
+	}
 	if outer < 0 || l.at(i).To == l.at(outer).To {
 		return
 	}
@@ -326,11 +346,22 @@ func (l *layers) judgeTransport(i int32) {
 	}
 }
 
+// followsUp reports whether a request is under another only because it was made in that one's callback, as a retry or a redirect is.
+// The other had its outcome before this one began, or is of the same library and had its response before this one ended.
+func (l *layers) followsUp(i, outer int32) bool {
+	if l.at(i).Target != call.Request || l.at(outer).Target != call.Request {
+		return false
+	}
+	in, out := &l.spans[i], &l.spans[outer]
+	answered, library := l.batch.Row(out.Row).Value(span.DimHTTPStatus) != "", l.text(out, span.KeyScopeName)
+	return (answered || failed(out)) && l.after(i, outer) ||
+		answered && out.Duration() > 0 && !l.within(i, outer) && library != "" && library == l.text(in, span.KeyScopeName)
+}
+
 // sameRequest reports whether two clients state one method, and the inner one a host within the other's domain, or the same path.
 func (l *layers) sameRequest(inner, outer int32) bool {
-	in, out := l.batch.Row(l.spans[inner].Row), l.batch.Row(l.spans[outer].Row)
 	path := func(i int32) string { return l.path(&l.spans[i]) }
-	return in.Value(span.DimMethod) == out.Value(span.DimMethod) &&
+	return l.method(&l.spans[inner]) == l.method(&l.spans[outer]) &&
 		(strings.HasSuffix(l.at(inner).To, "."+l.at(outer).To) && (path(inner) == "" || path(outer) == "") || len(path(inner)) > 1 && strings.HasSuffix(path(outer), path(inner)))
 }
 
@@ -349,8 +380,10 @@ func (l *layers) text(s *span.Skeleton, keys ...string) string {
 	return ""
 }
 
+func (l *layers) method(s *span.Skeleton) string { return l.batch.Row(s.Row).Value(span.DimMethod) }
+
 func (l *layers) twoMethods(a, b *span.Skeleton) bool {
-	return call.TwoMethods(l.batch.Row(a.Row).Value(span.DimMethod), l.batch.Row(b.Row).Value(span.DimMethod))
+	return call.TwoMethods(l.method(a), l.method(b))
 }
 
 // compareRequests reports whether the methods and paths of two spans show one request, or two. A proxy may add a prefix to a path, or strip one.

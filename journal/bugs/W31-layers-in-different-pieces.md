@@ -16,6 +16,8 @@
 | Two sibling server spans of one request | Two requests |
 | A `receive` of the kind consumer that has a parent, and its message | Two requests. c298602d had one, also for a batch |
 | Two requests with a leaked context, less than 268 ms further apart than the slowest of their kind takes | One request, at times |
+| A server span, and a framework's that begins after the client has gone ([W190](W190-layer-after-an-abort.md)) | Two requests |
+| A request, and a redirect or retry in its callback ([W191](W191-request-in-a-callback.md)) | One call, unless the first failed and they come in order |
 | Calls with equal ids | An extra open call, at times |
 
 **Cause.** The center has only rows, parents and stamps of 134 ms. It would need each end's exact times and scope.

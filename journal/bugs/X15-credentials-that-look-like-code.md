@@ -13,5 +13,6 @@
 **Cost.** In a text that is no name, a path such as `token::decode64` loses its last part. Release c298602d kept it, but kept `password::hunter22` too.
 
 **Wrong at first.** `Token::fromBase64` was blanked, since the rule for joined words wants a mark before digits. So was `Token::Utf8Error`; a path whose two parts begin with capitals now stays, outside brackets.
+That keeps `Password::SEKRET1` too. No format that clients write separates a name from its value with two colons, so that takes a password that begins with a colon and a capital, after a name with a capital and no space. It has the form of `Secret::SHA256`.
 
 **Tests.** `TestACredentialThatBeginsWithAColonIsBlanked` and `TestACredentialWithAnEscapedSeparatorIsBlankedWhole` in `internal/span/redact` failed before.

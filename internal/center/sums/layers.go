@@ -110,6 +110,11 @@ func (f *fragment) inCallback() bool {
 	return query.Target == call.Database && top.Kind == span.KindClient && !top.NamesNothing() && (top.Stores() || !query.CarriedBy(top, false)) && f.follows()
 }
 
+// retries reports whether a fragment's top is a request that began after the one above it had failed.
+func (f *fragment) retries() bool {
+	return f.top != nil && f.top.Span.Target == call.Request && f.parent.Span.Target == call.Request && f.parent.Failed && f.follows()
+}
+
 // drives reports whether a query is the driver's span for the mapper's call that it is under: it is of another library, and ended no later.
 func drives(e *end, m making) bool {
 	if m.Span == nil || m.Span.Target != call.Database || e.Span.Target != call.Database || e.Span.To != m.Span.To || e.Span.Apart ||

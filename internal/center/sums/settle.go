@@ -259,7 +259,7 @@ func (s *settling) answer(m making, child *end, counted bool) {
 	} else if !m.AnsweredBy(&child.Span, child.Failed) {
 		return
 	}
-	if outer := s.wrapper(m.Lead); outer != nil && child.Span.Kind == span.KindServer && outer.Span.Names(&child.Span) {
+	if outer := s.wrapper(m.Lead); outer != nil && !m.Span.Apart && child.Span.Kind == span.KindServer && outer.Span.Names(&child.Span) {
 		s.close(outer, nil)
 	}
 	if counted || !call.Counts(m.Span, &child.Span) {
@@ -271,7 +271,7 @@ func (s *settling) answer(m making, child *end, counted bool) {
 // wrapper returns the lead of the call under which another's is made, if that is known.
 func (s *settling) wrapper(lead *end) *end {
 	if f := s.fragments[lead.id()]; lead.Role == model.Below && f != nil && f.top != nil {
-		if m := lead.under(s.makings(f)); m.Span != nil || f.parent == nil {
+		if m := lead.under(s.makings(f)); m.Span != nil || f.parent == nil || f.retries() {
 			return m.Lead
 		}
 		return s.making(f.parent).Lead
@@ -300,7 +300,7 @@ func (s *settling) correct(c correction) {
 // place corrects what a fragment's parent changes in it, and what it changes above the cut.
 func (s *settling) place(f *fragment) {
 	m := s.making(f.parent)
-	if !f.aside(m) {
+	if !f.aside(m) && !f.retries() {
 		s.answer(m, f.named, false)
 	}
 	for _, a := range s.callers[f.named.key] { // a client is answered though the parent is the server that shares its id

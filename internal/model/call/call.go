@@ -42,7 +42,7 @@ type Span struct {
 const (
 	// Again is a span whose call or request other spans count.
 	Again = "true"
-	// Apart is a server, consumer or query that began after the one above it had ended, or a client that calls a procedure,
+	// Apart is a server, consumer, query or request that came after the one above it, or a client that calls a procedure,
 	// or a consumer span that failed to receive, or received a message for a Task.
 	Apart = "apart"
 	// Aside is a request under another that had hardly begun when it ended.
@@ -285,6 +285,8 @@ func (m Making[T]) AnswersNearest(child *Span, failed bool) bool {
 // carriedBy reports whether a call that is made under this one is its transport or one of its tries, and no side call, as for a token.
 func (m Making[T]) carriedBy(child *Span, failed bool) bool {
 	switch lead := m.Span; {
+	case child.Apart && child.Target == Request && lead.Target == Request:
+		return false
 	case lead.Target == None, child.To == lead.To, !child.Stores() && span.OnePeer(lead.To, child.To):
 		return true
 	case child.Aside, m.leadFailed && !failed:
