@@ -365,3 +365,39 @@ func addPiece(f *model.Fitter, spans []span.Span) {
 	b.Traces[0].Piece = true
 	f.Add(b, nil)
 }
+
+// The plan for a smaller budget may fold one service less than the plan before it did.
+func TestAMergerFollowsAPlanThatFoldsLessThanItsLast(t *testing.T) {
+	parts, sent := shards(model.Config{}, small(workload.Messy), 2)
+	mergers, offers, bodies := make([]*model.Merger, model.Ranges), make([][]byte, model.Ranges), make([][]byte, model.Ranges)
+	for r := range mergers {
+		mergers[r] = model.NewMerger(model.Config{})
+		for _, p := range parts {
+			if err := mergers[r].Add(p[r]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		offers[r] = mergers[r].Offer()
+	}
+	for _, budget := range []model.Budget{{Hard: 1}, {}} {
+		plan, err := model.Plan(offers, budget)
+		for r := 0; r < len(mergers) && err == nil; r++ {
+			bodies[r], err = mergers[r].Encode(plan)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	file, _, err := model.Assemble(model.Config{}, bodies)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := model.Open(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkFlags(t, m, sent)
+	if direct, _ := finish(t, model.Config{}, model.Budget{}, parts...); !maps.Equal(edges(t, m), edges(t, direct)) {
+		t.Error("its edges differ from those of a model that was never folded")
+	}
+}

@@ -33,6 +33,7 @@ type Merger struct {
 	cfg      Config
 	err      error // of a part that was half added
 	released bool  // the trees, names and values that were read from Parts
+	folded   bool  // a plan has renamed their rows
 
 	// The trees of the range's entries, which may have spans of any service.
 	refs    []names.Ref   // by the range's own row numbers
@@ -200,14 +201,18 @@ func (m *Merger) Offer() []byte {
 		}
 	}
 	m.offerValues()
-	m.forest.Release()
-	m.values.Release()
-	m.released = true
+	m.release()
 	m.offer = appendOffers(m.offers, func(service uint64) bool { return mine[service] })
 	return m.offer
 }
 
-// reload reads the trees, names and values again, if Offer has let go of them.
+func (m *Merger) release() {
+	m.forest.Release()
+	m.values.Release()
+	m.released, m.folded = true, false
+}
+
+// reload reads the trees, names and values again, if they were released.
 func (m *Merger) reload() {
 	if !m.released {
 		return
@@ -223,7 +228,7 @@ func (m *Merger) reload() {
 		}
 	}
 	fresh.forest.Ops = m.forest.Ops
-	m.forest, m.values, m.released = fresh.forest, fresh.values, false
+	m.forest, m.flat, m.values, m.released = fresh.forest, fresh.flat, fresh.values, false
 }
 
 func (m *Merger) offerService(s *owned, o *offer) {
@@ -280,7 +285,10 @@ func (m *Merger) Encode(planned []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode a model: %w", err)
 	}
-	if m.released && m.Parts == nil && len(p.services) > 0 {
+	if m.folded { // the plan for a smaller budget may fold a service less, if others give way instead
+		m.release()
+	}
+	if m.released && m.Parts == nil && (len(p.services) > 0 || m.finest == nil) {
 		return nil, ErrNoParts
 	}
 	t := m.finest
@@ -290,6 +298,7 @@ func (m *Merger) Encode(planned []byte) ([]byte, error) {
 		m.reload()
 		t, m.finest = m.coarsenTrees(p), nil
 	} else if t == nil {
+		m.reload()
 		t = m.countTrees(p, nil, nil)
 	}
 	b := binary.AppendUvarint(binary.AppendUvarint(nil, p.limit), uint64(len(m.refs)))
@@ -320,7 +329,7 @@ func (m *Merger) fold(p *plan) (changed bool) {
 			return row
 		}
 		m.forest.Relabel(rename)
-		m.flat = *m.flat.Renamed(rename)
+		m.flat, m.folded = *m.flat.Renamed(rename), true
 	}
 	return changed
 }
