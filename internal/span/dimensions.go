@@ -148,7 +148,7 @@ var fed = func() (of [64]string) {
 func Feeds(key string) string { return cmp.Or(fed[sources[key]], key) }
 
 // alsoFedBy has the sources from which a dimension may take a part of its value, or take it as a last resort.
-var alsoFedBy = map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url, socket, socketPort, connection), DimDatabase: dbSystem, DimTopic: broker}
+var alsoFedBy = map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url, socket, socketPort, connection), DimDatabase: dbSystem, DimTopic: broker, DimBroker: broker}
 
 // MayFeed reports whether any part of an attribute's value may be in a dimension. It knows more ways than Feeds does.
 func MayFeed(key, dimension string) bool {
@@ -320,6 +320,9 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 	case (calls || kind == KindConsumer) && f.get(topic, broker) != "":
 		operation := f.get(messaging)
 		set(DimTopic, f.topic(!calls || operation == "receive"))
+		if f.get(topic) != "" {
+			set(DimBroker, Family(f.get(broker)))
+		}
 		if calls || operation == "receive" {
 			set(DimMessaging, operation)
 		}

@@ -31,6 +31,12 @@ const (
 // a span's times, attributes and neighbours show of its part in a call. Package call has its values.
 const DimNested = "tracefold.nested"
 
+// DimBroker is the Family of a topic's messaging system. No query sees it either, but the service graph tells topics of one name apart by it.
+const DimBroker = "tracefold.broker"
+
+// IsInternal reports whether a dimension is one of those two, which stand for no attribute of a span.
+func IsInternal(dimension string) bool { return dimension == DimNested || dimension == DimBroker }
+
 // Row is an operation with its values of the dimensions. Counts and percentiles are kept for
 // each row and status. Like an Op, it is immutable, and equal content has an equal Hash.
 type Row struct {

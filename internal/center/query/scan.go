@@ -74,16 +74,21 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 // show returns a block's rows as a query sees them: with its callees' present names, without credentials, and if hide is set, without some dropped keys.
 func (s *scanner) show(x *sums.Index, b sums.Block, dropped sums.Drops, hide bool) (shown []sums.Block, err error) {
 	shown = []sums.Block{b}
-	if s.table == sums.Calls || s.table == sums.Callers {
-		shown, err = s.ledger.Known().Named(x, s.table, b)
-	}
-	if named := shown; hide {
+	each := func(change func(sums.Block) ([]sums.Block, error)) {
+		before := shown
 		shown = nil
-		for i := 0; i < len(named) && err == nil; i++ {
-			var without []sums.Block
-			without, err = x.Without(s.table, named[i], dropped)
-			shown = append(shown, without...)
+		for i := 0; i < len(before) && err == nil; i++ {
+			var changed []sums.Block
+			changed, err = change(before[i])
+			shown = append(shown, changed...)
 		}
+	}
+	if known := s.ledger.Known(); s.calls() {
+		each(func(b sums.Block) ([]sums.Block, error) { return known.Named(x, s.table, b) })
+		each(func(b sums.Block) ([]sums.Block, error) { return known.Apart(x, s.table, b) })
+	}
+	if hide {
+		each(func(b sums.Block) ([]sums.Block, error) { return x.Without(s.table, b, dropped) })
 	}
 	for i := 0; x.Renames() && i < len(shown) && err == nil; i++ {
 		shown[i], err = x.Renamed(s.table, shown[i])
@@ -113,16 +118,25 @@ func (s *scanner) choose(x *sums.Index) (chosen []int) {
 		if hi = min(lo+1, hi); s.table == sums.Callers {
 			hi, _ = x.Find(s.service + "/") // which is past its names with dots
 		}
+		lo, _ = x.Find(sums.WithoutSystem(s.service))
 	}
 	for i := lo; i < hi; i++ {
 		if s.stored != "" && s.stored != x.Service(i) {
 			continue
 		}
-		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && (s.takes(x.Shown(i)) || s.table == sums.Callers && s.takes(s.ledger.Known().ServiceAt(x.Service(i)))) {
+		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && (s.takes(x.Shown(i)) || s.takesOtherName(x.Service(i))) {
 			chosen = append(chosen, i)
 		}
 	}
 	return chosen
+}
+
+func (s *scanner) calls() bool { return s.table == sums.Calls || s.table == sums.Callers }
+
+// takesOtherName reports whether show may move some of a block's calls to a name that is chosen.
+func (s *scanner) takesOtherName(stored string) bool {
+	known := s.ledger.Known()
+	return s.table == sums.Callers && s.takes(known.ServiceAt(stored)) || s.calls() && known.MayShowAs(stored, s.takes)
 }
 
 func (s *scanner) takes(service string) bool {

@@ -43,7 +43,7 @@ func appendDimension(dst []byte, key, value string) []byte {
 func dimensionsOf(row *span.Row, keys ...string) Dimensions {
 	b := make([]byte, 0, 128)
 	for _, p := range row.Dimensions {
-		if keys == nil && p.Key != span.DimNested || slices.Contains(keys, p.Key) {
+		if keys == nil && !span.IsInternal(p.Key) || slices.Contains(keys, p.Key) {
 			b = appendDimension(b, p.Key, p.Value)
 		}
 	}

@@ -178,7 +178,7 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 	v.Durations, v.Error, v.Coarsened, v.MayBeLow = s.Durations, s.Error, s.Coarsened, s.MayBeLow
 	a.spans, a.failed = a.spans+v.Count, a.failed+v.Errors
 	for _, p := range s.Row.Dimensions {
-		if !slices.Contains(DefaultDimensions, p.Key) {
+		if !slices.Contains(DefaultDimensions, p.Key) && p.Key != span.DimBroker {
 			a.dimensions[p.Key] = true
 		}
 	}

@@ -105,7 +105,7 @@ func (cs calls) addOpen(c edge, v Value, callerSide, dealt bool) {
 	timed.Coarsened = v.Coarsened || dealt
 	switch c.to.kind {
 	case FromTopic:
-		c.from, c.to = node{name: c.to.name, kind: ToTopic}, c.from
+		c.from, c.to = node{name: c.to.name, kind: ToTopic, where: c.to.where}, c.from
 	case ToService:
 		open := c
 		v.Durations, open.marks, c.marks = nil, c.marks|Open, c.marks|CallerSide
@@ -269,7 +269,7 @@ func (g *graph) addEdge(e model.Edge) {
 	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
 	if e.From.Row == nil {
 		if e.To.Row.Op.Kind == span.KindConsumer && (e.Orphan || !g.onlyPolls(e.To)) {
-			from = node{name: g.topic(e.To.Row), kind: ToTopic}
+			from = g.source(e.To.Row)
 		}
 		if e.Orphan && !g.joined.withoutUnseen {
 			g.addCalls(e, unseen, ofTopic(from.name != ""))
@@ -291,7 +291,7 @@ func (g *graph) addEdge(e model.Edge) {
 		}
 	}
 	if e.From.Row != nil && to.ofTopic && call.Of(e.To.Row).Around { // no span under it counts from the topic
-		g.addCalls(e, node{name: g.topic(e.To.Row), kind: ToTopic}, 0)
+		g.addCalls(e, g.source(e.To.Row), 0)
 	}
 	if from.name != "" && e.To.Row != nil {
 		g.addCalls(e, from, failure(e.Failed, e.To.Status == span.StatusError)|ofTopic(e.From.Row != nil && to.ofTopic))

@@ -89,7 +89,7 @@ func (j *Joins) add(c correction, undo Marks) {
 	v, less := e.value(e.bucket), undo^Withdrawn
 	hasTopic := e.Span.Kind == span.KindConsumer && e.Span.To != "" && (e.Span.Target == call.Topic || e.Span.Target == call.Receives)
 	if hasTopic && (c.what == called && !e.Span.Around || c.what == nested) {
-		j.calls.add(edge{e.window, node{name: e.Span.To, kind: ToTopic}, e.node, e.sampling, less}, &v)
+		j.calls.add(edge{e.window, e.source(), e.node, e.sampling, less}, &v)
 	}
 	switch c.what {
 	case adopted:

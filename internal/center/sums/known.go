@@ -38,6 +38,7 @@ type Known struct {
 	places      map[string][]Dimensions // those of the deployments, by name
 	consumers   map[consumer]time.Time
 	answers     answers
+	stores      stores
 	version     uint64 // see Version
 }
 
@@ -81,11 +82,13 @@ func (k *Known) Learn(region string, x *Index, table []byte) error {
 
 // note takes in a row of the table Deployments. Before version 6 a service's rows named its callees, which says as much.
 func (k *Known) note(region, service string, key Key, at time.Time) {
-	seen, err := time.Parse(time.RFC3339, key.Dimensions.Value(lastSeen))
-	if err == nil {
+	heard := at
+	if seen, err := time.Parse(time.RFC3339, key.Dimensions.Value(lastSeen)); err == nil {
 		at = seen
 	}
 	switch {
+	case key.Kind == usesStore[ToDatabase] || key.Kind == usesStore[ToTopic]:
+		k.stores.note(key, heard, at)
 	case key.Kind == ToTopic || key.Kind == alsoPolls || key.Kind == untiedConsumers:
 		see(k.consumers, consumer{region, service, key.Name, key.Dimensions.under(AtCaller), key.Kind}, at)
 	case key.Kind == ToHost:
@@ -123,7 +126,7 @@ func (k *Known) Forget(before time.Time) {
 	forget(k.consumers, before)
 	maps.DeleteFunc(k.answers, func(_ way, seen map[node]time.Time) bool { forget(seen, before); return len(seen) == 0 })
 	clear(k.places)
-	k.version = 0
+	k.version = k.stores.forget(before)
 	for d := range k.deployments {
 		k.place(d)
 	}
@@ -133,7 +136,7 @@ func (k *Known) place(d node) {
 	k.places[d.name], k.version = append(k.places[d.name], d.where), k.version+xxh3.HashString(d.name+" "+string(d.where))
 }
 
-// Version changes whenever Named may return something else.
+// Version changes whenever Named or Apart may return something else.
 func (k *Known) Version() uint64 {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
@@ -228,7 +231,8 @@ func (g *graph) appendDeployments(dst []byte, service string, s *scratch) []byte
 		}
 	}
 	g.answers.each(func(from way, to node) { dst = appendRow(dst, 0, from.key(to, s), &Value{Count: 1}) })
-	for _, k := range slices.SortedFunc(maps.Keys(g.recalled), compareKeys) {
+	rows := g.storeRows()
+	for _, k := range append(rows, slices.SortedFunc(maps.Keys(g.recalled), compareKeys)...) {
 		dst = appendRow(dst, 0, k, &Value{Count: 1})
 	}
 	return dst

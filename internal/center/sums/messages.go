@@ -61,7 +61,7 @@ func (j *Joins) addBrought(receive *end, undo Marks) {
 	own := *receive.side
 	own.Failed = true
 	v := own.value(receive.bucket)
-	j.calls.add(edge{own.window, node{name: own.Span.To, kind: ToTopic}, own.node, own.sampling, undo}, &v)
+	j.calls.add(edge{own.window, own.source(), own.node, own.sampling, undo}, &v)
 	j.addSpan(receive, true, undo^Withdrawn, &v)
 	j.addSpan(receive, false, undo, &v)
 }
@@ -75,7 +75,7 @@ func (j *Joins) addPoll(c correction, undo Marks) {
 	}
 	v := e.value(e.bucket)
 	if j.addCall(e, from, more, c.failed, false, undo^Withdrawn); own.Failed {
-		j.calls.add(edge{e.window, node{name: e.Span.To, kind: ToTopic}, e.node, e.sampling, undo}, &v)
+		j.calls.add(edge{e.window, e.source(), e.node, e.sampling, undo}, &v)
 	} else {
 		j.addSpan(e, false, undo^Withdrawn, &v)
 		j.addSpan(e, true, undo, &v)

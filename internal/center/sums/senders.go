@@ -35,7 +35,8 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 	case does == call.Handles, does == call.Receives && !counted && g.hasConsumers(s.Row):
 		return nil
 	case does == call.Receives:
-		c.to, s.callees = node{name: g.topic(s.Row), kind: FromTopic}, slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
+		c.to, s.callees = g.source(s.Row), slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
+		c.to.kind = FromTopic
 	case c.to.kind != ToDatabase && c.to.kind != ToTopic:
 	case g.oldPeers != nil: // its rows did not show which calls are part of others
 		g.calls.add(c, value(s.Durations, false))

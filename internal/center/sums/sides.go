@@ -18,13 +18,14 @@ type side struct {
 	Span          call.Span
 	window        int64 // in Unix milliseconds
 	sampling      Dimensions
-	error         uint64 // the bound on percentiles, in errorUnit
-	target        node   // for which an open call is counted, if any; or else the Cut's Caller
-	operation     string // of an open call, or of an anchor that is a consumer
-	varied, mixed bool   // of an open call: its deck has several durations; see deck
-	idle          bool   // of a model.Cut that is a RootPoll: it failed, and has counted as no request
-	message       bool   // likewise: it did not fail, and has counted as one
-	row           Key    // of a Top, Inner or Placed that serves; see spanKeys
+	error         uint64     // the bound on percentiles, in errorUnit
+	target        node       // for which an open call is counted, if any; or else the Cut's Caller
+	operation     string     // of an open call, or of an anchor that is a consumer
+	varied, mixed bool       // of an open call: its deck has several durations; see deck
+	idle          bool       // of a model.Cut that is a RootPoll: it failed, and has counted as no request
+	message       bool       // likewise: it did not fail, and has counted as one
+	row           Key        // of a Top, Inner or Placed that serves; see spanKeys
+	topicWhere    Dimensions // of a consumer: those of its topic's node
 }
 
 // The flags of a stored side.
@@ -49,6 +50,9 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	if s.Span.Kind == span.KindConsumer && g.topic(c.Row) == OtherTopics {
 		s.Span.Target, s.Span.To, s.Coarsened = call.Topic, OtherTopics, true
 	}
+	if s.Span.Kind == span.KindConsumer {
+		s.topicWhere = g.source(c.Row).where
+	}
 	if g.joined.withoutUnseen && (c.Role == model.Top || c.Role == model.Inner) {
 		s.Serving = 0
 	}
@@ -72,6 +76,9 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	}
 	return s
 }
+
+// source returns the node of a consumer's topic.
+func (s *side) source() node { return node{name: s.Span.To, kind: ToTopic, where: s.topicWhere} }
 
 // value returns one span of a side.
 func (s *side) value(bucket uint16) Value {
@@ -107,7 +114,10 @@ func (s *side) append(dst []byte) []byte {
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
 	dst = codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
 	dst = binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded, s.Span.Aside, s.idle, s.message)), uint64(s.Longest))
-	return codec.AppendBytes(dst, s.Span.At)
+	if dst = codec.AppendBytes(dst, s.Span.At); s.topicWhere == "" {
+		return dst
+	}
+	return codec.AppendBytes(dst, string(s.topicWhere))
 }
 
 // readOldSide reads as much of a side as a list of version 2 has.
@@ -131,6 +141,9 @@ func readSide(in *codec.Reader) *side {
 		flags := in.Byte()
 		s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 		s.Span.Aside, s.idle, s.message, s.Longest, s.Span.At = flags&16 != 0, flags&32 != 0, flags&64 != 0, uint16(in.Uvarint()), string(in.Bytes())
+	}
+	if in.Len() > 0 {
+		s.topicWhere = Dimensions(in.Bytes())
 	}
 	return s
 }

@@ -14,12 +14,17 @@ import (
 func (g *graph) target(row *span.Row, caller node, failed bool) node {
 	database, topic, peer := g.peer(row, span.DimDatabase), g.peer(row, span.DimTopic), g.peer(row, span.DimPeer)
 	switch {
-	case database != "" && peer != "":
-		return node{name: database + "@" + peer, kind: ToDatabase}
 	case database != "":
-		return node{name: database, kind: ToDatabase}
+		system := row.Value(span.DimDBSystem)
+		if system == database { // it has no other name
+			system = ""
+		}
+		if peer != "" {
+			database += "@" + peer
+		}
+		return storeNode(database, ToDatabase, span.Family(system))
 	case topic != "":
-		return node{name: topic, kind: ToTopic}
+		return storeNode(topic, ToTopic, row.Value(span.DimBroker))
 	case peer == "" && row.Unknown && g.oldPeers == nil:
 		return node{name: OtherPeers, kind: ToHost}
 	}
@@ -86,6 +91,14 @@ func (g *graph) peer(row *span.Row, key string) string {
 		return p.Value
 	}
 	return row.Value(key)
+}
+
+// source returns the node of the topic that a row consumes or receives from. It has no name if there is none.
+func (g *graph) source(row *span.Row) node {
+	if row.Value(span.DimTopic) == "" {
+		return node{name: g.topic(row), kind: ToTopic}
+	}
+	return storeNode(row.Value(span.DimTopic), ToTopic, row.Value(span.DimBroker))
 }
 
 // topic returns the one that a row consumes or receives from, if any.

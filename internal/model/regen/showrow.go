@@ -14,7 +14,7 @@ func showRow(s *span.Span) {
 	if again.Derive(); again.Row.Hash == s.Row.Hash {
 		return
 	}
-	shown := map[string]bool{span.DimSampling: true, span.DimAdded: true, span.DimNested: true} // one is in the trace state, and the others are no attributes
+	shown := map[string]bool{span.DimSampling: true, span.DimAdded: true} // one is in the trace state, and the other is no attribute
 	// missing returns the row's value for a placeholder, or nil if the row has no need of it.
 	missing := func(p *span.Pair) *span.Pair {
 		if !p.Opaque {
@@ -55,7 +55,7 @@ func showRow(s *span.Span) {
 		s.Attrs[i].Pair = &p
 	}
 	for _, d := range s.Row.Dimensions {
-		if !shown[d.Key] && again.Row.Value(d.Key) != d.Value && !slices.ContainsFunc(s.Resource.Attrs, func(p *span.Pair) bool { return p.Key == d.Key }) {
+		if !shown[d.Key] && !span.IsInternal(d.Key) && again.Row.Value(d.Key) != d.Value && !slices.ContainsFunc(s.Resource.Attrs, func(p *span.Pair) bool { return p.Key == d.Key }) {
 			s.Attrs = append(s.Attrs, span.Attr{Pair: d})
 		}
 	}

@@ -50,7 +50,7 @@ func TestRowsOfSpansAsSendersWriteThem(t *testing.T) {
 		{client, attributes{"db.system": "redis", "server.address": "cache"}, "db.namespace=redis db.system.name=redis peer.service=cache"},
 		{client, attributes{"db.system.name": "mysql", "db.name": "shop"}, "db.namespace=shop db.system.name=mysql"},
 		{client, attributes{"messaging.destination.name": "orders", "messaging.operation": "receive"}, "messaging.destination.name=orders messaging.operation.type=receive"},
-		{producer, attributes{"messaging.system": "rabbitmq", "messaging.destination": "amq.gen-Xy_z"}, "messaging.destination.name=amq.gen-{id}"},
+		{producer, attributes{"messaging.system": "rabbitmq", "messaging.destination": "amq.gen-Xy_z"}, "messaging.destination.name=amq.gen-{id} tracefold.broker=rabbitmq"},
 		{consumer, attributes{"messaging.source.name": "orders", "server.address": "broker"}, "messaging.destination.name=orders"},
 		{ptrace.SpanKindInternal, attributes{"db.system": "redis", "peer.service": "pay", "url.path": "/a"}, ""},
 	} {

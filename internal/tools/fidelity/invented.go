@@ -42,8 +42,9 @@ func (t *Tally) addRow(s *Span, op *operation) *row {
 	if of == nil {
 		of = &span.Row{Op: s.Op, Hash: s.Op.Hash}
 	}
-	if of.Value(span.DimNested) != "" && !of.Unknown { // only a shard gives a row that
-		of = span.NewRow(of.Op, slices.DeleteFunc(slices.Clone(of.Dimensions), func(p *span.Pair) bool { return p.Key == span.DimNested }))
+	internal := func(p *span.Pair) bool { return span.IsInternal(p.Key) }
+	if slices.ContainsFunc(of.Dimensions, internal) && !of.Unknown { // a regenerated span need not show those
+		of = span.NewRow(of.Op, slices.DeleteFunc(slices.Clone(of.Dimensions), internal))
 	}
 	hash := mix(op.hash^mix(of.Hash)) + uint64(s.Status)
 	r := t.rows[hash]
