@@ -222,6 +222,10 @@ func failsAboveItsRequest(t *testing.T) {
 	testenv.KnownBug(t, "W194", `got map\[shop>maps.example:\{60 0\}`)
 }
 
+func takenForAWrapper(t *testing.T) {
+	testenv.KnownBug(t, "W195", `got map\[shop>login.example:\{60 0\}\]`)
+}
+
 var renderings = map[string]rendering{
 	"HTTP":                                 {draw: answers("GET client"+httpTo+"bank", "bank")},
 	"RPC at an address":                    {draw: answers("Bank/Pay client"+grpcTo+"10.0.0.7", "bank")},
@@ -264,6 +268,11 @@ var renderings = map[string]rendering{
 	"a token for a live callee": {draw: func(e *event) {
 		e.called("shop>login.example", false)
 		e.span(e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank"), 11, 14, false, "shop POST client"+httpTo+"login.example")
+	}},
+	"a token for an outside host whose call states only its peer": {bugs: bugs{"": takenForAWrapper}, draw: func(e *event) {
+		e.called("shop>maps", false)
+		e.called("shop>login.example", false)
+		e.span(e.span(e.request(), 10, 800, false, "shop route client peer.service=maps"), 11, 15, false, "shop POST client"+httpTo+"login.example")
 	}},
 	"a token from a local agent": {draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)

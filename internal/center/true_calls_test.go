@@ -147,6 +147,7 @@ type hardship struct {
 	folds bool // each span has a route of its own, and models have room for few rows
 	thins bool // the regions have no room for spare keys
 	seals bool // a seal falls between the ends of two of a trace's spans
+	drops bool // spans have one of two versions, which the regions take out of their models as they ship them
 	after func(window int, happened *truth)
 }
 
@@ -223,20 +224,31 @@ func TestLayersAreToldApartAcrossASeal(t *testing.T) {
 	}
 }
 
-func playWithoutSpareKeys(t *testing.T, name string) {
+func playBySpan(t *testing.T, name string, h hardship) {
 	withSite(t, func(s *site) {
 		window := s.window.Add(time.Minute)
-		s.requireTruth(window, s.play(renderings[name], cuttings["by span"], hardship{thins: true}))
+		s.requireTruth(window, s.play(renderings[name], cuttings["by span"], h))
 	})
 }
 
+func TestALateChildFindsAParentThatLostADroppedKey(t *testing.T) {
+	for _, name := range []string{"nested server spans", "nested consumer spans", "a mapper whose driver traces each step"} {
+		t.Run(name, func(t *testing.T) { playBySpan(t, name, hardship{drops: true}) })
+	}
+}
+
+func TestALateChildAnswersAQueryThatLostADroppedKey(t *testing.T) {
+	testenv.KnownBug(t, "W196", `got map\[shop>app@pg:\{\d \d\} shop>vtgate:\{60 `)
+	playBySpan(t, "a database that sends spans", hardship{drops: true})
+}
+
 func TestANestedConsumerCountsOnceWithoutSpareKeys(t *testing.T) {
-	playWithoutSpareKeys(t, "nested consumer spans")
+	playBySpan(t, "nested consumer spans", hardship{thins: true})
 }
 
 func TestAReceiveKeepsItsFailureWithoutSpareKeys(t *testing.T) {
 	testenv.KnownBug(t, "Z7+", `(?s)given up some keys.*got map\[orders>mail:\{60 `)
-	playWithoutSpareKeys(t, "messages that fail after they are processed")
+	playBySpan(t, "messages that fail after they are processed", hardship{thins: true})
 }
 
 func (s *site) restart() {
@@ -302,6 +314,10 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 				sp.Attrs = append(sp.Attrs, span.Attr{Pair: span.NewPair(span.DimRoute, span.TypeString, fmt.Sprintf("/%c%c", 'a'+s.traces%26, 'a'+s.traces/26))})
 				sp.Derive()
 			}
+			if h.drops {
+				sp.Attrs = append(sp.Attrs, span.Attr{Pair: span.NewPair(span.DimVersion, span.TypeString, fmt.Sprint("v", s.traces%2))})
+				sp.Derive()
+			}
 			like := sp
 			if sp == e.withRoot {
 				like = e.spans[0]
@@ -337,7 +353,7 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 				add(f)
 			}
 			fitters[region] = f.Next()
-			s.deliverThinned(fmt.Sprint("r", 1+region), cfg, f, h.thins)
+			s.deliverThinned(fmt.Sprint("r", 1+region), cfg, f, h)
 		}
 		if s.window = s.window.Add(time.Minute); r.settled {
 			s.settle()
@@ -359,7 +375,7 @@ func (s *site) settle() {
 
 // deliverWithReserve hands the center a model, and its keys too.
 func (s *site) deliverWithReserve(region string, cfg model.Config, f *model.Fitter) {
-	s.deliverThinned(region, cfg, f, false)
+	s.deliverThinned(region, cfg, f, hardship{})
 }
 
 func withoutSpares(reserve []byte) ([]byte, error) {
@@ -373,9 +389,15 @@ func withoutSpares(reserve []byte) ([]byte, error) {
 	return reserve, nil
 }
 
-func (s *site) deliverThinned(region string, cfg model.Config, f *model.Fitter, thins bool) {
+func (s *site) deliverThinned(region string, cfg model.Config, f *model.Fitter, h hardship) {
 	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
-	if err == nil && thins && len(reserve) > 0 {
+	if err == nil && h.drops {
+		var without []byte
+		if without, err = model.Without(file, []string{span.DimVersion}); without != nil {
+			file = without
+		}
+	}
+	if err == nil && h.thins && len(reserve) > 0 {
 		reserve, err = withoutSpares(reserve)
 	}
 	if err != nil {

@@ -58,6 +58,11 @@ func (s *Service) Folded(row uint32) bool {
 	return !s.model.old && (s.losses[row-s.FirstRow]&names.Merged != 0 || s.rows.value[row-s.FirstRow].Unknown)
 }
 
+// Changed reports whether a row may differ from the one that its shard knew, as it was folded or lost a dropped key.
+func (s *Service) Changed(row uint32) bool {
+	return s.Folded(row) || slices.ContainsFunc(s.rows.value[row-s.FirstRow].Dimensions, names.IsDropped)
+}
+
 // TracesCoarsened reports whether a row's regenerated spans are flagged.
 func (s *Service) TracesCoarsened(row uint32) bool {
 	return s.SumsCoarsened(row) || s.Folded(row) ||

@@ -22,7 +22,7 @@ They have one now, and the leader takes them over before it counts a recovered s
 
 **Cost.** About 120 bytes in each spool entry with three writers, and one more stored file of about 530 bytes for each commit. [Replayed data](../replayed-data.md#cost) has the figures.
 
-**What remains** is [A24](A24-model-with-replayed-and-new-data.md). A model that has both replayed and new data is kept apart whole, from the windows before the break that had data. Those windows are marked.
+**What it left** was a model with both replayed and new data: [A24](A24-model-with-replayed-and-new-data.md), which is fixed.
 Stored history keeps its answers, since its models name no writers.
 
 **Tests.** `writers_test.go` and `restart_test.go` in `internal/center/ledger`, and in `test/sim`, `TestALateSpanCountsBesideOneThatARebuiltRegionForgot` and `takeover_test.go`.

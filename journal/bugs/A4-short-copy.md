@@ -12,7 +12,7 @@
 
 **Cost.** One more write to etcd for each holder of each segment, and up to three that lose the race. The record has version 2. After a power loss that tore a file, the segment is Stuck until the third holder is back or gone; what the other two have is counted meanwhile.
 
-**Left.** [A18](A18-short-tail.md).
+**What it left** was [A18](A18-short-tail.md), which is fixed.
 
 **Considered, or wrong at first.** To distrust every holder without a file needs no write, but marks a loss whenever a holder with a full disk restarts. To take a trailer's `to` for the copy's end lost a frame that was written anew after a failed sync; `TestFailedSyncIsNeverTakenForSuccess` caught it.
 

@@ -13,7 +13,7 @@ It also took the region for restored, and marked all its windows. With the link 
 
 **Cost.** A label is 41 bytes longer. If a group changes its authority, and then loses its etcd data and all but one of the disks with a region's earlier files, those are kept and not read.
 
-**Left.** Files that an earlier release wrote name no authority, and pass for the group's own. So do those of an installation with the same authority. These cases and the two exceptions above are open as [B19](B19-foreign-segments-counted.md).
+**Left.** Files that an earlier release wrote name no authority, and pass for the group's own. So do those of an installation with the same authority. These cases and the two exceptions above became [B19](B19-foreign-segments-counted.md).
 
 **Considered.** Leaving out every other authority's files, as [B19](B19-foreign-segments-counted.md) does for segments. Sums live for weeks, so a change of authority would leave the ledger without its way back.
 

@@ -1,6 +1,6 @@
 # B21: another installation's `store` replaces a region's windows
 
-**Status:** fixed for a ledger that has lost nothing of the region. [B20](B20-foreign-store-applied.md) covers some other cases, and the rest are open as [B19](B19-foreign-segments-counted.md).
+**Status:** fixed for a ledger that has lost nothing of the region. [B20](B20-foreign-store-applied.md) covers some other cases, and the rest became [B19](B19-foreign-segments-counted.md).
 
 **Found by** an independent test of the core under faults, run by a model.
 

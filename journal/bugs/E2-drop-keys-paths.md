@@ -13,7 +13,7 @@ Values become placeholders, so rows and pieces keep their numbers, and the spool
 
 A model does not say which label gave a profile its version, nor which keys a service had if it gave up its attributes. Whatever a dropped key may have fed there goes too.
 
-**What is left.** A late child whose parent's row was rewritten may stay a fragment. Models that the first release spooled were left out at first ([E13](E13-old-spool-keeps-dropped-keys.md)).
+**What is left.** A late child whose parent's row was rewritten is [W196](W196-late-child-of-a-rewritten-row.md). Models that the first release spooled were left out at first ([E13](E13-old-spool-keeps-dropped-keys.md)).
 
 **Cost.** One more walk of the sample, and of each model's words, if any key is dropped. A model that has such a key is decoded and coded again, and loses its traits.
 

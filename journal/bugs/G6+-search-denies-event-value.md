@@ -10,6 +10,6 @@
 
 **Fix.** It is doubted wherever spans had events of the program's own. A model keeps no attribute of an event, so it cannot know.
 
-**What is left.** [W90](W90-search-denies-value-on-exception.md).
+**What it left** was [W90](W90-search-denies-value-on-exception.md), which is fixed.
 
 **Tests.** `TestASearchDoesNotDenyAValueThatMayBeOnAnEvent` in `internal/center` failed before. The first to show it was `remainders/search_denies_event_value` in `test/cases`.

@@ -10,6 +10,6 @@
 
 **Fix.** PromQL reads the spans of each weight apart, and multiplies as floats. The API scales a series down to 2^62, which keeps its shares and percentiles, and sets `may_be_low`.
 
-**Limit.** The UI adds up series, so four at that bound could still wrap there.
+**What it left** was the UI's sum of such series: [H3+](H3+-ui-rounds-estimates.md), which is fixed.
 
 **Test.** `TestEstimatesDoNotOverflow`, which failed before.

@@ -21,6 +21,9 @@ So are three checks that any mark satisfied. The audit and the simulation's orac
 The audit now wants every call of a run without marks or flags. The calls that it had found missing were those whose callers it never sent.
 And CI applies its rule `Recovers`, in `TestThreeMinutesAfterTheLastFaultAllIsCountedAndNothingIsRefused`. A build in which one edge never ends its push-back failed that test on that rule alone, and passed `TestLinkCutUntilTheSpoolIsFull`.
 
+**The audit's 100%.** `checkAllJoined` is stricter than the gate of 99%, and rightly: a call that is not joined must mark its window. It judges only a final answer with no gap, mark or flag, after every acknowledged span's window was applied.
+So chance can fail it only if the center leaves an unjoined call unmarked, which is a bug. Of nine audited runs on real processes, three had no mark and passed it. The other six were passed over.
+
 **Found by** a model's reading of the documents and the tests.
 
 **Cause.** Each was changed with the design or after a failure, and nobody else confirmed that it stayed as strict.
@@ -90,7 +93,7 @@ Every deleted or changed line of a test, of a harness and of `scripts/test` was 
 
 | | Test | Change, and what the old lines do now |
 |---|---|---|
-| T41 | `toldOrMarked` in `internal/center/query` | Durations of calls to `(callee not seen)` or to an internal host may be flagged. Without that, seed 2 fails. Such calls were once given to a service by a guess. Their counts are still compared exactly |
+| T41 | `toldOrMarked` in `internal/center/query` | Durations of calls to `(callee not seen)` or to an internal host may be flagged. Without the second, seed 2 fails, and without the first, seed 1. Such calls were once given to a service by a guess. Their counts are still compared exactly |
 
 **Looser without need, and strict again.** Each passes.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A heartbeat names the last window that was confirmed. While the ledger lacks that, the windows of the day before its end are marked.
 
-**Cost.** One more time in each heartbeat. The time before the first heartbeat is left: [L86](L86-restored-center-unmarked-until-heard.md).
+**Cost.** One more time in each heartbeat. The time before the first heartbeat was left to [L86](L86-restored-center-unmarked-until-heard.md).
 
 **Tests.** `TestARestoredCenterMarksItsWindowsOnceItHearsTheRegion` in `internal/center/ledger`, and `TestARegionTellsACenterWhatItHasForgotten` in `internal/link`.

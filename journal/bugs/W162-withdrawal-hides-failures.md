@@ -14,6 +14,6 @@
 
 **Cost.** A rule on the graph makes five more reads, if anything was withdrawn.
 
-**What is left.** [W163](W163-backlog-in-parts-hides-calls.md).
+**What it left** was [W163](W163-backlog-in-parts-hides-calls.md), which is fixed.
 
 **Tests.** `TestACallersBacklogHidesNoNewCalls` in `internal/center` failed before. `readers/rule_withdrawal_hides_failures` in `test/cases`.

@@ -14,6 +14,6 @@ A shard adds what only it can see: the inner request left the outer one no time 
 
 **Wrong at first.** Comparing peers alone doubled every call whose transport spells its peer otherwise. Asking who answered mended that only within one region, so times decide too.
 
-**What is left.** See [W31](W31-layers-in-different-pieces.md). A call that succeeds, has no method or status code, and has a side call still looks like a wrapper, and counts only if its callee sends a span.
+**What is left.** See [W31](W31-layers-in-different-pieces.md). A call that succeeds, has no method or status code, and has a side call still looks like a wrapper, and counts only if its callee sends a span. That is [W195](W195-bare-call-with-a-side-call.md).
 
 **Tests.** `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, with its tokens and wrappers; `readers/call_with_side_call_vanishes` and `ledger/client_side_lost_across_regions` in `test/cases`.

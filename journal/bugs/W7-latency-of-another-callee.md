@@ -12,6 +12,6 @@
 
 **Cost.** About 2 bytes of the reserve for each unanswered client, and 1 or 2 of the link for each answered key, by arithmetic.
 
-**What is left.** [W32](W32-latency-of-a-late-caller.md).
+**What it left** was [W32](W32-latency-of-a-late-caller.md), which is fixed.
 
 **Tests.** "an outside host beside a service" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`; `ledger/untraced_latency_dealt_to_callee` in `test/cases`.

@@ -12,6 +12,6 @@
 
 **Cost.** Where a sentence follows an escaped line end, its first word is blanked with the credential. A `Cookie:` or `Authorization:` without quotes in braces loses the rest of its line, as in c298602d.
 
-**What is left.** [X15](X15-credentials-that-look-like-code.md).
+**What it left** was [X15](X15-credentials-that-look-like-code.md), which is fixed.
 
 **Tests.** `TestWhatTheFormerRulesBlankedIsStillBlanked` compares both sets of rules. It and `TestPunctuationInACredentialCostsNothingAroundIt` are in `internal/span/redact`.

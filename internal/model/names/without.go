@@ -22,9 +22,15 @@ const (
 // unknownValue begins a stored value that is not known. No UTF-8 has it.
 const unknownValue = "\xff"
 
-var placeholders = [...]string{Dropped: "[tracefold: dropped %07d]", MayBeDropped: unknownValue + "%07d"}
+// droppedValue begins the placeholder for a value of a dropped key.
+const droppedValue = "[tracefold: dropped "
+
+var placeholders = [...]string{Dropped: droppedValue + "%07d]", MayBeDropped: unknownValue + "%07d"}
 
 func isUnknown(p *span.Pair) bool { return strings.HasPrefix(p.Value, unknownValue) }
+
+// IsDropped reports whether a dimension has a placeholder for the value of a dropped key.
+func IsDropped(p *span.Pair) bool { return strings.HasPrefix(p.Value, droppedValue) }
 
 // Without returns the rows with numbered placeholders for the values of some dimensions, or nil if there are none.
 func (s *Stored) Without(blanks func(dimension string) Blank) (*Stored, error) {

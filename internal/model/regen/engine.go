@@ -139,7 +139,7 @@ func (s *source) op(number uint32) *opView {
 		check(err)
 		v = &opView{
 			Op: row.Op, source: s, row: row, service: service, number: int32(number - service.FirstRow),
-			coarsened: service.TracesCoarsened(number), folded: service.Folded(number),
+			coarsened: service.TracesCoarsened(number), folded: service.Changed(number),
 		}
 		s.ops[number] = v
 	}
