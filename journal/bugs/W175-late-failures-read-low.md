@@ -15,8 +15,7 @@ A late callee adds a failure but no call, so the service seemed to be on time ot
 
 **Wrong guess.** We first suspected a withdrawal of failures without its counterpart. No failure was withdrawn: the late ones were not read.
 
-**Left over.** Those joins still count with the wrong window, which shows in calls and server durations. That is part of [W174](W174-calls-to-a-region-that-is-behind.md).
-Moving them was not tried. A part does not store which later windows it took in, and a rule that read it while the region was overdue would read its failures twice.
+**Left over.** Those joins still counted with the wrong window, which showed in calls and server durations. That was fixed as part of [W174](W174-calls-to-a-region-that-is-behind.md).
 
 **Cost.** It needs no further reads.
 

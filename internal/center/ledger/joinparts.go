@@ -11,20 +11,21 @@ import (
 )
 
 // A record's Joins are one file. A rule must tell what it has read of that from what was added since, and one window's
-// joins from those of a backlog. So a step that comes out of its usual time is also kept by itself for a while.
+// joins from those of a backlog. So a step that comes out of its usual time is also kept by itself for a while, in a part for each sums.Portion.
 
 const (
-	// maxParts is the most that a record has. The last takes any further steps.
-	maxParts = 32
+	// maxParts is the most that a record has. Further steps are added to the last ones.
+	maxParts = 64
 	// partsLast is how long they stay apart.
 	partsLast = time.Hour + LateReach
 )
 
 // JoinsPart is what some steps added to a record's Joins.
 type JoinsPart struct {
-	// From and To bound the windows whose models the steps took in.
+	// From and To bound the turns of its changes. Within those, a window's changes have their turn Late after it.
 	From  time.Time
 	To    time.Time
+	Late  time.Duration `json:",omitempty"`
 	Joins *Record
 }
 
@@ -34,7 +35,7 @@ func (r *Record) parts() []JoinsPart {
 	case r == nil:
 		return nil
 	case r.Parts == nil:
-		return []JoinsPart{{r.Start, r.End, r}}
+		return []JoinsPart{{r.Start, r.End, 0, r}}
 	}
 	return r.Parts
 }
@@ -49,13 +50,19 @@ func (r *Record) partFiles() (files []File) {
 	return files
 }
 
-// asOnePart returns a record's Joins as those of the windows in [from, to).
-func (r *Record) asOnePart(from, to time.Time) *Record {
+// asOnePart returns a record's Joins with the turns of a part.
+func (r *Record) asOnePart(p JoinsPart) *Record {
 	whole := *r
-	if whole.Parts = nil; from.Before(r.Start) {
-		whole.Parts = []JoinsPart{{from, to, new(whole)}}
+	if whole.Parts = nil; !p.isTurn(r.Start, r.Length) {
+		p.Joins = new(whole)
+		whole.Parts = []JoinsPart{p}
 	}
 	return &whole
+}
+
+// isTurn reports whether all of the part has its turn with one window.
+func (p JoinsPart) isTurn(window time.Time, length time.Duration) bool {
+	return p.From.Equal(window) && p.To.Equal(window.Add(length))
 }
 
 // withoutPartFiles returns a record's Joins as one part.
@@ -75,53 +82,79 @@ func (r *Record) inPlaceOf(old *Record, keepParts bool) *Record {
 	for _, p := range old.parts() {
 		all = all.widened(p)
 	}
-	return r.asOnePart(all.From, all.To)
+	return r.asOnePart(all)
 }
 
 func (p JoinsPart) widened(other JoinsPart) JoinsPart {
-	return JoinsPart{clock.Earlier(p.From, other.From), clock.Later(p.To, other.To), p.Joins}
+	return JoinsPart{clock.Earlier(p.From, other.From), clock.Later(p.To, other.To), p.Late, p.Joins}
 }
 
-// stepOn returns the windows of a step of r that takes in the models up to next. None is after its host's.
-func (v *View) stepOn(host *Record, r *Region, next joinedUpTo) JoinsPart {
-	step := JoinsPart{From: host.Start}
-	for _, other := range v.Regions {
-		if end := next[other.Name]; end.After(r.joined[other.Name]) {
-			step = step.widened(JoinsPart{From: Floor(r.unjoined(other)[0].Start, r.Length), To: Ceil(end, r.Length)})
-		}
+// step is what one step of a region's joins found.
+type step struct {
+	*sums.Joins
+	portions []sums.Portion
+	awaited  time.Time // the first window that waited for it
+}
+
+// partOf returns the turns of a portion, in windows of some length.
+func partOf(p sums.Portion, length time.Duration) JoinsPart {
+	return JoinsPart{From: p.First, To: p.Last.Add(length), Late: p.Late}
+}
+
+// isTurn reports whether all of the step has its turn with one window.
+func (s step) isTurn(window time.Time, length time.Duration) bool {
+	return len(s.portions) == 1 && partOf(s.portions[0], length).isTurn(window, length)
+}
+
+// on returns where the step is filed on a host. It is Ahead if another region was only the first to deliver the next window.
+func (s step) on(host *Record) **Record {
+	if s.isTurn(host.End, host.Length) {
+		return &host.Ahead
 	}
-	if step.From = clock.Later(step.From, Floor(r.First, r.Length)); !step.To.After(step.From) || step.To.After(host.End) {
-		step.To = host.End
-	}
-	return step
+	return &host.Joins
 }
 
 // stageStep is stageJoins for a host's Joins or Ahead, and keeps the parts of the first.
-func (l *Ledger) stageStep(ctx context.Context, c *change, host *Record, ahead time.Time, more *sums.Joins, step JoinsPart, awaited bool) (*Record, error) {
-	old := *joinsOf(host, ahead)
-	if joinsOf(host, ahead) == &host.Ahead || awaited && step.From.Equal(host.Start) && (old == nil || old.Parts == nil) {
-		return l.stageJoins(ctx, c, host, old, more)
+func (l *Ledger) stageStep(ctx context.Context, c *change, host *Record, s step) (*Record, error) {
+	old := *s.on(host)
+	if s.on(host) == &host.Ahead || s.awaited.Equal(host.Start) && s.isTurn(host.Start, host.Length) && (old == nil || old.Parts == nil) {
+		return l.stageJoins(ctx, c, host, old, s.Joins)
 	}
-	whole, err := l.addJoins(ctx, c, host, old, more)
+	whole, err := l.addJoins(ctx, c, host, old, s.Joins)
 	if err != nil {
 		return nil, err
 	}
-	if old == nil {
-		return whole.asOnePart(step.From, step.To), nil
+	if old == nil && len(s.portions) == 1 {
+		return whole.asOnePart(partOf(s.portions[0], host.Length)), nil
 	}
-	parts := old.parts()
+	parts := slices.Clone(old.parts())
 	if len(parts) > 1 { // or else it is the first
 		c.deleteFile(old.Sums)
 	}
-	if len(parts) == maxParts {
-		parts, step = parts[:maxParts-1], parts[maxParts-1].widened(step)
+	var added []JoinsPart
+	for _, portion := range s.portions {
+		p := partOf(portion, host.Length)
+		if len(parts)+len(added) >= maxParts {
+			i := lastLike(parts, p)
+			p, parts = parts[i].widened(p), slices.Delete(parts, i, i+1)
+		}
+		if p.Joins, err = l.stageJoins(ctx, c, host, p.Joins, portion.Joins); err != nil {
+			return nil, err
+		}
+		whole.AppliedAt, added = p.Joins.AppliedAt, append(added, p)
 	}
-	step.Joins, err = l.stageJoins(ctx, c, host, step.Joins, more)
-	if err != nil {
-		return nil, err
-	}
-	whole.AppliedAt, whole.Parts = step.Joins.AppliedAt, append(slices.Clone(parts), step)
+	whole.Parts = slices.Concat(parts, added)
 	return whole, nil
+}
+
+// lastLike returns the index of the last part that is as late as p, or failing that of the last of all.
+func lastLike(parts []JoinsPart, p JoinsPart) int {
+	for i, other := range slices.Backward(parts) {
+		if other.Late == p.Late {
+			return i
+		}
+	}
+	return len(parts) - 1
 }
 
 // dropOldParts removes the files of the parts that have been kept for long enough, from one record of each region.

@@ -117,8 +117,7 @@ func (v *View) dueJoin(r *Region) bool {
 }
 
 // nextJoined returns how far r's next step goes. It takes in no model from after r's own windows while earlier ones wait.
-// If none does, ahead is the end of the last model that r then has taken in.
-func (v *View) nextJoined(r *Region) (next joinedUpTo, ahead time.Time) {
+func (v *View) nextJoined(r *Region) joinedUpTo {
 	all, earlier, backlog := joinedUpTo{}, joinedUpTo{}, joinedUpTo{}
 	for _, other := range v.Regions {
 		for _, rec := range r.unjoined(other) {
@@ -130,32 +129,35 @@ func (v *View) nextJoined(r *Region) (next joinedUpTo, ahead time.Time) {
 			}
 		}
 	}
-	if len(backlog) > 0 { // rules count its joins with its own windows, so it gets steps of its own
-		earlier = backlog
+	if len(backlog) > 0 {
+		all = backlog
+	} else if len(earlier) > 0 {
+		all = earlier
 	}
-	next = joinedUpTo{}
-	if maps.Copy(next, r.joined); len(earlier) > 0 {
-		maps.Copy(next, earlier)
-		return next, ahead
-	}
+	next := joinedUpTo{}
+	maps.Copy(next, r.joined)
 	maps.Copy(next, all)
-	for _, end := range next {
-		ahead = clock.Later(ahead, end)
-	}
-	return next, ahead
+	return next
 }
 
-// joinsOf returns where a step is filed on a host. A call between regions is added in one and withdrawn
-// in the other. Rules read by delivery, so both must count with one window, whichever region delivers that first.
-func joinsOf(host *Record, ahead time.Time) **Record {
-	if ahead.After(host.End) && !ahead.After(host.End.Add(host.Length)) {
-		return &host.Ahead
+// firstNew returns the first window whose model a step of r up to next takes in, or r's newest if that is earlier.
+func (v *View) firstNew(r *Region, next joinedUpTo) time.Time {
+	first := r.Next.Add(-r.Length)
+	for _, other := range v.Regions {
+		if next[other.Name].After(r.joined[other.Name]) {
+			first = clock.Earlier(first, r.turnOf(r.unjoined(other)[0]))
+		}
 	}
-	return &host.Joins
+	return first
+}
+
+// turnOf returns the window of r with whose model one of any region is due.
+func (r *Region) turnOf(rec *Record) time.Time {
+	return Floor(clock.Later(rec.delivered(), r.First), r.Length)
 }
 
 func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord.Cond) error {
-	next, ahead := v.nextJoined(r)
+	next := v.nextJoined(r)
 	to := progress{next, map[string]uint32{}}
 	for _, other := range v.Regions {
 		to.taken[other.Name] = other.asked.Answers
@@ -165,6 +167,7 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 	if err != nil {
 		return ignoreReplaced(err)
 	}
+	taken := step{joins, joins.Portions(v.firstNew(r, next)), v.OnceJoined(r)}
 	// The step stands whatever came meanwhile, unless another keeper's did. It goes on the record that is the newest by now.
 	var staged change
 	var host, made *Record
@@ -177,15 +180,15 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		if now == nil || !maps.EqualFunc(latest.joined, r.joined, time.Time.Equal) || !maps.Equal(latest.taken, r.taken) {
 			return nil
 		}
-		if host == nil || now.name != host.name || (*joinsOf(now, ahead)).joinsFile() != (*joinsOf(host, ahead)).joinsFile() {
-			if staged, host, made = (change{region: r.Name}), now, *joinsOf(now, ahead); !joins.Empty() {
-				if made, err = l.stageStep(ctx, &staged, host, ahead, joins, v.stepOn(host, r, next), v.OnceJoined(r).Equal(host.Start)); err != nil {
+		if host == nil || now.name != host.name || (*taken.on(now)).joinsFile() != (*taken.on(host)).joinsFile() {
+			if staged, host, made = (change{region: r.Name}), now, *taken.on(now); !joins.Empty() {
+				if made, err = l.stageStep(ctx, &staged, host, taken); err != nil {
 					return err
 				}
 			}
 		}
 		step, changed := change{r.Name, slices.Clone(staged.ops)}, *now
-		*joinsOf(&changed, ahead), changed.Orphans = made, withOrphans(now.Orphans, joins.Orphans())
+		*taken.on(&changed), changed.Orphans = made, withOrphans(now.Orphans, joins.Orphans())
 		changed.Progress = to.pack(now.Start)
 		found.file(&step, latest, &changed)
 		step.put(kindJoined, "", next)
@@ -220,7 +223,7 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress,
 			if !rec.hasEnds() || !rec.delivered().Before(to) || own && rec.Length != r.Length {
 				continue
 			}
-			p := &sums.Party{Start: rec.Start, Reach: r.reach(), LastAnswer: min(rec.LastAnswer, next.taken[other.Name])}
+			p := &sums.Party{Start: rec.Start, Came: r.turnOf(rec), Reach: r.reach(), LastAnswer: min(rec.LastAnswer, next.taken[other.Name])}
 			if rec.delivered().Before(r.joined[other.Name]) {
 				p.FirstNew = r.taken[other.Name] + 1
 			}

@@ -9,83 +9,100 @@ import (
 )
 
 // A rule reads what each delivery brought, which is a window's worth while traffic is steady, however late its spans are.
-// Joins are filed on the newest record, though, so after a cut one record has those of many deliveries. Turns deals them out again.
+// Joins are filed on the newest record, though, so around a cut one record has those of many deliveries. Turns deals them out again:
+// each counts with the window with which it would have been made on time. See sums.Portion.
 
 // Turns says with which of a region's windows each change to its calls counts.
 type Turns struct {
-	r     *Region
-	slack time.Duration
+	r        *Region
+	patience time.Duration
 }
 
-// Turns returns those of r. Deliveries that are within slack of each other are taken to have come together.
-func (r *Region) Turns(slack time.Duration) Turns { return Turns{r, slack} }
+// Turns returns those of r, which is overdue once its next window is older than patience.
+func (r *Region) Turns(patience time.Duration) Turns { return Turns{r, patience} }
 
-// BacklogStart returns the start of the run of windows, up to one, whose joins had to wait for a later record.
-func (t Turns) BacklogStart(window time.Time) time.Time {
-	for _, p := range slices.Backward(slices.Collect(t.filed(window.Add(-partsLast), time.Time{}))) {
-		if p.From.Before(clock.Earlier(window, p.Joins.Start)) && !p.To.Before(window) {
-			window = p.From
-		}
-	}
-	return window
-}
-
-// turn returns the window with which the part's joins for a window count. Each of its windows has
-// its own. Those for the windows just before it count with its last ones, which still lack as much.
+// turn returns the window with which the part's joins for a window count.
 func (p JoinsPart) turn(window time.Time) time.Time {
-	length := p.To.Sub(p.From)
-	into := min(window.Sub(p.From), length-p.Joins.Length)
-	return Floor(p.From.Add((into%length+length)%length), p.Joins.Length)
-}
-
-// ofAhead is turn, for what was joined ahead of a record. If several windows then came together, it counts with their last ones.
-func (t Turns) ofAhead(ahead *Record) func(window time.Time) time.Time {
-	var length time.Duration
-	after := t.r.Records[firstAfter(t.r.Records, ahead.End):]
-	for _, rec := range after {
-		if rec.Lost != "" || rec.End.Sub(ahead.End) > partsLast || rec.AppliedAt.Sub(after[0].AppliedAt) > t.slack {
-			break
-		}
-		length = rec.End.Sub(ahead.End)
-	}
-	return func(window time.Time) time.Time {
-		return clock.Later(clock.Earlier(window, ahead.Start).Add(length), ahead.End)
-	}
+	return clock.Later(p.From, clock.Earlier(window.Add(p.Late), p.To.Add(-p.Joins.Length)))
 }
 
 // Brought is Region.Brought, with the joins whose turn is in [first, end).
 func (t Turns) Brought(first, end, from, to time.Time) []Piece {
-	pieces := slices.DeleteFunc(t.r.Brought(first, end, from, to), func(p Piece) bool {
-		host := t.r.Record(p.Record.Start)
-		return host != nil && (host.Joins == p.Record || host.Ahead == p.Record)
-	})
-	for host := range t.hosts(first.Add(-partsLast - t.r.Length)) {
-		if host.Ahead != nil && host.End.Before(end) {
-			pieces = t.add(pieces, host.Ahead, t.ofAhead(host.Ahead), first, end, from, to)
-		}
-	}
-	return append(pieces, t.Joins(Sighting{}, first, end, from, to)...)
+	return t.Unshown(Sighting{}, first, end, from, to)
 }
 
-// Joins is Brought, with only the joins that were filed after a sighting.
-func (t Turns) Joins(then Sighting, first, end, from, to time.Time) (pieces []Piece) {
-	for p := range t.filed(clock.Later(first, then.Next.Add(-1)), then.Filed) {
-		if p.From.Before(end) && p.To.After(first) {
-			pieces = t.add(pieces, p.Joins, p.turn, first, end, from, to)
+// Unshown is Brought, without the joins that Since had before their turn, up to a sighting.
+func (t Turns) Unshown(then Sighting, first, end, from, to time.Time) []Piece {
+	pieces := slices.DeleteFunc(t.r.Brought(first, end, from, to), func(p Piece) bool {
+		host := t.r.Record(p.Record.Start)
+		return host != nil && host.Joins == p.Record
+	})
+	return append(pieces, t.joins(then, first, end, from, to)...)
+}
+
+// Joins is Brought, with only the records' Joins.
+func (t Turns) Joins(first, end, from, to time.Time) []Piece {
+	return t.joins(Sighting{}, first, end, from, to)
+}
+
+func (t Turns) joins(then Sighting, first, end, from, to time.Time) (pieces []Piece) {
+	for p := range t.due(first, end) {
+		before := end
+		if t.shown(p, then) {
+			before = clock.Earlier(end, p.Joins.End)
 		}
+		pieces = t.add(pieces, p.Joins, p.turn, first, before, from, to)
 	}
 	return pieces
 }
 
-// First returns the first turn of the joins that were filed after a sighting, or else Next.
+// Shown reports whether Unshown leaves out anything.
+func (t Turns) Shown(then Sighting, first, end time.Time) bool {
+	for p := range t.due(first, end) {
+		if t.shown(p, then) {
+			return true
+		}
+	}
+	return false
+}
+
+// shown reports whether a part has turns after its host's, and was filed before a sighting while the region was overdue.
+func (t Turns) shown(p JoinsPart, then Sighting) bool {
+	return p.To.After(p.Joins.End) && !p.Joins.AppliedAt.After(then.Filed) && p.Joins.AppliedAt.Sub(p.Joins.End) > t.patience
+}
+
+// due yields the parts that may have a turn in [first, end).
+func (t Turns) due(first, end time.Time) iter.Seq[JoinsPart] {
+	return func(yield func(JoinsPart) bool) {
+		for p := range t.filed(first.Add(-partsLast), time.Time{}) {
+			if p.From.Before(end) && p.To.After(first) && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// Since is Joins, with only those that were filed after a sighting. Those whose turn the region has yet to reach count with its newest window.
+func (t Turns) Since(then Sighting, first, end, from, to time.Time) (pieces []Piece) {
+	for p := range t.filed(then.Next.Add(-1), then.Filed) {
+		pieces = t.add(pieces, p.Joins, t.byNow(p), first, end, from, to)
+	}
+	return pieces
+}
+
+// First returns the first turn of the joins that were filed after a sighting, as Since has it, or else Next.
 func (t Turns) First(then Sighting) time.Time {
 	first := t.r.Next
 	for p := range t.filed(then.Next.Add(-1), then.Filed) {
 		for share := range t.r.shares(p.Joins, p.Joins.Oldest, t.r.Next) {
-			first = clock.Earlier(first, p.turn(share.Window))
+			first = clock.Earlier(first, t.byNow(p)(share.Window))
 		}
 	}
 	return first
+}
+
+func (t Turns) byNow(p JoinsPart) func(window time.Time) time.Time {
+	return func(window time.Time) time.Time { return clock.Earlier(p.turn(window), t.r.Next.Add(-t.r.Length)) }
 }
 
 // hosts yields the records from a time on. One that is merged no longer tells its deliveries apart.

@@ -38,7 +38,7 @@ func (src *source) caughtUp(ctx context.Context, s *selector, m *metric, g group
 		return nil, nil
 	}
 	q := s.services(m).SumsQuery
-	q.By, q.CountsOnly, q.WithoutLost, q.Brought = query.ByService, true, !st.withLost, s.brought(false)
+	q.By, q.CountsOnly, q.WithoutLost, q.Brought = query.ByService, true, !st.withLost, s.brought(stretch{})
 	backlog, err := src.lateIn(ctx, g, q, st.from, st.fresh)
 	if err != nil || len(backlog) == 0 {
 		return nil, err
@@ -121,7 +121,7 @@ func (src *source) keepToRange(ctx context.Context, s *selector, q query.SumsQue
 	q.From, q.To, q.Step, q.ModelsFrom, q.ModelsTo = time.Time{}, st.from, query.PerWindow, st.from.Add(-query.LateReach), st.to
 	joins := q
 	joins.Withdrawals, joins.Brought = true, func(r *ledger.Region, first, end, from, to time.Time) []ledger.Piece {
-		return s.calls[r].Joins(ledger.Sighting{}, first, end, from, to)
+		return s.calls[r].Joins(first, end, from, to)
 	}
 	lost, err := src.Sums(ctx, g.regions, joins)
 	if err != nil {

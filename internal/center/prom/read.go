@@ -34,6 +34,8 @@ type stretch struct {
 	fresh time.Time
 	// read is set for calls. It is the end of the windows that the rule's last run read.
 	read time.Time
+	// unshown leaves out the calls that runs were shown before their turn.
+	unshown bool
 }
 
 // group is regions that are read as one, since they are added up and have the same stretches.
@@ -177,9 +179,9 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 	q.WithoutLost = s.mode == rate && !g.list[0].withLost
 	st, withdrawn := g.list[0], map[query.Labels]query.Point{} // from the calls that earlier runs saw
 	if st.byDelivery {
-		q.Brought = s.brought(false)
+		q.Brought = s.brought(stretch{unshown: st.unshown})
 		usual := q
-		q.Brought, q.ModelsFrom, q.ModelsTo = s.brought(st.onlyJoins()), st.from, st.to
+		q.Brought, q.ModelsFrom, q.ModelsTo = s.brought(st), st.from, st.to
 		whole := q
 		caughtUp, err := src.caughtUp(ctx, s, m, g)
 		// readLate gives the tracks the late spans of the models from a window on, of the services that have caught up or of the others.
@@ -210,15 +212,6 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 		// Newer models are left for the next run. A long range needs roll-ups, which hold them, but they hardly matter to it.
 		if q.ModelsFrom = st.from.Add(-span.MaxEarly - g.regions[0].Length); st.to.Sub(st.from) > time.Hour {
 			q.ModelsTo = time.Time{}
-		} else if err == nil && q.Withdrawals { // in a backlog, a window's joins count before its late spans do
-			withdraw := func(t *track, less []query.Point) { t.withdraw(less[0]) }
-			err = read(st.from, st.to, 0, withdraw)
-			for _, r := range g.regions {
-				if start := s.calls[r].BacklogStart(st.from); err == nil && start.Before(st.from) && !st.onlyJoins() {
-					q.Brought = s.partOfBacklog(r)
-					err = read(start, st.from, 0, withdraw)
-				}
-			}
 		}
 		if q.Withdrawals, q.Brought = false, whole.Brought; err != nil {
 			return nil, err

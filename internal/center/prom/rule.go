@@ -3,12 +3,12 @@ package prom
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
-	"tracefold/internal/span"
 )
 
 // mayBeRule reports whether a selector is one that a rule counts by delivery.
@@ -49,7 +49,7 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 	}
 	unread := read
 	if s.readsEdges() {
-		turns := r.Turns(slack(r))
+		turns := r.Turns(src.cfg.patience(r.Length))
 		s.calls[r], unread = callsOf{turns, then}, clock.Earlier(read, turns.First(then))
 	}
 	if !src.onTime(r) && !unread.Before(r.Next) || !isRule && !inNewest && !unread.Before(from) && !src.instant.After(s.filled[r]) {
@@ -74,27 +74,27 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 func (st stretch) onlyJoins() bool { return st.byDelivery && !st.to.After(st.read) }
 
 // brought gives each delivery the joins whose turn it is.
-func (s *selector) brought(onlyJoins bool) query.Brought {
+func (s *selector) brought(st stretch) query.Brought {
 	if !s.readsEdges() {
 		return nil
 	}
 	return func(r *ledger.Region, first, end, from, to time.Time) []ledger.Piece {
 		calls := s.calls[r]
-		if onlyJoins {
-			return calls.Joins(calls.then, first, end, from, to)
+		switch {
+		case st.onlyJoins():
+			return calls.Since(calls.then, first, end, from, to)
+		case st.unshown:
+			return calls.Unshown(calls.then, first, end, from, to)
 		}
 		return calls.Brought(first, end, from, to)
 	}
 }
 
-// partOfBacklog gives only what one region's deliveries in a range brought for that range.
-func (s *selector) partOfBacklog(of *ledger.Region) query.Brought {
-	return func(r *ledger.Region, _, _, from, to time.Time) []ledger.Piece {
-		if r != of {
-			return nil
-		}
-		return s.calls[r].Brought(from.Add(-span.MaxEarly-r.Length), to, from, to)
-	}
+// showedAny reports whether runs were shown any of a stretch's calls before their turn.
+func (s *selector) showedAny(regions []*ledger.Region, st stretch) bool {
+	return s.readsEdges() && !st.onlyJoins() && slices.ContainsFunc(regions, func(r *ledger.Region) bool {
+		return s.calls[r].Shown(s.calls[r].then, st.from, st.to)
+	})
 }
 
 // busiest is tracks, but for the increase of a counter at the present. A rule may get more models than its range holds, and their mean would
@@ -113,23 +113,37 @@ func (src *source) busiest(ctx context.Context, s *selector, m *metric, rows *ro
 		}
 		return n
 	}
-	whole, best := &g.list[0], map[query.Labels][]*track{}
 	var order []query.Labels
-	for run := *whole; !run.from.Add(length).After(whole.to); run.from = run.from.Add(g.regions[0].Length) {
-		run.to = run.from.Add(length)
+	known := map[query.Labels]bool{}
+	read := func(run stretch) (map[query.Labels][]*track, error) {
 		tracks, err := src.tracks(ctx, s, m, q, group{g.regions, []stretch{run}})
-		if err != nil {
-			return nil, err
-		}
 		bySeries := map[query.Labels][]*track{}
 		for _, t := range tracks {
 			key := rows.series(t.Labels)
-			if best[key] == nil && bySeries[key] == nil {
-				order = append(order, key)
+			if !known[key] {
+				known[key], order = true, append(order, key)
 			}
 			bySeries[key] = append(bySeries[key], t)
 		}
+		return bySeries, err
+	}
+	whole, best := &g.list[0], map[query.Labels][]*track{}
+	for run := *whole; !run.from.Add(length).After(whole.to); run.from = run.from.Add(g.regions[0].Length) {
+		run.to = run.from.Add(length)
+		bySeries, err := read(run)
+		// What runs were shown while a region was overdue was not missed. The newest range has it all the same, or steady calls would dip.
+		var unshown map[query.Labels][]*track
+		if again := run; err == nil && run.to.Before(whole.to) && s.showedAny(g.regions, run) {
+			again.unshown = true
+			unshown, err = read(again)
+		}
+		if err != nil {
+			return nil, err
+		}
 		for key, series := range bySeries {
+			if unshown != nil && worth(unshown[key]) < worth(series) {
+				series = unshown[key]
+			}
 			if best[key] == nil || worth(series) > worth(best[key]) {
 				best[key] = series
 			}

@@ -18,6 +18,8 @@ func (c Cuts) lists() [3]*Ends { return [...]*Ends{c.Callees, c.Callers, c.Answe
 type Party struct {
 	Region string // empty for the region whose step it is
 	Start  time.Time
+	// Came is the window of that region with whose model it was due.
+	Came time.Time
 	// Reach is how far from the start of one of that region's models this one may start, and be joined with it.
 	Reach time.Duration
 	// FirstNew is the first answer that no earlier step took in. The ends that came with the model count as answer 0.

@@ -16,6 +16,7 @@ import (
 
 // Joins is what one step changes in a region's sums.
 type Joins struct {
+	outcome
 	calls   calls
 	spans   map[spanRow]*pile
 	callees map[likeCalls]map[string]bool // of the open calls that the step has seen answered
@@ -51,7 +52,7 @@ func Join(parties []*Party) (*Joins, error) {
 	}
 	slices.SortStableFunc(ends, compareEnds)
 	before, after := settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return e.isNew })), settle(ends)
-	j := &Joins{calls{}, map[spanRow]*pile{}, map[likeCalls]map[string]bool{}, map[int64]Orphans{}, answers{}}
+	j := newJoins(outcome{ends, before, after}, map[likeCalls]map[string]bool{})
 	for c := range after {
 		if c.what == closed && c.other != nil && c.span.varied {
 			if j.callees[c.span.like()] == nil {
@@ -60,20 +61,32 @@ func Join(parties []*Party) (*Joins, error) {
 			j.callees[c.span.like()][c.other.name] = true
 		}
 	}
-	for c := range before {
-		if !after[c] {
-			j.add(c, Withdrawn)
-		}
-	}
-	for c := range after {
-		if !before[c] {
-			j.add(c, 0)
-		} else if e := c.span; c.what == closed && c.other != nil && j.shared(e) && e.party.Keep(time.UnixMilli(e.window)) {
-			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide}, e.doubt()) // its step knew of no other callee
-		}
-	}
-	j.flagUnclaimed(ends)
+	j.file()
 	return j, nil
+}
+
+func newJoins(of outcome, callees map[likeCalls]map[string]bool) *Joins {
+	return &Joins{of, calls{}, map[spanRow]*pile{}, callees, map[int64]Orphans{}, answers{}}
+}
+
+// file adds up what the new ends change.
+func (j *Joins) file() {
+	for c := range j.changes {
+		switch e := c.span; {
+		case !j.after[c]:
+			j.add(c, Withdrawn)
+		case !j.before[c]:
+			j.add(c, 0)
+		case e.party.Keep(time.UnixMilli(e.window)):
+			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide}, e.doubt())
+		}
+	}
+	j.flagUnclaimed(j.ends)
+}
+
+// nowShared reports whether a correction that stands needs a flag, since its step knew of no other callee.
+func (j *Joins) nowShared(c correction) bool {
+	return c.what == closed && c.other != nil && j.shared(c.span)
 }
 
 // add files a correction, or if undo is Withdrawn, takes it back.

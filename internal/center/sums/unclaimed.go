@@ -11,12 +11,14 @@ func (s *side) doubt() *Value {
 	return &Value{Coarsened: true, Error: max(float64(s.error)/errorUnit, model.MinError)}
 }
 
+func (e *end) unclaimed() bool { return e.isNew && e.party.own() && e.underFlat && e.parent == nil }
+
 // flagUnclaimed flags the new fragments whose claims found no parent, as that was counted flat.
 // Their requests may be nested in it, their first calls part of its, and if it was in another service, that may have been any.
 func (j *Joins) flagUnclaimed(ends []*end) {
 	unclaimed := map[groupID]bool{}
 	for _, e := range ends {
-		if e.isNew && e.party.own() && e.underFlat && e.parent == nil {
+		if e.unclaimed() {
 			unclaimed[e.id()] = true
 		}
 	}

@@ -1,0 +1,169 @@
+package sums
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/stitch"
+)
+
+// A change's turn is the window with whose models it comes if every region delivers on time: the later of those that brought
+// its two ends. It does not depend on when the change was really made, so steady traffic has as much in every turn.
+
+// maxPortions is the most into which a step is split.
+const maxPortions = 6
+
+// Portion is some of a step's changes. Those to a window have their turn Late after it, but no earlier than First and no later than Last.
+type Portion struct {
+	First, Last time.Time
+	Late        time.Duration
+	*Joins
+}
+
+// outcome is some ends, and what they amount to without the new ones and with them.
+type outcome struct {
+	ends          []*end
+	before, after map[correction]bool
+}
+
+// coming is when the last of some ends came, in Unix milliseconds, and whether any of them is new.
+type coming struct {
+	turn  int64
+	isNew bool
+}
+
+func (e *end) coming() coming { return coming{e.party.Came.UnixMilli(), e.isNew} }
+
+func (c coming) and(other coming) coming {
+	return coming{max(c.turn, other.turn), c.isNew || other.isNew}
+}
+
+// causes returns a function that tells when the ends came that a correction is about.
+func causes(ends []*end) func(correction) coming {
+	anchors, children, parents := map[stitch.Key]coming{}, map[stitch.Key]coming{}, map[groupID]coming{}
+	for _, e := range ends {
+		if e.Role == model.Anchor {
+			anchors[e.key] = anchors[e.key].and(e.coming())
+		}
+	}
+	for _, e := range ends {
+		if e.Role == model.Top || e.Role == model.Twin || e.Role == model.Root {
+			children[e.key], parents[e.id()] = children[e.key].and(e.coming()), parents[e.id()].and(anchors[e.key])
+			if e.parent != nil {
+				parents[e.id()] = parents[e.id()].and(e.parent.coming())
+			}
+		}
+	}
+	return func(c correction) coming {
+		switch own := c.span.coming(); {
+		case c.other != nil:
+			return own.and(c.other.coming())
+		case c.what == closed && c.span.Role != model.Top && c.span.Role != model.Below:
+			return own.and(children[c.span.key])
+		default:
+			return own.and(parents[c.span.id()])
+		}
+	}
+}
+
+// dating is the window that a change is to, and its turn, in Unix milliseconds.
+type dating struct{ window, turn int64 }
+
+func (d dating) late() int64 { return d.turn - d.window }
+
+// changes yields each correction that the step files, or files a flag for.
+func (j *Joins) changes(yield func(correction) bool) {
+	for c := range j.before {
+		if (!j.after[c] || j.nowShared(c)) && !yield(c) {
+			return
+		}
+	}
+	for c := range j.after {
+		if !j.before[c] && !yield(c) {
+			return
+		}
+	}
+}
+
+// Portions splits the changes by their turns. A change whose own ends are all old is due to one further away, so its turn is no earlier than since.
+func (j *Joins) Portions(since time.Time) (all []Portion) {
+	cause := causes(j.ends)
+	date := func(c correction) dating {
+		came := cause(c)
+		if !came.isNew {
+			came.turn = max(came.turn, since.UnixMilli())
+		}
+		return dating{c.span.window, came.turn}
+	}
+	counts, flagged := map[dating]int{}, map[*Party]dating{}
+	for c := range j.changes {
+		counts[date(c)]++
+	}
+	for _, e := range j.ends {
+		if e.unclaimed() {
+			flagged[e.party] = dating{e.coming().turn, e.coming().turn}
+			counts[flagged[e.party]]++
+		}
+	}
+	portions := portionsFor(counts)
+	for _, p := range portions {
+		if p.Joins == nil {
+			p.Joins = newJoins(outcome{before: map[correction]bool{}, after: map[correction]bool{}}, j.callees)
+			all = append(all, *p)
+		}
+	}
+	if len(all) > 1 {
+		for c := range j.changes {
+			if p := portions[date(c)]; j.before[c] {
+				if p.before[c] = true; j.after[c] {
+					p.after[c] = true
+				}
+			} else {
+				p.after[c] = true
+			}
+		}
+		for _, e := range j.ends {
+			if d, ok := flagged[e.party]; ok {
+				portions[d].ends = append(portions[d].ends, e)
+			}
+		}
+		all = slices.DeleteFunc(all, func(p Portion) bool { p.file(); return p.Empty() })
+	}
+	if len(all) == 1 {
+		all[0].Joins = j
+	}
+	slices.SortFunc(all, func(a, b Portion) int { return cmp.Or(a.First.Compare(b.First), cmp.Compare(a.Late, b.Late)) })
+	return all
+}
+
+// portionsFor gives the changes that are equally late a portion, or those of each turn if that takes fewer.
+// Past maxPortions, the rarest go with those that are most like them.
+func portionsFor(counts map[dating]int) map[dating]*Portion {
+	byTurn, byLateness := map[int64]int{}, map[int64]int{}
+	for d, n := range counts {
+		byTurn[d.turn] += n
+		byLateness[d.late()] += n
+	}
+	sizes, keyOf, ofTurns := byLateness, dating.late, len(byTurn) < min(len(byLateness), maxPortions+1)
+	if ofTurns {
+		sizes, keyOf = byTurn, func(d dating) int64 { return d.turn }
+	}
+	keys := slices.SortedFunc(maps.Keys(sizes), func(a, b int64) int { return cmp.Or(cmp.Compare(sizes[b], sizes[a]), cmp.Compare(a, b)) })
+	keys = keys[:min(len(keys), maxPortions)]
+	byKey, portions := map[int64]*Portion{}, map[dating]*Portion{}
+	for _, d := range slices.SortedFunc(maps.Keys(counts), func(a, b dating) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.window, b.window)) }) {
+		away := func(key int64) int64 { return max(key-keyOf(d), keyOf(d)-key) }
+		key, turn := slices.MinFunc(keys, func(a, b int64) int { return cmp.Compare(away(a), away(b)) }), time.UnixMilli(d.turn).UTC()
+		if byKey[key] == nil {
+			byKey[key] = &Portion{First: turn}
+		}
+		p := byKey[key]
+		if p.Last, portions[d] = turn, p; !ofTurns {
+			p.Late = time.Duration(key) * time.Millisecond
+		}
+	}
+	return portions
+}
