@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"testing"
 
@@ -38,6 +39,27 @@ func TestASearchDoubtsAValueThatWasKeptOnlyForOtherSpans(t *testing.T) {
 			status := map[bool]int{false: http.StatusOK, true: http.StatusNotFound}[c.doubted]
 			if body := s.get("/api/traces?service=shop&operation=pay&tags="+tags, status, nil); strings.Contains(body, "does not keep every value") != c.doubted {
 				t.Errorf("%s=%s gives %.400s", c.key, c.value, body)
+			}
+		}
+	})
+}
+
+// Z6. Release c298602d fitted the same pods, for the first minute of the test's clock. Each operation has a zone of its own name.
+func TestASearchDoubtsAPodThatAnEarlierReleaseKeptOnlyForOtherSpans(t *testing.T) {
+	file, err := os.ReadFile("testdata/pods-c298602d.tfm")
+	if err != nil {
+		t.Fatal(err)
+	}
+	withSite(t, func(s *site) {
+		w := held{{Start: s.window, Model: file}}
+		s.deliver()
+		w.heal(s, "r1")
+		s.deliver("r1")
+		for search, doubted := range map[[3]string]bool{{"pay", "pod", "shop-1"}: true, {"pay", "zone", "browse"}: false, {"browse", "pod", "shop-2"}: false} {
+			tags := url.QueryEscape(fmt.Sprintf(`{%q: %q, "tracefold.synthetic": "true"}`, search[1], search[2]))
+			status := map[bool]int{false: http.StatusOK, true: http.StatusNotFound}[doubted]
+			if body := s.get("/api/traces?service=shop&operation="+search[0]+"&tags="+tags, status, nil); strings.Contains(body, "does not keep every value") != doubted {
+				t.Errorf("%q gives %.400s", search, body)
 			}
 		}
 	})

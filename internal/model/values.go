@@ -113,6 +113,9 @@ func (s *Service) decodeValues() (values.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	if m.version < 6 {
+		table.DoubtResources()
+	}
 	return m.hideValues(table)
 }
 

@@ -97,6 +97,14 @@ type tableKey struct {
 	short      bool // intake made some uses opaque that may have had one of its values
 }
 
+// DoubtResources takes any use of a resource's key whose value is not kept for one that may have had a kept value.
+// A model before version 6 does not say for which of those keys that is so.
+func (t *Table) DoubtResources() {
+	for i, k := range t.keys {
+		t.keys[i].short = k.short || k.column == resourceColumn && slices.ContainsFunc(t.pairs[k.first:k.end], isRemainder)
+	}
+}
+
 // absent is the value of a span that has nothing in a column.
 const absent = 0
 
