@@ -10,6 +10,6 @@
 
 **Fix.** They have 960, and the test of that file counts resources and scopes too.
 
-**What is left.** [L70](L70-collector-confirms-huge-scopes.md).
+**What it left.** [L70](L70-collector-confirms-huge-scopes.md).
 
 **Tests.** `TestTheShippedCollectorsBatchesPassNoLimit` in `internal/edge/intake`. The first to show it was `suspected/collector_drops_many_attributes` in `test/cases`.

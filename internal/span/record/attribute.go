@@ -18,7 +18,7 @@ const resourceAttributeTag, spanAttributeTag = 1<<3 | 2, 9<<3 | 2
 // returns where it stopped. A wrong guess at a branch costs as much as two attributes, so the
 // short ones go through a loop without one, which only hashes them.
 func (w *walk) attributes(tag byte, pos, end int) int {
-	for buf := w.buf[:end]; pos+2 <= end && buf[pos] == tag && w.err == nil; {
+	for buf := w.buf[:end]; pos+2 <= end && buf[pos] == tag && w.err == nil && !w.crowded(); {
 		if w.dropLengths == 0 {
 			var n int
 			n, pos = hashShort(buf[:min(end, len(w.buf)-2)], pos, uint64(tag), w.attrs[len(w.attrs):cap(w.attrs)])
@@ -45,8 +45,6 @@ func (w *walk) attribute(field, from, to int) {
 	switch {
 	case to-from > maxTextBytes:
 		w.fail("%w: an attribute is over %d MiB", ErrLimit, maxTextBytes>>20+1)
-	case len(w.attrs)-w.madeAttrs > MaxAttributes:
-		w.tooManyAttributes()
 	case w.dropLengths == 0 && to-from < minTooDeep, usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)), w.keyValue(&a, field, from, to, 0):
 		w.attrs = append(w.attrs, w.text(between(from, to), a.note))
 	default:
@@ -76,24 +74,51 @@ func (w *walk) endAttributes(first int) extent {
 	if len(w.attrs)-first > MaxSpanAttributes && w.err == nil {
 		w.attrs = append(w.attrs[:first], w.shortened(w.attrs[first:])...)
 	}
-	if len(w.attrs)-w.madeAttrs > MaxAttributes {
+	if w.crowded() {
 		w.tooManyAttributes()
 	}
 	return between(first, len(w.attrs))
 }
 
+func (w *walk) crowded() bool { return len(w.attrs)-w.madeAttrs > MaxAttributes }
+
+// thin makes room while a span or resource is being read. Of its attributes, which start at first, it leaves all that shortened needs.
+func (w *walk) thin(first int) {
+	if w.err != nil {
+		return
+	}
+	kept, left := w.distinct(w.attrs[first:])
+	if left != nil {
+		kept = append(kept, *left)
+	}
+	w.attrs = append(w.attrs[:first], kept...)
+	if w.screened = len(w.attrs); len(w.attrs)-w.madeAttrs > MaxAttributes-MaxSpanAttributes { // or it might be called for each that follows
+		w.tooManyAttributes()
+	}
+}
+
+func (w *walk) keyHash(t text) uint64 { return xxh3.Hash(w.key(w.read(&t))) }
+
+// distinct returns those of some attributes that count, and the first of any whose keys found no room.
+func (w *walk) distinct(attrs []text) (kept []text, left *text) {
+	kept, keys := appendDistinct(nil, attrs, w.Batch, attrs), map[uint64]bool{}
+	for _, t := range kept {
+		keys[w.keyHash(t)] = true
+	}
+	if i := slices.IndexFunc(attrs, func(t text) bool { return !keys[w.keyHash(t)] }); i >= 0 {
+		return kept, &attrs[i]
+	}
+	return kept, nil
+}
+
 // shortened returns those of some attributes that count. If a key finds no room, the last that does not bear on rows gives way to span.KeyOmitted.
 func (w *walk) shortened(attrs []text) []text {
-	kept, keys := appendDistinct(nil, attrs, w.Batch, attrs), map[uint64]bool{}
-	keyOf := func(t text) uint64 { return xxh3.Hash(w.key(w.read(&t))) }
-	for _, t := range kept {
-		keys[keyOf(t)] = true
-	}
-	if !slices.ContainsFunc(attrs, func(t text) bool { return !keys[keyOf(t)] }) {
+	kept, left := w.distinct(attrs)
+	if left == nil {
 		return kept
 	}
 	for i, t := range slices.Backward(kept) {
-		if key := w.read(&t).keyExtent(); key.len() > 0 && !w.Batch.roles[keyOf(t)].onRows() {
+		if key := w.read(&t).keyExtent(); key.len() > 0 && !w.Batch.roles[w.keyHash(t)].onRows() {
 			kept[i] = w.text(key, madeOmitted)
 			break
 		}
@@ -225,8 +250,8 @@ func (w *walk) drop(field extent) {
 }
 
 func (w *walk) checkDropped() {
-	if len(w.dropped)+len(w.masked) > MaxAttributes {
-		w.tooManyAttributes()
+	if len(w.dropped)+len(w.masked) > MaxDropped {
+		w.fail("%w: the request has over %d dropped attributes; send smaller batches", ErrLimit, MaxDropped)
 	}
 }
 

@@ -94,7 +94,16 @@ type group struct {
 	serviceHash  uint64
 	service      extent
 	attrs, spans extent // attrs are the resource's own
+	lacks        lack
 }
+
+// lack is what some of a group's spans have lost of their scopes. The resource's entry says so for all of them.
+type lack uint8
+
+const (
+	lacksValues lack = 1 << iota
+	lacksDimensions
+)
 
 type parsedSpan struct {
 	skeleton

@@ -105,6 +105,7 @@ func (w *walk) under(outer redact.Kind, key string) redact.Kind {
 type siblings struct {
 	redact.List
 	afterFlag bool // by the former rules
+	unread    bool // the end of one was not read, so any that follows may be a credential
 }
 
 // screenKeyValue reads a KeyValue of any form. kind comes from the keys within whose values it lies, and named is namesCredential of its map.
@@ -186,13 +187,19 @@ func (w *walk) lastField(m *message, number, pos, end int) (from, to int) {
 func (w *walk) screenString(from, to int, kind redact.Kind, list *siblings) {
 	sent := w.string(from, to)
 	if !w.byFormer {
-		w.places = list.Find(w.places[:0], kind, sent, MaxCredentials+1-len(w.edits))
+		if list.unread {
+			kind = redact.Credential
+		}
+		tooMany := max(singleCredentials-len(w.edits), 1) + 1
+		if w.places = list.Find(w.places[:0], kind, sent, tooMany); len(w.places) == tooMany {
+			w.places, list.unread = append(w.places[:0], redact.Place{To: uint32(len(sent))}), true
+		}
 		w.edits = slices.Grow(w.edits, len(w.places))
 		for _, p := range w.places {
 			x := between(from+int(p.From), from+int(p.To))
 			w.edits, w.growth = append(w.edits, edit{extent: x}), w.growth+len(redact.Blank)-x.len()
 		}
-	} else if text := formerText(kind, sent); text != sent && len(w.edits) < MaxCredentials {
+	} else if text := formerText(kind, sent); text != sent && len(w.edits) < singleCredentials {
 		w.edits, w.growth = append(w.edits, edit{between(from, to), kind}), w.growth+len(text)-len(sent)
 	}
 	if len(w.edits) > MaxCredentials {

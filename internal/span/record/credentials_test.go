@@ -120,7 +120,11 @@ func TestBlankingIsChargedAndBounded(t *testing.T) {
 	if _, err := NewParser(nil).TracesCharged(request, func(int) error { return busy }); !errors.Is(err, busy) {
 		t.Errorf("without memory, the error is %v", err)
 	}
-	if _, err := NewParser(nil).Traces(logins(MaxCredentials/2 + 1)); !errors.Is(err, ErrLimit) {
+	b = must(NewParser(nil).Traces(logins(singleCredentials/2 + 1)))
+	if copied, _ := b.Request(); bytes.Contains(copied, []byte("://")) {
+		t.Error("a text with too many is not blanked whole")
+	}
+	if _, err := NewParser(nil).Traces(secrets(MaxCredentials + 1)); !errors.Is(err, ErrLimit) {
 		t.Errorf("past the limit, the error is %v", err)
 	}
 }

@@ -8,14 +8,18 @@ import (
 	"tracefold/internal/span"
 )
 
-// A request past one of these limits is refused with ErrLimit.
+// A request past one of these limits is refused with ErrLimit. None may refuse a batch of deploy/collector.yaml, which has been confirmed:
+// that has up to 960 spans, of a request of up to collectorBytes.
 const (
-	MaxSpans      = 250_000   // in a request
-	MaxAttributes = 2_000_000 // in a request
-	// MaxCredentials in a request bounds the memory for their places, and how much blanking can add.
-	MaxCredentials = 2_000_000
+	MaxSpans      = 250_000                   // in a request
+	MaxAttributes = 2_000_000                 // that a request's spans and resources keep
+	MaxDropped    = collectorBytes / minBlank // fields
+	// MaxCredentials in a request bounds the memory for their places, and how much blanking can add. A text that is blanked whole counts as one.
+	MaxCredentials = singleCredentials + collectorBytes/minBlank
 	// MaxScopeBytes is for the names and attributes of a request's scopes. Each span has its scope's as its own, so they count once for each.
-	MaxScopeBytes = 128 << 20
+	MaxScopeBytes = wholeScopeBytes + 1024*MaxResourceBytes
+
+	collectorBytes = 20 << 20
 )
 
 // Past these limits a span is still counted, and loses detail.
@@ -28,6 +32,8 @@ const (
 	MaxEventNames         = 32               // distinct ones in a span; the rest are left out
 	MaxResourceBytes      = 16 << 10
 	maxInlineResourceSize = 1 << 10
+	wholeScopeBytes       = 128 << 20 // of MaxScopeBytes; further spans have as much of a scope as of a resource
+	singleCredentials     = 2_000_000 // in a request; a further text with several is blanked whole
 )
 
 // Placeholders for missing names.

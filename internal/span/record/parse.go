@@ -112,6 +112,7 @@ type walk struct {
 	scoped     []text // its attributes and its name
 	scopeBytes int    // so far, for MaxScopeBytes
 	madeAttrs  int    // how many of attrs stand for other parts of spans, and so count for no limit
+	screened   int    // how many of attrs have been searched for credentials
 	lacksIDs   bool   // some span does
 	clean      *cleanTexts
 	sawBlank   bool // see hashContents
@@ -141,23 +142,25 @@ func (w *walk) undo(spans, attrs int) {
 func (w *walk) resourceSpans(start, end int) {
 	spans, attrs := len(w.spans), len(w.attrs)
 	scopes := fieldOldScopeSpans
+	var g group
+	w.screened = attrs
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		switch num, from, pos = w.next(msgResourceSpans, pos, end); num {
 		case 1:
-			w.resource(from, pos)
+			w.resource(&g, attrs, from, pos)
 		case 2:
 			scopes = num
 		}
 	}
-	w.screenAttributes(w.attrs[attrs:])
-	service := w.takeService(attrs)
-	g := group{serviceHash: xxh3.Hash(w.bytes(service)), service: service, attrs: w.endAttributes(attrs)}
+	w.screenAttributes(w.attrs[w.screened:])
+	w.takeService(&g, attrs)
+	g.serviceHash, g.attrs = xxh3.Hash(w.bytes(g.service)), w.endAttributes(attrs)
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		first, firstAttr := len(w.spans), len(w.attrs)
 		if num, from, pos = w.next(msgResourceSpans, pos, end); num == scopes {
-			if w.scopeSpans(from, pos); len(w.spans) > first {
+			if g.lacks |= w.scopeSpans(from, pos); len(w.spans) > first {
 				w.scopes = append(w.scopes, scopeOf{between(start, end), between(from, pos), between(first, len(w.spans))})
 			}
 		} else if num == fieldOldScopeSpans { // a second copy, for old receivers
@@ -175,7 +178,8 @@ func (w *walk) resourceSpans(start, end int) {
 	}
 }
 
-func (w *walk) resource(pos, end int) {
+// resource reads that of a group, whose attributes start at first.
+func (w *walk) resource(g *group, first, pos, end int) {
 	for pos < end && w.err == nil {
 		if pos = w.attributes(resourceAttributeTag, pos, end); pos == end {
 			break
@@ -184,31 +188,34 @@ func (w *walk) resource(pos, end int) {
 		field := pos
 		switch num, from, pos = w.next(msgResource, pos, end); num {
 		case 1:
-			w.attribute(field, from, pos)
+			if w.attribute(field, from, pos); w.crowded() {
+				w.screenAttributes(w.attrs[w.screened:])
+				w.takeService(g, first)
+				w.thin(first)
+			}
 		case 3:
 			w.check(msgEntityRef, 0, from, pos)
 		}
 	}
 }
 
-// takeService removes service.name from the attributes from first on, and returns its value.
-func (w *walk) takeService(first int) (service extent) {
+// takeService removes service.name from the attributes from first on, and gives the group its first value.
+func (w *walk) takeService(g *group, first int) {
 	if w.err != nil {
-		return service
+		return
 	}
 	kept := w.attrs[:first]
 	for _, t := range w.attrs[first:] {
 		if a := w.read(&t); string(w.key(a)) != keyServiceName {
 			kept = append(kept, t)
-		} else if a.typ == span.TypeString && service.len() == 0 {
-			service = a.value
+		} else if a.typ == span.TypeString && g.service.len() == 0 {
+			g.service = a.value
 		}
 	}
 	w.attrs = kept
-	return service
 }
 
-func (w *walk) scopeSpans(start, end int) {
+func (w *walk) scopeSpans(start, end int) (lacks lack) {
 	var name extent
 	w.scoped = w.scoped[:0]
 	for pos := start; pos < end && w.err == nil; {
@@ -227,12 +234,40 @@ func (w *walk) scopeSpans(start, end int) {
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 2 {
+			if w.scopeBytes+size > wholeScopeBytes && size > MaxResourceBytes {
+				size, lacks = w.shortenScope()
+			}
 			w.span(from, pos)
 			if w.scopeBytes += size; w.scopeBytes > MaxScopeBytes {
 				w.fail("%w: the scopes' names and attributes, counted once for each span, are over %d MiB; send smaller batches", ErrLimit, MaxScopeBytes>>20)
 			}
 		}
 	}
+	return lacks
+}
+
+// shortenScope keeps what fits in MaxResourceBytes of the scope at hand, and returns its size. What bears on rows has the first claim, and then what is short.
+func (w *walk) shortenScope() (size int, lacks lack) {
+	var onRows, others []text
+	for _, t := range w.scoped {
+		if w.role(w.read(&t)).onRows() {
+			onRows = append(onRows, t)
+		} else {
+			others = append(others, t)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b text) int { return a.extent().len() - b.extent().len() })
+	for i, t := range append(onRows, others...) {
+		if n := t.extent().len(); size+n <= MaxResourceBytes {
+			size += n
+			continue
+		}
+		w.scoped = slices.DeleteFunc(w.scoped, func(kept text) bool { return kept == t })
+		if lacks |= lacksValues; i < len(onRows) {
+			lacks |= lacksDimensions
+		}
+	}
+	return size, lacks
 }
 
 func (w *walk) scope(name *extent, pos, end int) {
@@ -259,7 +294,7 @@ func (w *walk) span(pos, end int) {
 	}
 	w.spans = append(w.spans, parsedSpan{raw: between(pos, end)})
 	s, first := &w.spans[len(w.spans)-1], len(w.attrs)
-	w.events, w.exception, w.omitted = 0, extent{}, extent{}
+	w.events, w.exception, w.omitted, w.screened = 0, extent{}, extent{}, first
 	var name, message, state extent
 	var hasLinks bool
 	for pos < end && w.err == nil {
@@ -286,7 +321,10 @@ func (w *walk) span(pos, end int) {
 		case 8:
 			s.end = binary.LittleEndian.Uint64(w.buf[from:])
 		case 9:
-			w.attribute(field, from, pos)
+			if w.attribute(field, from, pos); w.crowded() {
+				w.screenAttributes(w.attrs[w.screened:])
+				w.thin(first)
+			}
 		case 11:
 			w.event(from, pos)
 		case 13:
@@ -301,7 +339,7 @@ func (w *walk) span(pos, end int) {
 	if hasLinks && s.kind == span.KindServer && w.linksInTrace(s) {
 		s.flags |= span.LinksInTrace
 	}
-	w.screenAttributes(w.attrs[first:])
+	w.screenAttributes(w.attrs[w.screened:])
 	w.attrs, w.madeAttrs = append(w.attrs, w.scoped...), w.madeAttrs+len(w.scoped)
 	if message.len()|w.events|w.exception.len()|w.omitted.len() > 0 {
 		w.addMade(madeStatus, w.made(madeStatus, message))

@@ -29,7 +29,7 @@ func (e *Encoder) findResource() {
 // have too many values become opaque, which makes most of them equal again.
 func (e *Encoder) resourceWord() word {
 	b := e.batch
-	id, attrs := ident{hash: uint64(kindResource)}, b.attrs[e.group.attrs.from:e.group.attrs.to]
+	id, attrs := ident{uint64(kindResource), uint64(e.group.lacks)}, b.attrs[e.group.attrs.from:e.group.attrs.to]
 	for i := range attrs {
 		id = ident{combine(id.hash, attrs[i].hash), combine(id.check, attrs[i].check)}
 	}
@@ -63,7 +63,7 @@ func (e *Encoder) keyState(a *attr) *keyState { return e.policy.state(xxh3.Hash(
 func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 	b := e.batch
 	e.content = e.content[:0]
-	short, unknownRow := false, false
+	short, unknownRow := false, e.group.lacks&lacksDimensions != 0
 	put := func(entry func([]byte) []byte) (fits bool) {
 		start := len(e.content)
 		if e.content = codec.EndSized(entry(codec.BeginSized(e.content)), start+1); len(e.content) > limit {
@@ -100,7 +100,7 @@ func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 		}
 	}
 	limit = withKeys
-	omitted := false
+	omitted := e.group.lacks != 0
 	for _, t := range left {
 		omitted = t.note() == madeOmitted || !put(func(dst []byte) []byte { return b.appendPair(dst, b.read(&t), true) }) || omitted
 	}
@@ -110,7 +110,7 @@ func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 	if unknownRow {
 		e.content = append(e.content, 2, opaqueBit|addedBit|hiddenBit, 0)
 	}
-	if short {
+	if short || e.group.lacks != 0 {
 		e.content = append(e.content, 0)
 	}
 }
