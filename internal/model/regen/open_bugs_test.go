@@ -13,15 +13,23 @@ import (
 	"tracefold/internal/testenv"
 )
 
-func TestABriefValueRegeneratesWhenItOccurred(t *testing.T) { checkBriefValue(t, 1) }
+func TestABriefValueRegeneratesWhenItOccurred(t *testing.T) { checkBriefValue(t, 1, "back") }
 
 func TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred(t *testing.T) {
+	checkBriefValue(t, 3, "back")
+}
+
+func TestABriefValueOfTwoServicesRegeneratesWhenItOccurred(t *testing.T) {
+	checkBriefValue(t, 1, "back", "cart")
+}
+
+func TestABriefValueOfFewRequestsRegeneratesWhenItOccurred(t *testing.T) {
 	testenv.KnownBug(t, "N10", `are over 5 s from when it occurred`)
-	checkBriefValue(t, 3)
+	checkBriefValue(t, 100, "back")
 }
 
 // checkBriefValue gives a value to one request in so many, for 20 s.
-func checkBriefValue(t *testing.T, oneIn int) {
+func checkBriefValue(t *testing.T, oneIn int, services ...string) {
 	f, r := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(1, 2))
 	for i := range 6000 {
 		at, value := time.Second/20+time.Duration(i)*9990*time.Microsecond, "off"
@@ -29,6 +37,7 @@ func checkBriefValue(t *testing.T, oneIn int) {
 			value = "on"
 		}
 		spans := request(r, at, "op", "a", false)
+		spans[1].Op = span.NewOp(services[i%len(services)], "op", span.KindServer)
 		spans[1].Attrs = append(slices.Clip(spans[1].Attrs), span.Attr{Pair: span.NewPair("fallback", span.TypeString, value)})
 		f.AddTrace(span.TraceID{1, byte(i), byte(i >> 8)}, spans)
 	}
@@ -73,17 +82,63 @@ func TestASpanWithValuesThatNeverMetIsFlagged(t *testing.T) {
 	}
 }
 
-func TestManySpansThatAreAloneInTheirRegionKeepTheirTenants(t *testing.T) {
-	testenv.Long(t)
-	testenv.KnownBug(t, "F34+", `have another tenant than their parent`)
-	const n = 4000
-	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
+// manyLoneSpans gives so many values to one end of some traces, whose two spans are in different regions, that its shard cannot keep them all.
+func (c *cutter) manyLoneSpans(n, end int, links ...link) {
 	for range n {
-		spans := c.chain(tenantOf(c.IntN(20)), link{"web", span.KindClient}, link{"back", span.KindServer})
+		spans := c.chain(tenantOf(c.IntN(20)), links...)
 		for key := range 30 {
-			spans[1].Attrs = append(spans[1].Attrs, span.Attr{Pair: span.NewPair("x"+strconv.Itoa(key), span.TypeString, strconv.Itoa(c.IntN(2)))})
+			spans[end].Attrs = append(spans[end].Attrs, span.Attr{Pair: span.NewPair("x"+strconv.Itoa(key), span.TypeString, strconv.Itoa(c.IntN(2)))})
 		}
 		c.add(spans, func(i int) (region, model int) { return i, 0 })
 	}
-	requireWhole(t, traces(t, c.sources(t), regen.Query{}), n, 2)
+}
+
+// checkManyLoneSpans lets only flagged traces mix their tenants, and lets no trace of a quiet service be one.
+func checkManyLoneSpans(t *testing.T, end int, links ...link) {
+	testenv.Long(t)
+	const busy, quiet = 4000, 300
+	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
+	c.manyLoneSpans(busy, end, links...)
+	for range quiet {
+		c.add(c.chain(tenantOf(c.IntN(20)), link{"cron", span.KindClient}, link{"mail", span.KindServer}), func(i int) (region, model int) { return i, 0 })
+	}
+	got := traces(t, c.sources(t), regen.Query{})
+	if len(got) > (busy+quiet)*101/100 {
+		t.Errorf("%d traces regenerate as %d", busy+quiet, len(got))
+	}
+	got = slices.DeleteFunc(got, anyFlagged)
+	requireWhole(t, got, len(got), 2)
+	requireWhole(t, slices.DeleteFunc(got, func(tr *regen.Trace) bool { return tr.Spans[0].Op.Service != "cron" }), quiet, 2)
+}
+
+func TestManySpansThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged(t *testing.T) {
+	for end := range 2 {
+		checkManyLoneSpans(t, end, link{"web", span.KindClient}, link{"back", span.KindServer})
+	}
+}
+
+func TestManyRootsThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged(t *testing.T) {
+	testenv.KnownBug(t, "F34+", `have another tenant than their parent`)
+	checkManyLoneSpans(t, 0, link{"web", span.KindServer}, link{"back", span.KindServer})
+}
+
+func TestABusyServiceWhoseValuesChangeOverIsFlaggedAndCostsOthersNothing(t *testing.T) {
+	testenv.Long(t)
+	const busy, quiet = 4000, 300
+	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
+	for i := range busy {
+		spans := c.chain(attrOf("team", 0), link{"web", span.KindServer}, link{"web", span.KindInternal})
+		for key := range 30 {
+			spans[1].Attrs = append(spans[1].Attrs, attrOf("x"+strconv.Itoa(key), min(i/20, 1)))
+		}
+		c.add(spans, func(int) (region, model int) { return 0, 0 })
+	}
+	for range quiet {
+		c.add(c.chain(attrOf("tenant", c.IntN(20)), link{"cron", span.KindClient}, link{"mail", span.KindServer}), func(i int) (region, model int) { return i, 0 })
+	}
+	got := slices.DeleteFunc(traces(t, c.sources(t), regen.Query{}), anyFlagged)
+	if len(got) != quiet {
+		t.Errorf("%d traces have no flag", len(got))
+	}
+	requireWhole(t, got, quiet, 2)
 }

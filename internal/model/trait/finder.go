@@ -11,7 +11,10 @@ type Finder struct {
 	keys    []key // from 1. Key 0 stands for those that found no room
 	numbers reuse.Numbers
 	learner
-	guessed int // changes of keys that are not tested, in this window
+
+	// Of this window.
+	switched            map[keyInService]bool // the keys whose values changed over. Only trees know when their spans ended
+	atCuts, forSwitches allowance
 
 	// Of the catalog at hand.
 	epoch  uint64
@@ -28,7 +31,7 @@ type Finder struct {
 
 const (
 	maxKeys = 1 << 13
-	// maxDoubtful bounds the changes of a window that may serve nothing: those of all keys that are not tested, and those with each key's digests.
+	// maxDoubtful bounds the changes of a window that may serve nothing: those of an allowance, and those with each key's digests.
 	maxDoubtful = 1 << 16
 )
 
@@ -39,9 +42,42 @@ type key struct {
 	held       use // by the span at hand, or by the nearest above it that has the key
 	family     Family
 	shared     bool
-	switchedIn uint64 // the service in which it went from one steady value to another in this window. Only trees know when they ended
+	switchedIn uint64 // has a bit for each service that Finder.switched has with it, which spares most look-ups
 	digests    int    // in this window's changes
 	evidence
+}
+
+type keyInService struct {
+	key     *key
+	service uint64
+}
+
+func (f *Finder) noteSwitch(k *key, service uint64) {
+	if f.switched == nil {
+		f.switched = map[keyInService]bool{}
+	}
+	k.switchedIn, f.switched[keyInService{k, service}] = k.switchedIn|1<<(service%64), true
+}
+
+func (f *Finder) hasSwitched(k *key, service uint64) bool {
+	return k.switchedIn>>(service%64)&1 != 0 && f.switched[keyInService{k, service}]
+}
+
+// allowance counts the guessed changes of one kind.
+type allowance struct {
+	all       int32
+	byService [1 << 12]int32
+}
+
+// take counts one more, if there is room. Once busy services have used up maxDoubtful, the others get as much again.
+func (a *allowance) take(service uint64) bool {
+	own := &a.byService[service%uint64(len(a.byService))]
+	if a.all >= maxDoubtful && (*own >= maxDoubtful/8 || a.all >= 2*maxDoubtful) {
+		return false
+	}
+	a.all++
+	*own++
+	return true
 }
 
 // former is what held before a change, and holds again from some place on.
@@ -53,7 +89,8 @@ type former struct {
 
 // Next readies the Finder for another window.
 func (f *Finder) Next() {
-	if f.examined, f.guessed = 0, 0; len(f.keys) == maxKeys {
+	f.examined, f.switched, f.atCuts, f.forSwitches = 0, nil, allowance{}, allowance{}
+	if len(f.keys) == maxKeys {
 		*f = Finder{}
 	}
 	for i := range f.keys {
@@ -70,7 +107,8 @@ func (f *Finder) Begin(b *span.Batch) {
 	if f.epoch != b.Epoch {
 		f.epoch, f.forms, f.attrs = b.Epoch, f.forms[:0], f.attrs[:0]
 		f.hashes.Reset(0)
-		clear(f.lastOf[:])
+		clear(f.lastOf[:]) // these go by the catalog's numbers of rows
+		clear(f.runOf[:])
 	}
 }
 
@@ -108,7 +146,7 @@ func (f *Finder) each(b *span.Batch, s *span.Skeleton, which int, fn func(*key, 
 	for i, attr := range f.keysOf(b, s.Form) {
 		variable += uint32(attr & 1)
 		switch k := &f.keys[attr/2]; {
-		case !k.shared && (k.switchedIn != s.Service || f.guessed >= maxDoubtful) &&
+		case !k.shared && !f.hasSwitched(k, s.Service) &&
 			(which == sharedKeys || attr < 2 || which == untestedKeys && k.tested || which < allKeys && !k.varies):
 		case attr&1 == 0:
 			fn(k, use(b.Form(s.Form)[i]))
@@ -123,7 +161,9 @@ func (f *Finder) each(b *span.Batch, s *span.Skeleton, which int, fn func(*key, 
 // Find returns a piece's changes, in any order and valid until the next call. piece has the places
 // of its spans in preorder, and size gives that of a span's subtree. atCut reports whether
 // a span's parent or child may be in another piece. A key of that span may go with the trace, though the shard never sees it twice in one.
-func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size func(int32) uint32, atCut func(int32) bool) []Change {
+//
+// If a key that may matter finds no room, it calls lost with the span, and whether the key's values changed over.
+func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size func(int32) uint32, atCut func(int32) bool, lost func(i int32, switched bool)) []Change {
 	f.changes = f.changes[:0]
 	end := uint32(len(piece))
 	for at, i := range piece {
@@ -132,24 +172,22 @@ func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size 
 		if v := b.Variables[s.First].Value(); use(v) != f.resource && len(b.Resource(v).Attrs) > 0 {
 			f.change(b, &f.resource, use(v), Family(s.Service)|1, place, place+size(i))
 		}
-		if f.guessed < maxDoubtful && atCut(i) {
+		if atCut(i) {
 			if which = untestedKeys; end == 1 && s.Parent != 0 && !s.Kind.Serves() {
 				which = varyingKeys // its row cannot be counted by caller
 			}
 		}
 		f.each(b, s, which, func(k *key, u use) {
-			switch k.held {
-			case u:
+			switch {
+			case k.held == u, !k.shared && !f.mayGuess(k, s.Service, i, lost):
 				return
-			case 0: // it goes on the top, so that the span's siblings need none
+			case k.held == 0: // it goes on the top, so that the span's siblings need none
 				f.change(b, &k.held, u, k.family, 0, end)
 			default:
 				f.change(b, &k.held, u, k.family, place, place+size(i))
 			}
-			if k.digests += int(min(u>>32, 1)); !k.shared {
-				f.changes[len(f.changes)-1].Guessed = true
-				f.guessed++
-			}
+			k.digests += int(min(u>>32, 1))
+			f.changes[len(f.changes)-1].Guessed = !k.shared
 		})
 	}
 	f.restore(end)
@@ -158,6 +196,21 @@ func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size 
 	}
 	f.onTop = f.onTop[:0]
 	return f.changes
+}
+
+// mayGuess takes room for a change of a key that is not known to go with the trace.
+func (f *Finder) mayGuess(k *key, service uint64, i int32, lost func(int32, bool)) bool {
+	room, switched := &f.atCuts, f.hasSwitched(k, service)
+	if switched {
+		room = &f.forSwitches
+	}
+	if room.take(service) {
+		return true
+	}
+	if switched || !k.tested && k.variesInRow { // a row's only value cannot be dealt wrongly
+		lost(i, switched)
+	}
+	return false
 }
 
 // change gives a value to the spans from one place up to another.

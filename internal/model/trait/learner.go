@@ -1,6 +1,8 @@
 package trait
 
 import (
+	"math"
+
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -29,22 +31,36 @@ func swap(table []lastSeen, word uint64, v Value) (last Value, known bool) {
 	return last, known
 }
 
-// run follows a row's uses of a key, to see whether it changes over from one value to another.
+// run follows a row's uses of a key, to see whether it changes over from one value to another, or between one value and a mix.
 type run struct {
 	word          uint64
 	value, steady Value // the last, and the last that came leastRun times in turn
 	length        uint32
+	lengths       [lastRuns]uint16 // of the runs before this one, the newest first
+	ended         uint32           // the sum of those
 }
 
-const leastRun = 16
+const (
+	leastRun = 16
+	lastRuns = 16
+	// A run that is so many times as long as the lastRuns before or after it seldom comes by chance.
+	outlasts = 4
+)
 
 // switches takes a trace's use, and reports whether it completes a change.
 func (r *run) switches(word uint64, v Value) bool {
 	if r.word != word {
 		*r = run{word: word}
 	}
-	if r.length++; r.value != v {
+	if r.value != v {
+		oldest, last := uint32(r.lengths[lastRuns-1]), min(r.length, math.MaxUint16)
+		copy(r.lengths[1:], r.lengths[:])
+		r.lengths[0], r.ended = uint16(last), r.ended+last-oldest
 		r.value, r.length = v, 1
+		return oldest > outlasts*r.ended
+	}
+	if r.length++; r.lengths[lastRuns-1] > 0 && r.length == outlasts*r.ended {
+		return true
 	}
 	if r.length != leastRun {
 		return false
@@ -64,9 +80,10 @@ type evidence struct {
 	both  uint16
 	hunch int16
 
-	varies bool // it has had two values
-	tested bool // it has come twice in a trace
-	atOnce bool // and not only in pieces that were fitted apart
+	varies      bool // it has had two values
+	variesInRow bool // in one row
+	tested      bool // it has come twice in a trace
+	atOnce      bool // and not only in pieces that were fitted apart
 	// Of how many traces its value had come in another.
 	recurred, of uint16
 }
@@ -84,12 +101,13 @@ func (f *Finder) Learn(b *span.Batch, trace uint64, spans []span.Skeleton, order
 			v := f.value(b, u)
 			ofRow := uint64(spans[i].Row)<<16 ^ uint64(k.family)
 			last, rowKnown := swap(f.lastOf[:], ofRow, v)
+			k.variesInRow = k.variesInRow || rowKnown && v != last
 			before, again := k.before, k.trace == f.traces
 			if k.atOnce = k.atOnce || again; !again {
 				by, known := swap(f.usedBy[:], uint64(v), Value(trace))
 				k.count(known && by != Value(trace))
 				if f.runOf[stitch.Mix(ofRow)%uint64(len(f.runOf))].switches(ofRow, v) {
-					k.switchedIn = spans[i].Service
+					f.noteSwitch(k, spans[i].Service)
 				}
 			}
 			if !k.atOnce {
