@@ -68,7 +68,7 @@ func (e Env) holdings(ctx context.Context) ([]coord.Holding, error) {
 }
 
 // Run joins the group of cfg and runs serve until ctx ends or serve fails. If
-// the node has to join again, serve is stopped and run anew. refuse and holdings may be nil.
+// the node has to join again, or its disk fails it, serve is stopped and run anew. refuse and holdings may be nil.
 func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings, serve func(context.Context, Env) error) error {
 	net.DefaultResolver = peer.NewResolver() // which etcd uses too
 	creds, err := credentials(cfg)
@@ -83,8 +83,13 @@ func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings
 	defer prometheus.Unregister(expiry)
 	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCPOn(cfg.Listen), Now: time.Now, Holdings: holdings, refuse: refuse}
 	env.tokens, env.monitorTokens = followTokens(ctx, cfg.TokenFile, cfg.Token), followTokens(ctx, cfg.MonitorTokenFile, cfg.MonitorToken)
-	if err := env.size(); err != nil {
-		return err
+	for err := env.size(); err != nil; err = env.size() {
+		if !vfs.MayMend(err) {
+			return err
+		}
+		if !awaitDisk(ctx, err) {
+			return nil
+		}
 	}
 	if cfg.Role == pki.Edge {
 		background.Enable(max(3-background.Cores(), 1)) // turns leave one free; more would only lengthen the queue behind a collection
@@ -100,12 +105,25 @@ func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings
 			slog.Info("Stopped", "reason", context.Cause(ctx))
 			return nil
 		}
-		if err != nil && !errors.Is(err, coord.ErrRejoin) { // no node ends without a word
+		switch {
+		case err == nil || errors.Is(err, coord.ErrRejoin): // no node ends without a word
+			slog.Warn("Joining the group again", "reason", err)
+			time.Sleep(time.Second) // for the ports to close
+		case !vfs.MayMend(err):
 			return err
+		case !awaitDisk(ctx, err):
+			return nil
 		}
-		slog.Warn("Joining the group again", "reason", err)
-		time.Sleep(time.Second) // for the ports to close
 	}
+}
+
+// awaitDisk gives a disk time to mend, and reports whether the node should then try again.
+func awaitDisk(ctx context.Context, fault error) bool {
+	slog.Error("The node waits for its disk", "reason", fault)
+	if !clock.Sleep(ctx, 2*time.Second) {
+		slog.Info("Stopped", "reason", context.Cause(ctx))
+	}
+	return ctx.Err() == nil
 }
 
 // warnIfUnreachable explains why other hosts cannot connect to a node whose own name is

@@ -2,7 +2,9 @@ package vfs
 
 import (
 	"errors"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -11,6 +13,11 @@ const mostHung, hungAfter = 64, 30 * time.Second
 
 // ErrHung says nothing of a file, and passes when the disk answers.
 var ErrHung = errors.New("the disk has left too many calls unanswered")
+
+// MayMend reports whether an error is of a disk that is failing, full, hung or read-only, as a file system makes itself after a failure.
+func MayMend(err error) bool {
+	return slices.ContainsFunc([]error{syscall.EIO, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.ESTALE, ErrHung}, func(fault error) bool { return errors.Is(err, fault) })
+}
 
 // Guard returns fs, but with calls failing at once while many others hang. Reads and writes
 // count apart, as a frozen disk can still be read. Calls on files that are open always go ahead.

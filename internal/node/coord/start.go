@@ -12,10 +12,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/peer"
 )
 
@@ -93,8 +93,8 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	for {
 		c, err := start(ctx, cfg)
 		pause := retryEvery
-		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
-			pause = beatEvery // the disk may mend
+		if vfs.MayMend(err) {
+			pause = beatEvery
 		} else if !errors.Is(err, ErrRejoin) {
 			return c, err
 		}
