@@ -119,7 +119,7 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 	if refusal == nil {
 		refusal = e.admission.pace.admit(snap.Last(), b.Spans()+len(b.Profiles()))
 	}
-	if refusal != nil && !e.resends.known(ctx, snap, b) {
+	if refusal != nil && !e.resends.admit(ctx, snap, b) {
 		e.refusedFor(refusal)
 		return refusal
 	}

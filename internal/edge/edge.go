@@ -62,7 +62,7 @@ func New(env node.Env) *Edge {
 	e := &Edge{
 		env: env, budget: newBudget(cfg), schedule: cut.Schedule{Window: cfg.Window, Grace: cfg.Grace},
 		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(), witness: leader.NewWitness(env.Now),
-		resends: newResends(env.Store), digests: newDigests(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
+		resends: newResends(env.Store, newBudget(cfg)), digests: newDigests(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
 	if env.Asleep != nil {
 		e.view.Asleep = env.Asleep

@@ -11,6 +11,7 @@ import (
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/shard"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
@@ -24,6 +25,8 @@ const (
 	requestSpans, profileSpans = 20, 500
 	// lookUpWithin is how long a request waits for the fingerprint files.
 	lookUpWithin = 2 * time.Second
+	// Requests that are only in part resends may fill 1/mixedPart of a disk's reserve in a horizon, at about mixedSpanBytes for each span.
+	mixedPart, mixedSpanBytes = 32, 128
 )
 
 // resends tells the requests that a region has counted already.
@@ -31,25 +34,32 @@ type resends struct {
 	store  *store.Store
 	finder *dedup.Finder
 	effort *rate.Limiter // in spans
+	mixed  *rate.Limiter // likewise
 }
 
-func newResends(s *store.Store) resends {
-	spans := siftSpans * background.Cores()
-	return resends{s, dedup.NewFinder(), rate.NewLimiter(rate.Limit(spans), spans)}
+func newResends(s *store.Store, b budget) resends {
+	spans, mixed := siftSpans*background.Cores(), int(b.reserve/mixedPart/mixedSpanBytes)
+	return resends{s, dedup.NewFinder(), rate.NewLimiter(rate.Limit(spans), spans), rate.NewLimiter(rate.Limit(float64(mixed)/spool.Horizon.Seconds()), mixed)}
 }
 
 // affordable reports whether a node whose cores are needed elsewhere may read one more request.
 func (r resends) affordable() bool { return r.effort.Tokens() > 0 }
 
-// known reports whether at least half of a batch's samples are in committed windows that are within their horizon.
-func (r resends) known(ctx context.Context, snap *cut.Snapshot, b *record.Batch) bool {
-	r.effort.ReserveN(time.Now(), min(requestSpans+b.Spans()+profileSpans*len(b.Profiles()), r.effort.Burst()))
+// admit reports whether to take a batch in spite of a refusal. It does if half of its samples are resent, or if any is and there is room for the rest, which may be new.
+func (r resends) admit(ctx context.Context, snap *cut.Snapshot, b *record.Batch) bool {
+	spans := b.Spans() + profileSpans*len(b.Profiles())
+	r.effort.ReserveN(time.Now(), min(requestSpans+spans, r.effort.Burst()))
+	known, all := r.known(ctx, snap, b)
+	return 2*known >= all || known > 0 && r.mixed.AllowN(time.Now(), min(spans, r.mixed.Burst()))
+}
+
+// known returns how many of a batch's samples are in committed windows that are within their horizon.
+func (r resends) known(ctx context.Context, snap *cut.Snapshot, b *record.Batch) (known, all int) {
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
 	defer cancel()
-	balance := 0
 	vote := func(partition int, keys ...dedup.Key) {
-		if balance--; slices.ContainsFunc(keys, func(k dedup.Key) bool { return r.counted(ctx, snap, partition, k) }) {
-			balance += 2
+		if all++; slices.ContainsFunc(keys, func(k dedup.Key) bool { return r.counted(ctx, snap, partition, k) }) {
+			known++
 		}
 	}
 	for _, s := range b.Samples() {
@@ -66,7 +76,7 @@ func (r resends) known(ctx context.Context, snap *cut.Snapshot, b *record.Batch)
 		}
 		vote(p.Partition(), keys...)
 	}
-	return balance >= 0
+	return known, all
 }
 
 // counted passes over a file that cannot be read. The sender will ask again.

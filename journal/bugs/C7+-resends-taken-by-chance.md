@@ -1,13 +1,19 @@
 # C7+: in a flood, resends are taken only by chance while the horizon runs
 
-**Status:** open. It is what the fix of [C7](C7-horizon-runs-in-push-back.md) left. It was also reported as D51+ and V7.
+**Status:** partly fixed. It is what the fix of [C7](C7-horizon-runs-in-push-back.md) left. It was also reported as D51+ and V7.
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** On small disks, a prompt retry can so count twice. Its window is marked.
+**How it shows.** On small disks, a prompt retry can so count twice. Its window is marked. A resend of the very same request is also found by its [digest](../request-digests.md), while that is kept.
 
-**Cause.** In push-back, a resend is told by a sample of four spans.
+**Cause.** In push-back, a resend was told by half of four spans, which were the same at each try. So one that was batched with mostly new spans was never taken.
 
-**What to try.** Look up all of a refused request's spans, and take it if any is known. Its new spans then add fingerprints to disks that are full, so that needs a bound. Each look-up reads a block, so a late request of 400 spans would also cost a hundred times what it does now. This has not been tried.
+**Fix.** Two of the four are drawn anew at each try, and one known span is enough. The new spans that come with it go onto disks that are full, so they may fill only a 32nd of a node's reserve in each horizon.
 
-**Tests.** `TestAResendAmongNewSpansIsTakenWhileTheDisksAreFull` in `test/sim` shows the refusal.
+**Cost.** No more look-ups than before. A full disk can take about a tenth of its reserve more, with three copies, and more than that with very large spans.
+
+**What is left.** Resends past that bound, those that are too small a part of their batch to be drawn in time, and those in a flood that has used up the tenth of a node's cores for finding them.
+
+**What was not done.** To look up all of a refused request's spans reads a block for each, which is a hundred times the cost for 400 spans, when the region is overloaded already.
+
+**Tests.** In `test/sim`, `TestAResendAmongNewSpansIsTakenWhileTheDisksAreFull` failed before, and `TestASenderThatRepeatsOneSpanCannotOverfillTheDisks` has the bound. Expected to fail: `TestManyResendsAmongNewSpansAreTakenWhileTheDisksAreFull`.

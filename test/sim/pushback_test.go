@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -141,15 +142,12 @@ func TestALeaderThatIsCutOffFromTwoEdgesGivesWay(t *testing.T) {
 	})
 }
 
-// The horizon runs while the disks are full, so such a resend must be taken before its fingerprint goes.
-func TestAResendAmongNewSpansIsTakenWhileTheDisksAreFull(t *testing.T) {
-	testenv.Long(t)
-	t.Parallel()
-	testenv.KnownBug(t, "C7+", "a resend among new spans is still refused")
+// whileTheDisksAreFull has some spans counted, as if their sender missed the answer, and then fills every disk.
+func whileTheDisksAreFull(t *testing.T, spans int, then func(w *world, unanswered []*sentSpan)) {
 	simulateNow(t, 50, 3, func(c *config.Node) { c.DiskBytes, c.RecallBytes = 2<<20, 1 }, func(w *world) {
 		w.oracle.finish()
 		time.Sleep(time.Minute)
-		unanswered := w.oracle.newSpans(1)
+		unanswered := w.oracle.newSpans(spans)
 		w.oracle.resend(unanswered)
 		time.Sleep(time.Minute)
 		for _, m := range w.edges {
@@ -158,7 +156,46 @@ func TestAResendAmongNewSpansIsTakenWhileTheDisksAreFull(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		w.retryUntilTaken("a resend by itself", time.Minute, func() []*sentSpan { return unanswered })
+		then(w, unanswered)
+	})
+}
+
+// The horizon runs while the disks are full, so such a resend must be taken before its fingerprint goes.
+func TestAResendAmongNewSpansIsTakenWhileTheDisksAreFull(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	whileTheDisksAreFull(t, 1, func(w *world, unanswered []*sentSpan) {
 		batch := append(w.oracle.newSpans(9), unanswered...)
 		w.retryUntilTaken("a resend among new spans", time.Minute, func() []*sentSpan { return batch })
+		batch = slices.Insert(w.oracle.newSpans(7), 3, unanswered...) // each try finds it one time in three
+		w.retryUntilTaken("a resend between new spans", 5*time.Minute, func() []*sentSpan { return batch })
+	})
+}
+
+func TestASenderThatRepeatsOneSpanCannotOverfillTheDisks(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	whileTheDisksAreFull(t, 1, func(w *world, unanswered []*sentSpan) {
+		taken := 0
+		for range 30 {
+			if w.oracle.offer(w.t.Context(), w.edges[0], append(w.oracle.newSpans(9), unanswered...)) {
+				taken++
+			}
+		}
+		if taken == 0 || taken > 6 {
+			w.t.Errorf("%d of its requests were taken", taken)
+		}
+	})
+}
+
+func TestManyResendsAmongNewSpansAreTakenWhileTheDisksAreFull(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	testenv.KnownBug(t, "C7+", "a resend among new spans is still refused")
+	whileTheDisksAreFull(t, 30, func(w *world, unanswered []*sentSpan) {
+		for _, s := range unanswered {
+			batch := append(w.oracle.newSpans(9), s)
+			w.retryUntilTaken("a resend among new spans", 20*time.Second, func() []*sentSpan { return batch })
+		}
 	})
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 
 	"tracefold/internal/span"
 )
@@ -23,12 +24,12 @@ type sampled struct {
 	op []byte
 }
 
-// spread returns the places of the samples among n things, from the first to the last.
-func spread(n int) (places []int) {
-	for i, most := 0, min(n, samples); i < most; i++ {
-		places = append(places, i*(n-1)/max(most-1, 1))
+// spread returns the places of the samples among n things: the first, a random one of each half, and the last.
+func spread(n int) []int {
+	if n <= samples {
+		return []int{0, 1, 2, 3}[:n]
 	}
-	return places
+	return []int{0, 1 + rand.N(n/2-1), n/2 + rand.N(n-1-n/2), n - 1}
 }
 
 // keepSamples copies what Samples needs of the request.
@@ -46,7 +47,7 @@ func (b *Batch) sample(group int, at uint32) sampled {
 	return sampled{at, b.appendOp(nil, b.appendService(nil, &b.groups[group]), at)}
 }
 
-// Samples returns a few of the batch's spans, which are the same each time that a request is sent.
+// Samples returns a few of the batch's spans. Some differ each time that a request is sent, so in time any is among them.
 func (b *Batch) Samples() (list []Sample) {
 	for _, k := range b.sampled {
 		p := &b.spans[k.at]
