@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"strings"
@@ -52,11 +51,13 @@ type usage struct {
 	at    time.Time
 }
 
-// sender is a connection. Its host is one too, with the bytes of its heaviest connection. A new connection
-// starts from that, so that it neither gains by being new nor waits behind all the others.
+// sender is a connection. Its host is one too, with the bytes of its heaviest connection. A new connection starts from
+// those or, if they are fewer, from the bytes of the host's first requests. So one that connects for each request gains nothing,
+// and a light one does not wait behind the others.
 type sender struct {
 	usage
-	service *usage // of its last request, if that had only one
+	service *usage  // of its last request, if that had only one
+	firsts  float64 // of a host: the bytes of its connections' first requests, lately
 }
 
 // admit reports whether a request may come in under a limit in bytes a second, of which 0 is none.
@@ -146,14 +147,14 @@ func (b *bucket) add(bytes float64) (over float64) {
 func (b *bucket) fade(factor float64, now time.Time) {
 	b.used *= factor
 	fade := func(u *usage) bool { u.bytes *= factor; return now.Sub(u.at) > forgetAfter }
-	maps.DeleteFunc(b.senders, func(_ string, s *sender) bool { return fade(&s.usage) })
+	maps.DeleteFunc(b.senders, func(_ string, s *sender) bool { s.firsts *= factor; return fade(&s.usage) })
 	maps.DeleteFunc(b.services, func(_ uint64, u *usage) bool { return fade(u) })
 }
 
 // level goes by the mean of the sender's bytes and its service's, so that many instances of one service count as one heavy sender.
 func (b *bucket) level(from string) float64 {
-	s := b.senders[from]
-	if s == nil {
+	s, known := b.senders[from]
+	if !known {
 		s = b.senders[host(from)]
 	}
 	if s == nil || s.bytes == 0 {
@@ -162,6 +163,9 @@ func (b *bucket) level(from string) float64 {
 	bytes := s.bytes
 	if s.service != nil {
 		bytes = (bytes + s.service.bytes) / 2
+	}
+	if !known {
+		bytes = min(bytes, s.firsts)
 	}
 	return b.depth * max(1+math.Log2(bytes/b.used)/rungs, 0)
 }
@@ -187,9 +191,13 @@ func (q *quota) settle(t *intake.Ticket, service uint64, size int) {
 		of.bytes, of.at = of.bytes+bytes, q.filled
 	}
 	s, heaviest := entry(b.senders, t.From), entry(b.senders, host(t.From))
-	*s = sender{usage{cmp.Or(s.bytes, heaviest.bytes) + bytes, q.filled}, of}
+	if s.bytes == 0 {
+		s.bytes = min(heaviest.bytes, heaviest.firsts)
+		heaviest.firsts += bytes
+	}
+	s.usage, s.service = usage{s.bytes + bytes, q.filled}, of
 	if heaviest.at = q.filled; s.bytes > heaviest.bytes {
-		*heaviest = *s
+		heaviest.bytes, heaviest.service = s.bytes, of
 	}
 }
 

@@ -108,3 +108,29 @@ func TestALoadBelowAChangingLimitIsNeverRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestALightSenderThatConnectsBesideHeavyOnesIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 10_000
+		var q quota
+		offer := func(port int, size int) bool {
+			ticket := &intake.Ticket{From: fmt.Sprint("10.0.0.1:", port)}
+			ok := q.admit(ticket, quotaLimit)
+			if ok {
+				q.settle(ticket, 0, size)
+			}
+			return ok
+		}
+		refused := 0
+		for ms := range 90_000 {
+			time.Sleep(time.Millisecond)
+			offer(ms%4, size*(1+ms%4))
+			if ms >= 30_000 && ms%500 == 0 && !offer(100+ms/20_000, size/10) { // it connects anew now and then
+				refused++
+			}
+		}
+		if refused > 0 {
+			t.Errorf("%d of its 120 requests were refused", refused)
+		}
+	})
+}

@@ -11,6 +11,6 @@ The host's known connections each had a lower level, and kept the bucket there. 
 
 **Fix.** A new connection starts with the recent bytes of its host's heaviest. One that reconnects for every request still adds up all its bytes.
 
-**Cost.** A light sender that connects from a host with a heavy one shares its fate until those bytes have faded, by half every 10 s.
+**Cost.** A light sender that connects from a host with a heavy one shares its fate until those bytes have faded, by half every 10 s. [Y100](Y100-light-sender-waits-behind-its-host.md) has since ended that.
 
 **Tests.** `TestANewConnectionGetsAsMuchAsTheOthersOfItsHost` in `internal/edge`, which failed before.

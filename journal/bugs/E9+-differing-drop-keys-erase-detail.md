@@ -8,4 +8,6 @@
 
 **Likely cause.** A model does not record which attribute fed each dimension.
 
+**Considered, and not built.** Every edge could drop the whole region's keys at intake, so that no model needs rewriting. To take those keys once, at its start, would keep a key dropped after it has been removed from each edge in turn. So intake must follow changes, while each segment's record promises for its whole life which keys it lacks. That needs a change of segments that is in step with the requests in progress, and a mistake there ships a dropped key.
+
 **Tests.** `TestAnEdgeThatLacksADroppedKeyCostsNoOtherDetail` in `test/sim`.

@@ -9,4 +9,6 @@
 **Cause.** The second death of a node or a leader in one window's merge is taken for a lack of memory. From outside, a process that the kernel killed for its memory looks like any other that was killed.
 To allow more deaths would let a slot that really is too large end that many more nodes. Only a slot that needs over a quarter of its bound loses anything.
 
+**Considered, and not built.** The leader could ask owners for their memory as they merge, and count only a death that follows a shortage. But a heap can pass its machine between two questions, or while it is within a `memory_bytes` that is set too high. Other deaths would still have to count in the end, which only allows more of them.
+
 **Tests.** `TestTwoOwnersThatLosePowerCostNoDetail` in `internal/edge/merge`.

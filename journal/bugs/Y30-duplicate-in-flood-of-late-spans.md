@@ -9,4 +9,6 @@ Its window is marked, as is that of a late span that comes once at such a time. 
 
 **Cause.** Each window has its own files, so the cost of a look-up grows with the windows that have the span's moment. Merging old fingerprints by their moments would end that.
 
+**Considered, and not built.** To wait for the look-ups, or to set such spans aside, lets one clock that stands still stop the region or fill its disks, as that cost never falls. Filters of every old file in memory grow with the flood, and a span must still ask each. So only the merge is left, which is a new kind of stored file.
+
 **Tests.** `TestADuplicateIsFoundInAFloodOfLateSpans` in `internal/edge/dedup`.
