@@ -171,6 +171,7 @@ const (
 type program struct {
 	flags    map[string]flag
 	attached string   // the flag that its value may follow without a space
+	others   []string // the flags that only begin like that one
 	joins    string   // the letters of flags that may stand before another in one word, as in -su
 	first    *program // of the same command line
 }
@@ -185,7 +186,7 @@ func (p program) after(earlier *program) *program {
 
 var (
 	mysql = &program{attached: "-p"}
-	dashP = &program{flags: map[string]flag{"-p": passwordFlag}}
+	dashP = &program{flags: map[string]flag{"-p": passwordFlag}, attached: "-p", others: []string{"-port", "-path", "-profile", "-project", "-provider", "-proxy"}}
 
 	programs = map[string]*program{
 		"mysql": mysql, "mysqldump": mysql, "mysqladmin": mysql, "mariadb": mysql, "mariadb-dump": mysql,

@@ -2,6 +2,7 @@ package redact
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -107,23 +108,70 @@ var (
 	comparison = regexp.MustCompile(`^(?i)(?:(?:NOT[\s+]+)?(?:IN[\s+]*\(|I?LIKE)|!=|<>)[\s+]*`)
 )
 
+// field is one of a map or a struct, after another.
+const field = `[,\s+]+["']?\w+["']?[\s+]*[:=][\s+]*(?:"[^"]*"|'[^']*'|\w+)`
+
+// valueThenName matches the middle of {"value":"x","name":"password"}, and any path before that name.
+var valueThenName = regexp.MustCompile(`^(?i)(?:` + field + `)*?,[\s+]*["'](?:name|key)["'][\s+]?:[\s+]?["'](?:[\w.-]*/)*`)
+
+// valueText is where a text in quotes starts, and its closing quote.
+type valueText struct {
+	from int
+	end  char
+}
+
+// noteValue remembers the text under a key "value" that ends here, since its name may follow.
+func (s *scanner) noteValue() {
+	quote := s.char(s.at)
+	colon := s.past(quote.to, " +")
+	open := s.past(colon.to, " +")
+	depth := slices.IndexFunc(s.values[:], func(v valueText) bool { return v.end.to < s.at })
+	if depth >= 0 && quote.c == s.before && colon.c == ':' && open.in(`"'`) {
+		s.values[depth] = valueText{open.to, s.closingQuote(open)}
+	}
+}
+
+// valueBefore blanks such a text if its name starts at a place.
+func (s *scanner) valueBefore(name int) {
+	for _, v := range s.values {
+		if v.end.c != 0 && v.end.to < name && s.match(valueThenName, v.end.to) == name {
+			s.blank(v.from, v.end.from)
+		}
+	}
+}
+
 var (
-	keyOfName = regexp.MustCompile(`(?i)["'],\s*["'](?:name|key)["'] ?: ?["']$`)
-	// lastValue matches up to its closing quote.
-	lastValue = regexp.MustCompile(`(?i)[{,]\s*(?:"value" ?: ?"((?:[^"\\]|\\.)*)|'value' ?: ?'((?:[^'\\]|\\.)*))$`)
+	// nameThenValue matches the middle of {"name":"Authorization","value":"x"}, and of key="password" value="x". Other fields may lie between.
+	nameThenValue = regexp.MustCompile(`^(?i)(?:` + field + `)*?[,\s+]+["']?values?["']?[\s+]*[:=][\s+]*`)
+	// nameThenElement is that for XML. It ends before the ">" of the value's tag.
+	nameThenElement = regexp.MustCompile(`^(?i)(</(?:\w+:)?(?:name|key)>[\s+]*(?:(?:<[\w:]+>[^<]*</[\w:]+>[\s+]*)*?<(?:\w+:)?value(?:[\s+][^<>]*[^<>/])?|<string))>`)
+	// secondOfPair matches what follows the name in ('x-api-key', 'x').
+	secondOfPair = regexp.MustCompile(`^(,[\s+]*)(?:b'|["'][^"']*[A-Z\d][^"']*(?:$|["'][)\]]))`)
 )
 
-// valueBefore blanks the x in {"value":"x","name":"password"}, where that name starts at a place. It reads no stretch twice.
-func (s *scanner) valueBefore(name int) {
-	from := min(max(s.done, s.lookedBack), name)
-	key := keyOfName.FindString(s.text[max(name-reach, from):name])
-	if key == "" {
-		return
+// beside blanks the value that goes with a name which is itself a field's value, or ends a path that is. next and after are as for apart.
+func (s *scanner) beside(name string, next, after char) {
+	switch inPath := s.before == '/' && s.kind != Name; {
+	case next.in(quotes) && (s.before == next.c || inPath):
+		s.valueBefore(s.at - len(name))
+		if after.c == ',' && s.nesting == 0 && !s.sql.inside {
+			return
+		}
+		if at := s.match(nameThenValue, next.to); at >= 0 {
+			s.structured(s.char(at))
+		} else if at = s.match(secondOfPair, next.to); at >= 0 && !inPath && !s.sql.inside && (!s.sql.columns || next.c != '"') {
+			s.quoted(s.char(at))
+		}
+	case s.kind == Name:
+	case next.c == '<':
+		if at := s.match(nameThenElement, next.from); at >= 0 && !s.cdata(s.char(at)) {
+			s.blank(s.char(at).to, s.nextTag(s.char(at)).from)
+		}
+	case next.in(", +") && (s.lead == ':' || s.lead == '=' || inPath) && s.nesting > 0: // as Go and Java print a struct
+		if at := s.match(nameThenValue, next.from); at >= 0 && !s.structured(s.char(at)) {
+			s.bare(at, inText, max(next.percent, s.until(next.from, at, ":=", deepest).percent))
+		}
 	}
-	if found := lastValue.FindStringSubmatchIndex(s.text[from : name-len(key)]); found != nil {
-		s.blank(from+max(found[2], found[4]), name-len(key))
-	}
-	s.lookedBack = name
 }
 
 // apart looks for the value of a name that no separator follows. next is the character after the name, and after the first past any quotes and spaces.
@@ -137,7 +185,7 @@ func (s *scanner) apart(next, after char) {
 		if end := s.until(after.to, after.to+reach, "<", after.percent); s.char(end.to).c == '/' && s.match(endOfCaption, end.to) < 0 {
 			s.blank(after.to, end.from)
 		}
-	case !s.sql:
+	case !s.sql.mayBe:
 	case after.in(",)") && s.nesting > 0:
 		s.row.noteColumn(s.nesting)
 	default:
@@ -145,44 +193,4 @@ func (s *scanner) apart(next, after char) {
 			at = s.past(s.at, spaces+"+,").from
 		}
 	}
-}
-
-// row follows the lists of an INSERT, so that a value is known by its column's place.
-type row struct {
-	place   [4]uint8  // in the present list, by its depth
-	open    [4]uint64 // the quotes that were open at its start
-	depth   int       // of the list of columns
-	values  bool      // the lists from here on are rows
-	columns uint64    // a bit for each that is a credential
-}
-
-func (r *row) take(s *scanner, c char) {
-	switch at := s.nesting % len(r.place); {
-	case c.c == '(':
-		r.place[at], r.open[at] = 0, s.open
-	case c.c == ',' && s.open == r.open[at]:
-		r.place[at]++
-	case c.c == ';' && s.nesting < r.depth:
-		r.columns = 0
-	}
-}
-
-// word heeds only those between the lists. A text may have any word, and brackets too.
-func (r *row) word(s *scanner, word string) {
-	if s.nesting >= r.depth || s.open != r.open[r.depth%len(r.place)] {
-		return
-	}
-	if r.values = isOneOf(word, "values", "value", "row"); isOneOf(word, "insert") {
-		r.columns = 0
-	}
-}
-
-func (r *row) noteColumn(nesting int) {
-	r.depth, r.values, r.columns = nesting, true, r.columns|1<<r.place[nesting%len(r.place)]
-}
-
-// isCredential reports whether a text that starts here is in such a column.
-func (r *row) isCredential(s *scanner) bool {
-	at := r.depth % len(r.place)
-	return r.values && s.nesting >= r.depth && s.open == r.open[at] && r.columns>>r.place[at]&1 != 0
 }

@@ -141,7 +141,8 @@ func BenchmarkPayload(b *testing.B) {
 // BenchmarkRepeats has a megabyte of each mark that starts a search. None may cost much more than the others.
 func BenchmarkRepeats(b *testing.B) {
 	for _, mark := range []string{"=", ":", "a://", "a://b:c", "token=", "token=$", "token:", "token: ", "cookie:a", ";pwd={", "@tcp(", "jdbc:oracle:", "Bearer ", "eyJ", " --", " --token", `token="`,
-		"token%3D", "</token>", "Basic ", "PRIVATE KEY-----", "PASSWORD ", "@/", "cookie=", `token:["",`, "token=a ", "<token ", "\\", "%25", `("token",`, "services/T", "token={a=", "<token><a>", "token:\n", `token">`, "curl ", "token:\n\n\n"} {
+		"token%3D", "</token>", "Basic ", "PRIVATE KEY-----", "PASSWORD ", "@/", "cookie=", `token:["",`, "token=a ", "<token ", "\\", "%25", `("token",`, "services/T", "token={a=", "<token><a>", "token:\n", `token">`, "curl ", "token:\n\n\n",
+		`"value":"`, `"token" a=b `, "token</key>", "token</key><string>", "{a=token,", "@ where ", "@ UPDATE "} {
 		text := strings.Repeat(mark, 1<<20/len(mark))
 		b.Run(mark, func(b *testing.B) {
 			b.SetBytes(int64(len(text)))

@@ -14,9 +14,10 @@ type scanner struct {
 	most   int
 	ahead  *[reach]byte // see match
 
-	at         int // of the next character
-	done       int // the end of the last credential
-	lookedBack int // see valueBefore
+	at   int // of the next character
+	done int // the end of the last credential
+
+	values [3]valueText // the last that noteValue found, and those within it
 
 	// What came before says where a value ends.
 	before  byte   // the last character, where 'a' stands for a word
@@ -28,7 +29,7 @@ type scanner struct {
 	column  int    // in the line, or in the quotes
 	quoteAt int    // the column of the last quote
 	inURL   bool
-	sql     bool
+	sql     statement
 	row     row
 	program *program
 	quoting uint64 // open, at the program's name
@@ -70,10 +71,15 @@ func (s *scanner) scanTo(end int) {
 			if (len(word) < shortestToken || !s.token(word, from)) && (b == '-' || mayMatter(word)) {
 				s.word(word, from)
 			}
+			if (s.before == '"' || s.before == '\'') && isOneOf(word, "value") {
+				s.noteValue()
+			}
 			if s.row.columns != 0 {
 				s.row.word(s, word)
 			}
-			s.before, s.lead, s.column = 'a', 'a', s.column+s.at-from
+			if s.before, s.column = 'a', s.column+s.at-from; word != "-" || s.lead != '\n' { // an item of YAML still begins its line
+				s.lead = 'a'
+			}
 		case startsEscape(b):
 			s.mark(s.char(from))
 		default:
@@ -125,7 +131,8 @@ func (s *scanner) mark(c char) {
 	case '@':
 		s.mysqlLogin(c)
 	}
-	if s.lead = c.c; s.sql {
+	if s.lead = c.c; s.sql.mayBe {
+		s.sql.take(s)
 		s.row.take(s, c)
 	}
 }
@@ -160,9 +167,6 @@ func (c char) quoteBit() uint64 {
 	return 1 << (which<<4 | c.percent<<2 | c.escaped&3)
 }
 
-// sqlWords show that a text is SQL, where a word without quotes is a column or a parameter.
-var sqlWords = []string{"where", "update", "join", "exec", "insert"}
-
 // word takes a word that may be a credential's name. It ends at s.at.
 func (s *scanner) word(word string, from int) {
 	end := s.at
@@ -193,7 +197,9 @@ func (s *scanner) word(word string, from int) {
 	if k, ok := keywords[string(folded[:len(word)])]; ok {
 		s.afterKeyword(k, word)
 	}
-	s.sql = s.sql || isOneOf(word, sqlWords...) && (s.kind == Statement || word[1] < 'a' || word == "where")
+	if isOneOf(word, sqlWords...) {
+		s.sql.word(s, word, from)
+	}
 }
 
 // followsChoice reports whether a text ends with a flag that takes a product's name, as in --driver mysql. That runs no such program.
@@ -202,13 +208,6 @@ func followsChoice(text string) bool {
 		return text != "" && strings.HasSuffix(text[:len(text)-1], flag) && strings.HasSuffix(strings.TrimSuffix(text[:len(text)-1-len(flag)], "-"), " ")
 	})
 }
-
-var (
-	// nameThenValue matches the middle of {"name":"Authorization","value":"x"}, and of key="password" value="x".
-	nameThenValue = regexp.MustCompile(`^(?i)[,\s+]+["']?value["']?[\s+]*[:=][\s+]*`)
-	// secondOfPair matches what follows the name in ('x-api-key', 'x').
-	secondOfPair = regexp.MustCompile(`^(,[\s+]*)(?:b'|["'][^"']*[A-Z\d][^"']*(?:$|["'][)\]]))`)
-)
 
 // named reads the separator and the value that follow a name.
 func (s *scanner) named(name string) {
@@ -237,11 +236,8 @@ func (s *scanner) named(name string) {
 		s.afterEquals(name, separator)
 	case separator.c == ':' && (secret || strings.EqualFold(name, "pwd") || name == "pass" && next.in(quotes)):
 		s.afterColon(name, separator)
-	case secret && next.in(quotes) && s.before == next.c && !s.sql:
-		s.valueBefore(s.at - len(name))
-		if at := max(s.match(nameThenValue, next.to), s.match(secondOfPair, next.to)); at >= 0 && (separator.c != ',' || s.nesting > 0) {
-			s.quoted(s.char(at))
-		}
+	case secret:
+		s.beside(name, next, separator)
 	}
 	if secret && s.at == end {
 		s.apart(next, separator)
@@ -284,9 +280,9 @@ func (s *scanner) afterFlag(word string, from int) {
 		return
 	}
 	takes, next := s.program.flag(word), s.char(s.at)
-	value := s.past(s.at, " \t+,")
+	value := s.pastContinuation(s.past(s.at, " \t+,"))
 	switch p := s.program; {
-	case takes == 0 && p != nil && p.attached != "" && strings.HasPrefix(word, p.attached):
+	case takes == 0 && p != nil && p.attached != "" && strings.HasPrefix(word, p.attached) && !slices.Contains(p.others, word):
 		takes, value = max(p.flags[p.attached], passwordFlag), s.char(from+len(p.attached))
 		if s.closes(value) {
 			return
@@ -311,6 +307,16 @@ func (s *scanner) afterFlag(word string, from int) {
 	case !s.quoted(value):
 		s.bare(value.from, spaces, next.percent)
 	}
+}
+
+// pastContinuation goes on in the next line if a character is the backslash that continues a shell's command.
+func (s *scanner) pastContinuation(c char) char {
+	sent := strings.ToLower(s.text[c.from:c.to])
+	backslashes := strings.Count(sent, `\`) + strings.Count(sent, "5c") // an escaped line break takes in those before it. Its own double with each layer
+	if c.c == '\\' && s.char(c.to).in("\r\n") || c.in("\r\n") && backslashes&(backslashes-1) != 0 {
+		return s.past(c.to, spaces+"+")
+	}
+	return c
 }
 
 // userAndPassword blanks the password in user:password. A user without a password is a token.

@@ -196,11 +196,11 @@ func (s *scanner) afterEquals(name string, equals char) {
 		}
 	case c.c == '=' && s.lead != ';': // a comparison
 		s.quoted(s.past(c.to, "= "))
-	case s.sql && c.c == '"' && s.char(s.char(s.wordEnd(c.to)).to).c == '.': // "table"."column"
+	case s.sql.inside && c.c == '"' && s.char(s.char(s.wordEnd(c.to)).to).c == '.': // "table"."column"
 	case s.structured(c), s.headerWords(name, c, "\r\n,]}", percent):
 	case s.kind == Argument && equals.from == len(name):
 		s.bare(equals.to, "", 0)
-	case s.sql && (spaced || c.in(":@")), isSameField(name, word), spaced && s.match(expression, c.from) >= 0:
+	case s.sql.inside && s.lead != ';' && (spaced || c.in(":@")), isSameField(name, word), spaced && s.match(expression, c.from) >= 0:
 	case spaced && equals.from == s.at && s.char(s.wordEnd(c.from)).c == '=': // it is empty, and another name follows
 	case s.lead == ';' && c.c == '{': // as ODBC quotes
 		s.blank(c.to, s.valueEnd(c.to, len(s.text), inBraces, percent))
@@ -251,7 +251,7 @@ func (s *scanner) afterColon(name string, colon char) {
 		is = true
 	case s.nesting > 0 && strings.IndexByte("[{(,", s.lead) >= 0 && after.in(",)]}"):
 		is = true
-	case !tight && s.lead == '\n' && (cut || after.in("\r\n\x00")) && !isPair(line): // a line of its own
+	case !tight && s.lead == '\n' && (cut || after.in("\r\n#\x00")) && !isPair(line): // a line of its own
 		is = true
 	default:
 		is = !more && looksLikeKey(word) && (!tight || !joinedWords.MatchString(first))
@@ -320,18 +320,10 @@ func (s *scanner) element(name string, c char) {
 	if c = s.until(c.from, c.from+longestTag, "<>", deepest); c.c != '>' || s.text[c.from-1] == '/' {
 		return
 	}
-	if from := s.match(startOfCDATA, c.to); from >= 0 {
-		end := s.until(from, len(s.text), "]", c.percent)
-		for next := s.char(end.to); end.c != 0 && (next.c != ']' || s.char(next.to).c != '>'); next = s.char(end.to) {
-			end = s.until(end.to, len(s.text), "]", c.percent)
-		}
-		s.blank(from, end.from)
+	if s.cdata(c) {
 		return
 	}
-	end := s.until(c.to, len(s.text), "<", c.percent)
-	for end.escaped > c.escaped {
-		end = s.until(end.to, len(s.text), "<", c.percent)
-	}
+	end := s.nextTag(c)
 	for limit := end.from + reach; end.c != 0 && s.char(end.to).c != '/' && !s.isSecretTag(end.to); { // a "<" that should have been escaped
 		end = s.until(end.to, limit, "<", c.percent)
 	}
@@ -340,6 +332,29 @@ func (s *scanner) element(name string, c char) {
 	} else if s.past(c.to, spaces+"+").c == '<' {
 		s.children(name, c)
 	}
+}
+
+// cdata blanks a section of CDATA that follows the end of a tag, and reports whether there is one.
+func (s *scanner) cdata(c char) bool {
+	from := s.match(startOfCDATA, c.to)
+	if from < 0 {
+		return false
+	}
+	end := s.until(from, len(s.text), "]", c.percent)
+	for next := s.char(end.to); end.c != 0 && (next.c != ']' || s.char(next.to).c != '>'); next = s.char(end.to) {
+		end = s.until(end.to, len(s.text), "]", c.percent)
+	}
+	s.blank(from, end.from)
+	return true
+}
+
+// nextTag returns the start of the tag after the one that a character ends.
+func (s *scanner) nextTag(c char) char {
+	end := s.until(c.to, len(s.text), "<", c.percent)
+	for end.escaped > c.escaped {
+		end = s.until(end.to, len(s.text), "<", c.percent)
+	}
+	return end
 }
 
 func (s *scanner) isSecretTag(at int) bool {
