@@ -22,7 +22,7 @@ The audit now wants every call of a run without marks or flags. The calls that i
 And CI applies its rule `Recovers`, in `TestThreeMinutesAfterTheLastFaultAllIsCountedAndNothingIsRefused`. A build in which one edge never ends its push-back failed that test on that rule alone, and passed `TestLinkCutUntilTheSpoolIsFull`.
 
 **The audit's 100%.** `checkAllJoined` is stricter than the gate of 99%, and rightly: a call that is not joined must mark its window. It judges only a final answer with no gap, mark or flag, after every acknowledged span's window was applied.
-So chance can fail it only if the center leaves an unjoined call unmarked, which is a bug. Of nine audited runs on real processes, three had no mark and passed it. The other six were passed over.
+So chance can fail it only if the center leaves an unjoined call unmarked, which is a bug. Of twelve audited runs on real processes, four had no mark and passed it. The other eight were passed over.
 
 **Found by** a model's reading of the documents and the tests.
 
