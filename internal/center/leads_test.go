@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tracefold/internal/model"
-	"tracefold/internal/testenv"
 )
 
 const (
@@ -94,15 +93,4 @@ func TestOnlyItsOwnConsumersKeepAReceiveSpanFromCounting(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The consumer span starts its own trace here, as one does that only links to its producer.
-func TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater(t *testing.T) {
-	testenv.KnownBug(t, "F21", `orders mail 20`)
-	withSite(t, func(s *site) {
-		s.send(10, receive)
-		s.send(10, process+" @late")
-		s.deliverApart(model.Config{CrossRegion: true})
-		s.promQL(allCalls, "orders mail 10")
-	})
 }

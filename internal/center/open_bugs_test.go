@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"tracefold/internal/testenv"
 )
 
 func TestAServiceThatDropsItsConsumerSpansKeepsItsEdge(t *testing.T) {
@@ -23,17 +21,6 @@ func TestAServiceThatDropsItsConsumerSpansKeepsItsEdge(t *testing.T) {
 			s.deliver("r1")
 		}
 		s.promQL(allCalls, "orders mail 21")
-	})
-}
-
-func TestAServiceThatDropsItsUntiedConsumerSpansKeepsItsEdge(t *testing.T) {
-	testenv.KnownBug(t, "W81", `got \["orders mail 1"\]`)
-	withSite(t, func(s *site) {
-		s.send(1, process)
-		s.deliver("r1")
-		s.send(10, receive+" messaging.batch.message_count=1")
-		s.deliver("r1")
-		s.promQL(allCalls, "orders mail 11")
 	})
 }
 

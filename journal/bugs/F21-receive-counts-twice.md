@@ -2,7 +2,7 @@
 
 It was also reported as V4.
 
-**Status:** partly fixed. The regression since 2416ff7 is gone. A first message whose consumer span is not under its `receive` span, and comes in a later model, still counts twice, with no mark.
+**Status:** fixed. What the spans cannot tell is marked.
 
 **Found by** an independent test of the fixes to calls, run by a model.
 
@@ -12,16 +12,14 @@ It was also reported as V4.
 
 **Fix.** Such a span is an open call, which a consumer span under it answers, in its piece or at a join.
 
-**Cost.** None.
-
-**What is left.** A `receive` span counts as a message unless its version of the service has had a consumer span for the topic within a day; see [three rules for the service graph](../service-graph.md).
+**What spans cannot tell.** A `receive` span counts as a message unless its version of the service has had a consumer span for the topic within a day; see [three rules for the service graph](../service-graph.md).
 The center decides that when it applies the model. If the first consumer span comes in a later one, in a trace of its own or under its producer, it counts too, and nothing ties it to the `receive` span. Ten such messages show as 20, as in 2416ff7.
 From that model on, each message counts once. Empty polls before it count as messages for the same reason.
 
 Rollouts no longer show it. A poll that states 0 messages never counts, and a new version is taken to be like one that has had both kinds of span, unless its `receive` span says that it brought a message.
 `TestANewVersionsEmptyPollsAreNoMessages` is back for that.
 
-No plain rule mends the rest:
+No plain rule mends the rest, as the service may as well have gained its consumer spans only then:
 
 | Option | Why not |
 |---|---|
@@ -30,5 +28,10 @@ No plain rule mends the rest:
 | Leave out as many consumer spans as `receive` spans have counted | It guesses which belong together, and empty polls would hide real messages |
 | Withdraw the `receive` spans of earlier windows when the first consumer span comes | This would be right. But a join corrects only the calls that a key leads it to, so it needs a new kind of correction, for whole rows of windows that may be rolled up already |
 
-**Tests.** `TestAServicesFirstMessagesCountOnce` in `internal/center` has the fix, and `TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater` shows what is left.
-So does `remainders/new_version_polls_count` in `test/cases`.
+**The mark.** The call of a `receive` span says how it was judged, and the model that next has consumer spans of that deployment and topic says so. A query that takes such calls looks for that in the following day's sums.
+So only the edges from that topic to that service are marked, a span that a join has withdrawn marks nothing, and old windows keep their mark without any memory at the center.
+A consumer span that comes over a day later is taken for new instrumentation, as everywhere in these rules.
+
+**Cost.** A query whose answer has counted `receive` spans also reads a small table of their services, for its range and the day after. That was not measured. Windows of earlier releases are not marked.
+
+**Tests.** `TestAServicesFirstMessagesCountOnce` and the tests of `receives_test.go` in `internal/center`, and `remainders/new_version_polls_count` in `test/cases`.

@@ -1,6 +1,6 @@
 # W81: messages with only receive spans are lost after consumer spans that were elsewhere
 
-**Status:** open. It is what the fixes of [F18+](F18+-mixed-consumers-lose-messages.md) and [F32](F32-dropped-consumer-spans.md) left.
+**Status:** partly fixed. It is what the fixes of [F18+](F18+-mixed-consumers-lose-messages.md) and [F32](F32-dropped-consumer-spans.md) left.
 
 **Found by** the tests that were written for those.
 
@@ -8,4 +8,12 @@
 
 **Cause.** Their consumer spans may still come, in traces of their own, and nothing would tie the two. It is [F21](F21-receive-counts-twice.md) the other way round.
 
-**Tests.** Expected to fail: `TestAServiceThatDropsItsUntiedConsumerSpansKeepsItsEdge` in `internal/center`.
+**Fix.** The sums keep the spans that were left out, as rows that are no calls. An answer that would have them is marked unless a consumer span follows within 15 minutes.
+If none has by then, the center stops trusting its memory, and such spans count again. So a service that drops its consumer spans has 16 marked minutes in place of a silent day.
+
+**Cost.** A quiet service's newest window is marked while a message's consumer span has yet to end, and stays so if that takes over 15 minutes.
+
+**What is left.** One consumer span clears all the `receive` spans of the 15 minutes before it, or of 75 in a roll-up. Their numbers cannot be compared, as one poll may bring many messages and one consumer span may process many.
+Under five `receive` spans are also still left out beside another process's consumer spans. To mark those would mark most quiet services with several processes.
+
+**Tests.** `TestAServiceThatDropsItsUntiedConsumerSpansIsMarkedUntilItsEdgeReturns` in `internal/center`. `TestMessagesCountOrAreMarkedThoughOnlyAFewHaveConsumerSpans` is expected to fail.

@@ -21,8 +21,9 @@ type targets map[string]target
 
 type target struct {
 	*tally
-	doubt sums.Doubt
-	sign  int64 // of its calls, if they have a doubt
+	doubt   sums.Doubt
+	sign    int64 // of its calls
+	receipt sums.Receipt
 }
 
 // share is the rows of a series whose spans count alike.
@@ -61,13 +62,14 @@ type adder struct {
 	waiting   int64 // bytes of the blocks that rows keeps
 	short     map[stepOf]*shortfall
 	doubted   doubtedCalls
+	receives  receiveSpans
 	grown     int64 // bytes not yet counted in usage
 }
 
 func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
 	return &adder{
 		SumsQuery: q, engine: e, usage: u, series: map[share]*tally{}, targets: map[[3]string]targets{},
-		short: map[stepOf]*shortfall{}, doubted: doubtedCalls{}, filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
+		short: map[stepOf]*shortfall{}, doubted: doubtedCalls{}, receives: receiveSpans{}, filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
 	}
 }
 
@@ -138,7 +140,7 @@ func (a *adder) readAhead(ctx context.Context, pieces []heldBy) (add func() erro
 }
 
 func (a *adder) addBlock(b block) error {
-	if err := b.Scan(b.rows, &a.row, b.piece.Keep, a.open(b.region, b.service, b.Implied())); err != nil {
+	if err := b.Scan(b.rows, &a.row, b.piece.Keep, a.open(b)); err != nil {
 		return err
 	}
 	a.waiting += int64(len(b.rows))
@@ -150,11 +152,11 @@ func (a *adder) addBlock(b block) error {
 	return err
 }
 
-func (a *adder) open(region, service string, implied sums.Dimensions) func(*sums.Row) {
+func (a *adder) open(b block) func(*sums.Row) {
+	region, service, implied := b.region, b.service, b.Implied()
 	if a.By&ByService == 0 {
 		service = ""
 	}
-	holder := region
 	if !a.byOrigin {
 		region = ""
 	}
@@ -178,14 +180,20 @@ func (a *adder) open(region, service string, implied sums.Dimensions) func(*sums
 			if s.tally = a.target(region, service, k); s.tally != nil && a.calls() {
 				s.doubt, s.sign = k.Doubt(), 1-2*int64(k.Marks&sums.Withdrawn/sums.Withdrawn)
 			}
+			if s.tally != nil && a.calls() && k.Kind == sums.FromTopic {
+				s.receipt = k.Receiver(a.Table, b.service).Receipt()
+			}
 			known[string(r.ID())] = s
 			a.grown += targetBytes + int64(len(r.ID()))
 		}
-		if s.tally != nil {
+		if s.tally != nil && s.receipt != sums.LeftOut {
 			a.add(s.tally, r)
 		}
+		if s.receipt != "" && a.withReceivers && r.Marks&sums.Unknown == 0 && b.service != sums.OtherTopics && string(r.Name) != sums.OtherTopics {
+			a.addReceives(receiverIn{b.region, r.Key().Receiver(a.Table, b.service)}, window{r.Window.UnixNano(), b.piece.Record == nil}, s.sign*int64(r.Value(false).Count))
+		}
 		if s.doubt != "" {
-			a.doubted[doubtedStep{stepOf{holder, "", a.startOf(r.Window)}, s.doubt}] += s.sign * int64(r.Value(false).Count)
+			a.doubted[doubtedStep{stepOf{b.region, "", a.startOf(r.Window)}, s.doubt}] += s.sign * int64(r.Value(false).Count)
 		}
 	}
 }
@@ -365,7 +373,7 @@ func (a *adder) finish() ([]*Series, error) {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Dimensions, b.Dimensions), cmp.Compare(a.flags(), b.flags()),
 			cmp.Compare(a.Weight, b.Weight))
 	})
-	return append(a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), a.doubts()...), nil
+	return slices.Concat(a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), a.doubts(), a.receivers()), nil
 }
 
 func (l *Labels) flags() (bits int) {

@@ -100,6 +100,7 @@ type SumsQuery struct {
 
 	callerRegions []string
 	name          string // see Named
+	withReceivers bool   // see adder.receivers
 }
 
 // Brought has the form of ledger.Region.Brought.
@@ -225,7 +226,9 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	g, adding := errgroup.WithContext(ctx)
 	for i, scopes := range groups {
 		g.Go(func() (err error) {
-			found[i], err = e.addUp(adding, q, scopes, &s.usage)
+			own := q
+			own.withReceivers = q.calls() && !q.Withdrawals
+			found[i], err = e.addUp(adding, own, scopes, &s.usage)
 			return err
 		})
 	}
@@ -239,6 +242,10 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	}
 	all := slices.Concat(found...)
 	if q.calls() {
+		all, err := e.confirmReceives(ctx, s.view, q, all)
+		if err != nil {
+			return nil, err
+		}
 		return slices.Concat(all, lost, proxied), e.flagEarlierCalls(ctx, s.scopes, q, all)
 	}
 	if q.Kind != Served && q.MatchNested == nil && q.By&(ByServed|ByNested) == 0 {
@@ -283,7 +290,7 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 		names = e.ledger.Known().Version()
 	}
 	key := answerKey(fmt.Sprintf("sums %q %q %q %q %q %q %v", q.Service, q.Kind, q.Dimensions, q.ByDimensions, q.callerRegions, q.MatchKey,
-		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Withdrawals, names}), slices.Concat(pieces...))
+		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Withdrawals, q.withReceivers, names}), slices.Concat(pieces...))
 	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
 		if own, err = add(); err != nil {
 			return nil, 0, err

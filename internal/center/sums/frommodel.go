@@ -94,7 +94,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		if workers[worker] == nil {
 			workers[worker] = newServiceAdder(tally, w.base)
 			g := workers[worker].graph
-			g.services, g.oldPeers, g.region, g.known, g.joined, g.pairs = places, oldPeers, region, known, joined, pairs
+			g.services, g.oldPeers, g.region, g.start, g.known, g.joined, g.pairs = places, oldPeers, region, w.base, known, joined, pairs
 		}
 		rows[i] = workers[worker].add(tally.Services[i], blocks[i])
 		return nil

@@ -180,6 +180,7 @@ type graph struct {
 	known    Memory
 	joined   Joined
 	region   string
+	start    time.Time // of the model's window
 	pairs    map[route]pairs
 
 	coarsened map[*span.Row]float64  // the bound on percentiles
@@ -193,6 +194,7 @@ type graph struct {
 	receives  []*span.Row
 	untied    map[string][]*span.Row // by topic, all rows of consumer spans that are under no receive span
 	recalled  map[Key]bool           // see recall
+	receipts  map[Key]bool           // see receiptRows
 	senders   []sender
 	senderOf  map[model.End]int
 	calls     calls
@@ -223,7 +225,7 @@ type callee struct {
 func newGraph() *graph {
 	return &graph{
 		coarsened: map[*span.Row]float64{}, routes: map[route]uint64{}, consumes: map[string][]*span.Row{}, untied: map[string][]*span.Row{}, senderOf: map[model.End]int{},
-		answers: answers{}, succeeds: map[string]bool{}, untraced: map[string]bool{}, recalled: map[Key]bool{}, calls: calls{}, rows: map[*span.Row]*rowNode{},
+		answers: answers{}, succeeds: map[string]bool{}, untraced: map[string]bool{}, recalled: map[Key]bool{}, receipts: map[Key]bool{}, calls: calls{}, rows: map[*span.Row]*rowNode{},
 	}
 }
 
@@ -236,6 +238,7 @@ func (g *graph) next(s *model.Service, rows []*span.Row) {
 	clear(g.succeeds)
 	clear(g.untraced)
 	clear(g.recalled)
+	clear(g.receipts)
 	clear(g.consumes)
 	clear(g.untied)
 	clear(g.senderOf)
@@ -269,7 +272,11 @@ func (g *graph) addEdge(e model.Edge) {
 	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
 	if e.From.Row == nil {
 		if e.To.Row.Op.Kind == span.KindConsumer && (e.Orphan || !g.onlyPolls(e.To)) {
-			from = g.source(e.To.Row)
+			if from = g.source(e.To.Row); !e.Orphan {
+				g.noteCounted(e.To.Row)
+			}
+		} else if e.To.Row.Op.Kind == span.KindConsumer {
+			g.noteLeftOut(e.To, e.Count)
 		}
 		if e.Orphan && !g.joined.withoutUnseen {
 			g.addCalls(e, unseen, ofTopic(from.name != ""))

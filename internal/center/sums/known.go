@@ -91,6 +91,8 @@ func (k *Known) note(region, service string, key Key, at time.Time) {
 		k.stores.note(key, heard, at)
 	case key.Kind == ToTopic || key.Kind == alsoPolls || key.Kind == untiedConsumers:
 		see(k.consumers, consumer{region, service, key.Name, key.Dimensions.under(AtCaller), key.Kind}, at)
+	case key.Kind == hasReceipt || key.Kind == consumersFollow:
+		see(k.consumers, receiptIn(region, service, key), at)
 	case key.Kind == ToHost:
 		w := way{node{name: service, where: key.Dimensions.under(AtCaller)}, key.Dimensions.Value(span.DimPeer), key.Dimensions.Value(byOperation)}
 		if k.answers[w] == nil && len(k.answers) < maxKnown {
@@ -166,13 +168,13 @@ func (k *Known) answerers(w way) map[node]time.Time {
 	return maps.Clone(k.answers[w])
 }
 
-func (k *Known) consumes(c consumer) bool {
+func (k *Known) lastConsumed(c consumer) time.Time {
 	if k == nil {
-		return false
+		return time.Time{}
 	}
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	return !k.consumers[c].IsZero()
+	return k.consumers[c]
 }
 
 // under returns the dimensions that have a prefix, without it.
@@ -231,7 +233,7 @@ func (g *graph) appendDeployments(dst []byte, service string, s *scratch) []byte
 		}
 	}
 	g.answers.each(func(from way, to node) { dst = appendRow(dst, 0, from.key(to, s), &Value{Count: 1}) })
-	rows := g.storeRows()
+	rows := append(g.storeRows(), g.receiptRows()...)
 	for _, k := range append(rows, slices.SortedFunc(maps.Keys(g.recalled), compareKeys)...) {
 		dst = appendRow(dst, 0, k, &Value{Count: 1})
 	}

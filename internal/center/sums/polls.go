@@ -2,6 +2,7 @@ package sums
 
 import (
 	"slices"
+	"time"
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
@@ -44,7 +45,12 @@ func (g *graph) consumersOf(row *span.Row, byTopic map[string][]*span.Row) (foun
 
 // hasHad reports whether an earlier model has a row of Deployments of some kind for a row's topic, and its values of some keys.
 func (g *graph) hasHad(row *span.Row, kind span.Kind, keys []string) bool {
-	return g.known.consumes(consumer{g.region, row.Op.Service, g.topic(row), dimensionsOf(row, keys...), kind})
+	return !g.lastHad(row, kind, keys).IsZero()
+}
+
+// lastHad returns when one last did.
+func (g *graph) lastHad(row *span.Row, kind span.Kind, keys []string) time.Time {
+	return g.known.lastConsumed(consumer{g.region, row.Op.Service, g.topic(row), dimensionsOf(row, keys...), kind})
 }
 
 // ownConsumers reports whether the deployment that has a row of receive spans also has consumer spans for its topic.
@@ -62,7 +68,7 @@ func (g *graph) hasConsumers(row *span.Row) bool {
 	if untied := g.consumersOf(row, g.untied); len(untied) > 0 {
 		return slices.ContainsFunc(untied, func(other *span.Row) bool { return !g.processes().apart(row, other) })
 	}
-	return g.hasHad(row, untiedConsumers, deployment) && (row.Op.Kind != span.KindConsumer || g.hasHad(row, alsoPolls, EndDimensions))
+	return g.hasHad(row, untiedConsumers, deployment) && !g.droppedConsumers(row) && (row.Op.Kind != span.KindConsumer || g.hasHad(row, alsoPolls, EndDimensions))
 }
 
 // onlyPolls reports whether a row of consumer spans receives messages that other consumer spans process.

@@ -32,11 +32,16 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		c.to = g.target(s.Row, c.from, s.Status == span.StatusError)
 	}
 	switch does := call.Of(s.Row).Target; {
-	case does == call.Handles, does == call.Receives && !counted && g.hasConsumers(s.Row):
+	case does == call.Handles:
+		return nil
+	case does == call.Receives && !counted && g.hasConsumers(s.Row):
+		g.noteLeftOut(endOf(&s.Sum), s.unanswered())
 		return nil
 	case does == call.Receives:
 		c.to, s.callees = g.source(s.Row), slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
-		c.to.kind = FromTopic
+		if c.to.kind = FromTopic; len(s.callees) > 0 {
+			g.noteCounted(s.Row)
+		}
 	case c.to.kind != ToDatabase && c.to.kind != ToTopic:
 	case g.oldPeers != nil: // its rows did not show which calls are part of others
 		g.calls.add(c, value(s.Durations, false))
@@ -58,6 +63,15 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		}
 	}
 	return open
+}
+
+func (s *sender) unanswered() (n uint64) {
+	for _, to := range s.callees {
+		if to.name == "" {
+			n += to.count
+		}
+	}
+	return n
 }
 
 // share returns a sender's callees, the open calls first, each with its durations. target is whom the open calls count for.

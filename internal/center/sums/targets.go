@@ -93,8 +93,11 @@ func (g *graph) peer(row *span.Row, key string) string {
 	return row.Value(key)
 }
 
-// source returns the node of the topic that a row consumes or receives from. It has no name if there is none.
-func (g *graph) source(row *span.Row) node {
+// source returns the node from which a row's messages count.
+func (g *graph) source(row *span.Row) node { return g.topicNode(row).withReceipt(receiptOf(row), row) }
+
+// topicNode returns that of the topic that a row consumes or receives from. It has no name if there is none.
+func (g *graph) topicNode(row *span.Row) node {
 	if row.Value(span.DimTopic) == "" {
 		return node{name: g.topic(row), kind: ToTopic}
 	}

@@ -1,0 +1,130 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model/stitch"
+)
+
+// The reasons why the messages from a topic may be wrong. See sums.Receipt.
+const (
+	ReceivesCounted = "receive spans count as messages, but their service had consumer spans later, so they may have been empty polls, or count twice"
+	ReceivesLeftOut = "messages may be missing, as receive spans state them, and the consumer spans by which their service's messages count have not followed"
+)
+
+// unconfirmed is what an adder's series Lacks that has the receive spans of one sums.Receiver, by window. No answer keeps it.
+const unconfirmed = "unconfirmed"
+
+// receiveSpans counts an answer's.
+type receiveSpans map[receiverIn]map[window]int64
+
+type receiverIn struct {
+	region string
+	sums.Receiver
+}
+
+// window is a row's. That of a roll-up is longer than the region's.
+type window struct {
+	start  int64 // in Unix nanoseconds
+	rolled bool
+}
+
+func (a *adder) addReceives(of receiverIn, w window, n int64) {
+	if a.receives[of] == nil {
+		a.receives[of], a.grown = map[window]int64{}, a.grown+seriesBytes
+	}
+	if _, ok := a.receives[of][w]; !ok {
+		a.grown += pointBytes
+	}
+	a.receives[of][w] += n
+}
+
+// receivers returns the series that Lack unconfirmed. A point is Coarsened if it is a roll-up's.
+func (a *adder) receivers() (all []*Series) {
+	for of, windows := range a.receives {
+		s := &Series{Labels: Labels{Region: of.region, Service: of.Service, Name: of.Topic, Dimensions: of.Dimensions, Unjudged: true, Lacks: unconfirmed}}
+		for w, n := range windows {
+			if n > 0 {
+				s.Points = append(s.Points, Point{time.Unix(0, w.start), sums.Value{Coarsened: w.rolled}})
+			}
+		}
+		if slices.SortFunc(s.Points, func(a, b Point) int { return a.Start.Compare(b.Start) }); len(s.Points) > 0 {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// confirmReceives replaces those series by ones that Lack certainty where later consumer spans, or their absence, say so.
+func (e *Engine) confirmReceives(ctx context.Context, v *ledger.View, q SumsQuery, all []*Series) ([]*Series, error) {
+	const remembered = 24 * time.Hour
+	byRegion := map[string][]*Series{}
+	all = slices.DeleteFunc(all, func(s *Series) bool {
+		if s.Lacks == unconfirmed {
+			byRegion[s.Region] = append(byRegion[s.Region], s)
+		}
+		return s.Lacks == unconfirmed
+	})
+	a, counted, leftOut := &adder{SumsQuery: q}, map[stepOf]bool{}, map[stepOf]bool{}
+	for _, region := range slices.Sorted(maps.Keys(byRegion)) {
+		r := v.Region(region)
+		followed, err := e.consumersAfter(ctx, r, byRegion[region], remembered)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range byRegion[region] {
+			of := sums.Receiver{Service: s.Service, Topic: s.Name, Dimensions: s.Dimensions}
+			steps, times, reach := counted, followed[of], stitch.Reach
+			switch of.Receipt() {
+			case sums.CountedBare:
+				reach = remembered
+			case sums.LeftOut:
+				steps = leftOut
+			default:
+			}
+			for _, p := range s.Points {
+				until := p.Start.Add(reach + r.Length)
+				if p.Coarsened {
+					until = until.Add(time.Hour)
+				}
+				next, _ := slices.BinarySearchFunc(times, p.Start, time.Time.Compare)
+				if follows := next < len(times) && times[next].Before(until); follows != (of.Receipt() == sums.LeftOut) {
+					steps[stepOf{region, "", a.startOf(p.Start)}] = true
+				}
+			}
+		}
+	}
+	return slices.Concat(all, a.lacking(counted, ReceivesCounted), a.lacking(leftOut, ReceivesLeftOut)), nil
+}
+
+// consumersAfter returns, in order, when consumer spans followed the receive spans of some series, up to some time after the last.
+func (e *Engine) consumersAfter(ctx context.Context, r *ledger.Region, series []*Series, reach time.Duration) (map[sums.Receiver][]time.Time, error) {
+	services, from, to := map[string]bool{}, series[0].Points[0].Start, time.Time{}
+	for _, s := range series {
+		services[s.Service], from, to = true, clock.Earlier(from, s.Points[0].Start), clock.Later(to, s.Points[len(s.Points)-1].Start)
+	}
+	followed := map[sums.Receiver][]time.Time{}
+	s := &scanner{Engine: e, region: r.Name, table: sums.Deployments, match: func(service string) bool { return services[service] }}
+	for _, p := range r.Pieces(ledger.Floor(from, time.Hour), ledger.Ceil(to.Add(reach+time.Hour), time.Hour), 0) {
+		err := s.blocks(ctx, &p, func(x *sums.Index, service string, rows []byte) error {
+			return x.Scan(rows, &s.row, func(time.Time) bool { return true }, func(row *sums.Row) {
+				if of, at, ok := row.Follows(service); ok {
+					followed[of] = append(followed[of], at)
+				}
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, times := range followed {
+		slices.SortFunc(times, time.Time.Compare)
+	}
+	return followed, nil
+}
