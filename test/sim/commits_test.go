@@ -497,7 +497,11 @@ func (w *world) runFromOlderSnapshot(pause time.Duration) {
 	w.cutLink()
 	time.Sleep(pause)
 	w.mixed(30 * time.Second)
-	for _, b := range []backup{older, w.backUp()} {
+	w.runFromEach(older, w.backUp())
+}
+
+func (w *world) runFromEach(backups ...backup) {
+	for _, b := range backups {
 		crashAll(w.edges...)
 		w.restore(b, true)
 		w.center.heal()
@@ -528,6 +532,20 @@ func TestARestoreHidesNoEarlySpansThatTheRegionRemembers(t *testing.T) {
 
 func TestASpooledModelCountsThoughASnapshotReplayedPartOfIt(t *testing.T) {
 	exactly(t, 3, nil, func(w *world) { w.runFromOlderSnapshot(0) })
+}
+
+// L30: each snapshot has more of the same windows than the last.
+func TestASpooledModelCountsAfterTwoSnapshotsOfItsWindow(t *testing.T) {
+	exactly(t, 3, nil, func(w *world) {
+		w.mixed(22 * time.Second)
+		w.cutLink()
+		var backups []backup
+		for _, d := range []time.Duration{0, 4 * time.Second, 26 * time.Second} {
+			w.mixed(d)
+			backups = append(backups, w.backUp())
+		}
+		w.runFromEach(backups...)
+	})
 }
 
 // The snapshot runs within the window in which it was made, so its model has new spans too.

@@ -84,7 +84,7 @@ type arrival struct {
 	link.Parcel
 	conflict  bool         // its window was decided without it
 	counts    bool         // all the same: see second.go
-	inPlace   bool         // see inplace.go
+	succeeds  Succession   // see inplace.go
 	confirmed time.Time    // see label
 	record    *Record      // once it is staged
 	merged    *mergedState // if it is a merged record that was salvaged
@@ -103,8 +103,8 @@ func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
 			deliveries.WithLabelValues(r.Name, "repeat").Inc()
 			continue
 		}
-		if a.counts = a.conflict && r.countsAsSecond(p); a.conflict && !a.counts && p.Model != nil && p.Replaces == "" && r.outgrownBy(&p.Entry) != nil {
-			a.counts, a.inPlace = true, true
+		if a.counts = a.conflict && r.countsAsSecond(p); a.conflict && !a.counts && p.Model != nil && p.Replaces == "" {
+			a.succeeds, a.counts = r.outgrownBy(&p.Entry)
 		}
 		arrivals = append(arrivals, a)
 		if !a.conflict {
@@ -248,7 +248,9 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	if err != nil {
 		rec.Lost, summed = fmt.Sprintf("its model cannot be read: %v", err), false
 	}
-	rec.InPlace = a.inPlace && summed
+	if summed {
+		rec.Succession = a.succeeds
+	}
 	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Counts: a.counts, Record: *rec, Answered: r.answered()}
 	var storing errgroup.Group // the model, beside its sums
 	var modelFile File

@@ -24,7 +24,7 @@ const (
 func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Time) (*Record, error) {
 	var staged []coord.Op // c gets none if it fails
 	kept := Record{name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Fresh: rec.Fresh, With: rec.With, Trimmed: true}
-	kept.Sealer, kept.Stamps, kept.ReplaysFrom, kept.InPlace = rec.Sealer, rec.Stamps, rec.ReplaysFrom, rec.InPlace
+	kept.Sealer, kept.Stamps, kept.ReplaysFrom, kept.Succession = rec.Sealer, rec.Stamps, rec.ReplaysFrom, rec.Succession
 	if later := summaries(slices.Collect(rec.Shares(first, rec.lastUse()))); len(later) > 0 {
 		file, err := l.readSums(ctx, c.region, rec.Sums)
 		if err == nil {

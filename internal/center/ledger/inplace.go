@@ -8,7 +8,15 @@ import (
 )
 
 // A region that runs from a snapshot seals the windows that were open in it, with the data that had come by then. If its own disks
-// come back, they bring models of those whole windows. Such a model counts in place of the first, which then adds nothing.
+// come back, they bring models of those whole windows. Such a model counts in place of the snapshot's, which then adds nothing.
+// So does that of a later snapshot, which can in turn give way to the whole one.
+
+// Succession says which models add nothing, because a second model counts in their place.
+type Succession struct {
+	InPlace bool `json:",omitempty"` // of the window's first model
+	// Outgrew has the hashes of their entries. It is empty in the records of earlier builds, which replaced only a first model.
+	Outgrew []string `json:",omitempty"`
+}
 
 // leftBy returns the writers of a model if all its data had come before the run that sealed it started, and nil otherwise.
 func leftBy(e *spool.Entry) []string {
@@ -18,29 +26,42 @@ func leftBy(e *spool.Entry) []string {
 	return e.Writers
 }
 
-// outgrownBy returns the record whose place a second model can take, or nil. The second's history must have followed
+// outgrownBy returns whose place a second model can take, and whether there is any. The second's history must have followed
 // the same writers at least as far, and every model that it shares data with must be one that it can outgrow too.
-func (r *Region) outgrownBy(e *spool.Entry) *Record {
-	first, stamps := r.Record(e.Start), allStamps(e)
-	if first == nil || first.LeftBy == nil || first.Length != e.Length || stamps[1] < first.Stamps[1] || r.gaveWay(e.Start) {
-		return nil
+func (r *Region) outgrownBy(e *spool.Entry) (s Succession, ok bool) {
+	all := r.modelsOf(e.Start)
+	i := slices.IndexFunc(all, func(rec *Record) bool {
+		return rec.LeftBy != nil && !r.Replaced(rec) && (!rec.second() || rec.InPlace || rec.mayBeReplayedBy(e))
+	})
+	if i < 0 || all[i].Length != e.Length || allStamps(e)[1] < all[i].Stamps[1] {
+		return s, false
 	}
+	old := all[i]
 	var spans uint64
-	for share := range first.Shares(first.Oldest, first.lastUse()) {
+	for share := range old.Shares(old.Oldest, old.lastUse()) {
 		spans += share.Spans
 	}
 	if leftBy(e) != nil && e.Taken.Spans <= spans { // it is of a snapshot too
-		return nil
+		return s, false
 	}
+	s = Succession{InPlace: old.InPlace || !old.second(), Outgrew: []string{old.Hash}}
+	snapshots := map[string]bool{old.Sealer: true}
+	for _, rec := range all {
+		if slices.Contains(old.Outgrew, rec.Hash) || old.InPlace && !rec.second() {
+			snapshots[rec.Sealer] = true
+		}
+	}
+	s.Outgrew = append(s.Outgrew, old.Outgrew...)
 	strange := func(writer string) bool {
 		return !slices.Contains(e.Writers, writer) && !slices.ContainsFunc(r.writers()[writer].all(), func(c counted) bool { return c.rememberedBy(e) })
 	}
 	for _, rec := range r.models {
-		if (rec == first || rec.mayBeReplayedBy(e)) && (rec.LeftBy == nil || rec.Sealer != first.Sealer || slices.ContainsFunc(rec.LeftBy, strange)) {
-			return nil
+		shares := rec == old || rec.mayBeReplayedBy(e) && !r.Replaced(rec)
+		if shares && (rec.LeftBy == nil || !snapshots[rec.Sealer] || slices.ContainsFunc(rec.LeftBy, strange)) {
+			return Succession{}, false
 		}
 	}
-	return first
+	return s, true
 }
 
 // gaveWay reports whether a second model counts in place of the first of a window.
@@ -49,14 +70,29 @@ func (r *Region) gaveWay(window time.Time) bool {
 }
 
 // Replaced reports whether another model counts in place of rec's.
-func (r *Region) Replaced(rec *Record) bool { return !rec.second() && r.gaveWay(rec.Start) }
+func (r *Region) Replaced(rec *Record) bool {
+	if rec.second() {
+		return r.outgrown[rec.Hash]
+	}
+	return r.gaveWay(rec.Start)
+}
 
 // replacedIn counts those that can have data for a roll-up.
 func (r *Region) replacedIn(u *Rollup) (n int) {
 	for _, rec := range r.seconds {
-		if rec.InPlace && r.Record(rec.Start).reaches(u) {
+		if replaced := r.Replaced(rec); replaced && rec.reaches(u) || !replaced && rec.InPlace && r.Record(rec.Start).reaches(u) {
 			n++
 		}
 	}
 	return n
+}
+
+// findOutgrown sets r.outgrown, from the region's second models.
+func (r *Region) findOutgrown() {
+	r.outgrown = map[string]bool{}
+	for _, rec := range r.seconds {
+		for _, hash := range rec.Outgrew {
+			r.outgrown[hash] = true
+		}
+	}
 }

@@ -160,9 +160,9 @@ type Record struct {
 	ReplaysFrom time.Time `json:",omitzero"`
 	// With is set for a second model that counts. It is the window that was next when the model came.
 	With time.Time `json:",omitzero"`
-	// LeftBy is the model's writers, if it has only what they left before its sealer started. InPlace is set for a second model that counts in place of such a one.
-	LeftBy  []string `json:",omitempty"`
-	InPlace bool     `json:",omitempty"`
+	// LeftBy is the model's writers, if it has only what they left before its sealer started. A second model can count in place of such a one.
+	LeftBy []string `json:",omitempty"`
+	Succession
 	// Resumed is when the run that sealed the window started, if that run's first window had begun by then.
 	Resumed time.Time `json:",omitzero"`
 

@@ -45,7 +45,10 @@ func (r *Region) Restarted(a, b time.Time) bool {
 
 // Adds reports whether a model's data for a window counts.
 func (r *Region) Adds(rec *Record, window time.Time) bool {
-	return rec.second() || !r.Apart(rec.Start, window)
+	if rec.second() {
+		return !r.Replaced(rec)
+	}
+	return !r.Apart(rec.Start, window)
 }
 
 // Apart reports whether the model that was applied for one window adds nothing to another, as its spans there might count twice.

@@ -35,10 +35,19 @@ func (r *Record) kind() string {
 	return kindWindow
 }
 
+// modelsOf returns the records of a window's first model and of its second ones.
+func (r *Region) modelsOf(window time.Time) []*Record {
+	seconds := within(r.seconds, window, window.Add(1))
+	if first := r.Record(window); first != nil {
+		return slices.Concat([]*Record{first}, seconds)
+	}
+	return seconds
+}
+
 // withModel returns the record of a window's first or second model that has some hash, or nil.
 func (r *Region) withModel(window time.Time, hash string) *Record {
-	for _, rec := range slices.Concat([]*Record{r.Record(window)}, within(r.seconds, window, window.Add(1))) {
-		if rec != nil && hash != "" && rec.ModelHash == hash {
+	for _, rec := range r.modelsOf(window) {
+		if hash != "" && rec.ModelHash == hash {
 			return rec
 		}
 	}

@@ -166,7 +166,7 @@ func (r *Region) hides(p link.Parcel, rec *Record) bool {
 func (l *Ledger) takeBack(ctx context.Context, r *Region, p link.Parcel) error {
 	old := r.lostModelOf(p)
 	lab := label{Region: r.Name, Entry: p.Entry, Confirmed: p.Start, Conflict: old.second(), Counts: old.second(), Record: Record{
-		Start: old.Start, End: old.End, Length: old.Length, Hash: old.Hash, LinkBytes: old.LinkBytes, ModelHash: old.ModelHash, Withheld: old.Withheld, InPlace: old.InPlace,
+		Start: old.Start, End: old.End, Length: old.Length, Hash: old.Hash, LinkBytes: old.LinkBytes, ModelHash: old.ModelHash, Withheld: old.Withheld, Succession: old.Succession,
 	}}
 	file, ref, err := l.stageLabelled(ctx, modelKind, lab, sums.File{Data: p.Model}) // queries make the guide
 	if err != nil {
@@ -186,7 +186,7 @@ func (l *Ledger) applySecond(ctx context.Context, r *Region, w *remains) error {
 		return err
 	}
 	slog.Warn("counting a stored model that turned up after its window was decided", "region", r.Name, "window", a.Start)
-	a.conflict, a.counts = true, true
+	a.conflict, a.counts, a.succeeds = true, true, w.Record.Succession
 	if a.record != nil && a.record.Withheld {
 		if err := l.resumeAsking(ctx, r.Name, []*remains{w}); err != nil {
 			return err

@@ -36,17 +36,18 @@ type Region struct {
 	Conflicts []*Record // by Start; models that came for windows already decided
 
 	pulseRev, toldRev   int64
-	unheard             bool      // the center started from a copy, and the region has not said since what was confirmed to it
-	lost                []*Record // the runs of windows that have no model
-	empty               []*Record // those that have no spans from other models either
-	seconds             []*Record // the Conflicts that count
-	models              []*Record // Records and seconds
-	replaying           []*Record // the Records that mayReplaceEarlySpans
-	resumed             []*Record // the Records that have Resumed
-	centerRestores      []Period  // of all regions
-	unchecked           []*Record // the Records that have Forgotten
-	withheld            []*Record // the models that are Withheld, by Start
-	merged              []*Record // the Records that are Merged
+	unheard             bool            // the center started from a copy, and the region has not said since what was confirmed to it
+	lost                []*Record       // the runs of windows that have no model
+	empty               []*Record       // those that have no spans from other models either
+	seconds             []*Record       // the Conflicts that count
+	models              []*Record       // Records and seconds
+	outgrown            map[string]bool // by hash: the seconds in whose place another counts
+	replaying           []*Record       // the Records that mayReplaceEarlySpans
+	resumed             []*Record       // the Records that have Resumed
+	centerRestores      []Period        // of all regions
+	unchecked           []*Record       // the Records that have Forgotten
+	withheld            []*Record       // the models that are Withheld, by Start
+	merged              []*Record       // the Records that are Merged
 	rollups             map[rollupID]*Rollup
 	joined              joinedUpTo
 	asked               asked
@@ -232,6 +233,7 @@ func (d *draft) finish() {
 		}
 	}
 	slices.SortFunc(d.withheld, func(a, b *Record) int { return cmp.Compare(a.name, b.name) })
+	d.findOutgrown()
 	d.findLost()
 }
 
