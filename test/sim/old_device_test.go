@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/testenv"
 )
 
 // Two voters start from an earlier state, and seal windows again for which the third has whole models. It returns a little later.
@@ -26,33 +27,60 @@ func TestModelsThatOnlyTheThirdVoterHasCountAfterADeviceWentBack(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				w.untilSecond(0)
 				time.Sleep(into)
-				synctest.Wait()
-				records, err := old.member.Load().List(w.t.Context(), "")
-				w.must(err)
-				disk, since := old.disk.Clone(), time.Now()
-				time.Sleep(16 * time.Second)
-				crashAll(old, intact)
-				etcd := coord.NewMem(len(w.edges))
-				etcd.Epoch = time.Now().Unix()
-				etcd.Restore(records)
-				unproven := func(key, reason string, until time.Time) coord.Op { // as real voters record it
-					value, err := json.Marshal(coord.Stretch{Reason: reason, Since: since, Until: until})
-					w.must(err)
-					return coord.Put(key, value)
-				}
-				unheard := "coord/unproven/unheard/" + intact.cfg.Name
-				etcd.Preload(unproven(unheard, "", time.Time{}))
-				for _, m := range w.edges {
-					m.etcd = etcd
-				}
-				old.disk = disk
-				w.startAllBut(intact)
-				time.Sleep(50 * time.Second)
-				etcd.Preload(coord.Delete(unheard), unproven("coord/unproven/lost/1", "acknowledged data may be lost", time.Now()))
-				intact.start()
+				w.putDeviceBack(old, intact, func() { time.Sleep(16 * time.Second) }, func() { time.Sleep(50 * time.Second) })
 				time.Sleep(30 * time.Second)
 				w.requireAllCounted()
 			})
 		})
 	}
+}
+
+// The snapshot is of a window's grace. The two start within the next window, so their model of that has old spans and new ones.
+func TestASpanThatOnlyTheThirdVoterHasCountsAfterAQuickRestart(t *testing.T) {
+	testenv.KnownBug(t, "L30", `2 spans were acknowledged and 2 sent for .* Spans:1 `)
+	exactly(t, 3, minuteWindows, func(w *world) {
+		lagging, old, intact := w.edges[0], w.edges[1], w.edges[2]
+		w.cutLink()
+		lagging.crash()
+		time.Sleep(30 * time.Second)
+		before := time.Now()
+		w.oracle.add(spanAt(1, before))
+		w.untilSecond(0)
+		w.oracle.add(spanAt(2, time.Now()))
+		w.putDeviceBack(old, intact, func() {
+			w.oracle.add(spanAt(3, before))
+			time.Sleep(15 * time.Second)
+		}, func() {
+			w.oracle.add(spanAt(4, time.Now()))
+			time.Sleep(75 * time.Second)
+		})
+	})
+}
+
+// putDeviceBack takes a snapshot of one voter, and runs lost. The region then starts from the snapshot without another voter, which returns after away.
+func (w *world) putDeviceBack(old, intact *machine, lost, away func()) {
+	synctest.Wait()
+	records, err := old.member.Load().List(w.t.Context(), "")
+	w.must(err)
+	disk, since := old.disk.Clone(), time.Now()
+	lost()
+	crashAll(old, intact)
+	etcd := coord.NewMem(len(w.edges))
+	etcd.Epoch = time.Now().Unix()
+	etcd.Restore(records)
+	unproven := func(key, reason string, until time.Time) coord.Op { // as real voters record it
+		value, err := json.Marshal(coord.Stretch{Reason: reason, Since: since, Until: until})
+		w.must(err)
+		return coord.Put(key, value)
+	}
+	unheard := "coord/unproven/unheard/" + intact.cfg.Name
+	etcd.Preload(unproven(unheard, "", time.Time{}))
+	for _, m := range w.edges {
+		m.etcd = etcd
+	}
+	old.disk = disk
+	w.startAllBut(intact)
+	away()
+	etcd.Preload(coord.Delete(unheard), unproven("coord/unproven/lost/1", "acknowledged data may be lost", time.Now()))
+	intact.start()
 }

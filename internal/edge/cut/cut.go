@@ -148,6 +148,7 @@ type Range struct {
 	Again bool  `json:"again,omitempty"` // cut before, when some shard could not read it
 	// Recovered means that etcd had lost the segment's record, or other data since it was written, so models that the region has forgotten may hold its data.
 	Recovered bool `json:"recovered,omitempty"`
+	Holed     bool `json:"holed,omitempty"` // see segment.State
 }
 
 // Unsure is a segment that may hold acknowledged data that no cut can show.

@@ -46,7 +46,7 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 	var dropped [][]string
 	for _, s := range obs.segments {
 		from := max(offsets[s.ID], s.Counted)
-		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: from, To: max(s.Length, from)}
+		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: from, To: max(s.Length, from), Holed: s.Holed}
 		delete(offsets, s.ID)
 		before, wasUnsure := unsure(last, s.ID)
 		before.Since = cmp.Or(s.Since, before.Since)
@@ -174,6 +174,7 @@ func spent(snap *cut.Snapshot, segments []segment.State, confirmed time.Time) (i
 		}
 	}
 	sealed := cmp.Or(snap.Cut(snap.State.Sealed), new(cut.Cut))
+	needed := map[string]bool{} // the writers whose other segments may define what a hole did
 	for _, s := range segments {
 		skip, skipped := snap.State.Skipped[s.ID]
 		skipped = skipped && (!s.Lost || skip.From < s.Length)
@@ -184,7 +185,9 @@ func spent(snap *cut.Snapshot, segments []segment.State, confirmed time.Time) (i
 		committed := s.Closed && max(snap.State.Base[s.ID], s.Counted) >= s.Length && !replayed[s.ID] && !skipped && !held
 		if u, _ := unsure(sealed, s.ID); committed && !s.Lost || u.Lost && (committed || s.Away) { // a loss is marked first
 			ids = append(ids, s.ID)
+		} else if s.Holed {
+			needed[s.Writer] = true
 		}
 	}
-	return ids
+	return slices.DeleteFunc(ids, func(id segment.ID) bool { return needed[id.Writer()] })
 }

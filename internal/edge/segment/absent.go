@@ -63,13 +63,18 @@ func (k *Keeper) witnesses(t *tracked) int {
 	if t.Since == 0 || t.Closed || t.GivenUp || t.Abandoned {
 		return 0
 	}
+	return k.formerSize() - quorum + 1
+}
+
+// formerSize returns how many members the region has, or had before it lost etcd's data.
+func (k *Keeper) formerSize() int {
 	size, gone := k.cluster.Size(), k.cluster.WrittenOff()
 	for _, n := range k.nodes {
 		if !k.silent(n) {
 			size = max(size, n.Size-gone)
 		}
 	}
-	return size - quorum + 1
+	return size
 }
 
 // waits reports whether too few do.

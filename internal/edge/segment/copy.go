@@ -27,6 +27,8 @@ type copyState struct {
 	Unread bool `json:"u,omitempty"`
 	// Final says that the copy will never take another append.
 	Final bool `json:"f,omitempty"`
+	// Holed says that it has a hole. A copy that an earlier run left says so once it is verified.
+	Holed bool `json:"h,omitempty"`
 }
 
 // localCopy is one segment's file on this node. Frames are synced, then the header is synced with their
@@ -35,8 +37,8 @@ type localCopy struct {
 	h  *holder
 	id ID
 	// doubted is set, before the holder is ready, if the segment's record may have been lost. See status.Doubted.
-	doubted bool
-	began   atomic.Int64
+	doubted        bool
+	began, resumed atomic.Int64
 
 	turn      chan struct{} // held while the file changes; unlike mu, across I/O
 	size      int64         // of the file
@@ -223,6 +225,7 @@ func (c *localCopy) extend(from int64, runs iter.Seq2[[]byte, error]) error {
 	var failure error
 	for run, err := range runs {
 		if err == nil {
+			c.noteHoles(run)
 			c.grow(markSize + end + int64(len(run)))
 			_, err = f.WriteAt(run, markSize+end)
 		}

@@ -220,7 +220,7 @@ func (k *Keeper) question(n *watched) statusRequest {
 		switch _, doubted := n.Doubted[id]; {
 		case k.silent(n) || k.spent[id].Spent && !c.Final:
 		case n.arrived >= k.round || k.segments[id] != nil || k.recoverable(n, id) || k.unjudged(n, id):
-		case !doubted || k.hasRead(n, id):
+		case !doubted || k.hasRead(n, id) && (n.Resumed[id] == 0 || k.inherited[id] > 0):
 			req.Dropped = append(req.Dropped, id)
 		default: // etcd may have lost its record, so its spans may be in no model
 			req.Unlisted = append(req.Unlisted, id)
@@ -263,6 +263,7 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 	}
 	_, s.Inherited = k.inherited[t.id]
 	s.Holders, s.Readable = k.rank(t)
+	s.Holed = t.Lost && slices.ContainsFunc(t.Holders, func(id string) bool { return k.node(id).Copies[t.id].Holed })
 	if writing && !t.Fenced && !t.Closed {
 		// The holders may have answered just before they synced what the writer reports.
 		t.tended, s.Readable = k.clock, s.Length

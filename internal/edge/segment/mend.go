@@ -28,15 +28,16 @@ type mend struct {
 	*env
 	fence coord.Cond
 	record
-	id       ID
-	reported int64                // the most that this Keeper has called its Length
-	present  []coord.Member       // holders that answer
-	copies   map[string]copyState // theirs
-	gone     []string             // holders that will never answer
-	others   []coord.Member       // nodes that could take a copy
-	strays   []coord.Member       // those of the others that have one
-	unheard  bool                 // a stray has not answered
-	least    int                  // copies without which it cannot be closed
+	id        ID
+	reported  int64                // the most that this Keeper has called its Length
+	present   []coord.Member       // holders that answer
+	copies    map[string]copyState // theirs
+	gone      []string             // holders that will never answer
+	others    []coord.Member       // nodes that could take a copy
+	strays    []coord.Member       // those of the others that have one
+	unheard   bool                 // a stray has not answered
+	everyCopy bool                 // see hasEveryCopy
+	least     int                  // copies without which it cannot be closed
 	// witnesses is how many nodes must answer before a segment that has lost its record is closed. Any node may have been
 	// a holder, so the longest copy is sure to have all that was acknowledged only if the others are too few for a quorum.
 	witnesses int
@@ -71,7 +72,7 @@ func (k *Keeper) needsRepair(t *tracked) bool {
 	good, leaving, awaited, briefly := 0, 0, 0, 0
 	for _, id := range t.Holders {
 		switch n := k.node(id); {
-		case k.reachable(n, t) && n.Copies[t.id].Intact < t.Length:
+		case k.reachable(n, t) && (n.Copies[t.id].Intact < t.Length || n.Copies[t.id].Holed && !t.Lost):
 			return true
 		case k.reachable(n, t) && n.Draining:
 			leaving++
@@ -125,7 +126,7 @@ func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
 			m.gone = append(m.gone, id)
 		}
 	}
-	m.witnesses = k.witnesses(t)
+	m.witnesses, m.everyCopy = k.witnesses(t), k.hasEveryCopy(t, m)
 	repair := t.Closed
 	t.busy = true
 	k.spawn(func(ctx context.Context) {
@@ -207,13 +208,16 @@ func (m *mend) close(ctx context.Context) error {
 		length = max(length, bound)
 	}
 	err := m.spread(ctx, length, m.least) // so that what is there counts, even if the rest is awaited
-	if kept := m.longest(); kept < bound {
+	if m.longest() < bound {
 		if err := m.hopeless(ctx, err); err != nil {
 			return err
 		}
-		slog.Error("acknowledged data may be lost", "segment", m.id, "kept", kept, "holders gone", m.gone)
+		if err := m.bridge(ctx, unbounded); err != nil {
+			return err
+		}
+		slog.Error("acknowledged data may be lost", "segment", m.id, "kept", m.longest(), "holders gone", m.gone)
 		m.Lost = true
-		return m.closeAt(ctx, kept)
+		return m.closeAt(ctx, m.longest())
 	}
 	if length > 0 && len(m.having(length)) < m.least && !m.Abandoned {
 		return cmp.Or(err, errAwaited)
@@ -300,7 +304,7 @@ func (m *mend) spread(ctx context.Context, length int64, enough int) error {
 	slices.SortStableFunc(holders, func(a, b coord.Member) int { return cmp.Compare(m.copies[b.ID].Intact, m.copies[a.ID].Intact) })
 	for _, h := range holders {
 		if m.copies[h.ID].Intact < length && m.counted(length) < enough {
-			failures = errors.Join(failures, m.fill(ctx, h, length))
+			failures = errors.Join(failures, m.fill(ctx, h, fillRequest{Length: length}))
 		}
 	}
 	if length == 0 || len(m.having(length)) == 0 {
@@ -317,7 +321,7 @@ func (m *mend) spread(ctx context.Context, length int64, enough int) error {
 		if m.counted(length) >= enough {
 			break
 		}
-		failures = errors.Join(failures, m.fill(ctx, h, length))
+		failures = errors.Join(failures, m.fill(ctx, h, fillRequest{Length: length}))
 		if m.copies[h.ID].Intact >= length {
 			m.present, m.Holders = append(m.present, h), append(slices.Clone(m.Holders), h.ID)
 		}
@@ -325,10 +329,10 @@ func (m *mend) spread(ctx context.Context, length int64, enough int) error {
 	return failures
 }
 
-func (m *mend) fill(ctx context.Context, h coord.Member, length int64) error {
+func (m *mend) fill(ctx context.Context, h coord.Member, req fillRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
 	defer cancel()
-	req := fillRequest{target: target{m.id, h.ID}, Length: length, Closing: !m.Closed}
+	req.target, req.Closing = target{m.id, h.ID}, !m.Closed
 	for _, s := range m.present {
 		if !m.Abandoned || !m.copies[s.ID].Unread {
 			req.Sources = append(req.Sources, source{s.ID, s.Addr})
@@ -338,7 +342,7 @@ func (m *mend) fill(ctx context.Context, h coord.Member, length int64) error {
 	if err != nil {
 		return fmt.Errorf("fill the copy on %s: %w", h.Name, err)
 	}
-	if c.Intact >= length || slices.Contains(m.Holders, h.ID) {
+	if c.Intact >= req.Length || slices.Contains(m.Holders, h.ID) {
 		m.copies[h.ID] = c
 	}
 	return nil
@@ -352,7 +356,7 @@ func (m *mend) closeAt(ctx context.Context, length int64) error {
 		return commit(ctx, m.cluster, []coord.Cond{m.fence, coord.Unchanged(key, m.rev)}, coord.Delete(key))
 	}
 	// The operator gave up on the holders that were away then, not on any that leave later.
-	m.Closed, m.Length, m.Abandoned = true, length, false
+	m.Closed, m.Length, m.Abandoned, m.Lost = true, length, false, m.Lost || m.holed()
 	return m.put(ctx, m.cluster, m.fence)
 }
 
@@ -366,9 +370,12 @@ func (m *mend) repair(ctx context.Context) error {
 		if err := m.hopeless(ctx, err); err != nil {
 			return err
 		}
+		if err := m.bridge(ctx, m.Length); err != nil {
+			return err
+		}
 		slog.Error("acknowledged data is lost", "segment", m.id, "kept", m.longest(), "of", m.Length, "holders gone", m.gone)
-		m.Lost, m.Ruined = true, true
-	} else if len(m.Holders) == before && !m.Abandoned {
+		m.Lost, m.Ruined = true, m.longest() < m.Length
+	} else if len(m.Holders) == before && !m.Abandoned && (m.Lost || !m.holed()) {
 		return err
 	}
 	return errors.Join(err, m.closeAt(ctx, m.Length))

@@ -139,7 +139,7 @@ func (e *env) spawn(task func(context.Context)) {
 // a region of one node). After an error the frame may or may not be kept.
 //
 // encode appends the frame's payload to dst, under the writer's lock, and must
-// not keep dst. fresh is true for the first frame of a segment. Each frame
+// not keep dst. No payload may begin with a zero and "hole". fresh is true for the first frame of a segment. Each frame
 // follows the one encoded before it in the same segment, unless it is fresh.
 // If the segment fails, encode is called again for another, and both frames
 // may be kept. encode may return nil to give up.
@@ -149,8 +149,22 @@ func (n *Node) Append(ctx context.Context, encode func(dst []byte, fresh bool) [
 
 // Frames yields the payloads in [from, to) of the local copy, verified. Each
 // is valid until the next, and must not be changed. from and to are 0 or a State.Length. It ends with an
-// error if the copy is absent, short or damaged; the Keeper repairs damage.
+// error if the copy is absent, short or damaged, or at a hole; the Keeper repairs damage.
 func (n *Node) Frames(id ID, from, to int64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for payload, err := range n.frames(id, from, to) {
+			if isHole(payload) {
+				payload, err = nil, errHole
+			}
+			if !yield(payload, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// frames is Frames with the holes.
+func (n *Node) frames(id ID, from, to int64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		if err := n.holder.ready(n.life); err != nil {
 			yield(nil, err)
@@ -161,12 +175,10 @@ func (n *Node) Frames(id ID, from, to int64) iter.Seq2[[]byte, error] {
 				yield(nil, err)
 				return
 			}
-			for len(run) > 0 {
-				size := frameSize(run)
-				if !yield(run[frameHeader:size:size], nil) {
+			for payload := range payloads(run) {
+				if !yield(payload, nil) {
 					return
 				}
-				run = run[size:]
 			}
 		}
 	}

@@ -185,7 +185,7 @@ func (o *oracle) check(s State, c *consumed) {
 	switch {
 	case s.Lost && !o.mayLose:
 		o.r.Errorf("lost, though the copies cover the failures: %+v", s)
-	case s.Lost && !s.Closed, s.Stuck && s.Closed, s.Readable > s.Length:
+	case s.Lost && !s.Closed, s.Holed && !s.Lost, s.Stuck && s.Closed, s.Readable > s.Length:
 		o.r.Errorf("contradictory: %+v", s)
 	case s.Closed && !s.Lost && s.Length < c.length:
 		o.r.Errorf("closed below the length %d that was reported: %+v", c.length, s)
@@ -223,13 +223,16 @@ holders:
 				continue holders
 			}
 		}
-		frames := slices.Clone(before)
-		for payload, err := range p.Frames(s.ID, from, to) {
+		frames, read := slices.Clone(before), p.Frames
+		if s.Holed {
+			read = p.FramesLeft
+		}
+		for payload, err := range read(s.ID, from, to) {
 			if err != nil {
 				continue holders
 			}
 			number, previous := binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:])
-			if n := len(frames); n == 0 && previous != 0 || n > 0 && previous != frames[n-1] {
+			if n := len(frames); !s.Holed && (n == 0 && previous != 0 || n > 0 && previous != frames[n-1]) {
 				o.r.Errorf("in %s, frame %d should follow %d, and follows %v", s.ID, number, previous, frames[max(0, n-1):])
 			}
 			if slices.ContainsFunc(payload[16:], func(b byte) bool { return b != byte(number) }) {

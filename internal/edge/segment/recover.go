@@ -58,16 +58,45 @@ func (n *Node) date(c *localCopy) {
 	}
 }
 
-// began returns when the first frame arrived in a file of that size, or 0 if that frame is damaged, or undated.
+// began returns when the first frame arrived in a file of that size, or undated. If that frame is damaged, it returns 0 and sets c.resumed.
 func (n *Node) began(c *localCopy, size int64) int64 {
-	for run, err := range c.read(0, size-markSize) {
+	for at := int64(0); ; {
+		var err error
+		for run, failure := range c.read(at, size-markSize) {
+			if err = unlessDamage(failure); failure != nil || isHole(run[frameHeader:frameSize(run)]) {
+				break
+			}
+			arrived := n.opts.Arrived(run[frameHeader:frameSize(run)])
+			if at == 0 {
+				return arrived
+			}
+			c.resumed.Store(arrived)
+			return 0
+		}
 		if err == nil {
-			return n.opts.Arrived(run[frameHeader:frameSize(run)])
-		} else if !isDamage(err) {
+			at, err = c.afterDamage(at, size-markSize)
+		}
+		if err != nil {
 			return undated
+		} else if at == 0 {
+			return 0
 		}
 	}
-	return 0
+}
+
+// since returns when the first frame of n's doubted copy arrived. If that frame is damaged, it returns 0 and so leaves
+// the date to the other copies. If it is damaged in all, it goes by a later frame, as a segment takes frames for RollAfter.
+func (k *Keeper) since(n *watched, id ID) int64 {
+	resumed := n.Resumed[id]
+	if resumed == 0 {
+		return n.Doubted[id]
+	}
+	for _, other := range k.nodes {
+		if other.Doubted[id] > 0 && !k.silent(other) {
+			return 0
+		}
+	}
+	return resumed - int64(k.opts.RollAfter)
 }
 
 // SetHorizon says that duplicates which arrived before t would not be noticed. Copies that old are not
@@ -88,10 +117,14 @@ func (k *Keeper) HeardAll() bool {
 // recoverable reports whether n has a copy of id that must be registered again.
 func (k *Keeper) recoverable(n *watched, id ID) bool {
 	horizon := k.horizon
-	if offset, known := k.former.Committed(id); known && n.Copies[id].Intact > offset {
+	length := n.Copies[id].Intact
+	if n.Resumed[id] != 0 {
+		length = n.Copies[id].Claim
+	}
+	if offset, known := k.former.Committed(id); known && length > offset {
 		horizon = 0
 	}
-	return (n.Doubted[id] > horizon || k.spent[id].Spent) && k.segments[id] == nil && !k.hasRead(n, id)
+	return (k.since(n, id) > horizon || k.spent[id].Spent) && k.segments[id] == nil && !k.hasRead(n, id)
 }
 
 // unjudged reports whether n's copy may have what was never counted, and an I/O error leaves that open.
@@ -119,7 +152,7 @@ func (k *Keeper) recover() (states []State) {
 	for _, holder := range slices.Sorted(maps.Keys(k.nodes)) {
 		n := k.nodes[holder]
 		for id := range n.Copies {
-			since, doubted := n.Doubted[id]
+			_, doubted := n.Doubted[id]
 			if t := k.segments[id]; t != nil && doubted {
 				k.inherit(t)
 			}
@@ -131,7 +164,7 @@ func (k *Keeper) recover() (states []State) {
 				continue
 			}
 			spent := k.spent[id]
-			r.Node, r.Fenced, r.Since = holder, true, cmp.Or(spent.Since, since)
+			r.Node, r.Fenced, r.Since = holder, true, cmp.Or(spent.Since, k.since(n, id))
 			r.GivenUp, r.Counted, r.Dropped, r.rev = spent.GivenUp, spent.Counted, spent.Dropped, spent.rev
 			r.Holders = slices.Concat(found[id].Holders, []string{holder})
 			found[id] = r

@@ -32,6 +32,8 @@ type status struct {
 	Copies  map[ID]copyState `json:"copies,omitempty"`
 	// Doubted has the copies whose records may have been lost, with the arrival of their first frames, or 0, or undated.
 	Doubted map[ID]int64 `json:"doubted,omitempty"`
+	// Resumed has those of them whose first frame is damaged, with the arrival of the first sound one.
+	Resumed map[ID]int64 `json:"resumed,omitempty"`
 	// Size is how many members the node remembers its region to have.
 	Size int `json:"size,omitempty"`
 }
@@ -48,6 +50,7 @@ type fillRequest struct {
 	Length  int64    `json:"length"`
 	Sources []source `json:"sources"`
 	Closing bool     `json:"closing,omitempty"`
+	Holes   bool     `json:"holes,omitempty"` // take the place of the frames that none has
 }
 
 // readRequest asks for one run of frames. The answer is empty if the node has
@@ -90,10 +93,12 @@ func (n *Node) serveStatus(ctx context.Context, req statusRequest) (status, erro
 			n.removeAll(ctx, req.Unlisted, true)
 		})
 	}
-	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}, Doubted: map[ID]int64{}, Size: int(n.size.Load())}
+	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}, Doubted: map[ID]int64{}, Resumed: map[ID]int64{}, Size: int(n.size.Load())}
 	for id, c := range n.holder.all() {
 		if s.Copies[id], _ = c.snapshot(); c.doubted {
-			s.Doubted[id] = c.began.Load()
+			if s.Doubted[id] = c.began.Load(); s.Doubted[id] == 0 && c.resumed.Load() != 0 {
+				s.Resumed[id] = c.resumed.Load()
+			}
 		}
 	}
 	return s, nil
@@ -144,6 +149,9 @@ func (n *Node) serveFill(ctx context.Context, req fillRequest) (copyState, error
 		return func(yield func([]byte, error) bool) {
 			for from < req.Length {
 				run, err := n.fetch(ctx, req, from)
+				if len(run) == 0 && err == nil && req.Holes {
+					run, err = n.holder.get(req.ID).hole(from, req.Length)
+				}
 				if len(run) == 0 && err == nil || !yield(run, err) || err != nil {
 					return
 				}

@@ -68,4 +68,6 @@ type State struct {
 	// Lost implies Closed, and is final: acknowledged data past Length may be
 	// gone for good. If Away is set too, so is the data past Readable.
 	Lost bool
+	// Holed implies Lost, and says that frames before Length are gone too. Read the others with FramesLeft.
+	Holed bool
 }

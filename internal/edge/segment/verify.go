@@ -87,6 +87,7 @@ func (c *localCopy) verify() error {
 	for run, err := range c.read(0, end) {
 		unread = cmp.Or(unread, unlessDamage(err))
 		intact += int64(len(run))
+		c.noteHoles(run)
 	}
 	if unread != nil && !errors.Is(unread, syscall.EIO) { // it says nothing of the disk
 		return unread

@@ -148,6 +148,9 @@ func rounds(ranges []cut.Range) (groups [][]*pull) {
 }
 
 func (p *puller) writerOf(r cut.Range, seq uint64) *writer {
+	if r.Holed {
+		return &writer{decoder: record.NewGapDecoder()}
+	}
 	if r.Again { // out of order, so it cannot share a decoder
 		return &writer{decoder: record.NewDecoder()}
 	}
@@ -191,7 +194,8 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 		Partitions:  p.tenure.Partitions,
 		Have:        r.writer.decoder.Have(),
 		Definitions: definitions,
-		Pick:        r.pick,
+		Pick:        r.pick || r.Holed,
+		Holed:       r.Holed,
 	}
 	r.err = errors.New("no holder is up")
 	holders := slices.Clone(r.Holders)

@@ -33,6 +33,8 @@ type sliceRequest struct {
 	Definitions bool `json:"definitions"`
 	// Pick says that splitting the range for all owners would not pay.
 	Pick bool `json:"pick"`
+	// Holed asks for the frames that are left of a segment which has lost some, and for the definitions of its neighbours.
+	Holed bool `json:"holed,omitempty"`
 	// CountedBy, if set, asks for no slice, but for the range's resends: see findResends.
 	CountedBy int64 `json:"counted_by,omitempty"`
 }
@@ -46,16 +48,25 @@ type slicer struct {
 
 // appendSlice appends the answer to req.
 func (s *slicer) appendSlice(ctx context.Context, dst []byte, req sliceRequest) (_ []byte, err error) {
-	key := req.Range
-	if req.Definitions {
+	key, read := req.Range, s.segments.Frames
+	if req.Holed {
+		read = s.segments.FramesLeft
 		dst, err = background.Compute(ctx, s.queue, func() ([]byte, error) {
-			return record.AppendDefinitions(dst, s.segments.Frames(key.Segment, 0, key.From), req.Have)
+			return record.AppendDefinitions(dst, s.segments.FramesNear(key.Segment), req.Have)
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	frames := s.segments.Frames(key.Segment, key.From, key.To)
+	if req.Definitions {
+		dst, err = background.Compute(ctx, s.queue, func() ([]byte, error) {
+			return record.AppendDefinitions(dst, read(key.Segment, 0, key.From), req.Have)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	frames := read(key.Segment, key.From, key.To)
 	var sp *split
 	if !req.Pick {
 		sp = s.splits.take(req, func() (*record.Range, error) { // for all owners, so it outlasts this one's patience

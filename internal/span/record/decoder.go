@@ -27,6 +27,7 @@ type Decoder struct {
 	have  Have
 	dicts []*Dict // the one used last comes last
 	idle  int     // slices since the one before it was used
+	gaps  bool    // see NewGapDecoder
 
 	arrived int64    // of the block that is being read
 	former  []uint64 // of the profile
@@ -67,14 +68,18 @@ type RunsFunc func(dict *Dict, runs []Run)
 
 // Runs passes on all spans and profiles of a slice.
 func (d *Decoder) Runs(slice []byte, onRuns RunsFunc, onProfile ProfileFunc) error {
-	blocks, err := readBlocks(slice, d.have)
+	blocks, err := readBlocks(slice, d.have, d.gaps)
 	if err != nil {
 		return err
 	}
 	d.idle++
 	for _, b := range blocks {
 		dict := d.dict(b.Generation)
-		if err := eachDefinition(b.definitions, entryKinds, dict.define); err != nil {
+		define := dict.define
+		if d.gaps {
+			define, b.sections[ofDigests] = dict.defineKnown, nil // a digest would say that all of its request is counted
+		}
+		if err := eachDefinition(b.definitions, entryKinds, define); err != nil {
 			return err
 		}
 		d.have, d.arrived = d.have.with(b.Frames), b.arrived
@@ -100,7 +105,7 @@ func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error 
 			if len(records) < runPrefix || len(records) < runPrefix+columnBytes*int(records[runPrefix-1]) {
 				return errBadRecord
 			}
-			if d.Omit != nil && d.Omit(partitionOf(data[:keyBytes]), RunLabel(span.TraceID(data), records)) {
+			if d.Omit != nil && d.Omit(partitionOf(data[:keyBytes]), RunLabel(span.TraceID(data), records)) || d.gaps && !dict.knowsRun(records) {
 				data = rest
 				continue
 			}
@@ -145,8 +150,8 @@ func eachBody(sections [][]byte, fn func(key, body []byte)) error {
 }
 
 // readBlocks checks every block of a slice, and that each will find the
-// definitions it counts on.
-func readBlocks(slice []byte, have Have) ([]block, error) {
+// definitions it counts on, unless there may be gaps.
+func readBlocks(slice []byte, have Have, gaps bool) ([]block, error) {
 	var blocks []block
 	for outer := codec.NewReader(slice); outer.Len() > 0; {
 		wrapped := outer.Take(int(outer.Uint32()))
@@ -171,7 +176,7 @@ func readBlocks(slice []byte, have Have) ([]block, error) {
 		if in.Err() != nil {
 			return nil, in.Err()
 		}
-		if !covered {
+		if !covered && !gaps {
 			return nil, ErrNeedDefinitions
 		}
 		blocks, have = append(blocks, b), have.with(b.Frames)
