@@ -16,8 +16,7 @@ A segment that is read again now needs [only the last receipt](../progress-in-re
 **What went wrong first.** A roll-up counted as outdated until the region's next window came, so the keeper made it again without end.
 
 **What is left.** The snapshot's model may have new spans too. Or a segment is read again without any receipt, and then adds no late or early spans to a window for which the forgotten models have some.
-After two snapshots of one window are restored in turn, the whole model is refused too, as a model is replaced only once. An independent test of the fix, run by a model, lost 60 of 2,280 spans so.
-Once the segments are gone no fix is possible, since two models look the same however many spans they share. While they are there, the center could tell the region which frames it has counted, if each model brought its progress along. This has not been tried.
+Once the segments are gone no fix is possible, since two models look the same however many spans they share. While they are there, the center could tell the region which frames it has counted, if each model brought its progress along. [Below](#what-a-whole-fix-needs) is what that takes.
 
 **Tests.** `TestASpooledModelCountsThoughASnapshotReplayedPartOfIt` in `test/sim`, and `TestAWholeWindowCountsInPlaceOfWhatASnapshotHadOfIt` in `internal/center/ledger`.
 `TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore` in `test/sim` shows what is left.
@@ -32,8 +31,37 @@ Once the segments are gone no fix is possible, since two models look the same ho
 **Fix.** After a second model that counts, the next is judged anew. A replaced model stands in no other's way. The simulation then passed 100 runs of 100, over ten moments of the snapshot, and real processes passed 15 of 15 with the link cut.
 
 **What is left of it.** Those runs had windows of 5 s. With windows of a minute, a device that goes back by 25 s and a restart at once, the simulation still lost up to 6 of a window's 583 spans in the cases that we read.
-The likely cause is the open part above, as the region restarts while the snapshot's window is still open.
+It is the open part above. Over 72 simulations with windows of a minute (six moments of the snapshot, 25 or 70 s back, the third voter away for 10 to 150 s, the link up or cut), 16 ended with a wrong count.
+We read four. Two lacked 5 to 42 of a window's 2,700 to 2,900 spans. In both the snapshot was of a window's grace, the lost history had committed that window, and the two voters started before the next one's deadline.
+Their model of that next window then has old frames, which the other history's model may have too, beside new ones. With the link cut, the center refuses the other model, whose fingerprints the region has taken over. With it up, the other model loses its early spans.
+The other two had too many spans, in marked windows. The simulation's senders repeat acknowledged requests, which a region that has forgotten them counts again. Without those repeats both passed.
+`TestASpanThatOnlyTheThirdVoterHasCountsAfterAQuickRestart` in `test/sim` shows the loss with four spans.
 
 **A wrong guess.** The logs suggested that the region should not have taken over those models' fingerprints. It was right to, since the models could count.
 
 **Tests.** `TestModelsThatOnlyTheThirdVoterHasCountAfterADeviceWentBack` in `test/sim`, and `go test ./test -old-device -run DeviceWentBack`.
+
+## After two snapshots
+
+**How it showed.** Two snapshots of one window were restored in turn, and then the region's own disks. An independent test of the first fix, run by a model, lost 60 of 2,280 spans so.
+
+**Cause.** Only a window's first model could give way, and only once.
+
+**Fix.** A second model lists the hashes of the models that it outgrew, which may be second ones. Those add nothing, and stand in no other's way. The simulation passed 40 of 40, over the moments and the order of the snapshots.
+The test also found a double count. If the center recovered a replacement from its model alone, without the sums, it forgot that this was one.
+
+**Cost.** One optional field in a record.
+
+**Tests.** `TestAWholeWindowCountsAfterTwoSnapshotsOfIt` in `internal/center/ledger`, and `TestASpooledModelCountsAfterTwoSnapshotsOfItsWindow` in `test/sim`.
+
+## What a whole fix needs
+
+In all that is left, the region and the center must agree on which model counts, and the region must read again what that one lacks. Today the region learns only that a model is stored. We worked these through on paper, and built none.
+
+| Idea | Why not |
+|---|---|
+| Finer stamps, or segments' offsets in their place | Under load the two models do share frames. A window takes whole traces from the frames of its grace, so which spans it has depends on frames that the snapshot lacks |
+| Set all new data aside for a window after such a start, so that a fuller model can take the old one's place | The voters cannot tell a snapshot from a power cut, so every start without one voter would delay a window's data. And the lost history has no model of that next window to put in its place |
+| Let the larger model count in each window | That only picks which spans are lost |
+| Ship each receipt's progress, and have the center give it back | It covers a model that was delivered first, and the segment without a receipt. But the grace needs each shard's choice of traces, up to 768 KiB a window, and the region would have to join the progress of two histories. A model that was still spooled is not covered |
+| Hold the segments of those windows while a voter is unheard, and withdraw their models when it returns with more | It covers both orders. But it withdraws confirmed models, which takes a new message, counts that fall and rise again, and raw data that is held without a bound in time |
