@@ -12,6 +12,6 @@
 
 **Cost.** A heavy sender that connects anew after every few requests counts as several lighter ones, as one with many connections does.
 
-**What is no part of it.** A new connection cannot be told from those of a heavy sender at its address that connects for each request, as the quota comes before decoding. And once a small edge has no memory left for its window, the region refuses everyone until the seal, which took up to 8 s in that run. The manual lists that under push-back.
+**What is no part of it.** A new connection cannot be told from those of a heavy sender at its address that connects for each request, as the quota comes before decoding. The same runs showed [Y101](Y101-full-window-refuses-light-senders.md).
 
 **Tests.** `TestALightSenderThatConnectsBesideHeavyOnesIsNotRefused` in `internal/edge`.

@@ -12,6 +12,8 @@ const (
 	spanBytes = 48
 	// A burst may add 1/burstPart to a window.
 	burstPart = 6
+	// A window that is full all the same leaves 1/tricklePart of the rate, which the quota gives to light senders.
+	tricklePart = 32
 )
 
 // ceiling is the rate at which windows fit a worker's memory, in bytes of whole cuts. A small node reaches it before it runs
@@ -39,6 +41,15 @@ func (c *ceiling) rate() float64 {
 		return math.MaxInt64
 	}
 	return float64(c.room) / spanBytes * c.bytes / c.spans / c.window.Seconds()
+}
+
+// whenFull returns the bytes a second that the region may take until a full window is sealed.
+func (c *ceiling) whenFull(overflows bool) int64 {
+	const least = 1 // as 0 is no limit
+	if overflows || c.spans < 1 {
+		return least
+	}
+	return max(int64(c.rate()/tricklePart), least)
 }
 
 // limit returns the bytes a second that the region may take after the cuts of snap, or 0 if no burst has begun, or if it has ended and there is room for half of another.

@@ -51,7 +51,19 @@ func (w *worker) fitMemory() (full, crowded bool) {
 	held := max(open-w.fit.scratch.OnDisk(), 0) + sealed // chunks on the disk still count against the window's room, which also bounds its merge
 	w.accounts.windows.Set(held)
 	fitter.Allow(allowed/100*loggedPercent - open)
-	return open > allowed/2*3 || fitter.Full() || a.aside.bytes > min(a.budget/2, store.MaxSize/4), held > allowed && w.accounts.windows.Short()
+	most := allowed / 2 * 3
+	overflows := fitter.Bytes() > most || fitter.Full() || a.aside.bytes > min(a.budget/2, store.MaxSize/4)
+	w.overflows.Store(overflows)
+	return open > most || overflows, held > allowed && w.accounts.windows.Short()
+}
+
+// memoryLimit returns the bytes a second that the region may take, or 0 for any number. The caller holds w.mu.
+func (w *worker) memoryLimit(snap *cut.Snapshot) int64 {
+	limit := w.ceiling.limit(snap)
+	if w.full.Load() {
+		return cut.Tighter(limit, w.ceiling.whenFull(w.overflows.Load()))
+	}
+	return limit
 }
 
 // closeScratch gives up the chunks of a worker that has ended.

@@ -191,15 +191,12 @@ func (n *Node) Progress() Progress {
 		w.mu.Lock()
 		b.add(snap, w.next, w.tenure.Share())
 		b.awaits = b.awaits || w.awaited.Load() > 0
-		p.Limit = cut.Tighter(p.Limit, w.ceiling.limit(snap))
+		p.Limit = cut.Tighter(p.Limit, w.memoryLimit(snap))
 		if w.failure != nil {
 			p.Failed = append(p.Failed, *w.failure)
 		}
 		w.mu.Unlock()
 		p.Stalled = max(p.Stalled, w.working.stalled(), w.staging.stalled())
-		if w.full.Load() {
-			p.Limit = 1 // the least, as 0 is no limit
-		}
 		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
 	}
 	limit, busy := n.pace.limit(b, background.Used(), time.Now())

@@ -58,7 +58,8 @@ type worker struct {
 	worked    time.Duration   // on a core, up to the last seal
 
 	load             atomic.Int64 // time busy in the last window
-	full             atomic.Bool  // the open window is, which stops intake until the seal
+	full             atomic.Bool  // the open window is, which leaves only a trickle of intake until the seal
+	overflows        atomic.Bool  // it is full of what one span may add much to, so even that stops
 	awaited          atomic.Int32 // how many reads wait for a node that has failed to answer
 	working, staging activity
 
