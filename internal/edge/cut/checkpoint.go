@@ -14,6 +14,7 @@ const FromCheckpoint = "checkpoint"
 type Checkpoint struct {
 	Tenure uint64    `json:"tenure"`
 	Window int64     `json:"window"`
+	SealAt int64     `json:"seal_at"` // by the grace that its node had
 	Name   string    `json:"name"`
 	Chunks [][]int64 `json:"chunks"` // their sizes, by slot. They begin the file, in that order
 	Size   int64     `json:"size"`

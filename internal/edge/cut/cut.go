@@ -173,5 +173,8 @@ func (s Schedule) End(window int64) int64 { return window + int64(s.Window) }
 // sure of going in the window's model.
 func (s Schedule) Deadline(window int64) int64 { return s.End(window) + int64(s.Grace/2) }
 
+// SealAt returns the time from which a cut seals the window.
+func (s Schedule) SealAt(window int64) int64 { return s.End(window) + int64(s.Grace) }
+
 // Seals reports whether a cut at time t, or an earlier one, seals the window.
-func (s Schedule) Seals(t, window int64) bool { return t >= s.End(window)+int64(s.Grace) }
+func (s Schedule) Seals(t, window int64) bool { return t >= s.SealAt(window) }

@@ -57,7 +57,7 @@ func (l *leader) watch(ctx context.Context) error {
 // beginCommit starts the time for the leader's own part of committing the next window of snap: all but
 // the first wait for the shards and the merge, which have limits of their own.
 func (l *leader) beginCommit(snap *cut.Snapshot) {
-	sealed := l.Schedule.End(snap.State.Next) + int64(l.Schedule.Grace)
+	sealed := l.Schedule.SealAt(snap.State.Next)
 	earlier := time.Duration(snap.Last().Time-sealed) - time.Since(l.began) // how long the leaders before had
 	l.committing.begin(min(max(stuckAfter, earlier), mostPatience))
 }

@@ -31,6 +31,9 @@ const (
 	retryBadWindow = 30 * time.Second
 )
 
+// errOtherGrace refuses a tenure's work. A commit records that every tenure has read up to the leader's seal.
+var errOtherGrace = errors.New("it was not sealed with the present grace")
+
 var commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 	Name:    "tracefold_commit_seconds",
 	Help:    "Time from a window's seal to its model being in the spool.",
@@ -140,9 +143,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 func origin(results []shard.Result) spool.Origin {
 	var all cut.Writers
 	for _, r := range results {
-		if all.Add(r.Writers); r.Fingerprints != nil && len(r.Writers.Names) == 0 { // a checkpoint of 732badbd or earlier
-			return spool.Origin{}
-		}
+		all.Add(r.Writers)
 	}
 	if len(all.Names) == 0 {
 		return spool.Origin{}
@@ -227,11 +228,17 @@ func (l *leader) gather(ctx context.Context, snap *cut.Snapshot, merges *merge.M
 	st, began := snap.State, time.Now()
 	note := func(step *time.Duration) { *step = time.Since(began).Round(time.Millisecond) }
 	manifest := shard.Manifest{Window: st.Next}
-	manifest.Shares, err = askTenures(ctx, l, snap, func(ref shard.Ref, ctx context.Context, p *peer.Node) (shard.Share, error) {
+	manifest.Shares, err = askTenures(ctx, l, snap, func(ref shard.Ref, ctx context.Context, p *peer.Node) (share shard.Share, err error) {
+		unfit := errOtherGrace
 		if ref.FromCheckpoint {
-			return shard.ShareOf(snap.Checkpoint(ref.Tenure)), nil
+			share, unfit = shard.ShareOf(snap.Checkpoint(ref.Tenure)), fmt.Errorf("%w: %w", shard.ErrCheckpoint, unfit)
+		} else if share, err = ref.AwaitShare(ctx, p); err != nil {
+			return share, err
 		}
-		return ref.AwaitShare(ctx, p)
+		if share.SealAt != l.Schedule.SealAt(st.Next) {
+			return share, unfit
+		}
+		return share, nil
 	})
 	if err != nil {
 		return nil, reserve, nil, err

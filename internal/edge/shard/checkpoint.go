@@ -23,7 +23,7 @@ import (
 // has held a commit up, each tenure stores its work on that window, and no later death undoes it.
 
 // ErrCheckpoint means that a tenure's partitions must be replayed after all.
-var ErrCheckpoint = peer.Sentinel("shard/checkpoint", "a checkpoint cannot be read")
+var ErrCheckpoint = peer.Sentinel("shard/checkpoint", "a checkpoint cannot be used")
 
 var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 2}
 
@@ -54,7 +54,7 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 	if err != nil {
 		return err
 	}
-	c := &cut.Checkpoint{Tenure: w.tenure.ID, Window: window, Name: "checkpoints/" + fileName(window, w.tenure.ID), Chunks: make([][]int64, len(s.chunks))}
+	c := &cut.Checkpoint{Tenure: w.tenure.ID, Window: window, SealAt: n.cfg.Schedule.SealAt(window), Name: "checkpoints/" + fileName(window, w.tenure.ID), Chunks: make([][]int64, len(s.chunks))}
 	var pieces [][]byte
 	for slot, chunks := range s.chunks {
 		for _, chunk := range chunks {
@@ -131,7 +131,7 @@ func (o outcome) encode() []byte {
 
 // ShareOf returns the part of a Manifest that a checkpoint stands for. It has no address, as any node can read it.
 func ShareOf(c *cut.Checkpoint) Share {
-	share := Share{Tenure: c.Tenure}
+	share := Share{Tenure: c.Tenure, SealAt: c.SealAt}
 	for _, sizes := range c.Chunks {
 		share.Chunks, share.Load = append(share.Chunks, len(sizes)), append(share.Load, int(sum(sizes)))
 	}

@@ -71,8 +71,9 @@ type Manifest struct {
 type Share struct {
 	Addr   string `json:"-"`
 	Tenure uint64 `json:"tenure"`
-	Chunks []int  `json:"chunks"` // how many, by slot
-	Load   []int  `json:"load"`   // the bytes that each slot had in the window before, if the tenure made that
+	SealAt int64  `json:"seal_at"` // how far it has read. That depends on its node's grace, which can change
+	Chunks []int  `json:"chunks"`  // how many, by slot
+	Load   []int  `json:"load"`    // the bytes that each slot had in the window before, if the tenure made that
 }
 
 // Load returns how much work to expect of each slot that the chunks are in.
@@ -200,7 +201,7 @@ func (n *Node) serveShare(ctx context.Context, ref Ref) (Share, error) {
 	if err != nil {
 		return Share{}, err
 	}
-	share := Share{Tenure: ref.Tenure, Load: s.load}
+	share := Share{Tenure: ref.Tenure, SealAt: n.cfg.Schedule.SealAt(ref.Window), Load: s.load}
 	for _, chunks := range s.chunks {
 		share.Chunks = append(share.Chunks, len(chunks))
 	}
