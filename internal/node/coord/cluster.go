@@ -211,7 +211,7 @@ func (v view) members() (known []Member) {
 	return known
 }
 
-// SetDraining marks or unmarks the member called name. The mark outlives restarts.
+// SetDraining marks or unmarks the member called name. The mark outlives restarts, but not its disk.
 func (c *Cluster) SetDraining(ctx context.Context, name string, draining bool) error {
 	for {
 		e, err := c.record(ctx, name)

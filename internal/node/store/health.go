@@ -33,6 +33,8 @@ func (s *Store) Filled() error {
 		return errors.New("this node has yet to list its stored files")
 	} else if n > 0 {
 		return fmt.Errorf("this node is catching up: %d stored files are short of a copy", n)
+	} else if s.others.some(s) {
+		return errors.New("this node is catching up: other nodes have stored files that its group has yet to list")
 	}
 	return nil
 }
@@ -43,8 +45,14 @@ func (s *Store) Short() int { return int(s.short.Load()) }
 // watchHealth keeps Filled and Short up to date.
 func (s *Store) watchHealth(ctx context.Context) {
 	awaited, marked := s.toCatchUp(), s.copies.filling
+	if len(awaited) == 0 && (s.copies.filling || s.copies.startedEmpty) {
+		s.others.begin()
+	}
 	for {
-		g, lacking := s.group(nil), 0
+		_, expected := s.others.meet(s)
+		named, unnamed := s.others.named(s)
+		awaited = append(awaited, named...)
+		g, lacking := s.group(nil), unnamed
 		s.mu.Lock()
 		awaited = slices.DeleteFunc(awaited, func(name string) bool {
 			r, named := s.records[name]
@@ -59,15 +67,18 @@ func (s *Store) watchHealth(ctx context.Context) {
 			}
 			return done
 		})
-		s.short.Store(s.countShort(g))
+		s.short.Store(max(s.countShort(g), int64(lacking)))
 		s.mu.Unlock()
 		s.lacking.Store(int64(lacking))
 		shortGauge.Set(float64(s.Short()))
 		pause := healthEvery
-		if len(awaited) > 0 {
+		if len(awaited)+unnamed > 0 {
 			pause, marked = reviewPeriod, marked || vfs.WriteAtomic(s.copies.disk, fillingFile, nil) == nil
 		} else if marked {
 			marked = errors.Join(s.copies.disk.Remove(fillingFile), s.copies.disk.SyncDir(dir)) != nil
+		}
+		if expected {
+			pause = reviewPeriod
 		}
 		if !clock.Sleep(ctx, pause) {
 			return
