@@ -254,6 +254,12 @@ func (s *server) judge(ctx context.Context, all []delivery, q selection, until t
 			found = append(found, changesOf(who, tracks, ofValues[who], until)...)
 		}
 	})
+	// If a service has stopped serving, that is its change, whatever its other spans then do.
+	stopped := map[string]bool{}
+	for _, c := range found {
+		stopped[c.Service] = stopped[c.Service] || c.Served && (c.open || c.seen.After(q.From))
+	}
+	found = slices.DeleteFunc(found, func(c *change) bool { return !c.Served && stopped[c.Service] })
 	slices.SortFunc(found, compareChanges)
 	return found, err
 }
@@ -267,12 +273,15 @@ func reckon(q query.Filter, work func()) {
 	}
 }
 
-// requests returns each subject's tracks, with their findings.
+// requests returns each subject's tracks, with their findings. As on its pages, a service's other spans matter if it serves none in q's range.
 func (s *server) requests(ctx context.Context, histories []*history, q query.Filter) (map[subject][]*track, error) {
 	serves := map[string]bool{}
 	reckon(q, func() {
 		for _, h := range histories {
-			for _, entries := range h.windows {
+			for i, entries := range h.windows {
+				if !h.starts[i].Add(h.Window).After(q.From) || !h.starts[i].Before(q.To) {
+					continue
+				}
 				for _, e := range entries {
 					if who := e.subject.Value(); who.served {
 						serves[who.service] = true
@@ -291,7 +300,7 @@ func (s *server) requests(ctx context.Context, histories []*history, q query.Fil
 		}
 		for who, t := range tracks {
 			known, ok := found[who]
-			if !ok { // another region has since shown that the service serves requests
+			if !ok { // it served requests in the range that those were found for
 				known = t.findings()
 			}
 			for _, f := range known {

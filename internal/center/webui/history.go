@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -92,10 +91,10 @@ func (d delivery) sampled(i interval) []time.Time {
 // reading is some spans in one window, in few bytes: the overview keeps one for each service, region and window.
 type reading struct {
 	count, errors, refused, received float32
-	// latency has each percentile's bucket, or 0 if there are too few spans, and how many buckets lower and higher it may truly be.
+	// latency has each percentile's bucket, and how many buckets lower and higher it may truly be.
 	latency [len(percentiles)]struct {
-		bucket       uint16
-		below, above uint8
+		bucket, below, above uint16
+		known                bool // there are enough spans
 	}
 }
 
@@ -109,7 +108,7 @@ func readingOf(v *tally, refused float64) reading {
 	for i, p := range percentiles {
 		if lo, hi, ok := windowSigmas.percentileBounds(v, p.q); ok {
 			l, bucket := &r.latency[i], hist.Index(v.Durations.Quantile(p.q))
-			l.bucket, l.below, l.above = bucket, uint8(min(bucket-hist.Index(lo), math.MaxUint8)), uint8(min(hist.Index(hi)-bucket, math.MaxUint8))
+			l.bucket, l.below, l.above, l.known = bucket, bucket-hist.Index(lo), hist.Index(hi)-bucket, true
 		}
 	}
 	return r
@@ -328,13 +327,13 @@ func (t *track) busiest(from, to time.Time) (rate float64) {
 	return rate
 }
 
-// tracks returns those of the requests that each service serves, or if it is not among those that serve any, of its other spans.
+// tracks returns those of the requests that each service serves, and if it is not among those that serve any, of its other spans.
 func (h *history) tracks(serves map[string]bool) map[subject]*track {
 	all := map[subject]*track{}
 	for i, entries := range h.windows {
 		for _, e := range entries {
 			who := e.subject.Value()
-			if who.served != serves[who.service] {
+			if !who.served && serves[who.service] {
 				continue
 			}
 			t := all[who]

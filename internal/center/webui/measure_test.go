@@ -123,7 +123,7 @@ func BenchmarkJudging(b *testing.B) {
 				n := float32(5000 + random.IntN(500))
 				r := reading{count: n, received: n, errors: float32(90 + random.IntN(30))}
 				for i := range r.latency {
-					r.latency[i].bucket = uint16(900 + 20*i + random.IntN(6))
+					r.latency[i].bucket, r.latency[i].known = uint16(900+20*i+random.IntN(6)), true
 				}
 				entries = append(entries, entry{unique.Make(subject{service: fmt.Sprint(service), served: true}), r, nil})
 			}

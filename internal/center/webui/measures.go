@@ -96,8 +96,10 @@ func latencyMeasure(i int) measure {
 	return measure{
 		sample: func(r *reading) sample {
 			l := r.latency[i]
-			bucket := float64(l.bucket)
-			return sample{value: bucket, weight: min(bucket, 1), below: float64(l.below), above: float64(l.above)}
+			if !l.known {
+				return sample{}
+			}
+			return sample{value: float64(l.bucket), weight: 1, below: float64(l.below), above: float64(l.above)}
 		},
 		noise: func(float64) float64 { return 1 },
 		harm: func(usual, run samples, _ float64) (shift, float64) {

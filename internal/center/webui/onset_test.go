@@ -151,11 +151,7 @@ func TestTheOverviewListsACulpritBeforeItsCallers(t *testing.T) {
 			{Service: "apart", Operation: "GET /", PerSecond: 8, Takes: when(m, 8, never, 16*ms, 8*ms)},
 		}
 	})
-	var got []string
-	for _, c := range s.page(0, 16).Changes {
-		got = append(got, c.Service+"<"+c.Follows)
-	}
-	if want := []string{"apart<", "back<", "front<back", "middle<back"}; !slices.Equal(got, want) {
+	if got, want := s.followed(0, 16), []string{"apart<", "back<", "front<back", "middle<back"}; !slices.Equal(got, want) {
 		t.Errorf("the overview has %q, want %q", got, want)
 	}
 }

@@ -25,6 +25,7 @@ const (
 type callGraph struct {
 	callees map[string][]string
 	reached map[string]map[string]bool // as far as asked for
+	failed  map[string]float64         // in a graph of failing calls, how many a second each service is sent
 }
 
 // reaches reports whether one service calls another, directly or through others.
@@ -48,26 +49,69 @@ func (g *callGraph) reaches(from, to string) bool {
 	return seen[to]
 }
 
-// usualCalls returns the calls of the last minute of a change's baseline, in one of its regions.
-func (s *server) usualCalls(ctx context.Context, c *change) (*callGraph, error) {
-	f := interval{clock.Later(c.Base.From, c.Base.To.Add(-time.Minute)), c.Base.To}.in(query.Filter{Regions: c.Regions[:min(1, len(c.Regions))]})
+// lastCalls returns those of the last minute of a range, in some regions, by caller and callee.
+func (s *server) lastCalls(ctx context.Context, i interval, regions []string) (_ map[[2]string]*sums.Value, seconds float64, _ error) {
+	f := interval{clock.Later(i.From, i.To.Add(-time.Minute)), i.To}.in(query.Filter{Regions: regions})
 	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, Table: sums.Calls, By: query.ByService | query.ByName, CountsOnly: true})
+	if err != nil {
+		return nil, 0, err
+	}
+	all := map[[2]string]*sums.Value{}
+	for _, series := range answer.Series {
+		all[[2]string{series.Service, series.Name}] = &series.Points[0].Value
+	}
+	return all, f.To.Sub(f.From).Seconds(), nil
+}
+
+func newCallGraph() *callGraph {
+	return &callGraph{map[string][]string{}, map[string]map[string]bool{}, map[string]float64{}}
+}
+
+// usualCalls returns the calls at the end of a change's baseline, in one of its regions.
+func (s *server) usualCalls(ctx context.Context, c *change) (*callGraph, error) {
+	usual, _, err := s.lastCalls(ctx, c.Base, first(c.Regions, 1))
+	g := newCallGraph()
+	for call := range usual {
+		g.callees[call[0]] = append(g.callees[call[0]], call[1])
+	}
+	return g, err
+}
+
+// failingCalls returns the calls that fail more than usual just after a change began. A call to a dead service counts in its caller's region.
+func (s *server) failingCalls(ctx context.Context, c *change) (*callGraph, error) {
+	usual, _, err := s.lastCalls(ctx, c.Base, nil)
 	if err != nil {
 		return nil, err
 	}
-	g := &callGraph{map[string][]string{}, map[string]map[string]bool{}}
-	for _, series := range answer.Series {
-		g.callees[series.Service] = append(g.callees[series.Service], series.Name)
+	now, seconds, err := s.lastCalls(ctx, interval{c.Start, clock.Earlier(c.Start.Add(2*c.window), c.seen)}, nil)
+	g := newCallGraph()
+	for call, v := range now {
+		before := cmp.Or(usual[call], new(sums.Value))
+		if moreErrors.passed(share(before.Errors, before.Count), share(v.Errors, v.Count)) {
+			g.callees[call[0]] = append(g.callees[call[0]], call[1])
+			g.failed[call[1]] += float64(v.Errors) / max(seconds, c.window.Seconds())
+		}
 	}
-	return g, nil
+	return g, err
 }
 
-// mayFollow reports whether another service's change could explain one of this one's shifts, if their calls connect them.
-func (c *change) mayFollow(o *change, s shift) bool {
+// coincides reports whether another service's change is at the time and place to explain this one.
+func (c *change) coincides(o *change) bool {
 	lag := c.Start.Sub(o.Start)
-	return c.Service != o.Service && -maxLead*c.window <= lag && lag <= maxLag*c.window && c.End.IsZero() == o.End.IsZero() && c.sharesRegion(o) &&
-		slices.ContainsFunc(o.Shifts, s.isLike) && (s.Measure != errorShare || c.Cause == cause{} || c.Cause == o.Cause) &&
-		o.harmed() >= c.harmed()/4 // a few failures do not explain many
+	return c.Service != o.Service && -maxLead*c.window <= lag && lag <= maxLag*c.window && c.End.IsZero() == o.End.IsZero() && c.sharesRegion(o)
+}
+
+// sharesShift reports whether another change could have passed one of its shifts on to this one.
+func (c *change) sharesShift(o *change, s shift) bool {
+	return slices.ContainsFunc(o.Shifts, s.isLike) && (s.Measure != errorShare || c.Cause == cause{} || c.Cause == o.Cause) && c.isExplainedBy(o.harmed())
+}
+
+// isExplainedBy takes a number of requests a second. A few failures do not explain many.
+func (c *change) isExplainedBy(harmed float64) bool { return harmed >= c.harmed()/4 }
+
+// mayNotAnswer reports whether a service has gone silent or slow. Calls to it can then fail though it shows no errors.
+func (c *change) mayNotAnswer() bool {
+	return slices.ContainsFunc(c.Shifts, func(s shift) bool { return s.isLatency() || s.Measure == traffic && s.After < s.Before })
 }
 
 // harmed is about how many requests a second a change hurts.
@@ -77,18 +121,29 @@ func (c *change) harmed() float64 { return c.harm * c.rate }
 func (s *server) rankCulpritsFirst(ctx context.Context, changes []*change) error {
 	const maxGraphs = 8
 	var err error
-	graphs := map[time.Time]*callGraph{}
+	usual, failing := map[time.Time]*callGraph{}, map[time.Time]*callGraph{}
+	graph := func(kept map[time.Time]*callGraph, at time.Time, o *change, read func(context.Context, *change) (*callGraph, error)) *callGraph {
+		if kept[at] == nil && len(kept) < maxGraphs && err == nil {
+			kept[at], err = read(ctx, o)
+		}
+		return kept[at]
+	}
 	explains := func(o, c *change, which shift) bool {
-		if !c.mayFollow(o, which) {
+		if !c.coincides(o) {
 			return false
 		}
-		if graphs[o.Base.To] == nil && len(graphs) < maxGraphs && err == nil {
-			graphs[o.Base.To], err = s.usualCalls(ctx, o)
-		}
+		from, to := c.Service, o.Service
 		if which.Measure == traffic { // which flows from callers to callees
-			return graphs[o.Base.To].reaches(o.Service, c.Service)
+			from, to = to, from
 		}
-		return graphs[o.Base.To].reaches(c.Service, o.Service)
+		if c.sharesShift(o, which) && graph(usual, o.Base.To, o, s.usualCalls).reaches(from, to) {
+			return true
+		}
+		if which.Measure == traffic || c.Cause != (cause{}) || !o.mayNotAnswer() || !slices.ContainsFunc(c.Shifts, func(s shift) bool { return s.Measure == errorShare }) {
+			return false
+		}
+		g := graph(failing, o.Start, o, s.failingCalls)
+		return g.reaches(from, to) && c.isExplainedBy(g.failed[to])
 	}
 	sources := func(c *change, which shift) []*change {
 		return slices.DeleteFunc(slices.Clone(changes), func(o *change) bool {

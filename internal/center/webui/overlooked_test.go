@@ -1,0 +1,97 @@
+package webui
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/span"
+)
+
+func (s *site) followed(from, to int) (got []string) {
+	for _, c := range s.page(from, to).Changes {
+		got = append(got, c.Service+"<"+c.Follows)
+	}
+	return got
+}
+
+func TestTheOverviewListsADeadOrHangingServiceBeforeItsCallers(t *testing.T) {
+	answered := flow{Service: "bank", Operation: "pay", Takes: 10 * ms}
+	call := func(service string, failing float64, takes time.Duration, server ...flow) flow {
+		client := flow{Service: service, Operation: "pay", Kind: span.KindClient, Takes: takes, Failing: failing, Attrs: map[string]string{"peer.service": "bank"}, Calls: server}
+		return flow{Service: service, Operation: "GET /", PerSecond: 4, Takes: ms, Failing: failing, Calls: []flow{client}}
+	}
+	for name, c := range map[string]struct {
+		then func(service string) flow
+		want []string
+	}{
+		"refused":   {func(s string) flow { return call(s, 1, 10*ms) }, []string{"bank<", "cart<bank", "till<bank"}},
+		"timed out": {func(s string) flow { return call(s, 1, 900*ms) }, []string{"bank<", "cart<bank", "till<bank"}},
+		"hanging": {func(s string) flow { return call(s, 1, ms, flow{Service: "bank", Operation: "pay", Takes: 900 * ms}) },
+			[]string{"bank<", "cart<bank", "till<bank"}},
+		"not called, as its callers fail first": {func(s string) flow {
+			return flow{Service: s, Operation: "GET /", PerSecond: 4, Takes: 12 * ms, Failing: 1}
+		},
+			[]string{"cart<", "till<", "bank<"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.play("r1", 16, func(m float64) (all []flow) {
+				for _, service := range []string{"cart", "till"} {
+					all = append(all, when(m, 8, never, c.then(service), call(service, 0, ms, answered)))
+				}
+				return all
+			})
+			if got := s.followed(0, 16); !slices.Equal(got, c.want) {
+				t.Errorf("the overview has %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAWorkerThatOnceServedARequestIsStillJudgedByItsJobs(t *testing.T) {
+	for name, then := range map[string]flow{"fails": {PerSecond: 5, Failing: 0.8}, "stops": {}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.play("r1", 24, func(m float64) []flow {
+				job := when(m, 14, never, then, flow{PerSecond: 5})
+				job.Service, job.Operation, job.Kind, job.Takes = "worker", "job", span.KindInternal, ms
+				return append(quiet(m), job, flow{Service: "worker", Operation: "GET /healthz", PerSecond: when(m, 2, 2.01, 1.0, 0), Takes: ms})
+			})
+			for _, found := range [][]change{s.changes(8, 24), s.changes(8, 24, "service", "worker")} {
+				if len(found) != 1 || minuteOf(found[0].Start) != 14 || found[0].Served {
+					t.Errorf("the changes are %q", told(found))
+				}
+			}
+		})
+	}
+}
+
+func TestAServiceThatStoppedServingBeforeTheRangeIsListedOnce(t *testing.T) {
+	for _, jobs := range []float64{0, 5} {
+		s := newSite(t)
+		s.play("r1", 24, func(m float64) []flow {
+			job := flow{Service: "shop", Operation: "job", Kind: span.KindInternal, PerSecond: when(m, 10, never, jobs, 5), Takes: ms}
+			return append(shop(when(m, 10, never, 0, 10.0), ms, 0), job, flow{Service: "calm", Operation: "GET /", PerSecond: 1, Takes: ms})
+		})
+		if found := s.changes(16, 24, "service", "shop"); len(found) != 1 || !found[0].Served || minuteOf(found[0].Start) != 10 {
+			t.Errorf("with %v jobs a second, the changes are %q", jobs, told(found))
+		}
+	}
+}
+
+// A clock of milliseconds gives most quick requests no duration, and the others one.
+func TestRequestsThatTookNoTimeCanGetSlow(t *testing.T) {
+	for _, ticks := range []float64{0, 0.02, 0.25, 0.5} {
+		t.Run(fmt.Sprint(ticks), func(t *testing.T) {
+			s := newSite(t)
+			s.play("r1", 40, func(m float64) []flow {
+				return when(m, 32, never, shop(10, 50*ms, 0), append(shop(10*(1-ticks), 0, 0), shop(10*ticks, ms, 0)...))
+			})
+			if found := s.changes(0, 40); len(found) != 1 || minuteOf(found[0].Start) != 32 {
+				t.Errorf("the changes are %q", told(found))
+			}
+		})
+	}
+}
