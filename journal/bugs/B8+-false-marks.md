@@ -1,11 +1,22 @@
 # B8+: complete windows get false marks
 
-**Status:** open. It is what the fix of [B8](B8-restore-unnoticed.md) left. It was also reported as G34+.
+**Status:** partly fixed: a restore of the center marks only what it must, unless a window that it lost had a mark. It is what the fix of [B8](B8-restore-unnoticed.md) left. It was also reported as G34+.
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** A loss or a restore marks up to a day of windows that lack nothing.
+**How it showed.** A loss or a restore marked up to a day of windows that lacked nothing.
 
-**Cause.** Nothing records which windows a loss could have touched. If the region lost the data, nobody can know. If only the center did, the region could keep the oldest window of each model that it has delivered, and send that with its next entry.
+**Cause.** Nothing recorded which windows a loss could have touched.
 
-**Tests.** Expected to fail: `TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld` in `internal/center/ledger`.
+**Fix.** Each entry of the spool says how far the entries before it reached (`link/spool/reach.go`). That is a short list: how far back, as a power of two of windows, and until when an entry last reached as far.
+A center that lacks some of them marks only that far. It does so only if the region is sure to remember the center's last window. Otherwise, and for entries that lack the field, it marks the day as before.
+
+The day's mark also happened to cover a region that was put back by a snapshot, with a window in its spool, while the center was restored. So a region whose next run began before the center found its loss gets the mark for that.
+
+**Cost.** An entry and its labels have about 30 more bytes, and 20 for each step of the list, of which windows of a minute have at most 12. Earlier builds ignore the field.
+
+**What is left.** If the region lost the data, nobody can know which windows it had spans for, so that mark cannot be narrowed.
+A lost entry that had a mark of its own counts as reaching a day back, since some marks do, and the center derives others from them. That could be narrowed by the kind of mark. A mistake there would remove a true mark, so it was left.
+
+**Tests.** `TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld` in `internal/center/ledger`, and `TestAReachCoversEveryEntrySinceAndStaysShort` in `internal/link/spool`.
+Expected to fail: `TestARestoreOfTheCenterMarksNoMoreThanALostMarkDid` in `internal/center/ledger`.

@@ -45,6 +45,9 @@ func (b *booking) book(a *arrival) {
 	}
 	if b.head.Epoch > 0 && a.Sealer != b.head.Sealer && a.SealerStarted.After(a.Start) {
 		rec.Resumed = a.SealerStarted
+		if n := len(b.head.CenterRestores); n > 0 && rec.Start.Before(b.head.Broke) { // its own snapshot may have had the windows since in its spool
+			b.note(rec.Hash, rec.maybeRestored(b.head.CenterRestores[n-1]))
+		}
 	}
 	switch {
 	case b.head.Epoch == 0:
@@ -63,12 +66,14 @@ func (b *booking) book(a *arrival) {
 	case a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next):
 		b.head.Epoch++
 		skipped := a.First.Equal(b.head.Chain) && a.Length == b.head.Length && a.Start.After(b.head.Next) // a restored region alone skips no window
-		if !skipped || !a.Follows(b.head.Sealer, b.head.Next) {                                           // or the region may have been restored too
+		reach := a.Reach
+		if !skipped || !a.Follows(b.head.Sealer, b.head.Next) { // or the region may have been restored too
 			b.restart(a)
+			reach = spool.Reach{}
 		}
 		if skipped && !a.Salvaged {
 			b.centerRestored(Period{b.head.Next, rec.Start})
-			b.breakChain(rec, "the center was restored from a backup")
+			b.breakWithin(reach, rec, "the center was restored from a backup")
 		} else {
 			b.breakChain(rec, "the region was rebuilt or restored from a backup")
 		}
@@ -142,16 +147,22 @@ func (b *booking) loseUntil(rec *Record, why string) {
 
 // breakChain records that rec does not follow the last window. Nobody knows what
 // was in between, so every window that it could have added to is incomplete.
-func (b *booking) breakChain(rec *Record, why string) {
+func (b *booking) breakChain(rec *Record, why string) { b.breakWithin(spool.Reach{}, rec, why) }
+
+// breakWithin is breakChain, for a region that may know how far the entries in between reached.
+func (b *booking) breakWithin(reach spool.Reach, rec *Record, why string) {
 	b.loseUntil(rec, why)
 	b.head.Broke = clock.Later(b.before.now(), rec.End)
-	since := b.head.Next
+	from, to, known := reach.Since(b.head.Next)
+	if !known {
+		from, to = b.head.Next.Add(-span.MaxLate), rec.End.Add(span.MaxEarly)
+	}
 	if unread := b.head.Unread; unread != nil && !unread.IsZero() { // that may never be read now
-		since = clock.Earlier(since, *unread)
+		from = clock.Earlier(from, clock.Earlier(b.head.Next, *unread).Add(-span.MaxLate))
 	}
 	b.note(rec.Hash, spool.Note{
 		Reason: fmt.Sprintf("%s before %s, and what was lost may have held some of its spans", why, rec.Start.Format(time.RFC3339)),
-		From:   since.Add(-span.MaxLate), To: rec.End.Add(span.MaxEarly),
+		From:   from, To: clock.Later(to, rec.Start),
 	})
 }
 

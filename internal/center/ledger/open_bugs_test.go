@@ -14,7 +14,6 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
-	"tracefold/internal/testenv"
 )
 
 // halfOfACall returns window i with one span that ends in window 2: a's client span, or b's server span under it.
@@ -140,16 +139,6 @@ func TestASecondModelsReserveIsAsked(t *testing.T) {
 		c.answer("r1", caller)
 		c.requireTheCallInTheGraph()
 		c.requireOneWholeCall()
-	})
-}
-
-func TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld(t *testing.T) {
-	testenv.KnownBug(t, "B8+", `the windows are \[1\? l 1\?\]`)
-	run(t, ledger.Config{}, func(_ *testing.T, c center) {
-		parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 2))
-		c.send(parcels[0])
-		c.send(parcels[2])
-		c.expect("1 l 1")
 	})
 }
 

@@ -18,7 +18,11 @@ import (
 // The region's chain is whole, and what it acknowledged after the snapshot is gone. But another region can tell:
 // the center lacks windows that it had confirmed to that one. So every region that started anew at that time is marked.
 
-const maybeRestored = "the center was restored from a backup before %s, and the region was down then. If it was restored too, what it acknowledged after its backup is lost"
+// maybeRestored returns the mark of a record that has Resumed around a restore of the center.
+func (r *Record) maybeRestored(center Period) spool.Note {
+	const reason = "the center was restored from a backup before %s, and the region was down then. If it was restored too, what it acknowledged after its backup is lost"
+	return spool.Note{Reason: fmt.Sprintf(reason, center.To.Format(time.RFC3339)), From: r.Start.Add(-span.MaxLate), To: r.Resumed.Add(span.MaxEarly)}
+}
 
 // Period is the time from one moment to another, both included.
 type Period struct{ From, To time.Time }
@@ -83,7 +87,8 @@ func (r *Region) markRestored(mark func(start, end time.Time, reason string)) {
 	for _, restore := range r.centerRestores {
 		for _, rec := range r.resumed {
 			if !rec.Start.After(restore.To) && !rec.Resumed.Before(restore.From) {
-				mark(rec.Start.Add(-span.MaxLate), rec.Resumed.Add(span.MaxEarly), fmt.Sprintf(maybeRestored, restore.To.Format(time.RFC3339)))
+				n := rec.maybeRestored(restore)
+				mark(n.From, n.To, n.Reason)
 			}
 		}
 	}

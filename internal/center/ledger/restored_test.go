@@ -6,6 +6,8 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/link"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/testenv"
 )
 
 // The center and r1 are put back to the end of window 1, and start again in window 5. r2 had delivered up to window 4.
@@ -40,4 +42,49 @@ func TestASnapshotOfARegionAndTheCenterIsMarkedIfAnotherRegionCanTell(t *testing
 			})
 		}
 	}
+}
+
+// B8+.
+func TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld(t *testing.T) {
+	const all = "1? 1? 1? 1? l 1? 1?"
+	for name, tc := range map[string]struct {
+		lost   []int // the windows for which its model has spans
+		change func(parcels []link.Parcel)
+		want   string
+	}{
+		"on time":           {[]int{4}, nil, "1 1 1 1 l 1 1"},
+		"late":              {[]int{2, 4}, nil, "1 1 1? 1? l 1 1"},
+		"early":             {[]int{4, 5}, nil, "1 1 1 1 l 1? 1"},
+		"with a mark":       {[]int{4}, func(p []link.Parcel) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(0), To: at(5)}} }, all},
+		"unread before":     {[]int{4}, func(p []link.Parcel) { p[3].Unread = at(3) }, all},
+		"a new, other past": {[]int{4}, func(p []link.Parcel) { p[5].Sealer, p[6].Sealer = "second", "second" }, all},
+		"a snapshot of the region with a window in its spool": {[]int{4}, func(p []link.Parcel) { p[6].Sealer, p[6].SealerStarted = "second", at(7) }, all},
+	} {
+		t.Run(name, func(t *testing.T) { loseWindowFour(t, tc.lost, tc.change, tc.want) })
+	}
+}
+
+func TestARestoreOfTheCenterMarksNoMoreThanALostMarkDid(t *testing.T) {
+	testenv.KnownBug(t, "B8+", `the windows are \[1\? 1\? 1\? 1\? l`)
+	loseWindowFour(t, []int{4}, func(p []link.Parcel) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(4), To: at(5)}} }, "1 1 1 1 l 1 1")
+}
+
+// loseWindowFour delivers seven windows but for that one, whose model has a span for each of some windows. Each other has one of its own.
+func loseWindowFour(t *testing.T, lost []int, change func([]link.Parcel), want string) {
+	run(t, ledger.Config{}, func(_ *testing.T, c center) {
+		parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 2), c.window(3, 3), c.window(4, lost...), c.window(5, 5), c.window(6, 6))
+		if change != nil {
+			change(parcels)
+		}
+		reach, prev := spool.Reach{Until: at(0).Unix()}, "a"
+		for i := range parcels {
+			p := &parcels[i]
+			p.Reach, p.Prev = reach, prev
+			reach, prev = reach.With(&p.Entry), p.Hash()
+		}
+		time.Sleep(time.Until(at(8)))
+		c.send(parcels[:4]...)
+		c.send(parcels[5:]...)
+		c.expect(want)
+	})
 }

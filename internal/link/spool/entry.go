@@ -121,6 +121,8 @@ type Entry struct {
 	SealerStarted time.Time `json:",omitzero"`
 	// Earlier has the last few runs that sealed the windows before, each with the end of its last, in Unix seconds.
 	Earlier map[string]int64 `json:",omitempty"`
+	// Reach is that of the entries before. Releases up to c298602d have none.
+	Reach Reach `json:",omitzero"`
 	// Restored is when the region started from a backup, and RestoredFrom the first window that it sealed then. They are in
 	// every entry up to the first that starts after Restored, since the center drops any that it has already.
 	Restored, RestoredFrom time.Time `json:",omitzero"`

@@ -74,6 +74,9 @@ type head struct {
 	RestoredAt, RestoredFrom time.Time        `json:",omitzero"`
 	Sealers                  map[string]int64 `json:",omitempty"` // see Entry.Earlier
 	Queued                   int64            `json:",omitempty"` // how many items have had that field
+	// Reach is that of the next entry. It allows for the first ReachQueued of those items.
+	Reach       Reach `json:",omitzero"`
+	ReachQueued int64 `json:",omitempty"`
 }
 
 func (h *head) put() coord.Op { return coord.Put(headKey, format.WrapJSON(h)) }
@@ -132,6 +135,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 	h, err := s.head(ctx)
 	if start := windows[0].Start.UTC(); err == nil && h.Hash == "" {
 		h.First, h.Next, h.Hash = start, start, rand.Text()
+		h.Reach, h.ReachQueued = Reach{Until: start.Unix()}, h.Queued
 	}
 	if err != nil {
 		return nil, err
@@ -139,6 +143,9 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 	restored, err := s.kv.Get(ctx, coord.RestoredKey)
 	if err != nil {
 		return nil, err
+	}
+	if h.Reach.Until == 0 || h.ReachQueued != h.Queued { // an earlier release sealed the last window, or forgotten models were queued behind it
+		h.Reach, h.ReachQueued = h.Reach.withAny(h.Next), h.Queued
 	}
 	var ops []coord.Op
 	for _, w := range windows {
@@ -162,6 +169,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.Restored, it.RestoredFrom = h.RestoredAt, h.RestoredFrom; it.Start.After(h.RestoredAt) {
 			h.RestoredAt, h.RestoredFrom = time.Time{}, time.Time{}
 		}
+		it.Reach, h.Reach = h.Reach, h.Reach.With(&it.Entry)
 		var reserving errgroup.Group
 		var reserveOps []coord.Op
 		if it.Withheld {

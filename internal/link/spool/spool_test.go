@@ -50,6 +50,9 @@ func TestTheChainSurvivesPowerLossAndAnEmptySpool(t *testing.T) {
 		if !next[0].Follows(items[1].Sealer, items[1].End()) {
 			t.Errorf("%+v does not name the run that sealed %+v", next, items)
 		}
+		if _, to, known := next[0].Reach.Since(first); !known || !to.Equal(items[1].End()) {
+			t.Errorf("%+v does not give the reach of %+v", next, items)
+		}
 		if items[1].Prev != items[0].Hash() || len(next) != 1 || next[0].Prev != items[1].Hash() || !next[0].First.Equal(first) {
 			t.Errorf("%+v does not follow %+v", next, items)
 		}
