@@ -26,3 +26,15 @@ Two more were seen only on starved cores:
 
 **One cause is known.** A full run of the tests was started at a raised priority beside other work, with a load average of over 400 on 32 cores. Nodes lower their fitting and summing to the least priority, so that work would get almost no time.
 Eight tests on real processes then stalled within the same six minutes. In one, every request timed out for 40 s, and no window was marked for it.
+
+**That lack of a mark breaks no promise, as far as we could repeat it.** An outage is a time in which no append completes, however long each takes, and the audit's senders give up after 2 s.
+We sent ten requests a second to three real edges, with that limit and no retries, in windows of 5 s:
+
+| Fault on every edge | Windows with no mark | Windows in which nothing was counted |
+|---|---|---|
+| Each sync takes 0.7 s longer | Half of the requests timed out, and all were counted | None |
+| Each sync takes 1.2 s longer | For 10 s every request timed out, and all were counted | All marked as down |
+| One core, shared with 50 or 90 busy programs | Up to 96% timed out, and up to 77% were not counted. Each window had some that were acknowledged | All marked as down |
+
+So the region can store every request while no sender waits long enough to hear that. On a starved core it also drops requests whose senders have left, with no mark. None of those was acknowledged, and to mark them would mark every pause of one edge ([M15](M15-one-edges-refusals-unmarked.md)).
+We do not know which of the two that run had.

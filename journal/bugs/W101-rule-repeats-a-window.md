@@ -9,6 +9,10 @@
 **Cause.** A run that finds nothing new repeats the last range. Any other answer would make steady traffic dip, which the same promise rules out, so no answer keeps both.
 A `rate` is also the mean of every window that had a join since the last run. Taking only the new joins, over the new window's time, would read a backlog of seven windows as seven times the traffic. That was reasoned, and not tried.
 
+**Why no answer keeps both.** Take a service whose last delivered window is its first with 3 failures, and a run that finds nothing newer. If the failures go on, steady traffic needs the answer 3. If they were a burst, counting each once needs 0.
+The center has the same bytes in both cases, so no rule that looks at history can tell them apart. Waiting for the window only moves the case to a delivery that is slower than the rule's timeout.
+What is promised is that every span is seen in some run, and that steady traffic reads as steady. Repeating keeps both of those, and `infos` names the windows, so a reader can tell a repeat.
+
 **What is fixed.** A record's joins were one file, so those that a run had came again when more were filed on that record. A step that comes out of its usual time now has a file of its own too (`ledger/joinparts.go`).
 Without that, `TestEveryRulerSeesEachFailureOnceAndSteadyCallsAsSteady` in `internal/center` read 6 failures for 3.
 

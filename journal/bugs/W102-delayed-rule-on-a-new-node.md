@@ -11,6 +11,8 @@ By reading, the reverse holds too: a script that sends `step` is taken for a rul
 **Cause.** The first request is the same as a question about that window, which must get exactly that window.
 
 **What was tried.** Treating every such request on a schedule as a rule's gave scripts wrong counts. No answer can suit both.
+A ruler that asks about each window's end with no `step`, and a script that fetches each window as it ends, send the same bytes at the same times, so no memory of earlier runs tells them apart. The script must get that window's spans and no others. The ruler must also get the late spans of earlier windows.
+Release c298602d promised the script its answer. Only the client can say which it is, and a `step` or a time inside the window does that.
 
 **What is fixed.** A rule could also skip a window if another node had answered its last run, which release c298602d did less often. The nodes now [share their runs](../rules-at-the-present.md#knowing-in-place-of-guessing), and `TestEveryRulerSeesEachFailureOnceAndSteadyCallsAsSteady` in `internal/center` checks that.
 
