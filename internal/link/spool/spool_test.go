@@ -31,6 +31,7 @@ func TestTheChainSurvivesPowerLossAndAnEmptySpool(t *testing.T) {
 		for _, name := range region.Names {
 			region.Start(name)
 		}
+		synctest.Wait() // until the nodes listen
 		sp := region.Up(region.Names[0]).Value.(*spool.Spool)
 		items, _ := sp.After(t.Context(), time.Time{}, 10)
 		for i, it := range items {
