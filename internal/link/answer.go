@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -68,13 +69,15 @@ func (a *answerer) round(ctx context.Context, lane *Lane) error {
 		}
 		a.answered.Store(new(r.To[r.Region]))
 	}
-	return a.spool.Release(ctx, time.Time{}, a.delivered(release))
+	return a.spool.Release(ctx, a.delivered(release))
 }
 
 // delivered returns a time, or the first spooled window if that is earlier. A center that has other models of those windows knows nothing of their reserves.
 func (a *answerer) delivered(t time.Time) time.Time {
-	for _, it := range a.spool.Oldest(1) {
-		t = clock.Earlier(t, it.Place())
+	for _, it := range a.spool.Oldest(math.MaxInt) { // one that was taken over waits behind later ones
+		if t = clock.Earlier(t, it.Place()); it.Withheld {
+			t = clock.Earlier(t, it.Start)
+		}
 	}
 	return t
 }
@@ -94,16 +97,22 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 		for region, w := range r.Asked(window, a.spool.Window()) {
 			asked = append(asked, asks[askName{region, w.UnixMilli()}])
 		}
-		answer := Answer{Window: window}
-		if i, ok := slices.BinarySearchFunc(kept, window, func(r spool.Reserve, t time.Time) int { return r.Start.Compare(t) }); ok && len(asked) > 0 {
-			background.Do(func() { err = a.search(kept[i], asked, &answer) })
+		if len(asked) == 0 {
+			continue
 		}
-		if err != nil {
-			return err
+		stored := slices.DeleteFunc(slices.Clone(kept), func(r spool.Reserve) bool { return !r.Start.Equal(window) })
+		if len(stored) == 0 {
+			reply.Answers = append(reply.Answers, Answer{Window: window})
 		}
-		// That an older reserve has nothing goes without saying.
-		if len(asked) > 0 && (len(answer.Anchors) > 0 || answer.ModelHash == "" || answer.Lacking || !window.Before(r.From[r.Region])) {
-			reply.Answers = append(reply.Answers, answer)
+		for _, reserve := range stored {
+			answer := Answer{Window: window}
+			if background.Do(func() { err = a.search(reserve, asked, &answer) }); err != nil {
+				return err
+			}
+			// That an older reserve has nothing goes without saying, if it is the window's only one.
+			if len(answer.Anchors) > 0 || answer.ModelHash == "" || answer.Lacking || !window.Before(r.From[r.Region]) || len(stored) > 1 {
+				reply.Answers = append(reply.Answers, answer)
+			}
 		}
 	}
 	body, err := reply.pack()

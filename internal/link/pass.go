@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -55,18 +56,14 @@ func (a *answerer) passOn(lane *Lane, room func() int64) {
 		}
 		oldest := kept[0]
 		// The center keeps a reserve with its model, so that goes first.
-		if waiting, _, err := a.spool.Find(ctx, oldest.Start); err != nil || waiting != nil {
+		if waiting, _, err := a.spool.Find(ctx, cmp.Or(oldest.Place, oldest.Start)); err != nil || waiting != nil {
 			return false, err
 		}
 		if err := a.pass(lane, oldest); err != nil {
 			return false, err
 		}
-		return true, a.release(ctx, oldest)
+		return true, a.spool.Drop(ctx, oldest)
 	})
-}
-
-func (a *answerer) release(ctx context.Context, r spool.Reserve) error {
-	return a.spool.Release(ctx, r.Start, r.Start.Add(1))
 }
 
 func (a *answerer) pass(lane *Lane, r spool.Reserve) error {

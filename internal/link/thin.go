@@ -29,7 +29,7 @@ func (a *answerer) giveWay(limit func() int64) {
 			return false, nil
 		}
 		slog.Warn("Neither the disks nor the link have room for a window's keys, so its calls to regions that are behind will not be joined", "window", kept[0].Start)
-		return true, a.release(a.term, kept[0])
+		return true, a.spool.Drop(a.term, kept[0])
 	})
 }
 

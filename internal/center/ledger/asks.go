@@ -252,6 +252,10 @@ func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Repl
 		}
 		r := v.Region(region)
 		rec, askers := r.Record(a.Window), v.askers(r, reply, a.Window)
+		ofFirst := func(a link.Answer) bool { return rec != nil && a.ModelHash != "" && a.ModelHash == rec.ModelHash }
+		if !ofFirst(a) && slices.ContainsFunc(reply.Answers, func(other link.Answer) bool { return other.Window.Equal(a.Window) && ofFirst(other) }) {
+			return nil, nil // the window has two reserves
+		}
 		if second := r.withModel(a.Window, a.ModelHash); second != nil && second.second() {
 			a = link.Answer{Window: a.Window}
 		}

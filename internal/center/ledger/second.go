@@ -75,7 +75,7 @@ func (b *booking) bookSecond(a *arrival) {
 	switch {
 	case !rec.Oldest.IsZero() || a.counts && a.Oldest.IsZero():
 		rec.With, rec.AppliedAt, reason = b.head.Next, b.now(), secondCounted
-		rec.Withheld = rec.Withheld && (!a.Salvaged && a.Model != nil || rec.Answers.Name != "" || rec.Reserve.Name != "") // a model that turned up has outlived its region's reserve
+		rec.Withheld = rec.Withheld && (a.Model != nil || rec.Answers.Name != "" || rec.Reserve.Name != "") // a model that turned up here has outlived its region's reserve
 		if rec.Merged == nil {
 			b.noteWriters(a)
 		}

@@ -44,7 +44,7 @@ func idOf(f *cut.Fingerprints) commitID { return commitID{f.Of(), f.Seal} }
 
 // search returns the remains that list finds, which is Store.Orphans or Store.OwnOrphans. They are nil if there are none.
 func (r Region) search(ctx context.Context, snap *cut.Snapshot, list func(context.Context, ...string) ([]store.Orphan, error)) (*remains, error) {
-	orphans, err := list(ctx, spool.FilePrefix, cut.FingerprintsDir, cut.DigestsDir, cut.AsideDir)
+	orphans, err := list(ctx, spool.FilePrefix, cut.FingerprintsDir, cut.DigestsDir, cut.AsideDir, spool.ReserveFilePrefix)
 	if err != nil || len(orphans) == 0 {
 		return nil, err
 	}
@@ -165,7 +165,7 @@ func (m *remains) spent(settled bool) (list []store.Orphan) {
 		if r := m.receipts[name]; r != nil && cmp.Or(m.records[idOf(&r.Record)], new(cut.Fingerprints)).Receipt == name {
 			continue // its fingerprints were taken over, and it has yet to get its name
 		}
-		if settled && len(wanted) == 0 && !strings.HasPrefix(name, spool.FilePrefix) {
+		if settled && len(wanted) == 0 && !strings.HasPrefix(name, spool.FilePrefix) || m.chain.Released(o, m.schedule.Window) {
 			list = append(list, o)
 		}
 	}

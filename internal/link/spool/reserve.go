@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -19,7 +20,11 @@ import (
 	"tracefold/internal/node/store"
 )
 
-const reservePrefix = "spool/reserve/"
+const (
+	reservePrefix = "spool/reserve/"
+	// ReserveFilePrefix begins the names of reserves in the store. Each has its Reserve as a label.
+	ReserveFilePrefix = "reserve/"
+)
 
 // Reserve is a stored model.Reserve. It outlasts its window's Item, until the center has no more to ask of it, or has taken it over.
 type Reserve struct {
@@ -29,10 +34,19 @@ type Reserve struct {
 	Bytes     int64
 	Thinning  stitch.Thinning `json:",omitempty"`
 	Yielding  int64           `json:",omitempty"` // about how many of the Bytes more thinning would free
-	rev       int64           // of its entry
+	Sealer    string          `json:",omitempty"` // of its model
+	// Place is that of its model's Item, if that was taken over. The window may then have another reserve too.
+	Place time.Time `json:",omitzero"`
+	rev   int64     // of its entry
 }
 
-func (r Reserve) key() string { return fmt.Sprintf("%s%020d", reservePrefix, r.Start.UnixNano()) }
+func (r Reserve) key() string {
+	key := fmt.Sprintf("%s%020d", reservePrefix, r.Start.UnixNano())
+	if !r.Place.IsZero() {
+		key += "-" + r.ModelHash
+	}
+	return key
+}
 
 func (r Reserve) deletion() []coord.Op {
 	return []coord.Op{coord.Delete(r.key()), store.DeleteOp(r.File)}
@@ -51,23 +65,64 @@ func (s *Spool) Reserves(ctx context.Context) ([]Reserve, error) {
 
 // stageReserve returns the operations that keep a window's reserve.
 func (s *Spool) stageReserve(ctx context.Context, e Entry, w Window) ([]coord.Op, error) {
-	return s.stageKeys(ctx, Reserve{Start: e.Start, ModelHash: e.ModelHash}, model.ReserveFile{Head: w.Reserve, Rest: w.MoreReserve})
+	return s.stageKeys(ctx, Reserve{Start: e.Start, ModelHash: e.ModelHash, Sealer: e.Sealer}, model.ReserveFile{Head: w.Reserve, Rest: w.MoreReserve})
 }
 
 // stageKeys returns the operations that give a reserve its file.
 func (s *Spool) stageKeys(ctx context.Context, r Reserve, file model.ReserveFile) ([]coord.Op, error) {
 	keys := append(scratch.Content{scratch.Of(file.Head)}, file.Rest...)
-	r.File, r.Bytes = fmt.Sprintf("reserve/%s-%d-%s", s.region, r.Start.Unix(), rand.Text()), keys.Len()
+	r.File, r.Bytes = fmt.Sprintf("%s%s-%d-%s", ReserveFilePrefix, s.region, r.Start.Unix(), rand.Text()), keys.Len()
 	r.Yielding = r.Bytes - file.ThinnestBytes()
 	if r.Bytes > store.MaxSize { // the center learns of that when it asks
 		slog.Warn("A window's keys are too many to store, so its calls to other regions will not be joined", "window", r.Start, "bytes", r.Bytes)
 		return nil, nil
 	}
-	ref, err := s.files.StageContent(ctx, r.File, keys, nil)
+	ref, err := s.files.StageContent(ctx, r.File, keys, format.WrapJSON(r))
 	if err != nil {
 		return nil, fmt.Errorf("store the keys of window %s: %w", r.Start, err)
 	}
 	return []coord.Op{ref.Op(), coord.Put(r.key(), format.WrapJSON(r))}, nil
+}
+
+// takeOverReserves returns the operations that name the reserves of some models again, for each that still has its own.
+func (s *Spool) takeOverReserves(ctx context.Context, models []*Orphan) (pieces [][]coord.Op, _ error) {
+	if !slices.ContainsFunc(models, func(o *Orphan) bool { return o.Withheld }) {
+		return nil, nil
+	}
+	files, err := s.files.Orphans(ctx, ReserveFilePrefix)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := s.Reserves(ctx)
+	type name struct {
+		start int64
+		hash  string
+	}
+	wanted := map[name]*Orphan{}
+	for _, o := range models {
+		wanted[name{o.Start.UnixNano(), o.ModelHash}] = o
+	}
+	for _, r := range kept {
+		delete(wanted, name{r.Start.UnixNano(), r.ModelHash})
+	}
+	for _, f := range files {
+		var r Reserve
+		if format.UnwrapJSON(f.Label, &r) != nil {
+			continue
+		}
+		if of := (name{r.Start.UnixNano(), r.ModelHash}); wanted[of] != nil {
+			r.Place = wanted[of].Place()
+			pieces = append(pieces, []coord.Op{f.Op(), coord.Put(r.key(), format.WrapJSON(r))})
+			delete(wanted, of)
+		}
+	}
+	return pieces, err
+}
+
+// Released reports whether a nameless file is a reserve of the region's own history, which has then deleted it.
+func (c *Chain) Released(f store.Orphan, window time.Duration) bool {
+	var r Reserve
+	return strings.HasPrefix(f.Name, ReserveFilePrefix) && format.UnwrapJSON(f.Label, &r) == nil && c.Remembers(r.Sealer, r.Start.Add(window))
 }
 
 // followReserves keeps the list of reserves current, until ctx ends.
@@ -197,11 +252,16 @@ func (s *Spool) changeReserves(ctx context.Context, reserves []Reserve, ops []co
 	return nil
 }
 
-// Release deletes the reserves of the windows that start in [from, to).
-func (s *Spool) Release(ctx context.Context, from, to time.Time) error {
+// Drop deletes one reserve.
+func (s *Spool) Drop(ctx context.Context, r Reserve) error {
+	return s.changeReserves(ctx, []Reserve{r}, r.deletion())
+}
+
+// Release deletes the reserves of the windows that start before a time.
+func (s *Spool) Release(ctx context.Context, to time.Time) error {
 	for {
 		due, err := s.Reserves(ctx)
-		due = slices.DeleteFunc(due, func(r Reserve) bool { return r.Start.Before(from) || !r.Start.Before(to) })
+		due = slices.DeleteFunc(due, func(r Reserve) bool { return !r.Start.Before(to) })
 		for some := range slices.Chunk(due, coord.BatchOps/2) {
 			var ops []coord.Op
 			for _, r := range some {

@@ -55,7 +55,7 @@ func regionOf(file string) string {
 	return strings.Join(parts[:max(len(parts)-2, 0)], "-")
 }
 
-// TakeOver spools models that the region has forgotten. Before a chain has begun, they are shipped first. Later they go behind
+// TakeOver spools models that the region has forgotten, with their reserves. Before a chain has begun, they are shipped first. Later they go behind
 // those that it has sealed, and the center counts them unless it has their data. It must not overlap Stage, or the commit of what that returned.
 func (s *Spool) TakeOver(ctx context.Context, list []*Orphan, conds []coord.Cond) error {
 	h, err := s.head(ctx)
@@ -72,7 +72,11 @@ func (s *Spool) TakeOver(ctx context.Context, list []*Orphan, conds []coord.Cond
 		}
 		pieces = append(pieces, []coord.Op{o.file.Op(), coord.Put(o.key(), format.WrapJSON(o.Item)), coord.Delete(lostPrefix + o.File)})
 	}
-	if ok, err := coord.Split(ctx, s.kv, conds, append([][]coord.Op{{h.put()}}, pieces...)); !ok {
+	reserves, err := s.takeOverReserves(ctx, list)
+	if err != nil {
+		return err
+	}
+	if ok, err := coord.Split(ctx, s.kv, conds, slices.Concat([][]coord.Op{{h.put()}}, pieces, reserves)); !ok {
 		return errors.Join(errors.New("the models of another history were not taken over"), err)
 	}
 	slog.Warn("spooled models again that the region had forgotten", "from", list[0].Start, "windows", len(list))

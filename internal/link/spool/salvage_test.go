@@ -12,7 +12,6 @@ import (
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
-	"tracefold/internal/testenv"
 )
 
 // onEmptyEtcd starts the spool of a region of one node.
@@ -75,7 +74,6 @@ func TestASmallModelOfAnEarlyReleaseOutlivesEtcdsData(t *testing.T) {
 }
 
 func TestAModelIsTakenOverWithItsReserve(t *testing.T) {
-	testenv.KnownBug(t, "Z1", "0 reserves were taken over")
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewMem()
 		before, it := onEmptyEtcd(t, disk, "eu"), &Item{Entry: Entry{Start: time.Now().UTC(), Length: time.Minute, Withheld: true}, Inline: make([]byte, 2*inlineBytes)}
