@@ -11,6 +11,7 @@
 **Fix.** A copy is dated by its first sound frame if no copy has a sound first one. A holder puts a hole in the place of the damaged frame, so the segment has its whole length again, and is Lost.
 Shards read such a segment with a decoder that checks each run's entries, and leaves out those that nothing defines. The holder first sends the definitions in the writer's other segments, which are kept until then.
 No hole is made while a node that may have a sound copy is away.
+On real processes we overwrote the first 4,000 bytes of every copy of one segment. That had lost 4,500 spans. It now lost 100 with three edges, 80 with etcd's data gone too, and 80 with one edge, in one run each.
 
 **What went wrong first.** With the segment's own definitions alone, the loss of its first frame left 0 of 468 spans readable, since that frame defines the keys. The shard's own dictionary was no help, as a failed read drops it.
 And the writer's other segments were deleted before the damaged one was cut again, which lost 29 more spans of 200.
