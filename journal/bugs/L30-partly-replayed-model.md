@@ -35,6 +35,7 @@ It is the open part above. Over 72 simulations with windows of a minute (six mom
 We read four. Two lacked 5 to 42 of a window's 2,700 to 2,900 spans. In both the snapshot was of a window's grace, the lost history had committed that window, and the two voters started before the next one's deadline.
 Their model of that next window then has old frames, which the other history's model may have too, beside new ones. With the link cut, the center refuses the other model, whose fingerprints the region has taken over. With it up, the other model loses its early spans.
 The other two had too many spans, in marked windows. The simulation's senders repeat acknowledged requests, which a region that has forgotten them counts again. Without those repeats both passed.
+With the link up, the restart need not be quick. After snapshots of the grace and a start 125 s later, 3 of 4 simulations lacked 30 to 52 spans. With the link cut, 4 of 4 were exact.
 `TestASpanThatOnlyTheThirdVoterHasCountsAfterAQuickRestart` in `test/sim` shows the loss with four spans.
 
 **A wrong guess.** The logs suggested that the region should not have taken over those models' fingerprints. It was right to, since the models could count.
