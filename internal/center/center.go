@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/runs"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
 	"tracefold/internal/node"
 )
@@ -71,8 +72,16 @@ func newCenter(env node.Env) *center {
 	c.link.Now = c.clock.median
 	c.link.Busy, c.link.First = c.ledger.Summing, c.ledger.First
 	c.link.HandleAsks(c.ledger)
-	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys}, env.Cluster, env.Store, env.Peer, c.link)
+	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys, Known: c.known}, env.Cluster, env.Store, env.Peer, c.link)
 	return c
+}
+
+func (c *center) known(ctx context.Context) (*sums.Known, error) {
+	v, err := c.ledger.View(ctx)
+	if err == nil {
+		c.ledger.Learn(ctx, v)
+	}
+	return c.ledger.Known(), err
 }
 
 func (c *center) dropKeys(ctx context.Context) (map[string][]string, error) {

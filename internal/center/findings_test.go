@@ -39,25 +39,49 @@ func TestCallTreesBeginAtTheRequestsServed(t *testing.T) {
 
 const emptyPoll = "mail poll consumer 1s messaging.operation=receive messaging.destination.name=orders"
 
+// requireTimeline checks how many spans of a kind mail's timeline has in a window.
+func (s *site) requireTimeline(window time.Time, kind string, want int) string {
+	s.t.Helper()
+	var answer struct{ Timeline []struct{ Count int } }
+	body, n := s.get(fmt.Sprintf("/tracefold/v1/timeline?service=mail&kind=%s&from=%d&to=%d", kind, window.Unix(), window.Unix()+60), http.StatusOK, &answer), 0
+	for _, tick := range answer.Timeline {
+		n += tick.Count
+	}
+	if n != want {
+		s.t.Errorf("%d spans of the kind %q: %s", want, kind, body)
+	}
+	return body
+}
+
 func TestEmptyPollsAreNoRequestsInATimeline(t *testing.T) {
 	withSite(t, func(s *site) {
-		s.send(20, process)
-		s.send(80, emptyPoll)
-		began := s.window.Unix()
-		s.deliver("r1")
-		var answer struct{ Timeline []struct{ Count int } }
-		body, n := s.get(fmt.Sprintf("/tracefold/v1/timeline?service=mail&kind=served&from=%d&to=%d", began, began+60), http.StatusOK, &answer), 0
-		for _, tick := range answer.Timeline {
-			n += tick.Count
+		s.requireTimeline(s.minutes(func() { s.send(20, process); s.send(80, emptyPoll) }), "served", 20)
+	})
+}
+
+// Each window has a new shard here, so only the center remembers the messages of the first.
+func TestEmptyPollsBeforeAShardsFirstMessageAreNoRequestsInATimeline(t *testing.T) {
+	withSite(t, func(s *site) {
+		first := s.minutes(func() { s.send(80, emptyPoll); s.send(20, process) })
+		idle := s.minutes(s.sending(80, emptyPoll))
+		s.requireTimeline(first, "served", 20)
+		s.requireTimeline(idle, "served", 0)
+		if all := s.requireTimeline(first, "", 100) + s.requireTimeline(idle, "", 80); strings.Contains(all, "no_detail") {
+			t.Error(all)
 		}
-		if n != 20 {
-			t.Errorf("20 messages: %s", body)
+	})
+}
+
+func TestReceiveSpansThatCountAreRequestsInAnExport(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.minutes(s.sending(8, emptyPoll), func() { s.send(3, emptyPoll); s.send(2, process) }, s.sending(5, emptyPoll))
+		if n := strings.Count(s.get("/tracefold/v1/export?from=0&service=mail&kind=served", http.StatusOK, nil), `"name":"poll"`); n != 8 {
+			t.Errorf("%d receive spans are exported, and 8 have counted as requests", n)
 		}
 	})
 }
 
 func TestEmptyPollsBeforeAShardsFirstMessageAreNoRequestsInAnExport(t *testing.T) {
-	testenv.KnownBug(t, "W86", `a poll is exported`)
 	withSite(t, func(s *site) {
 		s.send(8, emptyPoll)
 		s.send(2, process)
@@ -150,5 +174,18 @@ func TestALateCallersWindowIsMarkedUntilItIsJoined(t *testing.T) {
 			s.settle()
 		}})
 		expect(false)
+	})
+}
+
+func TestEmptyPollsAreNoRequestsInAnExportBesideReceiveSpansThatCount(t *testing.T) {
+	testenv.KnownBug(t, "W86", `a poll is exported`)
+	withSite(t, func(s *site) {
+		s.send(8, emptyPoll)
+		s.send(2, emptyPoll+statesOne, process)
+		s.send(2, strings.Replace(emptyPoll, "1s", "1ms", 1)+statesOne)
+		s.deliver("r1")
+		if strings.Count(s.get("/tracefold/v1/export?from=0&service=mail&kind=served&min_duration=500ms", http.StatusOK, nil), `"name":"poll"`) > 0 {
+			t.Error("a poll is exported as a slow request")
+		}
 	})
 }

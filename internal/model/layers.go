@@ -39,7 +39,8 @@ type finding struct {
 }
 
 // Nested returns call.Nested for each span of a trace, as a shard that gets them together has it.
-func Nested(spans []span.Span) []bool {
+// polls says whether a root span that receives is an empty poll, given its place and its row, though the trace does not show that.
+func Nested(spans []span.Span, polls func(int, *span.Row) bool) []bool {
 	b, l, nested := span.NewBatch(0), new(layers), make([]bool, len(spans))
 	b.AddTrace(span.TraceID{1}, spans)
 	l.mark(b)
@@ -49,7 +50,7 @@ func Nested(spans []span.Span) []bool {
 			for p := l.linker.Parent[i]; p >= 0 && yield(l.at(p)); {
 				p = l.linker.Parent[p]
 			}
-		})
+		}) || b.Spans[i].Parent == 0 && l.at(i).Target == call.Receives && polls(int(i), b.Row(b.Spans[i].Row))
 	}
 	return nested
 }

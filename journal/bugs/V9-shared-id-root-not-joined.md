@@ -11,4 +11,6 @@
 **What failed.** We had every such root ship its key. For the reference load without span flags, a model of 30,200 traces grew from 1.10 to 1.46 MB, which is 18 MB a minute at the full rate.
 The center would also keep about 100 bytes a trace, and so less history, for all who use older SDKs ([D45](D45-root-clients-keys.md)). That is worse than this bug. A cheaper way needs the center to tell regions which services share ids.
 
+A mark was weighed too. The two ends look like a root beside a call to an outside address, which is plain traffic of any SDK without span flags, so it would mark answers that are right.
+
 **Tests.** `remainders/shared_id_root_not_joined` in `test/cases`.

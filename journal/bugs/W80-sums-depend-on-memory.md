@@ -11,4 +11,7 @@ Also, a call that only a reader gives to its service returns to the host once th
 
 **Not built.** Sums that depend on their model alone. Addresses change hands, so readers would need a stored directory of answers by time, for all of history.
 
+Two smaller ways were weighed, and neither was built. A join could move the failures when it first finds who answers, but it sees only the calls whose keys were asked for, and nobody asks for a call that never arrived.
+A reader could move them, as it does for names. But a host's row has its good and failed calls together, without their operation, and the signs that tell a gateway from a dead service are those of one window. Without them a reader would blame healthy services, which is worse.
+
 **Tests.** Expected to fail: `TestFailuresAtANewAddressCountForItsServiceInAnyRegion` in `internal/center`.

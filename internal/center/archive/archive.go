@@ -20,6 +20,7 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
@@ -47,6 +48,8 @@ type Config struct {
 	Regions func() []string // all that the center knows of
 	// DropKeys, if set, returns the keys that each region drops now. Its stored traces are shown without them.
 	DropKeys func(context.Context) (map[string][]string, error)
+	// Known, if set, returns what the sums have shown of the services.
+	Known func(context.Context) (*sums.Known, error)
 }
 
 // Lanes is a link.Server.

@@ -8,6 +8,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/span"
 	"tracefold/internal/span/pspan"
@@ -24,21 +25,23 @@ type spanName struct {
 func nameOf(service string, s ptrace.Span) spanName { return spanName{service, s.Kind(), s.SpanID()} }
 
 // nestedIn returns the server and consumer spans of a trace that are no requests of their own.
-func nestedIn(trace []Part) map[spanName]bool {
+func nestedIn(trace []Part, known *sums.Known) map[spanName]bool {
 	var spans []span.Span
 	var names []spanName
+	var regions []string
 	for _, p := range trace {
 		for _, rs := range p.Resources() {
 			service, resource := ServiceOf(rs.Resource()), span.NewResource(pairsOf(rs.Resource().Attributes()))
 			for _, ss := range rs.ScopeSpans().All() {
 				for _, s := range ss.Spans().All() {
 					spans, names = append(spans, spanOf(service, resource, ss.Scope().Name(), s)), append(names, nameOf(service, s))
+					regions = append(regions, p.Region)
 				}
 			}
 		}
 	}
 	nested := map[spanName]bool{}
-	for i, is := range model.Nested(spans) {
+	for i, is := range model.Nested(spans, func(i int, row *span.Row) bool { return known.OnlyPolls(regions[i], row) }) {
 		nested[names[i]] = is
 	}
 	return nested

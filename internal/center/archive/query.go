@@ -31,6 +31,8 @@ type Query struct {
 	Match                    func(*Trace) bool // a last filter, on the whole trace
 	Limit                    int               // query.DefaultTraces; at most MaxTraces
 	Bare                     bool              // the traces are returned without their Parts
+
+	known *sums.Known // which receive spans are empty polls; Search sets it
 }
 
 // Passes applies the filters that an index can. The names are those that the span is counted under.
@@ -41,7 +43,7 @@ func (q *Query) Passes(service, operation string, failed bool, d time.Duration) 
 
 // SpanFilter returns the filters that are about one span of a trace.
 func (q *Query) SpanFilter(trace []Part) func(region string, _ pcommon.Resource, _ pcommon.InstrumentationScope, _ ptrace.Span) bool {
-	nested := sync.OnceValue(func() map[spanName]bool { return nestedIn(trace) })
+	nested := sync.OnceValue(func() map[spanName]bool { return nestedIn(trace, q.known) })
 	return func(region string, resource pcommon.Resource, scope pcommon.InstrumentationScope, s ptrace.Span) bool {
 		service, kind := ServiceOf(resource), span.Kind(s.Kind())
 		_, duration := pspan.Times(s)

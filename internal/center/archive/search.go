@@ -46,6 +46,11 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 	if err != nil {
 		return nil, err
 	}
+	if q.Kind == query.Served && a.cfg.Known != nil {
+		if q.known, err = a.cfg.Known(ctx); err != nil {
+			return nil, err
+		}
+	}
 	s := &search{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread, room: query.Room(ctx)}
 	files := slices.DeleteFunc(slices.Clone(r.view.entries), func(e *entry) bool { return !s.promising(e) })
 	slices.Reverse(files)

@@ -8,6 +8,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/stitch"
 )
@@ -21,6 +22,7 @@ type shelf struct {
 
 	sources map[*ledger.Record]regen.Source
 	records map[regen.Source]shelved
+	polls   map[serviceIn]sums.Polls
 	done    []func()
 	asked   extent
 }
@@ -45,7 +47,7 @@ func (x *extent) add(times ...time.Time) {
 // withSources calls fn with the models of all regions that have data in a range, and returns the times
 // around which it looked for more. Every window in the range must take the same models: see Region.Alike. See openAnswered for lasting.
 func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.Time, lasting bool, fn func([]regen.Source) error) (extent, error) {
-	s := &shelf{engine: e, ctx: ctx, view: v, lasting: lasting, sources: map[*ledger.Record]regen.Source{}, records: map[regen.Source]shelved{}}
+	s := &shelf{engine: e, ctx: ctx, view: v, lasting: lasting, sources: map[*ledger.Record]regen.Source{}, records: map[regen.Source]shelved{}, polls: map[serviceIn]sums.Polls{}}
 	defer func() {
 		for _, done := range s.done {
 			done()

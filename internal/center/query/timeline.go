@@ -74,7 +74,7 @@ func (s *selection) intervals(ctx context.Context, sc scope) ([]Interval, error)
 		scanner := &scanner{Engine: s.engine, region: sc.Name, table: sums.Timeline, service: s.Service}
 		err := scanner.scan(ctx, &pieces[i], func(service string) func(*sums.Row) {
 			return func(r *sums.Row) {
-				if s.Kind == Served && r.Kind != span.KindServer {
+				if served := s.Kind == Served; served && r.Kind == 0 || !served && r.Kind == sums.RequestsAmong {
 					return
 				}
 				for _, in := range r.Intervals(pieces[i].Record.Length) {

@@ -167,7 +167,7 @@ func (q TraceQuery) regen(from, to time.Time, unknown func(reason string)) regen
 	rq := regen.Query{
 		From: from, To: to, Regions: q.Regions, Service: q.Service, Operation: q.Operation,
 		MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, NotStatus: q.NotStatus,
-		Unnested: q.Kind == Served, Match: q.Match, Bare: q.Bare,
+		Unnested: q.Kind == Served, OnlyPolls: onlyPolls, Match: q.Match, Bare: q.Bare,
 	}
 	for _, key := range slices.Sorted(maps.Keys(q.Tags)) {
 		rq.Tags = append(rq.Tags, values.Tag{Key: key, Value: q.Tags[key]})

@@ -109,6 +109,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 			maps.Copy(w.dimensions, a.dimensions)
 			maps.Copy(g.coarsened, a.coarsened)
 			maps.Copy(open, a.open)
+			maps.Copy(w.polls, a.polls)
 			maps.Copy(g.routes, a.routes)
 			w.spans, w.failed = w.spans+a.spans, w.failed+a.failed
 		}
@@ -140,6 +141,7 @@ type serviceAdder struct {
 	base          time.Time
 	dimensions    map[string]bool // see Index
 	open          decks
+	polls         map[serviceWindow]Value // see writer
 	spans, failed uint64
 
 	// Of the service at hand.
@@ -150,7 +152,7 @@ type serviceAdder struct {
 }
 
 func newServiceAdder(tally *model.Tally, base time.Time) *serviceAdder {
-	return &serviceAdder{graph: newGraph(), adder: model.Adder{Tally: tally}, base: base, dimensions: map[string]bool{}, open: decks{}}
+	return &serviceAdder{graph: newGraph(), adder: model.Adder{Tally: tally}, base: base, dimensions: map[string]bool{}, open: decks{}, polls: map[serviceWindow]Value{}}
 }
 
 // add sets a service's blocks of the spanTables, and returns its calls.
@@ -185,6 +187,10 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 	polls := roots && a.onlyPolls(endOf(s))
 	if polls { // a join must know that; see side.idle
 		a.open[deckOf(endOf(s))] = &deck{durations: slices.Clone(s.Durations)}
+	}
+	if polls && !s.Nested {
+		at := serviceWindow{s.Op.Service, s.Window.Sub(a.base)}
+		a.polls[at] = Value{Count: a.polls[at].Count + v.Count, Errors: a.polls[at].Errors + v.Errors}
 	}
 	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested || polls)
 	if roots {

@@ -80,6 +80,33 @@ func (g *graph) onlyPolls(e model.End) bool {
 	return !counted && g.hasConsumers(e.Row)
 }
 
+// OnlyPolls reports whether a region's root spans of a row would be taken for empty polls in a model without consumer spans.
+func (k *Known) OnlyPolls(region string, row *span.Row) bool {
+	g := graph{known: Memory{Known: k}, region: region}
+	return g.onlyPolls(model.End{Row: row})
+}
+
+// Polls is the keys of a service's root spans of the kind consumer in a model's table Rows, and for each whether all of those are no requests.
+type Polls map[Key]bool
+
+// Add takes in a row of that table.
+func (p Polls) Add(r *Row) {
+	if r.Kind != span.KindConsumer || r.Marks&Root == 0 {
+		return
+	}
+	k := r.Key()
+	k.Marks &= Unknown
+	soFar, seen := p[k]
+	p[k] = (soFar || !seen) && r.Marks&Nested != 0
+}
+
+// Has reports whether none of the root spans of a model's row and status is a request.
+func (p Polls) Has(row *span.Row, status span.Status) bool {
+	k := rowKey(row, status)
+	k.Marks &= Unknown
+	return p[k]
+}
+
 // processes is the resources of a service's spans that have a topic, by their operation's hash.
 type processes map[uint64]*resources
 

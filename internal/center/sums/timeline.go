@@ -11,6 +11,15 @@ import (
 	"tracefold/internal/span"
 )
 
+// RequestsAmong is the Kind of a row of Timeline whose requests are among the spans of another row too. It is stored.
+const RequestsAmong = span.KindConsumer
+
+// serviceWindow is a service's window, from the file's base.
+type serviceWindow struct {
+	service string
+	window  time.Duration
+}
+
 // addTimelines fills the table Timeline, once the table Brief is packed.
 // A model that keeps no time within its windows gets Brief's rows there, which have no ticks.
 func (w *writer) addTimelines(m *model.Model, services []*model.Service) error {
@@ -26,13 +35,21 @@ func (w *writer) addTimelines(m *model.Model, services []*model.Service) error {
 		for len(intervals) > 0 {
 			window := intervals[0].Window
 			var requests, others ticks
+			polls, served := w.polls[serviceWindow{services[i].Name, window.Sub(w.base)}], Value{}
 			for ; len(intervals) > 0 && intervals[0].Window.Equal(window); intervals = intervals[1:] {
 				in := &intervals[0]
 				tick := uint64(in.Start.Sub(window.Truncate(model.Tick)) / model.Tick)
+				if polls.Count > 0 { // nothing says in which ticks they are
+					served.Add(&Value{Count: in.Requests, Errors: in.FailedRequests})
+					in = &model.Interval{Counts: model.Counts{Spans: in.Spans, Errors: in.Errors}}
+				}
 				requests.add(tick, in.Requests, in.FailedRequests)
 				others.add(tick, in.Spans-in.Requests, in.Errors-in.FailedRequests)
 			}
 			rows = requests.appendRow(others.appendRow(rows, window.Sub(w.base), 0), window.Sub(w.base), span.KindServer)
+			if served.Withdraw(&polls); served.Count > 0 {
+				rows = appendRow(rows, window.Sub(w.base), Key{Kind: RequestsAmong}, &served)
+			}
 		}
 		blocks[Timeline] = blockOf(Timeline, rows)
 		return err
@@ -65,7 +82,7 @@ type Interval struct {
 	End    time.Time `json:"end"`
 	Count  uint64    `json:"count"`
 	Errors uint64    `json:"errors"`
-	// NoDetail means that it is a whole window, since an earlier release kept no finer time for some of its spans.
+	// NoDetail means that it is a whole window, since an earlier release kept no finer time for some of its spans, or its model took empty polls for requests.
 	NoDetail bool `json:"no_detail,omitempty"`
 }
 

@@ -31,7 +31,8 @@ const compressFrom = 256
 
 // writer gathers the encoded rows of each service.
 type writer struct {
-	spans, failed uint64 // of a model
+	spans, failed uint64                  // of a model
+	polls         map[serviceWindow]Value // the spans that its timelines have as requests, and its sums do not
 
 	base       time.Time
 	services   map[string]*[tables][]byte
@@ -42,7 +43,7 @@ type writer struct {
 }
 
 func newWriter(base time.Time) *writer {
-	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}, dimensions: map[string]bool{}, partial: map[string]bool{}, spilled: map[*[]byte][]byte{}}
+	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}, dimensions: map[string]bool{}, partial: map[string]bool{}, spilled: map[*[]byte][]byte{}, polls: map[serviceWindow]Value{}}
 }
 
 func (w *writer) rowsOf(service string) *[tables][]byte {

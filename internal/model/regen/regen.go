@@ -44,6 +44,8 @@ type Query struct {
 	Unnested                 bool                 // it is not call.Nested
 	Rows                     func(*span.Row) bool // of the span
 	Tags                     []values.Tag         // the span has them all, and the model can vouch for that
+	// OnlyPolls, if set, says whether the root spans of a row that receives are no requests, though their model does not show that. It is for Unnested.
+	OnlyPolls func(Source, *span.Row, span.Status) (bool, error)
 	// WholeFrom and WholeTo are the range of the search that this query is a part of.
 	WholeFrom, WholeTo time.Time
 	// Unknown is told why spans that are left out may have had the Tags.

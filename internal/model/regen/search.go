@@ -386,6 +386,17 @@ func (s *search) nested(i int) bool {
 	})
 }
 
+// polls reports whether a span is an empty poll by OnlyPolls.
+func (s *search) polls(sp *Span, op *opView) bool {
+	if s.OnlyPolls == nil || sp.Parent != 0 || sp.Fragment || call.Of(op.row).Target != call.Receives {
+		return false
+	}
+	if sp.Status == span.StatusError && slices.ContainsFunc(s.facts, func(f fact) bool { return f.op != op && f.op.Kind == span.KindConsumer }) {
+		return false // a join has found its message
+	}
+	return must(s.OnlyPolls(op.source.Source, op.row, sp.Status))
+}
+
 // emit passes on the trace under a top, if the query selects it.
 func (s *search) emit(top piece) {
 	s.step()
@@ -404,7 +415,7 @@ func (s *search) emit(top piece) {
 		sp := &t.Spans[i]
 		op := s.facts[i].op
 		wanted = (s.Clip || s.shows(sp)) && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
-			s.passes(op, sp.Status, func() seat { return s.seatOf(i) }) && (!s.Unnested || !s.nested(i))
+			s.passes(op, sp.Status, func() seat { return s.seatOf(i) }) && (!s.Unnested || !s.nested(i) && !s.polls(sp, op))
 		if wanted && len(s.Tags) > 0 && op.table() == nil {
 			if !dealt {
 				s.dealValues()
