@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -36,6 +35,7 @@ type sentSpan struct {
 	collector         string            // an attribute of its batch's resource, if set
 	odd               func(ptrace.Span) // changes what must not change its count
 	offered, acked    time.Time         // first; zero if never
+	resent            time.Time         // when an edge last admitted it again
 }
 
 // oracle sends spans as real senders do, remembers every one, and holds the
@@ -155,7 +155,11 @@ func (o *oracle) offer(ctx context.Context, m *machine, spans []*sentSpan) (acke
 	defer batch.Release()
 	o.mu.Lock()
 	for _, s := range spans {
-		s.offered = cmp.Or(s.offered, time.Now())
+		if s.offered.IsZero() {
+			s.offered = time.Now()
+		} else {
+			s.resent = time.Now()
+		}
 	}
 	o.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)

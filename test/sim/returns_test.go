@@ -20,7 +20,7 @@ func TestSegmentsThatWereDeclaredLostCountWhenTheirNodesReturn(t *testing.T) {
 			simulate(t, seed, 8, nil, func(w *world) {
 				w.oracle.lossy = true
 				time.Sleep(time.Minute)
-				gone := w.edges[3:]
+				gone, crashed := w.edges[3:], time.Now()
 				crashAll(gone...)
 				time.Sleep(90 * time.Second)
 				lost, err := leader.DeclareLost(w.t.Context(), w.edges[0].peer, w.holder(leader.Role).cfg.Peer)
@@ -39,8 +39,11 @@ func TestSegmentsThatWereDeclaredLostCountWhenTheirNodesReturn(t *testing.T) {
 				for _, win := range w.settle() {
 					_, acked := w.oracle.tally(win.Start, func(s *sentSpan) bool { return !s.acked.IsZero() })
 					_, sent := w.oracle.tally(win.Start, anySpan)
-					if win.marked("twice") { // a few requests are resends, and their fingerprints went with the nodes
-						sent += sent / 20
+					if win.marked("twice") { // fingerprints went with the nodes, so a resend that was not committed by then can count again
+						_, resent := w.oracle.tally(win.Start, func(s *sentSpan) bool {
+							return s.offered.Before(crashed) && s.resent.After(crashed.Add(-w.cfg.Window-w.cfg.Grace))
+						})
+						sent += resent
 					}
 					if win.Spans < acked || win.Spans > sent {
 						w.t.Errorf("%d spans were acknowledged for %+v", acked, win)

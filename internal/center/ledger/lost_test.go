@@ -2,9 +2,11 @@ package ledger_test
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
@@ -70,11 +72,17 @@ func TestARollUpThatLacksALostWindowIsMadeAgain(t *testing.T) {
 			}
 		}
 		check(1)
-		time.Sleep(time.Millisecond) // the keeper now rests
+		c.Disk.SetFault(func(op vfs.Op, _ string) error { // so that the keeper cannot make it again yet
+			if op == vfs.OpCreate {
+				return syscall.EIO
+			}
+			return nil
+		})
 		if err := c.Ledger.DateRollups(t.Context(), "r1"); err != nil {
 			t.Fatal(err)
 		}
 		check(9)
+		c.Disk.SetFault(nil)
 		time.Sleep(time.Minute)
 		check(1)
 	})

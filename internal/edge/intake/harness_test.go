@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,18 +85,11 @@ type edge struct {
 	http *web
 	addr string // of gRPC
 	conn *grpc.ClientConn
-
-	httpBegun      atomic.Int32 // requests that reached the handler
-	stallsAnswered atomic.Int32 // those of stallGRPC
 }
 
 func start(t testing.TB, cfg Config, sink Sink) *edge {
 	e := &edge{Server: New(cfg, sink)}
-	handler := e.Handler()
-	e.http = serveHTTP(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		e.httpBegun.Add(1)
-		handler.ServeHTTP(w, r)
-	}))
+	e.http = serveHTTP(t, e.Handler())
 	e.addr = serveGRPC(t, e.GRPC())
 	e.conn = dial(t, e.addr)
 	t.Cleanup(e.http.Close)

@@ -41,7 +41,6 @@ func stallGRPC(t *testing.T, e *edge, size, sent int) func() string {
 	go func() {
 		defer body.Close()
 		answered <- post(&http.Client{Transport: transport}, "http://"+e.addr+exportMethod, body, "Content-Type", "application/grpc")
-		e.stallsAnswered.Add(1)
 	}()
 	t.Cleanup(func() { rest.Close(); transport.CloseIdleConnections() })
 	_, _ = rest.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(size)), make([]byte, sent)...)) // it may have been refused
@@ -51,15 +50,15 @@ func stallGRPC(t *testing.T, e *edge, size, sent int) func() string {
 	}
 }
 
-// awaitStalls waits until the server has begun n stalled requests of one protocol. A request's time
+// awaitStalls waits until the server reads or has refused each of n stalled requests. A request's time
 // counts from then, which on a busy machine is well after it was sent.
-func (e *edge) awaitStalls(t *testing.T, n int) {
+func (e *edge) awaitStalls(t *testing.T, n int, busy *atomic.Int32) {
 	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		answered := int(e.stallsAnswered.Load())
+		refused := int(busy.Load())
 		e.budget.mu.Lock()
 		reading := e.budget.reading.Len()
 		e.budget.mu.Unlock()
-		if int(e.httpBegun.Load()) >= n || answered+reading >= n {
+		if refused+reading >= n {
 			return
 		}
 	}
@@ -76,12 +75,13 @@ func TestSlowSendersLockNobodyOut(t *testing.T) {
 		for _, sent := range []int{10, 100_000, 3_000_000} {
 			t.Run(fmt.Sprint(protocol, sent), func(t *testing.T) {
 				t.Parallel()
-				e := start(t, Config{Memory: memory.Fixed(limit)}, newMemorySink())
+				var busy atomic.Int32
+				e := start(t, Config{Memory: memory.Fixed(limit), OnBusy: func() { busy.Add(1) }}, newMemorySink())
 				answers := []func() string{c.stall(t, e, size, sent)}
 				for range min(4*limit/sent, 200) {
 					answers = append(answers, c.stall(t, e, size, sent))
 				}
-				e.awaitStalls(t, len(answers))
+				e.awaitStalls(t, len(answers), &busy)
 				time.Sleep(2 * slowAfter)
 				e.budget.stopClock()
 				for _, spans := range []int{10, 1000, 8000} {
