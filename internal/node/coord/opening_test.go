@@ -3,6 +3,7 @@ package coord
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/pki"
+	"tracefold/internal/testenv"
 )
 
 // oldDisk stops all nodes, after b and c have committed a write without a, and puts back
@@ -212,5 +214,39 @@ func TestARestartShrinksTheDatabase(t *testing.T) {
 	g.start("c")
 	if size := g.server("c").etcd.Server.Backend().Size(); size > slackBytes {
 		t.Fatalf("the database has %d bytes", size)
+	}
+}
+
+// Y110
+func TestAForgottenVoterEndsOnlyOnceTheOthersHaveAQuorumWithoutIt(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	g := newGroup(t, "a", "b", "c")
+	g.refused = make(chan error, 1)
+	g.start("a", "b", "c")
+	g.stop("c")
+	eventually(t, "c is forgotten", func() bool { return g.node("a").Forget(t.Context(), "c") == nil })
+	g.stop("a", "b")
+	g.launch("a", "c")
+	eventually(t, "the group has started with c", func() bool { return len(g.refused) > 0 || g.joined("a") != nil })
+	beat := g.saved("c").Beat
+	eventually(t, "c has run on for a while", func() bool { return len(g.refused) > 0 || g.saved("c").Beat > beat+1 })
+	if len(g.refused) > 0 {
+		t.Fatal("c has ended, and taken the quorum with it")
+	}
+	g.put("a", "k", "v")
+	if slices.ContainsFunc(must(g.node("a").Members(t.Context())), func(m Member) bool { return m.Name == "c" }) {
+		t.Fatal("c is a member again")
+	}
+	opening := g.saved("a").Opening
+	g.start("b")
+	eventually(t, "c is refused", func() bool { return len(g.refused) > 0 })
+	if err := <-g.refused; !strings.Contains(err.Error(), "forget --undo c") {
+		t.Fatal(err)
+	}
+	g.put("b", "k", "w")
+	g.expect("a", "k", "w")
+	if g.saved("a").Opening != opening {
+		t.Fatal("the group had to start again")
 	}
 }

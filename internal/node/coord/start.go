@@ -201,10 +201,19 @@ func (n *node) checkWelcome(ctx context.Context) error {
 	forgotten, err := n.cluster.List(ctx, forgottenKey(n.Name, ""))
 	for _, e := range forgotten {
 		if e.Key == forgottenKey(n.Name, s.ID) || e.Key == forgottenKey(n.Name, s.Former) || e.Key == forgottenKey(n.Name, unknownID) && !decode[successors](e).admit(s) {
-			return fmt.Errorf("%w: the group was told to forget this node; run `tracefold forget --undo %s`, or empty %s to join as a new one", errFatal, n.Name, n.Dir)
+			refusal := fmt.Errorf("the group was told to forget this node; run `tracefold forget --undo %s`, or empty %s to join as a new one", n.Name, n.Dir)
+			if n.needed(ctx) { // if it ended now, the group would have to start again, and perhaps with this voter again
+				return fmt.Errorf("%w; it ends once the other voters have a quorum without it", refusal)
+			}
+			return fmt.Errorf("%w: %w", errFatal, refusal)
 		}
 	}
 	return err
+}
+
+// needed reports whether this node is a voter without which too few serve for a quorum.
+func (n *node) needed(ctx context.Context) bool {
+	return n.votes() && len(n.survey(ctx).where(func(r report) bool { return r.Name != n.Name && r.Serving })) < n.list().majority()
 }
 
 // successors is the record of a forgotten node whose ID is unknown. Any directory that has been a member may be that node's, but for these.
