@@ -50,7 +50,9 @@ func (e *Edge) watchProgress() {
 	}
 	var why string
 	switch last := snap.Last(); {
-	case !e.inTouch() && time.Since(e.started) > leader.Silence:
+	case time.Since(e.started) <= leader.Silence: // until then, old cuts and old evidence may only mean that the region was off
+		return
+	case !e.inTouch():
 		why = "no cut is being made: most voters may be down or cut off, or this node may be"
 	case last != nil && time.Duration(last.Time-last.Proven) > leader.Silence:
 		why = "no node can store data on two disks"

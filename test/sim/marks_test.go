@@ -257,6 +257,26 @@ func TestARegionThatMakesNoProgressSaysWhy(t *testing.T) {
 	}
 }
 
+// Y111
+func TestARegionThatWasOffDoesNotBlameItsDisks(t *testing.T) {
+	simulate(t, 25, 1, nil, func(w *world) {
+		time.Sleep(10 * time.Second)
+		crashAll(w.edges...)
+		time.Sleep(time.Minute)
+		refuseWrites("segments/", w.edges...) // so the first cuts come before the first write, as they can by chance
+		w.edges[0].start()
+		for i := range 20 {
+			if time.Sleep(time.Second); i == 3 {
+				mendDisks(w.edges...)
+			}
+			if e := w.edges[0].edge.Load(); e != nil && e.Status().Stalled != "" {
+				w.t.Errorf("the status says %q", e.Status().Stalled)
+			}
+		}
+		w.settle()
+	})
+}
+
 // One node no longer leads, and the other has yet to learn that it does not.
 func TestOnlyTheLeaderDeclaresNodesLost(t *testing.T) {
 	testenv.Long(t)
