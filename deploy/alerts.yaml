@@ -137,10 +137,10 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: TracefoldNodeRestarting
-        expr: changes(process_start_time_seconds{job=~"tracefold-(edge|center)"}[15m]) > 2
+        expr: changes(tracefold_start_time_seconds[15m]) > 2
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} keeps restarting. Its disk may be failing."
+          summary: "{{ $labels.instance }} keeps restarting or rejoining its group. Its log says why; its disk may be failing."
 
       - alert: TracefoldNoQuorum
         expr: rate(tracefold_coord_failed_total[2m]) > 0

@@ -77,3 +77,15 @@ tests:
         expr: count by (alertname, of) (ALERTS{region="r1", alertstate="firing"})
         exp_samples:
           - {labels: '{alertname="TracefoldNearLimit", of="cpu"}', value: 1}
+
+  - name: a node that keeps starting again within one process fires at the third time
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="tracefold-edge", instance="e1"}', values: 0x10}
+      - {series: 'tracefold_start_time_seconds{job="tracefold-edge", instance="e1"}', values: 0x2 150x1 270x1 390x3}
+    promql_expr_test:
+      - {eval_time: 6m, expr: 'ALERTS{instance="e1"}', exp_samples: []}
+      - eval_time: 7m
+        expr: count by (alertname) (ALERTS{instance="e1", alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="TracefoldNodeRestarting"}', value: 1}

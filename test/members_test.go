@@ -24,3 +24,16 @@ func TestAForgottenVoterStaysOutUntilThatIsUndone(t *testing.T) {
 	s.run("forget", "--undo", "--config", config, gone.Name)
 	s.restart(gone)
 }
+
+// Y112: the alert on restarts reads this metric.
+func TestARestartWithinOneProcessShowsInTheMetrics(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 1, Centers: 3})
+	n := s.centers()[0]
+	started := s.metric(n, "tracefold_start_time_seconds")
+	s.killFor(0, s.centers()[1:]...) // the group must start again, and n with it
+	s.awaitLog(n, "Joining the group again")
+	s.must(s.AwaitReady(t.Context(), n))
+	if again := s.metric(n, "tracefold_start_time_seconds"); again <= started {
+		t.Errorf("%s has joined again, and says that it started at %.0f", n.Name, again)
+	}
+}

@@ -99,6 +99,7 @@ func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings
 	tuneHeap(ctx, int64(env.Config.MemoryBytes))
 	go measureHeap(ctx, env.Memory)
 	for {
+		startGauge.SetToCurrentTime()
 		env.Peer = peer.New(env.Network, creds)
 		err := env.join(ctx, serve)
 		if ctx.Err() != nil {

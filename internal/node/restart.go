@@ -10,8 +10,15 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"tracefold/internal/base/logs"
 )
+
+// startGauge shows the restarts that keep the process, and so its process_start_time_seconds.
+var startGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "tracefold_start_time_seconds", Help: "When this node last started or began to join its group again, as Unix time."})
 
 // leaveWithin is how long a node that has left its group may take to stop its work.
 const leaveWithin = 15 * time.Second
