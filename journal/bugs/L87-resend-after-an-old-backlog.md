@@ -10,6 +10,8 @@
 
 **Fix.** The old release's last cut says when it stopped, and the region's state now keeps that time. A profile that ends by then, or says no time, goes to the old partition.
 
-**What is left.** If c298602d has deleted those cuts, only the last commit tells. Intake would have to look in both partitions' fingerprints, after all that either release took is committed. This has not been tried.
+**What is left.** If c298602d has deleted those cuts, only the last commit tells. Intake would have to look in both partitions' fingerprints, after all that either release took is committed. This has not been built.
+
+**What was considered.** No choice of one partition is right. Neither the records of fingerprints nor the state that c298602d leaves say when 732badbd stopped, and a wider bound would send the profiles that c298602d took to the wrong partition. A shard reads only its own partitions' fingerprints, and a stored profile has one route. So the fix needs a second route in the segment's format, and a look-up across shards.
 
 **Tests.** `TestAProfileOfAnEarlyReleasesBacklogGoesToItsPartition` in `internal/edge`, and `restore/resent_profile_of_blanked_service` in `test/cases`. `TestAProfileGoesToItsPartitionAcrossTwoUpgrades` in `internal/edge` shows what is left.
