@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"tracefold/internal/center/api"
+	"tracefold/internal/center/query"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/testenv"
 )
 
 func TestEstimatesAreNotRoundedInEachWindow(t *testing.T) {
@@ -37,5 +40,76 @@ func TestEstimatesDoNotOverflow(t *testing.T) {
 		if row := answer.Operations[0]; row.Estimate.Count < 1<<61 || !row.Estimate.MayBeLow || row.Estimate.P50 != row.P50 || row.Estimate.P99 != row.P99 {
 			t.Errorf("%+v has the estimate %+v", row.Spans, *row.Estimate)
 		}
+	})
+}
+
+// sendSampledCalls has cart call bank 160 times, and the spans of one call in 16 reach both ends. Half of the calls fail at both, and a fifth only at bank.
+func (s *site) sendSampledCalls(client, server string, clientKeepsAll bool) {
+	for _, outcome := range []struct {
+		calls          int
+		client, server string
+	}{{5, " failed", " failed"}, {2, "", " failed"}, {3, "", ""}} {
+		ends := []string{"cart POST client 20ms " + client + outcome.client, "bank pay server 10ms " + server + outcome.server}
+		s.send(outcome.calls, ends...)
+		if clientKeepsAll {
+			s.send(15*outcome.calls, ends[0])
+			continue
+		}
+		s.send(15*outcome.calls, "cart POST client 20ms @nowhere", ends[1])
+		delete(s.pending, "nowhere")
+	}
+	for range 3 {
+		s.deliver("r1", "r2")
+	}
+}
+
+func (s *site) estimatedCalls(metric string, want ...string) {
+	s.t.Helper()
+	s.promQL(`sum by (client, server) (increase(traces_estimated_service_graph_request_`+metric+`[5m]))`, want...)
+}
+
+// W200
+func TestACallWhoseServerSamplesMoreIsEstimatedOnce(t *testing.T) {
+	for name, ends := range map[string][2]string{
+		"in one region":                  {"sampling.threshold=0", ""},
+		"across regions":                 {"sampling.threshold=0", "@r2"},
+		"if the client states no sample": {"", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				s.send(1, "bank warm internal 1ms "+ends[1])
+				s.deliver("r1", "r2")
+				s.sendSampledCalls("peer.service=bank "+ends[0], "sampling.threshold=f "+ends[1], true)
+				for _, metric := range []string{"total", "server_seconds_count", "client_seconds_count"} {
+					s.estimatedCalls(metric, "cart bank 160")
+				}
+				s.estimatedCalls("failed_total", "cart bank 112")
+				s.promQL(`sum(increase(traces_service_graph_request_total[5m]))`, "160")
+				all, err := s.Estimates(s.t.Context(), query.SumsQuery{Filter: query.Filter{Service: "cart"}, Table: sums.Calls})
+				if err != nil || len(all) != 1 || all[0].Spans != 160 || all[0].Failures != 112 || all[0].SpansIn(all[0].Durations) != 160 {
+					s.t.Errorf("the estimates are %+v; error: %v", all, err)
+				}
+			})
+		})
+	}
+}
+
+// Its open calls count for an address, so the answered ones are all that stands for the calls to the service.
+func TestAServerThatSamplesMoreAndIsNotNamedKeepsItsEstimate(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.sendSampledCalls("server.address=10.0.0.7", "sampling.threshold=f", true)
+		s.promQL(`sum(increase(traces_estimated_service_graph_request_total{server="bank"}[5m]))`, "160")
+	})
+}
+
+func TestCallsWithASpanThatWasSampledOutAreEstimatedOnTheirEdge(t *testing.T) {
+	testenv.KnownBug(t, "W201", "want \\[\"cart bank 160\"\\]")
+	withSite(t, func(s *site) {
+		s.sendSampledCalls("peer.service=bank sampling.threshold=f", "sampling.threshold=0", false)
+		s.estimatedCalls("total", "cart bank 160")
+	})
+	withSite(t, func(s *site) {
+		s.sendSampledCalls("server.address=10.0.0.7", "sampling.threshold=f", true)
+		s.estimatedCalls("total", "cart bank 160")
 	})
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -30,12 +31,12 @@ func (e *Engine) Estimates(ctx context.Context, q SumsQuery) (all []Estimate, _ 
 	places := map[time.Time]int{}
 	for _, series := range answer.Series { // those that differ only in their weight are neighbours
 		own := series.Labels
-		if own.Weight = 0; own != labels {
+		if own.Weights = (sums.Weights{}); own != labels {
 			labels = own
 			clear(places)
 		}
 		for _, p := range series.Points {
-			weighted := sums.Weigh(p.Value, max(series.Weight, 1))
+			weighted := sums.Weigh(p.Value, cmp.Or(series.Weights, sums.Unweighted))
 			if i, ok := places[p.Start]; ok {
 				all[i].Add(&weighted)
 			} else {
