@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"tracefold/internal/span"
 )
 
@@ -177,6 +179,39 @@ func TestNoRouteIgnoresAParameterThatWouldChangeItsAnswer(t *testing.T) {
 			var answer struct{ Data []any }
 			if s.get("/api/traces?service=shop&tag=tracefold.synthetic:true&lookback="+lookback, map[int]int{0: 404, 3: 200}[want], &answer); len(answer.Data) != want {
 				t.Errorf("a lookback of %s finds %d traces", lookback, len(answer.Data))
+			}
+		}
+	})
+}
+
+// Q65
+func TestASearchFindsAnArrayThatIsADimension(t *testing.T) {
+	field := func(number protowire.Number, value []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
+	}
+	var many []string
+	for i := range 40 {
+		many = append(many, fmt.Sprint("a-role-", i))
+	}
+	withSite(t, func(s *site) {
+		for i, roles := range [][]string{{"acme"}, {"admin", "dev"}, many} {
+			var elements []byte
+			for _, role := range roles {
+				elements = append(elements, field(1, field(1, []byte(role)))...)
+			}
+			p := span.NewPair("roles", span.TypeOther, string(field(5, elements)))
+			p.Added = true
+			s.send(10+i, "shop GET server 5ms")
+			for _, trace := range s.pending["r1"][len(s.pending["r1"])-10-i:] {
+				trace.Spans[0].Attrs = []span.Attr{{Pair: p}}
+				trace.Spans[0].Derive()
+			}
+		}
+		s.deliver("r1")
+		s.deliver("r1")
+		for value, want := range map[string]int{`["acme"]`: 10, "acme": 10, `["admin","dev"]`: 11, "dev": 11, `["dev"]`: 0, `["other"]`: 0, "a-role-39": 12, "other": 0} {
+			if got := s.found("", "roles="+value); got != want {
+				s.t.Errorf("%s finds %d traces, want %d", value, got, want)
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package regen
 
 import (
+	"encoding/json"
 	"math"
 	"slices"
 	"strings"
@@ -30,13 +31,30 @@ func (s *search) tagged(op *opView) *tagged {
 				continue
 			}
 			if key, value := span.AsDimension(tag.Key, tag.Value); value == "" || value != op.row.Value(key) {
-				own := op.row.Value(tag.Key) // which may be an array's elements, joined
-				t.tags, t.never = append(t.tags, tag), t.never || own != "" && span.IsOwnValue(tag.Key) && len(tag.Value) < span.MaxDimensionBytes && !strings.Contains(own, tag.Value)
+				t.tags, t.never = append(t.tags, tag), t.never || span.IsOwnValue(tag.Key) && rulesOut(op.row.Value(tag.Key), tag.Value)
 			}
 		}
 		s.byRow[op] = t
 	}
 	return t
+}
+
+// rulesOut reports whether a dimension's value shows that its attribute has no such text. That of an array is its elements, joined.
+func rulesOut(dimension, text string) bool {
+	if dimension == "" || strings.Contains(dimension, text) || len(text) >= span.MaxDimensionBytes {
+		return false
+	}
+	if start, _, cut := strings.Cut(dimension, "…"); cut && (strings.Contains(start, ",") || strings.HasPrefix(text, "[")) {
+		return false // it may lack an array's last elements
+	}
+	var elements []any
+	if !strings.HasPrefix(text, "[") || json.Unmarshal([]byte(text), &elements) != nil {
+		return true
+	}
+	return slices.ContainsFunc(elements, func(element any) bool {
+		text, isText := element.(string)
+		return isText && !strings.Contains(dimension, text)
+	})
 }
 
 var noMatch = &values.Verdict{}
