@@ -85,7 +85,7 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 		type attributes struct {
 			table values.Reader
 			rows  []*span.Row
-			// durations is of the range's windows and of the model's others, by sums.Key without its marks. It is read only if a value is slow, or the model is quiet.
+			// durations is of the range's windows and of the model's others, by sums.Key without its marks. It is read only if a value is slow, the model is quiet, or routes were derived.
 			durations [2]map[sums.Key]hist.Histogram
 			nesting   map[opKey]nestedShare // if only requests are wanted
 		}
@@ -104,7 +104,7 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 					a.nesting = all.shares[time.Time{}]
 				}
 				some := slices.ContainsFunc(a.rows, func(row *span.Row) bool { return !wanted(&a, row) })
-				if err == nil && a.table != nil && ((some || v.divided) && len(a.table.Causes()) > 0 || values.IsQuiet(a.table)) {
+				if err == nil && a.table != nil && ((some || v.divided) && len(a.table.Causes()) > 0 || values.IsQuiet(a.table) || values.MixesRoutes(a.table, a.rows)) {
 					a.durations, err = e.rowDurations(ctx, m, f.Service, operation)
 				}
 				found = append(found, a)

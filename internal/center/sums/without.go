@@ -74,7 +74,7 @@ func (x *Index) Without(t Table, b Block, d Drops) ([]Block, error) {
 		}
 		if t == Suspects {
 			name, _ := SuspectOf(string(r.Name))
-			if _, ok := d.Own[strings.TrimPrefix(name, span.ScopePrefix)]; ok {
+			if _, ok := d.Own[strings.TrimPrefix(name, span.ScopePrefix)]; ok || name == span.DimRoute && slices.Contains(hidden, name) { // which may be from a path
 				return
 			}
 		}

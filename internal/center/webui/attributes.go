@@ -69,9 +69,12 @@ func ofServed(q query.CauseQuery) query.CauseQuery {
 	return q
 }
 
+// valueCounter is query.Engine.ValueCounts or DimensionCounts.
+type valueCounter func(_ context.Context, _ query.Filter, operation, key string) (*query.ValueCounts, error)
+
 // attribute is the source of an attribute's counts. Its points have no durations. See attributeRow for their labels.
 type attribute struct {
-	counts         func(_ context.Context, _ query.Filter, operation, key string) (*query.ValueCounts, error)
+	counts         valueCounter
 	operation, key string
 	inexact        atomic.Bool
 }

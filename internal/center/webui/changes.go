@@ -131,7 +131,11 @@ func (s *server) finish(ctx context.Context, all []delivery, q selection, found 
 	}
 	slices.SortFunc(found, compareChanges)
 	if q.Service == "" { // only one of a service's incidents is listed: its foremost, unless that is due to another service
-		found = distinct(repeatsLast(found), func(a, b *change) bool {
+		var err error
+		if found, err = s.keepCulprits(ctx, repeatsLast(found)); err != nil {
+			return nil, err
+		}
+		found = distinct(found, func(a, b *change) bool {
 			return a.standsFor(b) && a.clear && a.Start.Before(q.To) && (b.Cause == cause{} || !b.End.IsZero())
 		})
 	}

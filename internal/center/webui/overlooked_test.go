@@ -3,6 +3,7 @@ package webui
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,5 +94,80 @@ func TestRequestsThatTookNoTimeCanGetSlow(t *testing.T) {
 				t.Errorf("the changes are %q", told(found))
 			}
 		})
+	}
+}
+
+// Q63
+func TestTheOverviewKeepsTheCulpritOfMoreCallersThanItLists(t *testing.T) {
+	for name, then := range map[string][]flow{"dead": nil, "failing": {{Service: "bank", Operation: "pay", Takes: 10 * ms, Failing: 1}}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.playWindows(14, func(minute int) (all []flow) {
+				failing, server := 0.0, []flow{{Service: "bank", Operation: "pay", Takes: 10 * ms}}
+				if minute >= 8 {
+					failing, server = 1, then
+				}
+				for i := range 2*maxChanges + 10 {
+					service := fmt.Sprint("app", i)
+					client := flow{Service: service, Operation: "pay", Kind: span.KindClient, Takes: ms, Failing: failing, Attrs: map[string]string{"peer.service": "bank"}, Calls: server}
+					all = append(all, flow{Service: service, Operation: "GET /", PerSecond: 20, Takes: ms, Failing: failing, Calls: []flow{client}})
+				}
+				return all
+			})
+			got := s.followed(0, 14)
+			if len(got) != maxChanges || got[0] != "bank<" || slices.ContainsFunc(got[1:], func(c string) bool { return !strings.HasSuffix(c, "<bank") }) {
+				t.Errorf("the overview has %q", got)
+			}
+		})
+	}
+}
+
+// routeFlows returns requests that state only their paths, each with an id of its own.
+func routeFlows(routes, minute int, change func(route int, f *flow)) (all []flow) {
+	for route := range routes {
+		for id := range 4 {
+			f := flow{Service: "shop", Operation: "GET", PerSecond: 10, Takes: 10 * ms, Attrs: map[string]string{"url.path": fmt.Sprintf("/r%c/%d", 'a'+route, 1000+4*minute+id)}}
+			change(route, &f)
+			all = append(all, f)
+		}
+	}
+	return all
+}
+
+// Q64
+func TestARouteThatIsDerivedFromPathsIsBlamed(t *testing.T) {
+	s := newSite(t)
+	s.playWindows(24, func(minute int) []flow {
+		return routeFlows(26, minute, func(route int, f *flow) {
+			if f.Failing = 0.15; route == 2 && minute >= 14 {
+				f.Failing = 1
+			}
+		})
+	})
+	if found := s.changes(0, 24); len(found) != 1 || minuteOf(found[0].Start) != 14 || found[0].Cause != (cause{span.DimRoute, "/rc/{id}"}) {
+		t.Errorf("the changes are %q", told(found))
+	}
+}
+
+// Q64
+func TestDerivedRoutesAreRanked(t *testing.T) {
+	for _, requests := range []float64{10, 1000} {
+		s := newSite(t)
+		s.playWindows(3, func(minute int) []flow {
+			return routeFlows(4, minute, func(route int, f *flow) {
+				if f.PerSecond = requests; route == 1 {
+					f.Failing = 1
+				} else if route == 2 {
+					f.Takes *= 10
+				}
+			})
+		})
+		failing, slow := s.suspects(3)
+		for want, got := range map[string][]suspect{"/rb/{id}": failing, "/rc/{id}": slow} {
+			got = slices.DeleteFunc(got, func(s suspect) bool { return s.Key != span.DimRoute })
+			if len(got) != 1 || got[0].Value != want || float64(got[0].Spans) != 12*requests {
+				t.Errorf("with %v requests, the routes are %+v, want %s", requests, got, want)
+			}
+		}
 	}
 }

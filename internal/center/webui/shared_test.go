@@ -17,6 +17,18 @@ import (
 )
 
 func TestNoKeptAnswerNamesADroppedKeysValue(t *testing.T) {
+	checkDroppedValue(t, "tenant", tenant)
+}
+
+func TestNoAnswerNamesARouteOfDroppedPaths(t *testing.T) {
+	checkDroppedValue(t, "url.path", func(name string, requests, failing float64) flow {
+		f := tenant(name, requests, failing)
+		f.Attrs = map[string]string{"url.path": "/" + name + "/1234"}
+		return f
+	})
+}
+
+func checkDroppedValue(t *testing.T, key string, tenant func(name string, requests, failing float64) flow) {
 	s := newSite(t)
 	drop := func(keys ...string) {
 		if _, err := s.Ledger.Heard(t.Context(), "r1", link.Status{DropKeys: list(keys)}); err != nil {
@@ -37,7 +49,7 @@ func TestNoKeptAnswerNamesADroppedKeysValue(t *testing.T) {
 		return []flow{tenant("large", 4, 0.01), tenant("secret", 0.5, when(m, 8, never, 0.8, 0.01))}
 	})
 	check(true)
-	drop("tenant")
+	drop(key)
 	check(false)
 }
 

@@ -232,8 +232,17 @@ func (s *server) readValue(ctx context.Context, q selection, c cause, t *track, 
 	return v, nil
 }
 
-func (s *server) valueSample(ctx context.Context, f query.Filter, operation string, c cause) (one sample, _ error) {
-	counts, err := s.engine.ValueCounts(ctx, f, operation, c.Key)
+func (s *server) valueSample(ctx context.Context, f query.Filter, operation string, c cause) (sample, error) {
+	if c.Key == span.DimRoute { // one that was derived is no attribute, and one whose rows were folded is nothing else
+		if one, err := sampleOf(ctx, s.engine.DimensionCounts, f, operation, c); err != nil || one.weight > 0 {
+			return one, err
+		}
+	}
+	return sampleOf(ctx, s.engine.ValueCounts, f, operation, c)
+}
+
+func sampleOf(ctx context.Context, read valueCounter, f query.Filter, operation string, c cause) (one sample, _ error) {
+	counts, err := read(ctx, f, operation, c.Key)
 	if err != nil {
 		return one, err
 	}

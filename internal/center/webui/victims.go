@@ -117,8 +117,8 @@ func (c *change) mayNotAnswer() bool {
 // harmed is about how many requests a second a change hurts.
 func (c *change) harmed() float64 { return c.harm * c.rate }
 
-// rankCulpritsFirst names the culprit of each change that has one, and moves it behind those that have none. changes are in order.
-func (s *server) rankCulpritsFirst(ctx context.Context, changes []*change) error {
+// culprits returns the culprit of each of the first n changes that has one. changes are in order.
+func (s *server) culprits(ctx context.Context, changes []*change, n int) (map[*change]*change, error) {
 	const maxGraphs = 8
 	var err error
 	usual, failing := map[time.Time]*callGraph{}, map[time.Time]*callGraph{}
@@ -145,20 +145,51 @@ func (s *server) rankCulpritsFirst(ctx context.Context, changes []*change) error
 		g := graph(failing, o.Start, o, s.failingCalls)
 		return g.reaches(from, to) && c.isExplainedBy(g.failed[to])
 	}
-	sources := func(c *change, which shift) []*change {
-		return slices.DeleteFunc(slices.Clone(changes), func(o *change) bool {
-			// Calls can go round in a circle. The change that hurts more requests is then the culprit.
-			return !explains(o, c, which) || o.harmed() <= c.harmed() && explains(c, o, which)
-		})
+	isSource := func(o, c *change, which shift) bool {
+		// Calls can go round in a circle. The change that hurts more requests is then the culprit.
+		return explains(o, c, which) && (o.harmed() > c.harmed() || !explains(c, o, which))
 	}
-	rank := map[*change]int{}
-	for _, c := range changes {
-		if slices.ContainsFunc(c.Shifts, func(own shift) bool { return len(sources(c, own)) == 0 }) {
+	firstSource := func(c *change, which shift) int {
+		return slices.IndexFunc(changes, func(o *change) bool { return isSource(o, c, which) })
+	}
+	found := map[*change]*change{}
+	for _, c := range first(changes, n) {
+		if slices.ContainsFunc(c.Shifts, func(own shift) bool { return firstSource(c, own) < 0 }) {
 			continue // some of its trouble is its own
 		}
-		// One that is further from a culprit than maxHops follows another victim.
-		all := sources(c, c.Shifts[0])
-		o := all[max(slices.IndexFunc(all, func(o *change) bool { return len(sources(o, c.Shifts[0])) == 0 }), 0)]
+		which := c.Shifts[0]
+		i := slices.IndexFunc(changes, func(o *change) bool { return isSource(o, c, which) && firstSource(o, which) < 0 })
+		if i < 0 { // it is further from a culprit than maxHops, so it follows another victim
+			i = firstSource(c, which)
+		}
+		found[c] = changes[i]
+	}
+	return found, err
+}
+
+// keepCulprits moves the culprits of those that will be listed to the front, if not every service can be. changes are as repeatsLast has them.
+func (s *server) keepCulprits(ctx context.Context, changes []*change) ([]*change, error) {
+	services := map[string]bool{}
+	for _, c := range changes {
+		services[c.Service] = true
+	}
+	if len(services) <= maxChanges {
+		return changes, nil
+	}
+	culprits, err := s.culprits(ctx, changes[:len(services)], maxChanges)
+	ahead := map[*change]int{}
+	for _, o := range culprits {
+		ahead[o] = 1
+	}
+	slices.SortStableFunc(changes, func(a, b *change) int { return ahead[b] - ahead[a] })
+	return changes, err
+}
+
+// rankCulpritsFirst names the culprit of each change that has one, and moves it behind those that have none. changes are in order.
+func (s *server) rankCulpritsFirst(ctx context.Context, changes []*change) error {
+	culprits, err := s.culprits(ctx, changes, len(changes))
+	rank := map[*change]int{}
+	for c, o := range culprits {
 		c.Follows, rank[c] = o.Service, 1+slices.Index(changes, o)
 	}
 	// A victim's few failures date it less well than its culprit's, and it cannot have begun first. By then it had.

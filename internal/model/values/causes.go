@@ -12,6 +12,8 @@ import (
 const (
 	// leastEvidence is the surprise, in nats, that makes a value a cause.
 	leastEvidence = 7
+	// usualSlowdown is the least, in octaves, that makes most values a cause.
+	usualSlowdown = 0.35
 	// maxSlowdown is in sixteenths of an octave.
 	maxSlowdown = 2000
 	// maxCauses is the most causes of a service, and maxKeyCauses of one key.
@@ -199,7 +201,7 @@ func (b *builder) slowTogether(k *key) *verdict {
 		}
 	}
 	// A tenant's or a host's few slow traces are their luck, so only numbers count as one.
-	v := group.judge(8, 0.35)
+	v := group.judge(8, usualSlowdown)
 	if len(ids) <= maxKeyCauses || v.doubtful || b.used[ids[0]].typ == span.TypeString {
 		return nil
 	}
@@ -257,7 +259,7 @@ func (b *builder) suspectOf(k *key, id uint32, inflation float64) *verdict {
 		return nil
 	}
 	// A zone with many spans misses the gate on its p99 when it is a tenth slower. Other keys have too many values that are.
-	leastSlowdown := 0.35
+	leastSlowdown := usualSlowdown
 	if k.resource && v.uses >= doubtfulSpans/4 {
 		leastSlowdown = 0.14
 	}

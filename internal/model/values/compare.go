@@ -122,11 +122,12 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
 	} else if !slices.Contains(of, nil) { // a model of version 2 knows slowness only for the whole service
 		slow = r.Causes()
 	}
+	slow = slowRoutes(slices.Clip(slow), r, rows, only)
 	earlier := make([]float64, len(slow)) // each one's spans in the models before this
 	for i, cause := range slow {
 		earlier[i] = c.value(cause.Pair, cause.Resource).count()
 	}
-	r.Tally(func(row int, status span.Status, p *span.Pair, resource bool, spans float64) {
+	tallyWithRoutes(r, rows, func(row int, status span.Status, p *span.Pair, resource bool, spans float64) {
 		if p == nil {
 			return
 		}

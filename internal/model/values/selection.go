@@ -26,6 +26,15 @@ func (m *moments) add(n, mean, meanSquare float64) {
 	m.n, m.sum, m.squares = m.n+n, m.sum+n*mean, m.squares+n*meanSquare
 }
 
+// slowerThan compares some spans with all of a set that they are part of.
+func (m *moments) slowerThan(all moments) score {
+	if m.n <= 0 || m.n >= all.n {
+		return score{}
+	}
+	mean, weight := all.sum/all.n, m.n*(all.n-m.n)/all.n
+	return score{m.sum - m.n*mean, weight * max(all.squares/all.n-mean*mean, 0), weight}
+}
+
 // stratum is the selected spans of one operation and status: all of them, and those with each cause.
 type stratum struct {
 	all   moments
@@ -80,10 +89,7 @@ func (t *Table) judge(s *sample, i int) *Cause {
 		if o := st.other; n == all.n && o != nil {
 			all = moments{n + o.all.n - o.with[i].n, all.sum + o.all.sum - o.with[i].sum, all.squares + o.all.squares - o.with[i].squares}
 		}
-		if n > 0 && n < all.n {
-			mean, weight := all.sum/all.n, n*(all.n-n)/all.n
-			slower.add(score{st.with[i].sum - n*mean, weight * max(all.squares/all.n-mean*mean, 0), weight})
-		}
+		slower.add(st.with[i].slowerThan(all))
 	}
 	const leastOctaves = 0.14 // as for a resource's value at the edge
 	c, evidence := &t.causes[i], surprise(slower.excess, slower.variance, 0.5)
