@@ -32,8 +32,7 @@ New sums repeat the other system of a shared name, so history stays apart after 
 
 **Cost.** A node's name changes when a second system starts to use it. A query reads each block of calls once more while any name is shared; that was not measured.
 
-**Found on the way.** The new dimension moved one service's size, and `TestCoarseningFitsTheBudgetInOrder` failed with `a bad cell`. That was an older bug: a plan for a smaller budget can fold a service less than the last plan did, and the merger had already renamed its rows.
-It now reads its parts again. Only `fit` was affected, as an edge makes a new merger for each plan. `TestAMergerFollowsAPlanThatFoldsLessThanItsLast` in `internal/model` shows it.
+**Found on the way.** [Y120](Y120-fit-fails-under-a-tight-budget.md).
 
 **What is left.** Two clusters of one system. Also, the center forgets a shared name once no system has used it for a day, and its history is then one node again.
 
