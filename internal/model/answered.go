@@ -19,9 +19,9 @@ var answeredFormat = codec.Format{Name: "list of answered anchors", Magic: "TFAA
 // and by piece. It reads a page when that is first needed, and is safe for concurrent use. A nil one is empty.
 type Answered struct {
 	file
-	byKey, byPiece []answeredPage
-	held           atomic.Int64
-	spares         spares
+	byKey, byPiece  []answeredPage
+	held            atomic.Int64
+	spares, filters spares
 
 	// See AsOf.
 	lastAnswer uint32
@@ -125,9 +125,7 @@ func (a *Answered) fromLatest(read func(*Answered) ([]stitch.End, error)) ([]sti
 		}
 		a.successor.CompareAndSwap(nil, next)
 		a.spares.drop()
-		for i := range a.byKey {
-			a.byKey[i].keys.Store(nil)
-		}
+		a.filters.drop()
 	}
 	return nil, nil
 }
@@ -151,7 +149,7 @@ func OpenAnswered(size int64, read func(offset, n int64) ([]byte, error)) (*Answ
 }
 
 // Bytes is about the memory that the pages hold which have been read.
-func (a *Answered) Bytes() int64 { return a.held.Load() + a.SpareBytes() }
+func (a *Answered) Bytes() int64 { return a.held.Load() + a.SpareBytes() + a.FilterBytes() }
 
 // WithKey returns the anchors that have a key.
 func (a *Answered) WithKey(key stitch.Key) ([]stitch.End, error) {
@@ -160,7 +158,7 @@ func (a *Answered) WithKey(key stitch.Key) ([]stitch.End, error) {
 
 func (a *Answered) withKey(key stitch.Key) ([]stitch.End, error) {
 	return a.between(a.byKey, uint64(key), uint64(key), func(p *linkPage) ([]stitch.End, error) {
-		_, anchors, err := p.with(key, &a.held, &a.spares, a.readPage)
+		_, anchors, err := p.with(key, &a.filters, &a.spares, a.readPage)
 		return anchors, err
 	})
 }

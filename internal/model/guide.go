@@ -46,7 +46,7 @@ type linkPage struct {
 }
 
 // with returns the ends that have a key, in a page that is in order of key. It keeps the page only if there are any.
-func (p *linkPage) with(key stitch.Key, held *atomic.Int64, of *spares, read func(blob, *atomic.Int64) (*stitch.Links, error)) (fragments, anchors []stitch.End, err error) {
+func (p *linkPage) with(key stitch.Key, filters, of *spares, read func(blob, *atomic.Int64) (*stitch.Links, error)) (fragments, anchors []stitch.End, err error) {
 	keys := p.keys.Load()
 	if keys != nil && !keys.Has(uint64(key)) {
 		return nil, nil, nil
@@ -58,9 +58,9 @@ func (p *linkPage) with(key stitch.Key, held *atomic.Int64, of *spares, read fun
 			return nil, err
 		}
 		if keys == nil {
-			if keys := stitch.FilterOf(l.Fragments, l.Anchors); p.keys.CompareAndSwap(nil, &keys) {
-				held.Add(8 * int64(len(keys)))
-			}
+			const overhead = 64
+			keys := stitch.FilterOf(l.Fragments, l.Anchors)
+			keep(filters, &p.keys, &keys, overhead+8*int64(len(keys)))
 		}
 		if len(equalRun(l.Fragments, byKey))+len(equalRun(l.Anchors, byKey)) == 0 {
 			return nil, errNoEnd
@@ -194,7 +194,7 @@ func (m *Model) Ends(key stitch.Key) (fragments, anchors []stitch.End, _ error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	return x.pages[pageOf(key, len(x.pages))].with(key, &m.held, &m.spares, func(at blob, held *atomic.Int64) (*stitch.Links, error) {
+	return x.pages[pageOf(key, len(x.pages))].with(key, &m.filters, &m.spares, func(at blob, held *atomic.Int64) (*stitch.Links, error) {
 		l, err := x.readLinks(at, held)
 		if m.old {
 			l.MarkOld()

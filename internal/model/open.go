@@ -28,6 +28,7 @@ type Model struct {
 	flags     map[string][]string // what each flagged service gave up
 	held      atomic.Int64
 	spares    spares
+	filters   spares // see linkPage
 	hidden    hidden
 	usage     entropy.Usage // nil unless Usage made this Model
 
@@ -267,4 +268,4 @@ func (m *Model) verify() error {
 func (m *Model) ID() uint64 { return m.id }
 
 // Bytes is about the memory that the model holds in decoded tables. It grows as they are used.
-func (m *Model) Bytes() int64 { return m.held.Load() + m.SpareBytes() }
+func (m *Model) Bytes() int64 { return m.held.Load() + m.SpareBytes() + m.FilterBytes() }

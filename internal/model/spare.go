@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// Most of what an open file holds in memory is tables that it can decode again: values, and pages of links.
+// Most of what an open file holds in memory is tables that it can decode again: values, pages of links, and the filters of those pages' keys.
 // An export reads hundreds of models, so it has them drop those.
 
 // spares is the tables of one file that may be dropped.
@@ -13,6 +13,16 @@ type spares struct {
 	mu    sync.Mutex
 	drops []func()
 	bytes atomic.Int64
+}
+
+// keep stores a table of some bytes at p until it is dropped, unless p has one.
+func keep[T any](s *spares, p *atomic.Pointer[T], table *T, bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.CompareAndSwap(nil, table) {
+		s.drops = append(s.drops, func() { p.Store(nil) })
+		s.bytes.Add(bytes)
+	}
 }
 
 func (s *spares) drop() {
@@ -44,11 +54,7 @@ func (l *spare[T]) get(of *spares, build func(bytes *atomic.Int64) (T, error)) (
 	var bytes atomic.Int64
 	v, err := build(&bytes)
 	if err == nil {
-		of.mu.Lock()
-		defer of.mu.Unlock()
-		l.value.Store(&v)
-		of.drops = append(of.drops, func() { l.value.Store(nil) })
-		of.bytes.Add(bytes.Load())
+		keep(of, &l.value, &v, bytes.Load())
 	}
 	return v, err
 }
@@ -71,5 +77,26 @@ func (a *Answered) SpareBytes() int64 {
 func (a *Answered) DropSpare() {
 	if a != nil {
 		a.latest().spares.drop()
+	}
+}
+
+// FilterBytes is the part of Bytes that DropFilters would free.
+func (m *Model) FilterBytes() int64 { return m.filters.bytes.Load() }
+
+// DropFilters frees the filters of keys. Without one, Ends must read a page to find that it lacks a key.
+func (m *Model) DropFilters() { m.filters.drop() }
+
+// FilterBytes is that of a Model.
+func (a *Answered) FilterBytes() int64 {
+	if a == nil {
+		return 0
+	}
+	return a.latest().filters.bytes.Load()
+}
+
+// DropFilters is that of a Model.
+func (a *Answered) DropFilters() {
+	if a != nil {
+		a.latest().filters.drop()
 	}
 }

@@ -1,6 +1,6 @@
 # D96: an export among many full regions has no limit on its memory
 
-**Status:** fixed, but for the filters of keys, which are part of [D34+](D34+-keys-sought-in-many-models.md).
+**Status:** fixed. The filters of keys were bounded later, under [D34+](D34+-keys-sought-in-many-models.md).
 
 **Found by** a model's reading of the code.
 

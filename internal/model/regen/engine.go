@@ -41,6 +41,7 @@ type engine struct {
 	renamed   map[entryKey]bool // the keys of whole services; see entryKey
 	tops      map[piece]piece   // of some pieces that are far below theirs
 	maxSpans  int               // of a trace, or 0
+	room      room
 	assembly
 }
 

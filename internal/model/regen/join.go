@@ -113,7 +113,7 @@ func (e *engine) anchors(k anchorsKey) []sourceEnd {
 	if ok {
 		return found
 	}
-	for _, s := range e.near(k.near) {
+	for _, s := range e.seek(k.near) {
 		_, anchors, err := s.Model.Ends(k.key)
 		if check(err); k.answered {
 			anchors = slices.Concat(anchors, must(s.Answered.WithKey(k.key)))
@@ -205,7 +205,7 @@ func (e *engine) children(joints []joint, p piece, g *groupView) []joint {
 
 // anchored appends the fragments with a key, if they go under an anchor of a piece.
 func (e *engine) anchored(joints []joint, p piece, a stitch.End, key stitch.Key) []joint {
-	for _, s := range e.near(p.source) {
+	for _, s := range e.seek(p.source) {
 		ends, _, err := s.Model.Ends(key)
 		check(err)
 		for i, end := range ends {

@@ -59,7 +59,7 @@ type Query struct {
 	Bare  bool   // leaves out attributes and resources, which take half of a search's time
 	Limit int    // the most traces; they are then spread over entry operations and durations
 	Seed  uint64 // the same sources and seed give the same traces
-	// Room, if set, is told the bytes of the tables that could be decoded again, and returns how many may stay.
+	// Room, if set, is told the bytes of the tables and filters that could be decoded again, and returns how many may stay.
 	Room func(bytes int64) int64
 	// MaxSpans, if set, is where a trace is given up. TooLarge is then told of it.
 	MaxSpans int

@@ -38,6 +38,7 @@ func newSearch(e *engine, q Query, fn func(*Trace) error) *search {
 		bySource: map[*source]*scope{}, wanted: map[blockKey]bool{}, windows: map[*model.Service]map[uint32][]int64{},
 		byRow: map[*opView]*tagged{}, searches: map[*values.Table]*values.Search{},
 		least: int64(q.MinDuration), most: int64(cmp.Or(q.MaxDuration, math.MaxInt64))}
+	e.room.ask = q.Room
 	if !q.From.IsZero() {
 		s.from = q.From.UnixNano()
 	}
