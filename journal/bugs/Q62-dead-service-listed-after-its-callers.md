@@ -10,6 +10,8 @@
 
 **Fix.** A service that has gone silent or slow also explains the errors of those that reach it by calls that began to fail then. The failed calls are needed as evidence: callers that fail before they call also silence their callee, and are then the culprits.
 
+**Wrong at first.** Any fall in traffic passed for silence, so a caller with a bad certificate was said to be due to its healthy callee. An independent test of the fix, run by a model, found it. A service is now not silent if, in the regions of its change, a quarter of its good calls come from callers whose calls do not fail. Asking that most calls fail would not have done, as the broken caller made most of them. With a sole caller the spans cannot tell.
+
 **Cost.** The overview reads up to 16 more minutes of the service graph, and only if such changes coincide.
 
 **Tests.** `TestTheOverviewListsADeadOrHangingServiceBeforeItsCallers` in `internal/center/webui` failed before.

@@ -27,6 +27,13 @@ func TestTheOverviewListsADeadOrHangingServiceBeforeItsCallers(t *testing.T) {
 		then func(service string) flow
 		want []string
 	}{
+		"its other caller is served well": {func(s string) flow {
+			f := call(s, 1, 10*ms)
+			if s == "till" {
+				f = call(s, 0, ms, answered)
+			}
+			return f
+		}, []string{"cart<", "bank<"}},
 		"refused":   {func(s string) flow { return call(s, 1, 10*ms) }, []string{"bank<", "cart<bank", "till<bank"}},
 		"timed out": {func(s string) flow { return call(s, 1, 900*ms) }, []string{"bank<", "cart<bank", "till<bank"}},
 		"hanging": {func(s string) flow { return call(s, 1, ms, flow{Service: "bank", Operation: "pay", Takes: 900 * ms}) },
@@ -48,6 +55,23 @@ func TestTheOverviewListsADeadOrHangingServiceBeforeItsCallers(t *testing.T) {
 				t.Errorf("the overview has %q, want %q", got, c.want)
 			}
 		})
+	}
+}
+
+func TestAServiceThatIsDeadInOneRegionIsTheCulpritThoughItServesInAnother(t *testing.T) {
+	s := newSite(t)
+	for _, at := range []struct {
+		region, caller string
+		dies           float64
+	}{{"r1", "cart", 8}, {"r2", "till", never}} {
+		s.play(at.region, 16, func(m float64) []flow {
+			failing, server := when(m, at.dies, never, 1.0, 0), when(m, at.dies, never, nil, []flow{{Service: "bank", Operation: "pay", Takes: 10 * ms}})
+			client := flow{Service: at.caller, Operation: "pay", Kind: span.KindClient, Takes: ms, Failing: failing, Attrs: map[string]string{"peer.service": "bank"}, Calls: server}
+			return []flow{{Service: at.caller, Operation: "GET /", PerSecond: 4, Takes: ms, Failing: failing, Calls: []flow{client}}}
+		})
+	}
+	if got := s.followed(0, 16); !slices.Equal(got, []string{"bank<", "cart<bank"}) {
+		t.Errorf("the overview has %q", got)
 	}
 }
 

@@ -95,6 +95,29 @@ func (s *server) failingCalls(ctx context.Context, c *change) (*callGraph, error
 	return g, err
 }
 
+// servesOthers reports whether a good part of the calls that a service answers, once its change has begun, come from callers whose calls do not fail.
+// A fall in its traffic is then the doing of the others, as when their calls fail before they leave.
+func (s *server) servesOthers(ctx context.Context, c *change, failing *callGraph) (bool, error) {
+	after := interval{c.Start.Add(c.window), clock.Earlier(c.Start.Add(3*c.window), c.seen)} // it may have served well in the first window
+	if !after.From.Before(after.To) {
+		return false, nil
+	}
+	f := after.in(query.Filter{Regions: c.Regions, Service: c.Service})
+	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, Table: sums.Callers, By: query.ByName, CountsOnly: true})
+	if err != nil {
+		return false, err
+	}
+	var all, spared uint64
+	for _, series := range answer.Series {
+		v := &series.Points[0]
+		good := v.Count - min(v.Errors, v.Count)
+		if all += good; series.Name != sums.CallerNotSeen && !slices.Contains(failing.callees[series.Name], c.Service) {
+			spared += good
+		}
+	}
+	return spared >= leastEvidence && 4*spared >= all, nil
+}
+
 // coincides reports whether another service's change is at the time and place to explain this one.
 func (c *change) coincides(o *change) bool {
 	lag := c.Start.Sub(o.Start)
@@ -128,6 +151,13 @@ func (s *server) culprits(ctx context.Context, changes []*change, n int) (map[*c
 		}
 		return kept[at]
 	}
+	serving := map[*change]bool{}
+	servesOthers := func(o *change, g *callGraph) bool {
+		if _, ok := serving[o]; !ok && err == nil && !slices.ContainsFunc(o.Shifts, func(s shift) bool { return s.Measure != traffic }) {
+			serving[o], err = s.servesOthers(ctx, o, g)
+		}
+		return serving[o]
+	}
 	explains := func(o, c *change, which shift) bool {
 		if !c.coincides(o) {
 			return false
@@ -143,7 +173,7 @@ func (s *server) culprits(ctx context.Context, changes []*change, n int) (map[*c
 			return false
 		}
 		g := graph(failing, o.Start, o, s.failingCalls)
-		return g.reaches(from, to) && c.isExplainedBy(g.failed[to])
+		return g.reaches(from, to) && c.isExplainedBy(g.failed[to]) && !servesOthers(o, g)
 	}
 	isSource := func(o, c *change, which shift) bool {
 		// Calls can go round in a circle. The change that hurts more requests is then the culprit.
