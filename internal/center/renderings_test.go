@@ -88,6 +88,19 @@ func sideCall(ends int, client, host string) rendering {
 	}}
 }
 
+// underAnEndedRequest is a request, and more that another library traces under it once it has ended.
+func underAnEndedRequest(states, path string, starts ...int) rendering {
+	const get = "bank GET server http.request.method=GET "
+	return rendering{draw: func(e *event) {
+		e.served("bank", false)
+		first := e.span(nil, 0, 10, false, get+states+scope+"http")
+		for _, start := range starts {
+			e.served("bank", e.failed)
+			e.span(first, start, start+10, e.failed, get+"url.path="+path+scope+"other")
+		}
+	}}
+}
+
 // besideANamesake is a page's two requests. One calls an outside host whose name begins with that of the other's service.
 func besideANamesake(service, client, server string, ends int) rendering {
 	return rendering{draw: func(e *event) {
@@ -430,6 +443,23 @@ var renderings = map[string]rendering{
 		e.served("bank", false)
 		e.served("bank", e.failed)
 		e.span(e.span(nil, 0, 10, false, "bank GET server http.request.method=GET url.path=/ws"+scope+"http"), 400, 410, e.failed, "bank chat server"+scope+"socket")
+	}},
+	"a message that repeats its socket's method and path":     underAnEndedRequest("url.path=/graphql http.response.status_code=101", "/graphql", 400),
+	"a request under the leaked context of a home page":       underAnEndedRequest("url.path=/ http.response.status_code=200", "/item/7", 400),
+	"a later request under a leaked context of its path":      underAnEndedRequest("url.path=/cart http.response.status_code=200", "/cart", 800),
+	"several requests under a leaked context of their path":   underAnEndedRequest("url.path=/cart http.response.status_code=200", "/cart", 800, 950, 1100),
+	"two quick requests under a leaked context of their path": {bugs: bugs{"by span": apartInOneProcess}, draw: underAnEndedRequest("url.path=/cart", "/cart", 200, 350).draw},
+	"a transport that is wrapped twice, and ends its outer span first": {draw: func(e *event) {
+		get := "shop GET client url.path=/route http.response.status_code=" + map[bool]string{false: "200", true: "503"}[e.failed] + scope + "http" + httpTo + "maps.example"
+		e.called("shop>maps.example", e.failed)
+		e.span(e.span(e.request(), 10, 50, e.failed, get), 10, 55, e.failed, get)
+	}},
+	"two redirects in their requests' callbacks": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		last := e.request()
+		for i, status := range []string{"302", "302", "200"} {
+			e.called("shop>maps.example", false)
+			last = e.span(last, 10+39*i, 50+39*i, false, "shop GET client http.response.status_code="+status+scope+"http"+httpTo+"maps.example")
+		}
 	}},
 	"a retry in its request's callback": {draw: func(e *event) {
 		e.called("shop>maps.example", true)

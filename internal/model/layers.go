@@ -29,8 +29,9 @@ type layers struct {
 	driven   []driven
 	linker   tree.Linker
 	linked   bool
-	tasked   []bool  // by span: it receives, and has a call.Task under it
-	counts   []int32 // of the servers under each span, after that of those at the top
+	tasked   []bool        // by span: it receives, and has a call.Task under it
+	counts   []int32       // of the servers under each span, after that of those at the top
+	servers  map[int32]int // see serversUnder; nil until it is needed
 }
 
 type finding struct {
@@ -98,7 +99,7 @@ func (l *layers) find(i int32, value string) { l.findings = append(l.findings, f
 
 func (l *layers) judge() {
 	l.counts = reuse.Zeroed(l.counts, len(l.spans)+1)
-	l.tasked = reuse.Zeroed(l.tasked, len(l.spans))
+	l.tasked, l.servers = reuse.Zeroed(l.tasked, len(l.spans)), nil
 	var siblings, nameless, named, queries bool
 	for i := range int32(len(l.spans)) {
 		switch s, own := &l.spans[i], l.at(i); {
@@ -237,10 +238,13 @@ func (l *layers) judgeRequest(i int32) {
 }
 
 // outlivesClient reports whether a server that began after the one above it had ended is a further layer of its request, as when the client gave up first.
-// A context that leaks brings a library's span under one of its own, so all the servers above must be at hand.
+// A request has only one such layer, and an upgrade has none. A context that leaks brings a library's span under one of its own, so all the servers above must be at hand.
 func (l *layers) outlivesClient(i, outer int32) bool {
 	in, out := &l.spans[i], &l.spans[outer]
-	if _, other := l.compareRequests(in, out); other || l.method(in) == "" || l.method(in) != l.method(out) {
+	const middleware = 500e6 // how much longer than it had already run a request may take to reach its next layer
+	p, q := l.path(in), l.path(out)
+	if same, _ := l.compareRequests(in, out); !same && p != q && p != "" && q != "" || l.method(in) == "" || l.method(in) != l.method(out) ||
+		in.Start-out.End > out.Duration()+middleware || l.status(out) == "101" || l.serversUnder(outer) > 1 {
 		return false
 	}
 	for n := 0; n < layerReach && outer >= 0 && l.spans[outer].Kind == span.KindServer && l.twoLibraries(i, outer); n, outer = n+1, l.above(outer) {
@@ -249,6 +253,19 @@ func (l *layers) outlivesClient(i, outer int32) bool {
 		}
 	}
 	return false
+}
+
+// serversUnder returns how many servers have a span as the nearest above them.
+func (l *layers) serversUnder(outer int32) int {
+	if l.servers == nil {
+		l.servers = map[int32]int{}
+		for i := range int32(len(l.spans)) {
+			if l.spans[i].Kind == span.KindServer {
+				l.servers[l.above(i)]++
+			}
+		}
+	}
+	return l.servers[outer]
 }
 
 // judgeMessage compares a consumer span with the receive span above it. That is no request, unless it alone failed: then it stands for its last message.
@@ -354,9 +371,16 @@ func (l *layers) followsUp(i, outer int32) bool {
 		return false
 	}
 	in, out := &l.spans[i], &l.spans[outer]
-	answered, library := l.batch.Row(out.Row).Value(span.DimHTTPStatus) != "", l.text(out, span.KeyScopeName)
-	return (answered || failed(out)) && l.after(i, outer) ||
-		answered && out.Duration() > 0 && !l.within(i, outer) && library != "" && library == l.text(in, span.KeyScopeName)
+	status, library := l.status(out), l.text(out, span.KeyScopeName)
+	if (status != "" || failed(out)) && l.after(i, outer) {
+		return true
+	}
+	if status == "" || out.Duration() <= 0 || l.within(i, outer) || library == "" || library != l.text(in, span.KeyScopeName) {
+		return false
+	}
+	// A transport that is wrapped twice may end its outer span first. Both spans then have one status, and begin together or state one good request.
+	_, other := l.compareRequests(in, out)
+	return l.status(in) != status || 2*(in.Start-out.Start) > out.Duration() && (other || status[0] != '2')
 }
 
 // sameRequest reports whether two clients state one method, and the inner one a host within the other's domain, or the same path.
@@ -382,6 +406,8 @@ func (l *layers) text(s *span.Skeleton, keys ...string) string {
 }
 
 func (l *layers) method(s *span.Skeleton) string { return l.batch.Row(s.Row).Value(span.DimMethod) }
+
+func (l *layers) status(s *span.Skeleton) string { return l.batch.Row(s.Row).Value(span.DimHTTPStatus) }
 
 func (l *layers) twoMethods(a, b *span.Skeleton) bool {
 	return call.TwoMethods(l.method(a), l.method(b))

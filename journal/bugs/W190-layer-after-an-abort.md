@@ -12,6 +12,10 @@
 
 **Wrong at first.** A missing parent was taken for the caller's. It may be that library's span, so leaked requests were lost across a cut. The first server must now be known to be the first.
 
-**What is left.** If that is not known, or a cut parts the two spans, it is part of [W31](W31-layers-in-different-pieces.md).
+**A regression, since fixed.** An independent test of the center, run by a model, found that 21 requests with 5 errors counted as one with none. They were a socket's messages that repeat its method and path, or requests under the leaked context of `GET /`.
+The rule had no bound, and took the path `/` for none. Now the outer span must be no upgrade (101), and have no other server under it. The inner one must begin within half a second plus the outer one's duration.
+The status 200 cannot rule an abort out, since a library may state its default. "a message that repeats its socket's method and path" and the renderings "under a leaked context" guard this.
+
+**What is left.** The spans cannot tell one quick leaked request of the same method and path from a layer, nor a later layer from a request. If the first server is not known, or a cut parts the two spans, it is part of [W31](W31-layers-in-different-pieces.md).
 
 **Tests.** "a framework's span that begins after its client has gone" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center` failed before. "a context that leaks from a framework's span" and "messages after a socket's upgrade" guard the other side.
