@@ -30,7 +30,7 @@ type custodian struct {
 	strict atomic.Bool
 
 	mu        sync.Mutex
-	dropping  bool // some node has started with keys to drop
+	dropKeys  []string // of the last node that started with any, in the order of a shipper
 	disks     map[*machine]*vfs.Mem
 	committed map[segment.ID]int64              // the offset up to which models have had it
 	synced    map[segment.ID]map[*machine]int64 // the lengths of its copies, as of any removal
@@ -51,7 +51,9 @@ func (w *world) guard() {
 // watch takes in a machine's present disk and etcd.
 func (c *custodian) watch(m *machine) {
 	c.mu.Lock()
-	c.disks[m], c.dropping = m.disk, c.dropping || len(m.cfg.DropKeys) > 0
+	if c.disks[m] = m.disk; len(m.cfg.DropKeys) > 0 {
+		c.dropKeys = slices.Sorted(slices.Values(m.cfg.DropKeys))
+	}
 	c.mu.Unlock()
 	etcd := m.etcd
 	etcd.Observe(func(e coord.Entry) { c.observe(etcd, e) })
@@ -211,23 +213,7 @@ func (c *custodian) delivered(window string, file []byte) bool {
 	})
 }
 
-// deliveredWithoutKeys reports whether the center has a model that may be that one, as a shipper rewrites it when keys are dropped.
 func (c *custodian) deliveredWithoutKeys(window string, file []byte) bool {
-	return c.dropping && c.has(func(f storedCopy) bool {
-		return strings.HasPrefix(f.name, "model/"+window) && maps.Equal(c.spansOf(f.data), c.spansOf(file))
-	})
-}
-
-// spansOf returns how many spans a model has in each window.
-func (c *custodian) spansOf(file []byte) map[int64]uint64 {
-	spans := map[int64]uint64{}
-	m, err := model.OpenAt(int64(len(file)), func(at, n int64) ([]byte, error) { return file[at : at+n], nil })
-	if err != nil {
-		c.t.Error(err)
-		return spans
-	}
-	for _, w := range m.Summary().Windows {
-		spans[w.Start.Unix()] = w.Spans
-	}
-	return spans
+	without, err := model.Without(file, c.dropKeys)
+	return err == nil && c.delivered(window, without)
 }

@@ -232,7 +232,9 @@ holders:
 				continue holders
 			}
 			number, previous := binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:])
-			if n := len(frames); !s.Holed && (n == 0 && previous != 0 || n > 0 && previous != frames[n-1]) {
+			n := len(frames)
+			afterHole := s.Holed && previous != 0 && !slices.Contains(frames, previous) && !slices.Contains(frames, number)
+			if !afterHole && (n == 0 && previous != 0 || n > 0 && previous != frames[n-1]) {
 				o.r.Errorf("in %s, frame %d should follow %d, and follows %v", s.ID, number, previous, frames[max(0, n-1):])
 			}
 			if slices.ContainsFunc(payload[16:], func(b byte) bool { return b != byte(number) }) {

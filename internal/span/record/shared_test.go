@@ -33,7 +33,7 @@ func TestAScopeCountsOnceForEachOfItsSpans(t *testing.T) {
 	for _, c := range []struct {
 		spans, name, value int
 		refused            bool
-	}{{8192, 100, 8000, false}, {100, 1 << 20, 0, false}, {10_000, 16_000, 0, true}, {10_000, 10, 16_000, true}} {
+	}{{8192, 100, 8000, false}, {100, 1 << 20, 0, false}, {200, 1 << 20, 0, false}, {200, 10, 1 << 20, false}, {10_000, 16_000, 0, true}, {10_000, 10, 16_000, true}} {
 		td := new(builder).traces("s", c.spans, func(int, ptrace.Span) {})
 		scope := td.ResourceSpans().At(0).ScopeSpans().At(0).Scope()
 		scope.SetName(strings.Repeat("n", c.name))
