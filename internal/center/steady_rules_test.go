@@ -237,6 +237,10 @@ func TestAnOutageMarksTheWindowsWhoseLateSpansItTurnedAway(t *testing.T) {
 }
 
 func TestAnOutageMarksTheWindowsOfAQuietLateService(t *testing.T) {
-	testenv.KnownBug(t, "W103", `\[9 10\] are marked`)
 	requireMarked(t, 12, 4, 5, 6, 9, 10)
+}
+
+func TestAnOutageMarksTheWindowsOfAFewSpansThatAreAlwaysLate(t *testing.T) {
+	testenv.KnownBug(t, "W103", `\[9 10\] are marked`)
+	requireMarked(t, 5, 1, 8, 9, 10)
 }

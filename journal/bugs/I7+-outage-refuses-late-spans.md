@@ -8,7 +8,7 @@
 
 **Cause.** An outage marked its own windows, and not those whose spans usually come in it.
 
-**Fix.** When the center books an outage or a push-back, it looks at the region's last whole models. For each lateness at which three had many spans, or eight had ten, it marks the windows that far before the outage (`ledger/outages.go`).
+**Fix.** When the center books an outage or a push-back, it looks at the region's last whole models. For each lateness at which each of three had ten spans, it marks the windows that far before the outage (`ledger/outages.go`).
 
 **Cost.** Like the outage's own mark, that one is on the whole region, and stays if the senders send everything again.
 

@@ -28,32 +28,25 @@ func (r *Region) Outages(from, to time.Time) (runs []Range) {
 const lateTurnedAway = "its late spans were due while the region could not take them"
 
 // noteLateSpans marks the windows before an outage whose late spans were due in it. Those are as far before it as
-// each of the region's last few whole models had spans before its own window. The fewer spans, the more models it takes.
+// each of the region's last few whole models had spans before its own window.
 func (b *booking) noteLateSpans(name string, outage spool.Note) {
-	const models, ofMany, leastSpans, manySpans = 8, 3, 10, 100
-	r, first := b.before, outage.From.Add(-LateReach-(models+1)*b.before.Length)
+	const models, leastSpans = 3, 10
+	r, first := b.before, outage.From.Add(-LateReach-3*models*b.before.Length)
 	marks := r.Incomplete(first, outage.From)
 	whole := slices.DeleteFunc(slices.Clone(within(r.Records, first, outage.From)), func(rec *Record) bool {
 		return rec.Lost != "" || slices.ContainsFunc(marks, func(m Range) bool {
 			return spool.Note{Reason: m.Reason}.TurnedAway() && m.Start.Before(rec.End) && m.End.After(rec.Start)
 		})
 	})
-	had, hadMany := map[time.Duration]int{}, map[time.Duration]int{}
-	for i := max(len(whole)-models, 0); i < len(whole); i++ {
-		rec, all := whole[i], uint64(0)
-		for share := range rec.Shares(rec.Oldest, rec.End) {
-			all += share.Spans
-		}
+	had := map[time.Duration]int{}
+	for _, rec := range whole[max(len(whole)-models, 0):] {
 		for share := range rec.Shares(rec.Start.Add(-LateReach), rec.Start) {
 			lag := rec.Start.Sub(share.Window)
 			if share.Spans < leastSpans {
 				continue
 			}
-			if had[lag]++; i >= len(whole)-ofMany && share.Spans >= min(all/4, manySpans) {
-				hadMany[lag]++
-			}
 			from, to := outage.From.Add(-lag), clock.Earlier(outage.To.Add(-lag), rec.End) // later windows have the outage's own mark
-			if (had[lag] == models || hadMany[lag] == ofMany) && from.Before(to) {
+			if had[lag]++; had[lag] == models && from.Before(to) {
 				b.note(name, spool.Note{Reason: lateTurnedAway, From: from, To: to})
 			}
 		}
