@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tracefold/internal/model"
+	"tracefold/internal/testenv"
 )
 
 const (
@@ -93,4 +94,15 @@ func TestOnlyItsOwnConsumersKeepAReceiveSpanFromCounting(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The consumer spans start their own traces. They end in the window of the receive spans, and would count once if they came in its model.
+func TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater(t *testing.T) {
+	testenv.KnownBug(t, "F21", `orders mail 20`)
+	withSite(t, func(s *site) {
+		s.send(10, receive)
+		s.send(10, process+" @late")
+		s.deliverApart(model.Config{CrossRegion: true})
+		s.promQL(allCalls, "orders mail 10")
+	})
 }

@@ -1,6 +1,7 @@
 package center_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -213,6 +214,52 @@ func TestARunThatFindsNothingNewRepeatsNothing(t *testing.T) {
 	}
 }
 
+// Runs have shown the burst while r2 was overdue. When r2 is back, other calls of the burst's window are joined.
+func TestARateShowsNoOldBurstAgainAfterACut(t *testing.T) {
+	testenv.KnownBug(t, "W101", `the burst is back`)
+	withSite(t, func(s *site) {
+		const minutes = 13
+		var shipping sync.WaitGroup
+		defer shipping.Wait()
+		began, windows := s.window, map[string][]held{}
+		for i := range minutes {
+			if s.send(3, "front call client 30ms peer.service=back @r2", "back serve server 20ms @r1"); i == 5 {
+				s.send(6, "shop post client 30ms failed", "pay charge server 20ms failed")
+			}
+			for _, region := range []string{"r1", "r2"} {
+				var w held
+				w.seal(s, region)
+				windows[region] = append(windows[region], w)
+			}
+			clear(s.pending)
+			s.window = s.window.Add(time.Minute)
+		}
+		for region, all := range windows {
+			shipping.Go(func() {
+				for i, w := range all {
+					if time.Sleep(time.Until(w[0].Start.Add(85 * time.Second))); region == "r2" && i == 5 {
+						time.Sleep(320 * time.Second)
+					}
+					w.heal(s, region)
+				}
+			})
+		}
+		const rule = `sum by (server) (rate(traces_service_graph_request_failed_total[1m]))`
+		var first time.Duration
+		for _, got := range (schedule{every: time.Minute, phase: 55 * time.Second, nodes: 1}).follow(s, began, minutes*time.Minute, rule)[0] {
+			if got.values["pay"] == 0 {
+				continue
+			}
+			if first = cmp.Or(first, got.at); got.at > first && !got.warned {
+				t.Errorf("the burst is back at %s, with no warning; it first showed at %s", got.at, first)
+			}
+		}
+		if first == 0 {
+			t.Error("no run showed the burst")
+		}
+	})
+}
+
 func TestARulerWithADelaySeesLateSpansOnANodeThatIsNewToIt(t *testing.T) {
 	if n := (ruler{phase: 40 * time.Second, lag: 30 * time.Second, aligned: true, roams: true}).failuresSeen(t, 0); n != 3 {
 		t.Errorf("it saw %v of 3 failures", n)
@@ -287,10 +334,12 @@ func TestAScriptThatPollsForEachWindowGetsOnlyThat(t *testing.T) {
 	})
 }
 
-func TestARulerThatAsksAsAScriptDoesSeesLateSpans(t *testing.T) {
-	testenv.KnownBug(t, "W102", `saw 0 of`)
-	if n := (ruler{phase: 40 * time.Second, lag: 30 * time.Second, aligned: true, noStep: true}).failuresSeen(t, 0); n != 3 {
-		t.Errorf("it saw %v of 3 failures", n)
+// W102: without a step, it names windows that the late spans are not in.
+func TestOnlyAStepTellsARulerThatAsksAboutWindowsEndsFromAScript(t *testing.T) {
+	for noStep, want := range map[bool]float64{false: 3, true: 0} {
+		if n := (ruler{phase: 40 * time.Second, lag: 30 * time.Second, aligned: true, noStep: noStep}).failuresSeen(t, 0); n != want {
+			t.Errorf("with no step: %t, it saw %v of 3 failures", noStep, n)
+		}
 	}
 }
 

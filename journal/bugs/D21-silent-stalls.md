@@ -38,3 +38,5 @@ We sent ten requests a second to three real edges, with that limit and no retrie
 
 So the region can store every request while no sender waits long enough to hear that. On a starved core it also drops requests whose senders have left, with no mark. None of those was acknowledged, and to mark them would mark every pause of one edge ([M15](M15-one-edges-refusals-unmarked.md)).
 We do not know which of the two that run had.
+
+**Checked by another model,** by reading, which agrees. Release c298602d already defined an outage by completed appends, "however long each took", and promised of an unacknowledged span only that it counts once or not at all.

@@ -2,7 +2,7 @@
 
 It was also reported as V4.
 
-**Status:** fixed. What the spans cannot tell is marked.
+**Status:** partly fixed: what still counts twice is marked.
 
 **Found by** an independent test of the fixes to calls, run by a model.
 
@@ -34,4 +34,7 @@ A consumer span that comes over a day later is taken for new instrumentation, as
 
 **Cost.** A query whose answer has counted `receive` spans also reads a small table of their services, for its range and the day after. That was not measured. Windows of earlier releases are not marked.
 
-**Tests.** `TestAServicesFirstMessagesCountOnce` and the tests of `receives_test.go` in `internal/center`, and `remainders/new_version_polls_count` in `test/cases`.
+**Checked by another model,** which finds that the mark is not the whole fix. Consumer spans that end in the window of their `receive` spans count once if they come in its model, and twice if they come late, so the center has what it needs there.
+The last option above would also be right. Only a service that gains consumer spans with no new version, and whose spans have no links, truly cannot be told.
+
+**Tests.** `TestAServicesFirstMessagesCountOnce` and the tests of `receives_test.go` in `internal/center`, and `remainders/new_version_polls_count` in `test/cases`. `TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater` is expected to fail.

@@ -16,4 +16,7 @@ What is promised is that every span is seen in some run, and that steady traffic
 **What is fixed.** A record's joins were one file, so those that a run had came again when more were filed on that record. A step that comes out of its usual time now has a file of its own too (`ledger/joinparts.go`).
 Without that, `TestEveryRulerSeesEachFailureOnceAndSteadyCallsAsSteady` in `internal/center` read 6 failures for 3.
 
-**Tests.** `TestARunThatFindsNothingNewRepeatsNothing` in `internal/center`.
+**Checked by another model,** which agrees only for a window that has not come: that repeat cannot be avoided, and no release promised that a span shows in one run only. The rest can be known, so the bug stays open.
+After a cut of 320 s, `rate` showed a burst from five minutes before once more, with no warning, while `increase` rightly had none. And while calls waited for the other region, three runs read one burst of calls within a region whose later windows had come.
+
+**Tests.** Expected to fail: `TestARunThatFindsNothingNewRepeatsNothing` and `TestARateShowsNoOldBurstAgainAfterACut` in `internal/center`.

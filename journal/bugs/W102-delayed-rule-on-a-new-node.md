@@ -1,6 +1,6 @@
 # W102: a ruler can miss spans if it asks as a script does
 
-**Status:** open. It is what the fixes of [G5+](G5+-delayed-rule-misses-spans.md), [W140](W140-script-taken-for-a-rule.md) and [W141](W141-late-run-skips-a-window.md) left.
+**Status:** no bug, but a limit. It is what the fixes of [G5+](G5+-delayed-rule-misses-spans.md), [W140](W140-script-taken-for-a-rule.md) and [W141](W141-late-run-skips-a-window.md) left.
 
 **Found by** the tests of those fixes, written by a model.
 
@@ -16,4 +16,7 @@ Release c298602d promised the script its answer. Only the client can say which i
 
 **What is fixed.** A rule could also skip a window if another node had answered its last run, which release c298602d did less often. The nodes now [share their runs](../rules-at-the-present.md#knowing-in-place-of-guessing), and `TestEveryRulerSeesEachFailureOnceAndSteadyCallsAsSteady` in `internal/center` checks that.
 
-**Tests.** `TestARulerThatAsksAsAScriptDoesSeesLateSpans` in `internal/center`.
+**Checked by another model,** which agrees. The promise to rules is for those that ask about the present, and c298602d said that a ruler which names a whole window "gets exactly the windows that it names".
+The two clients send the same requests, so no answer suits both. The docs did not say that a schedule also brings back a window which its last run was too early for, and now do.
+
+**Tests.** `TestOnlyAStepTellsARulerThatAsksAboutWindowsEndsFromAScript` and `TestAScriptOnAScheduleGetsLateSpansInTheirOwnWindow` in `internal/center`. The first replaces a test that asked for the impossible, and was expected to fail.

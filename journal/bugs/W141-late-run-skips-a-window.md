@@ -13,6 +13,6 @@ And of two rulers that state the same times, it could take one's run for the oth
 
 **Cost.** Such rules can read a window twice if they run within 3 s after a delivery, as in release c298602d.
 
-**What is left.** A node that has yet to see the rule's times wander still trusts them. That is part of [W102](W102-delayed-rule-on-a-new-node.md).
+**What is left.** A node that has yet to see the rule's times wander still trusts them. Since the nodes [share their runs](W102-delayed-rule-on-a-new-node.md), that holds only for a rule of which no run is known.
 
 **Tests.** `TestARuleThatRunsALittleLateSkipsNoWindow` in `internal/center`, which failed before in all three ways, and `record/clients_on_a_schedule` in `test/cases`.
