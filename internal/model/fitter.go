@@ -412,14 +412,10 @@ func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
 	fits, blame := f.admits(&f.traitRoom, piece)
 	fits = fits && !f.cramped
 	f.exactTimes(head, piece, fits)
-	openCall := func(i int32) bool { return f.records[i].Anchored && caller(&f.skeletons[i]) }
-	atCut := func(i int32) bool { return i == piece[0] && (head.Fragment || len(piece) == 1) || openCall(i) }
-	lost := func(i int32, switched bool) {
-		if switched || i == piece[0] && head.Fragment || openCall(i) { // a lone root seldom has a span to agree with
-			f.mark(i, markTraits)
-		}
+	atCut := func(i int32) bool {
+		return i == piece[0] && (head.Fragment || len(piece) == 1) || f.records[i].Anchored && caller(&f.skeletons[i])
 	}
-	if traits := f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }, atCut, lost); fits {
+	if traits := f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }, atCut); fits {
 		head.Changes = traits
 	} else if len(traits) > 0 && (len(piece) > 1 || head.Fragment || len(head.Anchors) > 0) { // a lone span has none to agree with
 		f.mark(blame, markTraits)

@@ -1,6 +1,6 @@
 # F34+: past a budget, spans that are alone in their region get other tenants
 
-**Status:** partly fixed. It is what the fix of [F34](F34-lone-spans-lose-their-tenant.md) left, and now holds only for lone roots that are no calls.
+**Status:** partly fixed. It is what the fix of [F34](F34-lone-spans-lose-their-tenant.md) left. One busy service no longer harms quiet ones, but it still loses its own tenants.
 
 **Found by** a model, while it made that fix.
 
@@ -8,10 +8,16 @@
 
 **Cause.** The shard cannot know which of those keys go with the trace, and to keep them all would [cost every service its traits](../late-children.md#traits-across-a-cut). Only the center sees both ends.
 
-**Fix.** Services that have had under an eighth of the allowance share a second one. A service is flagged with `values shared within a trace` when the top of a fragment or an unanswered call finds no room for such a key, if that key has had two values in one row.
+**What is fixed.** Services that have had under an eighth of the allowance share a second one.
 
-**Cost.** A busy service whose callers send no spans to its region is flagged even if none of its keys goes with the trace, which its shard cannot know. A shard may keep twice as many guessed traits.
+**Cost.** A shard may keep twice as many guessed traits.
 
-**What is left.** A root with no children is not flagged, though its child may be in another region. We tried that: health checks, with their `user_agent.original`, then flagged 5 of the reference workload's 400 services, and 92 of the messy one's.
+**What is left.** A service that finds no room mixes its tenants, with no flag. Eight or more busy services can also use up the second allowance.
 
-**Tests.** In `internal/model/regen`, `TestManySpansThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged` failed before. Expected to fail: `TestManyRootsThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged`.
+**What failed.** We flagged a service when the top of a fragment or an unanswered call found no room for a key that had had two values in one row (7801546b). That was a regression, found by an independent test of the fix, run by a model.
+A service that made 200,000 calls a minute to a third party with four addresses was flagged in every window, as were 100 of 100 of its traces, though it had lost nothing. So was one whose callers send no spans.
+A shard cannot tell those from calls that another region answers, so the flag was undone. A right flag would have to come from the center, which knows whether a cut was joined and whether both ends have the key.
+To flag lone roots was worse still: health checks, with their `user_agent.original`, flagged 5 of the reference workload's 400 services, and 92 of the messy one's.
+
+**Tests.** In `internal/model/regen`, `TestManySpansThatAreAloneInTheirRegionCostOthersNothing` shows the fix. `TestManyCallsToAThirdPartyAreNotFlagged` and `TestManyCallsFromAThirdPartyAreNotFlagged` failed with the regression.
+Expected to fail: `TestManySpansThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged` and `TestManyRootsThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged`.

@@ -93,8 +93,8 @@ func (c *cutter) manyLoneSpans(n, end int, links ...link) {
 	}
 }
 
-// checkManyLoneSpans lets only flagged traces mix their tenants, and lets no trace of a quiet service be one.
-func checkManyLoneSpans(t *testing.T, end int, links ...link) {
+// checkManyLoneSpans lets no trace of a quiet service mix its tenants or be flagged because of a busy one. It returns all traces without a flag.
+func checkManyLoneSpans(t *testing.T, end int, links ...link) []*regen.Trace {
 	testenv.Long(t)
 	const busy, quiet = 4000, 300
 	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
@@ -106,23 +106,39 @@ func checkManyLoneSpans(t *testing.T, end int, links ...link) {
 	if len(got) > (busy+quiet)*101/100 {
 		t.Errorf("%d traces regenerate as %d", busy+quiet, len(got))
 	}
+	if whole := slices.DeleteFunc(slices.Clone(got), func(tr *regen.Trace) bool { return len(tr.Spans) != 2 }); len(whole) < (busy+quiet)*99/100 {
+		t.Errorf("%d of %d traces are whole, flagged or not", len(whole), busy+quiet)
+	}
 	got = slices.DeleteFunc(got, anyFlagged)
-	requireWhole(t, got, len(got), 2)
-	requireWhole(t, slices.DeleteFunc(got, func(tr *regen.Trace) bool { return tr.Spans[0].Op.Service != "cron" }), quiet, 2)
+	requireWhole(t, ofCron(got), quiet, 2)
+	return got
 }
 
-func TestManySpansThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged(t *testing.T) {
+func ofCron(all []*regen.Trace) []*regen.Trace {
+	return slices.DeleteFunc(slices.Clone(all), func(tr *regen.Trace) bool { return tr.Spans[0].Op.Service != "cron" })
+}
+
+func TestManySpansThatAreAloneInTheirRegionCostOthersNothing(t *testing.T) {
 	for end := range 2 {
 		checkManyLoneSpans(t, end, link{"web", span.KindClient}, link{"back", span.KindServer})
 	}
 }
 
-func TestManyRootsThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged(t *testing.T) {
+func TestManySpansThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged(t *testing.T) {
 	testenv.KnownBug(t, "F34+", `have another tenant than their parent`)
-	checkManyLoneSpans(t, 0, link{"web", span.KindServer}, link{"back", span.KindServer})
+	for end := range 2 {
+		got := checkManyLoneSpans(t, end, link{"web", span.KindClient}, link{"back", span.KindServer})
+		requireWhole(t, got, len(got), 2)
+	}
 }
 
-func TestABusyServiceWhoseValuesChangeOverIsFlaggedAndCostsOthersNothing(t *testing.T) {
+func TestManyRootsThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged(t *testing.T) {
+	testenv.KnownBug(t, "F34+", `have another tenant than their parent`)
+	got := checkManyLoneSpans(t, 0, link{"web", span.KindServer}, link{"back", span.KindServer})
+	requireWhole(t, got, len(got), 2)
+}
+
+func TestABusyServiceWhoseValuesChangeOverCostsOthersNothing(t *testing.T) {
 	testenv.Long(t)
 	const busy, quiet = 4000, 300
 	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
@@ -136,9 +152,5 @@ func TestABusyServiceWhoseValuesChangeOverIsFlaggedAndCostsOthersNothing(t *test
 	for range quiet {
 		c.add(c.chain(attrOf("tenant", c.IntN(20)), link{"cron", span.KindClient}, link{"mail", span.KindServer}), func(i int) (region, model int) { return i, 0 })
 	}
-	got := slices.DeleteFunc(traces(t, c.sources(t), regen.Query{}), anyFlagged)
-	if len(got) != quiet {
-		t.Errorf("%d traces have no flag", len(got))
-	}
-	requireWhole(t, got, quiet, 2)
+	requireWhole(t, ofCron(slices.DeleteFunc(traces(t, c.sources(t), regen.Query{}), anyFlagged)), quiet, 2)
 }

@@ -13,8 +13,8 @@ type Finder struct {
 	learner
 
 	// Of this window.
-	switched            map[keyInService]bool // the keys whose values changed over. Only trees know when their spans ended
-	atCuts, forSwitches allowance
+	switched map[keyInService]reason // the keys whose values changed over. Only trees know when their spans ended
+	room     [reasons]allowance
 
 	// Of the catalog at hand.
 	epoch  uint64
@@ -52,18 +52,32 @@ type keyInService struct {
 	service uint64
 }
 
-func (f *Finder) noteSwitch(k *key, service uint64) {
+// reason says why a key that is not known to go with the trace is kept as a trait. Each has an allowance of its own.
+type reason uint8
+
+const (
+	nearCut       reason = iota // the other span with the key may be in another piece
+	briefRuns                   // its values changed over, but perhaps only because pods with different ones export in turn
+	lastingChange               // they changed over, and one of them held for longer than a batch
+	reasons
+)
+
+func (f *Finder) noteSwitch(k *key, service uint64, why reason) {
 	if f.switched == nil {
-		f.switched = map[keyInService]bool{}
+		f.switched = map[keyInService]reason{}
 	}
-	k.switchedIn, f.switched[keyInService{k, service}] = k.switchedIn|1<<(service%64), true
+	k.switchedIn, f.switched[keyInService{k, service}] = k.switchedIn|1<<(service%64), max(why, f.reasonFor(k, service))
 }
 
-func (f *Finder) hasSwitched(k *key, service uint64) bool {
-	return k.switchedIn>>(service%64)&1 != 0 && f.switched[keyInService{k, service}]
+// reasonFor returns nearCut for a key that has not changed over in a service.
+func (f *Finder) reasonFor(k *key, service uint64) reason {
+	if k.switchedIn>>(service%64)&1 == 0 {
+		return nearCut
+	}
+	return f.switched[keyInService{k, service}]
 }
 
-// allowance counts the guessed changes of one kind.
+// allowance counts the guessed changes of one reason. A guess that finds no room sets no flag, since most guesses serve nothing.
 type allowance struct {
 	all       int32
 	byService [1 << 12]int32
@@ -89,7 +103,7 @@ type former struct {
 
 // Next readies the Finder for another window.
 func (f *Finder) Next() {
-	f.examined, f.switched, f.atCuts, f.forSwitches = 0, nil, allowance{}, allowance{}
+	f.window, f.examined, f.switched, f.room = f.window+1, 0, nil, [reasons]allowance{}
 	if len(f.keys) == maxKeys {
 		*f = Finder{}
 	}
@@ -146,7 +160,7 @@ func (f *Finder) each(b *span.Batch, s *span.Skeleton, which int, fn func(*key, 
 	for i, attr := range f.keysOf(b, s.Form) {
 		variable += uint32(attr & 1)
 		switch k := &f.keys[attr/2]; {
-		case !k.shared && !f.hasSwitched(k, s.Service) &&
+		case !k.shared && f.reasonFor(k, s.Service) == nearCut &&
 			(which == sharedKeys || attr < 2 || which == untestedKeys && k.tested || which < allKeys && !k.varies):
 		case attr&1 == 0:
 			fn(k, use(b.Form(s.Form)[i]))
@@ -161,9 +175,7 @@ func (f *Finder) each(b *span.Batch, s *span.Skeleton, which int, fn func(*key, 
 // Find returns a piece's changes, in any order and valid until the next call. piece has the places
 // of its spans in preorder, and size gives that of a span's subtree. atCut reports whether
 // a span's parent or child may be in another piece. A key of that span may go with the trace, though the shard never sees it twice in one.
-//
-// If a key that may matter finds no room, it calls lost with the span, and whether the key's values changed over.
-func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size func(int32) uint32, atCut func(int32) bool, lost func(i int32, switched bool)) []Change {
+func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size func(int32) uint32, atCut func(int32) bool) []Change {
 	f.changes = f.changes[:0]
 	end := uint32(len(piece))
 	for at, i := range piece {
@@ -179,7 +191,7 @@ func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size 
 		}
 		f.each(b, s, which, func(k *key, u use) {
 			switch {
-			case k.held == u, !k.shared && !f.mayGuess(k, s.Service, i, lost):
+			case k.held == u, !k.shared && !f.room[f.reasonFor(k, s.Service)].take(s.Service):
 				return
 			case k.held == 0: // it goes on the top, so that the span's siblings need none
 				f.change(b, &k.held, u, k.family, 0, end)
@@ -196,21 +208,6 @@ func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size 
 	}
 	f.onTop = f.onTop[:0]
 	return f.changes
-}
-
-// mayGuess takes room for a change of a key that is not known to go with the trace.
-func (f *Finder) mayGuess(k *key, service uint64, i int32, lost func(int32, bool)) bool {
-	room, switched := &f.atCuts, f.hasSwitched(k, service)
-	if switched {
-		room = &f.forSwitches
-	}
-	if room.take(service) {
-		return true
-	}
-	if switched || !k.tested && k.variesInRow { // a row's only value cannot be dealt wrongly
-		lost(i, switched)
-	}
-	return false
 }
 
 // change gives a value to the spans from one place up to another.

@@ -2,6 +2,7 @@ package trait
 
 import (
 	"math"
+	"time"
 
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -10,7 +11,8 @@ import (
 // learner tells keys that go with the trace from those that go with the row, or with nothing.
 type learner struct {
 	traces   uint32
-	examined int // spans, in this window
+	window   uint32 // counts them
+	examined int    // spans, in this window
 	// In these, any entry may push out another.
 	lastOf  [1 << 14]lastSeen // by a row and a key
 	inTrace [1 << 16]lastSeen // by a trace and a key that has never come twice at once
@@ -38,6 +40,10 @@ type run struct {
 	length        uint32
 	lengths       [lastRuns]uint16 // of the runs before this one, the newest first
 	ended         uint32           // the sum of those
+	began         int64            // when this run's first span ended
+
+	// The first window in which it no longer counts that the row changed over, and that one of its runs outlasted a batch.
+	switchedUntil, heldUntil uint32
 }
 
 const (
@@ -45,13 +51,31 @@ const (
 	lastRuns = 16
 	// A run that is so many times as long as the lastRuns before or after it seldom comes by chance.
 	outlasts = 4
+	// An SDK exports every 5 s by default, and two batches of one pod may come in turn.
+	longestBatch = 12 * time.Second
 )
 
-// switches takes a trace's use, and reports whether it completes a change.
-func (r *run) switches(word uint64, v Value) bool {
+// follow takes a trace's use of a key in a row, and reports whether the row has changed over in this window, and how.
+func (r *run) follow(word uint64, v Value, end int64, window uint32) (why reason, switched bool) {
 	if r.word != word {
 		*r = run{word: word}
 	}
+	if r.switches(v) {
+		r.switchedUntil = window + 1
+	}
+	if r.length == 1 {
+		r.began = end
+	} else if r.length >= leastRun && end-r.began > int64(longestBatch) {
+		r.heldUntil = window + 2 // a change may come early in the next
+	}
+	if why = briefRuns; window < r.heldUntil {
+		why = lastingChange
+	}
+	return why, window < r.switchedUntil
+}
+
+// switches reports whether a use completes a change.
+func (r *run) switches(v Value) bool {
 	if r.value != v {
 		oldest, last := uint32(r.lengths[lastRuns-1]), min(r.length, math.MaxUint16)
 		copy(r.lengths[1:], r.lengths[:])
@@ -80,10 +104,9 @@ type evidence struct {
 	both  uint16
 	hunch int16
 
-	varies      bool // it has had two values
-	variesInRow bool // in one row
-	tested      bool // it has come twice in a trace
-	atOnce      bool // and not only in pieces that were fitted apart
+	varies bool // it has had two values
+	tested bool // it has come twice in a trace
+	atOnce bool // and not only in pieces that were fitted apart
 	// Of how many traces its value had come in another.
 	recurred, of uint16
 }
@@ -101,13 +124,12 @@ func (f *Finder) Learn(b *span.Batch, trace uint64, spans []span.Skeleton, order
 			v := f.value(b, u)
 			ofRow := uint64(spans[i].Row)<<16 ^ uint64(k.family)
 			last, rowKnown := swap(f.lastOf[:], ofRow, v)
-			k.variesInRow = k.variesInRow || rowKnown && v != last
 			before, again := k.before, k.trace == f.traces
 			if k.atOnce = k.atOnce || again; !again {
 				by, known := swap(f.usedBy[:], uint64(v), Value(trace))
 				k.count(known && by != Value(trace))
-				if f.runOf[stitch.Mix(ofRow)%uint64(len(f.runOf))].switches(ofRow, v) {
-					f.noteSwitch(k, spans[i].Service)
+				if why, switched := f.runOf[stitch.Mix(ofRow)%uint64(len(f.runOf))].follow(ofRow, v, spans[i].End, f.window); switched {
+					f.noteSwitch(k, spans[i].Service, why)
 				}
 			}
 			if !k.atOnce {
