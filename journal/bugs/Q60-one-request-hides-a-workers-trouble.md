@@ -8,8 +8,10 @@
 
 **Cause.** Changes were judged by requests if the service had served any in its history, while its pages go by their range.
 
-**Fix.** A service's other spans are judged too if it serves none in the range. If its requests have a change there, because they stopped, only that is listed.
+**Fix.** A service's other spans are judged too if it serves none in the range. If its requests have stopped, what its other spans did at that time is not listed again.
+
+**Wrong at first.** That left out all later changes of its other spans too. An independent test of the fix, run by a model, stopped a worker's health checks, and its jobs then failed unseen.
 
 **Cost.** None that was measured.
 
-**Tests.** `TestAWorkerThatOnceServedARequestIsStillJudgedByItsJobs` in `internal/center/webui` failed before. `TestAServiceThatStoppedServingBeforeTheRangeIsListedOnce` guards against going by the range alone, which would have hidden such an outage.
+**Tests.** `TestAWorkerThatOnceServedARequestIsStillJudgedByItsJobs` in `internal/center/webui` and `TestAWorkersJobsAreJudgedAfterItsHealthChecksHaveStopped` failed before. `TestAServiceThatStoppedServingBeforeTheRangeIsListedOnce` guards against going by the range alone, which would have hidden such an outage.

@@ -13,6 +13,8 @@
 **Cost.** In a text that is no name, a path such as `token::decode64` loses its last part. Release c298602d kept it, but kept `password::hunter22` too.
 
 **Wrong at first.** `Token::fromBase64` was blanked, since the rule for joined words wants a mark before digits. So was `Token::Utf8Error`; a path whose two parts begin with capitals now stays, outside brackets.
-That keeps `Password::SEKRET1` too. No format that clients write separates a name from its value with two colons, so that takes a password that begins with a colon and a capital, after a name with a capital and no space. It has the form of `Secret::SHA256`.
+That keeps `Password::SEKRET1` too, which has the form of `Secret::SHA256`.
+We first argued that no format separates a name from its value with two colons. An independent test, run by a model, refuted that with LDIF's `userPassword:: …`, and showed that keys such as `ApiKey::AB12CD34EF56GH78` stayed.
+Those are now blanked: a path has no space after its colons, no dash in its first part, and at most one run of digits in its second.
 
 **Tests.** `TestACredentialThatBeginsWithAColonIsBlanked` and `TestACredentialWithAnEscapedSeparatorIsBlankedWhole` in `internal/span/redact` failed before.

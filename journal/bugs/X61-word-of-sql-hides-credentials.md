@@ -14,6 +14,10 @@ One function finds a value beside its name in all those spellings. A value befor
 
 **Wrong at first.** A comparison with the former code on 400,000 mixed texts showed two new leaks: a pair within another value, and all that followed a lower-case `insert`. It now shows none.
 
+An independent test of the fix, run by a model, then found a third: `insert into` in a sentence hid the pairs of headers after it. Only a table and its list of columns now count as an insert.
+It also found harmless texts blanked, as any field passed for the `name`. The new spellings now need a key that ends in `name` or `key`.
+We left two of its texts as they are blanked: `npm login && tsc -pretty`, since a password of lower-case letters looks the same, and `- token: ok`, since that line was always blanked without its dash.
+
 **Limit.** The fields between a name and its value must fit in 96 characters, which keeps the time linear.
 
 **Tests.** Those of `internal/span/redact/beside_test.go` failed before.

@@ -258,12 +258,16 @@ func (s *server) judge(ctx context.Context, all []delivery, q selection, until t
 			found = append(found, changesOf(who, tracks, ofValues[who], until)...)
 		}
 	})
-	// If a service has stopped serving, that is its change, whatever its other spans then do.
-	stopped := map[string]bool{}
+	// What a service's other spans do when it stops serving is a part of that change.
+	ofRequests := map[string][]*change{}
 	for _, c := range found {
-		stopped[c.Service] = stopped[c.Service] || c.Served && (c.open || c.seen.After(q.From))
+		if c.Served && (c.open || c.seen.After(q.From)) {
+			ofRequests[c.Service] = append(ofRequests[c.Service], c)
+		}
 	}
-	found = slices.DeleteFunc(found, func(c *change) bool { return !c.Served && stopped[c.Service] })
+	found = slices.DeleteFunc(found, func(c *change) bool {
+		return !c.Served && slices.ContainsFunc(ofRequests[c.Service], func(o *change) bool { return c.Start.Sub(o.Start).Abs() <= leastBefore*c.window })
+	})
 	slices.SortFunc(found, compareChanges)
 	return found, err
 }

@@ -93,6 +93,19 @@ func TestAWorkerThatOnceServedARequestIsStillJudgedByItsJobs(t *testing.T) {
 	}
 }
 
+func TestAWorkersJobsAreJudgedAfterItsHealthChecksHaveStopped(t *testing.T) {
+	s := newSite(t)
+	s.play("r1", 30, func(m float64) []flow {
+		job := flow{Service: "shop", Operation: "job", Kind: span.KindInternal, PerSecond: 5, Takes: ms, Failing: when(m, 22, never, 0.8, 0)}
+		return append(shop(when(m, 12, never, 0, 10.0), ms, 0), job)
+	})
+	for _, found := range [][]change{s.changes(17, 30), s.changes(17, 30, "service", "shop")} {
+		if len(found) == 0 || found[0].Served || minuteOf(found[0].Start) != 22 {
+			t.Errorf("the changes are %q", told(found))
+		}
+	}
+}
+
 func TestAServiceThatStoppedServingBeforeTheRangeIsListedOnce(t *testing.T) {
 	for _, jobs := range []float64{0, 5} {
 		s := newSite(t)

@@ -9,7 +9,7 @@ import (
 func TestAWordOfSQLHidesNoLaterCredential(t *testing.T) {
 	for _, before := range []string{
 		"UPDATE failed, ", "the place where it is: ", "EXEC of the job: ", "JOIN refused\n", `{"where":{"id":1},"operation":"INSERT"} `,
-		`{"sql":"UPDATE t SET a = 1 WHERE b = 2"} `, "[SQL: UPDATE t SET a = 1]\n",
+		`{"sql":"UPDATE t SET a = 1 WHERE b = 2"} `, "[SQL: UPDATE t SET a = 1]\n", "failed to insert into audit: ",
 	} {
 		for _, syntax := range syntaxes {
 			text := strings.NewReplacer("NAME", "password", "VALUE", secrets[0]).Replace(syntax)
@@ -31,6 +31,7 @@ func TestOnlyWhatIsSQLsOwnStaysInSQL(t *testing.T) {
 		"UPDATE t SET password = :p WHERE a = @a", "failed: select 1 from t where t.token = other", `{"sql":"SELECT 1 FROM t WHERE a = 'b' AND token = :token"}`,
 		"SELECT 1 FROM a JOIN b c ON c.token = a.key", "SELECT 1 FROM t WHERE kind IN ('password', 'OAuth')", "EXEC sp_login @password = @p1",
 		"SELECT (SELECT 1 FROM a WHERE b = 2) FROM t WHERE token = other", `insert into "t" ("token", "userName1") values ('«Zq»', 'a')`,
+		`failed to insert into audit: headers=[["x-api-key","«Zq9»"]]`, `select * from t where "t"."active" and "t"."token" = "s"."ref"`, "select * from t where deleted and token = :token",
 	} {
 		checkMarked(t, text)
 	}
@@ -44,7 +45,7 @@ func TestAValueBesideItsNameIsBlankedInAnySpelling(t *testing.T) {
 		`{"Name":"/prod/db/NAME","Type":"SecureString","Version":3,"Value":"VALUE","c":"KEPT"}`, `{"name":"NAME","values":["VALUE","VALUE"],"c":"KEPT"}`,
 		`{"value":"VALUE","name":"NAME","c":"KEPT"}`, `{'Value': 'a)}VALUE', 'Type': 'KEPT', 'Name': '/db/NAME'}`,
 		`{'value': '{"value":"VALUE","name":"NAME"}', 'c': 'KEPT'}`,
-		`<add key="NAME" type="text" value="VALUE"/>KEPT`, "EnvVar{Name:NAME,Value:VALUE,From:KEPT}", "{Name:NAME Value:VALUE From:KEPT}", "[{name=NAME, value=VALUE}, {name=c, value=KEPT}]",
+		`<add key="NAME" type="text" value="VALUE"/>KEPT`, "Header{headerName=NAME, value=VALUE, c=KEPT}", "EnvVar{Name:NAME,Value:VALUE,From:KEPT}", "{Name:NAME Value:VALUE From:KEPT}", "[{name=NAME, value=VALUE}, {name=c, value=KEPT}]",
 		"<Name>NAME</Name><Value>VALUE</Value>KEPT", "<a:Key>/db/NAME</a:Key>\n <Type>b</Type>\n <a:Value><![CDATA[VALUE]]></a:Value>KEPT", "<key>NAME</key><string>VALUE</string>KEPT",
 		"docker login -pVALUE KEPT", "mongosh -pVALUE KEPT", "app --NAME \\\n  VALUE KEPT", "curl KEPT -u \\\r\n bob:VALUE",
 		"a:\n  NAME: VALUE # KEPT", "a:\n- NAME: VALUE\n- KEPT",
@@ -61,6 +62,7 @@ func TestAValueBesideItsNameIsBlankedInAnySpelling(t *testing.T) {
 	for _, text := range []string{
 		`[{"name":"password"},{"name":"a","value":"b"}]`, "invalid token, value: too long", "<name>token</name></a><a><name>b</name><value>c</value>",
 		"vault login -path=ldap", "app login -port 80", "EnvVar{Name:DB_PASSWORD,Value:,ValueFrom:nil}", "app --password\nusage", `[{"value":"a"},{"name":"password"}]`,
+		`{"route":"/api/token","status":200,"value":"ok"}`, "Metric{path=/oauth/token, value=12.5}", `{"kind":"Secret","name":"db","value":"ok"}`,
 	} {
 		checkMarked(t, text)
 	}

@@ -111,6 +111,8 @@ var (
 // field is one of a map or a struct, after another.
 const field = `[,\s+]+["']?\w+["']?[\s+]*[:=][\s+]*(?:"[^"]*"|'[^']*'|\w+)`
 
+const valueKey = `[,\s+]+["']?values?["']?[\s+]*[:=][\s+]*`
+
 // valueThenName matches the middle of {"value":"x","name":"password"}, and any path before that name.
 var valueThenName = regexp.MustCompile(`^(?i)(?:` + field + `)*?,[\s+]*["'](?:name|key)["'][\s+]?:[\s+]?["'](?:[\w.-]*/)*`)
 
@@ -141,8 +143,12 @@ func (s *scanner) valueBefore(name int) {
 }
 
 var (
-	// nameThenValue matches the middle of {"name":"Authorization","value":"x"}, and of key="password" value="x". Other fields may lie between.
-	nameThenValue = regexp.MustCompile(`^(?i)(?:` + field + `)*?[,\s+]+["']?values?["']?[\s+]*[:=][\s+]*`)
+	// nameThenValue matches the middle of {"header":"Authorization","value":"x"}, and of key="password" value="x".
+	nameThenValue = regexp.MustCompile(`^(?i)` + valueKey)
+	// fieldsThenValue is that with other fields between.
+	fieldsThenValue = regexp.MustCompile(`^(?i)(?:` + field + `)*?` + valueKey)
+	// keyThenName matches what lies between the key "name" and its value's last word.
+	keyThenName = regexp.MustCompile(`^["']?[\s+]*[:=][\s+]*["']?(?:[\w.-]*/)*`)
 	// nameThenElement is that for XML. It ends before the ">" of the value's tag.
 	nameThenElement = regexp.MustCompile(`^(?i)(</(?:\w+:)?(?:name|key)>[\s+]*(?:(?:<[\w:]+>[^<]*</[\w:]+>[\s+]*)*?<(?:\w+:)?value(?:[\s+][^<>]*[^<>/])?|<string))>`)
 	// secondOfPair matches what follows the name in ('x-api-key', 'x').
@@ -151,13 +157,18 @@ var (
 
 // beside blanks the value that goes with a name which is itself a field's value, or ends a path that is. next and after are as for apart.
 func (s *scanner) beside(name string, next, after char) {
+	isName := s.key > 0 && s.match(keyThenName, s.key) == s.at-len(name)
+	toValue := nameThenValue
+	if isName {
+		toValue = fieldsThenValue
+	}
 	switch inPath := s.before == '/' && s.kind != Name; {
 	case next.in(quotes) && (s.before == next.c || inPath):
 		s.valueBefore(s.at - len(name))
 		if after.c == ',' && s.nesting == 0 && !s.sql.inside {
 			return
 		}
-		if at := s.match(nameThenValue, next.to); at >= 0 {
+		if at := s.match(toValue, next.to); at >= 0 && (isName || !inPath) {
 			s.structured(s.char(at))
 		} else if at = s.match(secondOfPair, next.to); at >= 0 && !inPath && !s.sql.inside && (!s.sql.columns || next.c != '"') {
 			s.quoted(s.char(at))
@@ -167,8 +178,8 @@ func (s *scanner) beside(name string, next, after char) {
 		if at := s.match(nameThenElement, next.from); at >= 0 && !s.cdata(s.char(at)) {
 			s.blank(s.char(at).to, s.nextTag(s.char(at)).from)
 		}
-	case next.in(", +") && (s.lead == ':' || s.lead == '=' || inPath) && s.nesting > 0: // as Go and Java print a struct
-		if at := s.match(nameThenValue, next.from); at >= 0 && !s.structured(s.char(at)) {
+	case next.in(", +") && isName && s.nesting > 0: // as Go and Java print a struct
+		if at := s.match(toValue, next.from); at >= 0 && !s.structured(s.char(at)) {
 			s.bare(at, inText, max(next.percent, s.until(next.from, at, ":=", deepest).percent))
 		}
 	}

@@ -16,6 +16,7 @@ type scanner struct {
 
 	at   int // of the next character
 	done int // the end of the last credential
+	key  int // the end of the last word that ends in "name" or "key"
 
 	values [3]valueText // the last that noteValue found, and those within it
 
@@ -73,6 +74,9 @@ func (s *scanner) scanTo(end int) {
 			}
 			if (s.before == '"' || s.before == '\'') && isOneOf(word, "value") {
 				s.noteValue()
+			}
+			if n := len(word); isOneOf(word[max(n-4, 0):], "name") || isOneOf(word[max(n-3, 0):], "key") {
+				s.key = from + len(word)
 			}
 			if s.row.columns != 0 {
 				s.row.word(s, word)

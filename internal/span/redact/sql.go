@@ -7,9 +7,12 @@ var sqlWords = []string{"where", "update", "join", "exec", "insert"}
 
 // startOfClause matches those words where they go on as in SQL.
 var startOfClause = regexp.MustCompile(`^(?i:` +
-	`where[\s+(]+(?:not[\s+]+)?[^\s+=<>!:]+[\s+]*(?:[=<>!]|(?:not[\s+])?(?:in[\s+]*\(|i?like\b|between\b)|is[\s+](?:not[\s+])?null)|` +
+	`where[\s+(]+(?:(?:not[\s+]+)?[^\s+=<>!:]+[\s+]+(?:and|or)[\s+]+)*(?:not[\s+]+)?[^\s+=<>!:]+[\s+]*(?:[=<>!]|(?:not[\s+])?(?:in[\s+]*\(|i?like\b|between\b)|is[\s+](?:not[\s+])?null)|` +
 	`update(?:[\s+]+[^\s+]+){0,3}[\s+]+set[\s+]|join[\s+]+(?:\(|(?:[^\s+]+[\s+]+){1,3}(?:on|using)[\s+(])|` +
 	`exec[\s+]+[^\s+]+[\s+]+@|insert(?:[\s+]+\w+){0,2}[\s+]+into[\s+])`)
+
+// insertWithColumns matches up to the list of an insert's columns.
+var insertWithColumns = regexp.MustCompile(`^insert(?:[\s+]+\w+){0,2}[\s+]+into[\s+]+[^\s+:(]+[\s+]*\(`)
 
 // statement is what the scanner knows of SQL in its text. A hint of that has it blank more, and only a statement itself less.
 type statement struct {
@@ -31,7 +34,7 @@ func (q *statement) word(s *scanner, word string, from int) {
 	case s.kind == Statement || word[1] < 'a' || word == "where":
 		q.inside = (s.kind == Statement || s.kind == Name || word == "WHERE") && s.char(s.at).in(spaces+"+(") || s.match(startOfClause, from) >= 0
 		q.mayBe, q.open, q.nesting = true, s.open, s.nesting
-	case word == "insert" && s.kind != Name && s.match(startOfClause, from) >= 0:
+	case word == "insert" && s.kind != Name && s.match(insertWithColumns, from) >= 0:
 		q.mayBe, q.columns = true, true
 	}
 }

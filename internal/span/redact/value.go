@@ -225,6 +225,9 @@ func isSameField(name, value string) bool {
 // afterColon reads the value in JSON, YAML, a printed map or a header line.
 // Without quotes something must show that it is one, since "invalid token: expired" is a message and token:refresh a job.
 func (s *scanner) afterColon(name string, colon char) {
+	if second := s.char(colon.to); second.c == ':' && s.char(second.to).in(" +") { // as LDIF gives a value in Base64
+		colon.to = second.to
+	}
 	c, percent := s.afterSeparator(colon), colon.percent
 	if colon.from > s.at && s.structured(s.past(c.from, spaces)) || s.structured(c) || s.block(c) || s.headerWords(name, c, "\r\n]", percent) {
 		return
@@ -264,7 +267,7 @@ func (s *scanner) afterColon(name string, colon char) {
 // isPathInCode reports whether what follows "::" is written like a function, goes on as a call or a longer path does, or is in a list of such.
 func (s *scanner) isPathInCode(name string, at int) bool {
 	next := s.char(s.wordEnd(at))
-	variant := s.nesting == 0 && name[0]-'A' < 26 && s.char(at).c-'A' < 26 // of a type, as in Token::Utf8Error
+	variant := s.nesting == 0 && name[0]-'A' < 26 && !strings.Contains(name, "-") && nameOfVariant.MatchString(s.text[at:next.from]) // of a type, as in Token::Utf8Error
 	return variant || next.in("(<,") || next.c == ':' && s.char(next.to).c == ':' || s.lead == ',' || next.c == ')' || nameInCode.MatchString(s.text[at:next.from])
 }
 
@@ -274,10 +277,11 @@ var (
 	// schemes are those first words of an Authorization header that are also written in lower case.
 	schemes = []string{"basic", "bearer", "digest", "negotiate", "ntlm", "oauth", "apikey", "token"}
 
-	nameInCode  = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:_[a-z]|[A-Z][a-z])[a-z]*\d{0,3})+$`)
-	variable    = regexp.MustCompile(`^\$[a-z][A-Za-z_]*$`) // of GraphQL
-	joinedWords = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:[_.-][a-z]|[A-Z][a-z])[a-z]*|[_.-]?[vV]\d+|[_.-]\d{1,4})+$`)
-	plainWords  = regexp.MustCompile(`^[a-z]+(?:$|[\r\n"',.:]| [a-z]+(?:$|[\s"',.:]))|^[A-Za-z]+(?: [a-z]{1,12}){2}(?:$|[\s"',.:])`)
+	nameInCode    = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:_[a-z]|[A-Z][a-z])[a-z]*\d{0,3})+$`)
+	nameOfVariant = regexp.MustCompile(`^[A-Z][A-Za-z_]*\d{0,4}(?:[A-Z_][A-Za-z_]*)?$`)
+	variable      = regexp.MustCompile(`^\$[a-z][A-Za-z_]*$`) // of GraphQL
+	joinedWords   = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:[_.-][a-z]|[A-Z][a-z])[a-z]*|[_.-]?[vV]\d+|[_.-]\d{1,4})+$`)
+	plainWords    = regexp.MustCompile(`^[a-z]+(?:$|[\r\n"',.:]| [a-z]+(?:$|[\s"',.:]))|^[A-Za-z]+(?: [a-z]{1,12}){2}(?:$|[\s"',.:])`)
 )
 
 func isPair(word string) bool { return strings.Contains(strings.TrimRight(word, "="), "=") }
