@@ -287,6 +287,19 @@ var renderings = map[string]rendering{
 		e.called("shop>login.example", false)
 		e.span(e.span(e.request(), 10, 800, false, "shop route client peer.service=maps"), 11, 15, false, "shop POST client"+httpTo+"login.example")
 	}},
+	"a token from its usual path, for a call that states only its peer": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+		e.called("shop>maps", e.failed)
+		e.called("shop>login.example", false)
+		e.span(e.span(e.request(), 10, 800, e.failed, "shop route client peer.service=maps"), 11, 15, false, "shop POST client url.full=https://login.example/oauth2/token?v=2"+httpTo+"login.example")
+	}},
+	"an SDK that states only its peer, and reads a long response": {draw: func(e *event) {
+		e.called("shop>cdn.example", e.failed)
+		e.span(e.span(e.request(), 10, 800, e.failed, "shop download client peer.service=files"), 11, 15, e.failed, "shop GET client url.path=/tokens.csv"+httpTo+"cdn.example")
+	}},
+	"an SDK that states only its peer, and fetches a token from it": {draw: func(e *event) {
+		e.called("shop>login.example", e.failed)
+		e.span(e.span(e.request(), 10, 90, e.failed, "shop login client peer.service=auth"), 11, 80, e.failed, "shop POST client url.path=/token"+httpTo+"login.example")
+	}},
 	"a token from a local agent": {draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)
 		e.called("shop>localhost:8200", e.failed)
@@ -471,9 +484,33 @@ var renderings = map[string]rendering{
 		e.called("shop>maps.example", e.failed)
 		e.span(e.span(e.request(), 10, 50, false, "shop GET client http.response.status_code=302"+scope+"http"+httpTo+"maps.example"), 49, 90, e.failed, "shop GET client http.response.status_code=200"+scope+"http"+httpTo+"maps.example")
 	}},
-	"an RPC to an outside host that fails over HTTP": {bugs: bugs{"": failsAboveItsRequest}, draw: func(e *event) {
+	"an RPC to an outside host that fails over HTTP": {draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)
 		e.span(e.span(e.request(), 10, 90, e.failed, "shop M/Get client rpc.grpc.status_code=13 server.address=maps.example"), 11, 89, false, "shop POST client http.response.status_code=200"+scope+"b"+httpTo+"maps.example")
+	}},
+	"an RPC that fails over HTTP at an alias": {draw: func(e *event) {
+		e.called("shop>lb.example", e.failed)
+		e.span(e.span(e.request(), 10, 90, e.failed, "shop M/Get client rpc.grpc.status_code=13 server.address=maps"), 11, 89, false, "shop POST client"+httpTo+"lb.example")
+	}},
+	"an RPC that fails over an attempt and two layers of HTTP": {draw: func(e *event) {
+		e.called("shop>maps.example", e.failed)
+		attempt := e.span(e.span(e.request(), 10, 90, e.failed, "shop M/Get client rpc.grpc.status_code=14 server.address=maps.example"), 10, 90, false, "shop attempt internal")
+		e.span(e.span(attempt, 11, 89, false, "shop POST client"+httpTo+"maps.example"), 12, 88, false, "shop send client"+httpTo+"maps.example")
+	}},
+	"an RPC whose error no span of HTTP shows": {draw: func(e *event) {
+		e.called("shop>bank", e.failed)
+		e.served("bank", false)
+		rpc := e.span(e.request(), 10, 90, e.failed, "shop Bank/Pay client rpc.grpc.status_code=13 server.address=bank")
+		e.span(e.span(rpc, 11, 89, false, "shop POST client"+httpTo+"bank"), 15, 80, false, "bank POST server")
+	}},
+	"an RPC that fails after its token came": {draw: func(e *event) {
+		e.called("shop>maps.example", true)
+		e.called("shop>login.example", false)
+		e.span(e.span(e.request(), 10, 90, true, "shop M/Get client rpc.grpc.status_code=13 server.address=maps.example"), 11, 15, false, "shop POST client"+httpTo+"login.example")
+	}},
+	"an SDK that finds an error in a good response": {bugs: bugs{"": failsAboveItsRequest}, draw: func(e *event) {
+		e.called("shop>maps.example", e.failed)
+		e.span(e.span(e.request(), 10, 90, e.failed, "shop route client server.address=maps.example"), 11, 89, false, "shop POST client http.response.status_code=200"+httpTo+"maps.example")
 	}},
 	"a traced retry in its request's callback": {before: answers("GET client"+httpTo+"bank", "bank"), draw: func(e *event) {
 		e.call(e.refused(e.request(), 10, "GET client"+httpTo+"bank", "bank"), 120, e.failed, "GET client"+httpTo+"bank", "bank")

@@ -238,8 +238,44 @@ func TestALateChildFindsAParentThatLostADroppedKey(t *testing.T) {
 }
 
 func TestALateChildAnswersAQueryThatLostADroppedKey(t *testing.T) {
-	testenv.KnownBug(t, "W196", `got map\[shop>app@pg:\{\d \d\} shop>vtgate:\{60 `)
 	playBySpan(t, "a database that sends spans", hardship{drops: true})
+}
+
+// Pieces that query two databases look alike without their version, and only one of those sends spans.
+func TestAQueryThatALateChildMayAnswerIsFlagged(t *testing.T) {
+	r := rendering{draw: func(e *event) {
+		if e.failed {
+			e.called("shop>redis", false)
+			e.span(e.request(), 10, 60, false, "shop GET client db.system=redis")
+			return
+		}
+		e.took = 40
+		e.call(e.request(), 10, false, "SELECT client"+postgres, "vtgate")
+	}}
+	withSite(t, func(s *site) {
+		window := s.window.Add(time.Minute)
+		want := s.play(r, func(_, own place) place { return place{late: own.late} }, hardship{drops: true})
+		check := func() {
+			var answer api.Edges
+			s.get(fmt.Sprintf("/tracefold/v1/edges?peers=true&from=%d&to=%d", window.Unix(), window.Unix()+60), http.StatusOK, &answer)
+			wrong := 0
+			for _, e := range answer.Edges {
+				edge := e.Caller + ">" + e.Callee
+				if e.Calls == want.calls[edge].n {
+					continue
+				}
+				if wrong++; !e.Coarsened {
+					t.Errorf("%s has %d calls with no flag, not %d", edge, e.Calls, want.calls[edge].n)
+				}
+			}
+			if wrong != 1 {
+				t.Errorf("only the queries that stay open should count wrongly: %+v", answer.Edges)
+			}
+		}
+		check()
+		s.remakeSums()
+		check()
+	})
 }
 
 func TestANestedConsumerCountsOnceWithoutSpareKeys(t *testing.T) {

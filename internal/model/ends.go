@@ -32,6 +32,8 @@ type Cut struct {
 	// OpenBelow, of a Loose anchor or its Lead, is one more than its place if it is an open call.
 	OpenBelow uint32
 	Lead      *Cut // of an anchor that is Led
+	// Fits is for the parent of a claim that is older than a change to its rows. It has each span that the claim may mean.
+	Fits *[]Cut
 	// Caller is the From of the Edge of a Placed, or of a Below in another service.
 	// Of a client's Anchor that is not Open, it is any child that serves or is in another service, or the client itself if those are in several.
 	Caller *span.Row

@@ -1,11 +1,16 @@
 # W195: a call that states only its peer is missing if it has a side call
 
-**Status:** open. It is what the fix of [W2](W2-call-with-side-call-vanishes.md) left.
+**Status:** partly fixed. It is what the fix of [W2](W2-call-with-side-call-vanishes.md) left.
 
 **Found by** a model's reading of that bug's file.
 
 **How it shows.** A client span has a peer and no method or status code, succeeds, and fetches a token from another host. Its callee sends no spans. Only the 60 calls for tokens are in the graph, with no mark.
 
-**Cause.** It is taken for an SDK's span over its request. An SDK that goes on to read a long response has the same spans, so a rule by times would count that one twice. That was not tried.
+**Cause.** It is taken for an SDK's span over its request. An SDK that goes on to read a long response has the same spans, so a rule by times would count that one twice.
 
-**Tests.** Expected to fail: "a token for an outside host whose call states only its peer" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.
+**Fix, for token endpoints.** A shard takes the request for a side call if it ends in the outer span's first quarter, goes to another peer, and has a path that ends in `token` or `access_token`. Across a cut that is part of [W31](W31-layers-in-different-pieces.md).
+
+**What is left.** With any other path, or none, the spans are those of "an SDK that states only its peer, and reads a long response", so no rule gets both right. The answer should then be marked.
+That needs a doubt on an edge that has no calls, which the sums cannot store, and it would mark every window of such an SDK. It was not built.
+
+**Tests.** "a token from its usual path, for a call that states only its peer" shows the fix. Expected to fail: "a token for an outside host whose call states only its peer" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.

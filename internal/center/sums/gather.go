@@ -62,8 +62,9 @@ type end struct {
 	group  uint64
 	bucket uint16
 	isNew  bool
-	parent *end // of a fragment with a claim, if it was found
-	lead   *end // of such a parent, if it is Led
+	parent *end   // of a fragment with a claim, if it was found
+	lead   *end   // of such a parent, if it is Led
+	rivals []*end // likewise: the spans that it may be, if those differ
 
 	underFlat bool // of such a fragment: its parent may have been counted flat
 	foreign   bool // likewise: that may be in another service
@@ -358,7 +359,7 @@ func (g *gathering) follow(p *Party, cuts Cuts, groups map[uint64]bool) error {
 	if len(claims) == 0 {
 		return nil
 	}
-	found := &Claims{List: claims, party: p, tops: tops, parents: make([]*end, len(claims))}
+	found := &Claims{List: claims, party: p, tops: tops, parents: make([]*end, len(claims)), fits: map[stitch.Claim][]*end{}}
 	err := p.Claimed(found)
 	for i, top := range tops {
 		top.parent = found.parents[i]

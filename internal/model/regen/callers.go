@@ -7,11 +7,10 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/stitch"
-	"tracefold/internal/span"
 )
 
 // Callers sets callers[i] to the span that claims[i] describes, if m holds it.
-// If folding left several rows that it may have, only its service, kind and status are right, and its row is Unknown.
+// If rows have changed since the claim was made, that is the first of its Fits.
 // If it is not found, and may have been counted flat, it has no Row and is Coarsened.
 func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers []model.Cut) (err error) {
 	defer catch(&err)
@@ -21,20 +20,23 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 		wanted[key] = append(wanted[key], i)
 	}
 	for key, numbers := range wanted {
-		r, verdicts := e.newResolver(key), map[*groupView]model.Verdicts{}
+		r, verdicts, known := e.newResolver(key), map[*groupView]model.Verdicts{}, map[stitch.Claim]*[]model.Cut{}
 		for _, i := range numbers {
-			if fitting, rough := r.fitting(claims[i]); len(fitting) > 0 {
-				g := fitting[0].g
-				if at, found, sure := r.locate(claims[i], fitting, rough); found {
-					if _, ok := verdicts[g]; !ok {
-						verdicts[g] = g.judge()
-					}
-					callers[i] = verdicts[g].Anchor(fitting[0].shape, at.node, g.cut)
-					if !sure {
-						c := &callers[i]
-						c.Row, c.Open, c.Led, c.Lead = &span.Row{Op: g.ops[at.path].Op, Unknown: true}, false, false, nil
-					}
+			c := claims[i]
+			fitting, rough := r.fitting(c)
+			if !rough {
+				if fits := r.fits(fitting[:1], c.Node, false, verdicts); len(fits) > 0 {
+					callers[i] = fits[0]
 				}
+				continue
+			}
+			like := stitch.Claim{Entry: c.Entry, Sketch: c.Sketch, Bucket: c.Bucket, Node: c.Node, Name: uint32(bit(c.Allows(false))<<1 | bit(c.Allows(true)))}
+			if known[like] == nil {
+				known[like] = new(r.fits(fitting, c.Node, true, verdicts))
+			}
+			if fits := known[like]; len(*fits) > 0 {
+				callers[i] = (*fits)[0]
+				callers[i].Fits = fits
 			}
 		}
 	}
@@ -49,6 +51,32 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 		callers[i].Coarsened = callers[i].Row == nil && flat[c.Window]
 	}
 	return nil
+}
+
+// fits returns the different spans that a claim's place may mean in some candidates.
+func (r *resolver) fits(fitting []*candidate, place uint32, rough bool, verdicts map[*groupView]model.Verdicts) (fits []model.Cut) {
+	type likeness struct {
+		own, lead model.End
+		facts     model.Facts
+		leadOpen  bool
+	}
+	seen := map[likeness]bool{}
+	for _, c := range fitting {
+		if _, ok := verdicts[c.g]; !ok {
+			verdicts[c.g] = c.g.judge()
+		}
+		for _, at := range locate(nil, c.g.Group, r.views[c.g], c.shape, 0, place, rough) {
+			fit := verdicts[c.g].Anchor(c.shape, at.node, c.g.cut)
+			like := likeness{own: fit.End, facts: fit.Facts}
+			if fit.Led {
+				like.lead, like.leadOpen = fit.Lead.End, fit.Lead.Open
+			}
+			if !seen[like] {
+				seen[like], fits = true, append(fits, fit)
+			}
+		}
+	}
+	return fits
 }
 
 func (g *groupView) cut(path int32) model.Cut {
