@@ -8,12 +8,13 @@
 
 **Cause.** Readiness waited only for the files that had names when the node started. The only voter took etcd's data with it, so the other node's files had none yet.
 
-**Fix.** An empty node in a group without records asks each member that joins for its orphans (`store/nameless.go`). It is not ready until those have their names and copies, or until none has been named for a minute. They count as short meanwhile.
+**Fix.** The new voter cannot know that the other node exists until that joins, as in [M8](M8-first-voter-starts-alone.md). So it is the other node that is not ready, and the manual has the operator wait for every node.
+A node that is no voter, in a group of one voter, and most of whose files have no name, waits until they have their names and a second copy (`store/handover.go`). It stops waiting after a minute without progress, as some never get a name.
 
-**Cost.** Such a node can be unready for a minute longer than it needs, if some orphans are of no further use. Each node of a new group asks each other once.
+**Cost.** That node can be unready for a minute longer than it needs. So can one that was away until most of its files had been deleted. The voter serves meanwhile.
 
-**What failed.** At first only the loop that watches the store's health asked, twice a second. The tester's script still lost the windows: it goes on as soon as the second node is ready, which is always within that half second. So `/readyz` now asks too.
+**What failed.** We first had the empty voter ask each member that joined for its orphans, twice a second. The tester's script still lost the windows: it goes on as soon as the second node is ready, which is always within that half second.
+So `/readyz` asked too, and the script passed. An independent test of that, run by a model, lost all 2,910 spans when the other node joined over a minute later, or the voter had restarted once. To ask for ever would have let one stale disk make a whole group unready.
+The holder needs no timer, no request and no memory of who has answered.
 
-**The limit.** Until the other node has joined, the new one cannot know that it exists, as in [M8](M8-first-voter-starts-alone.md). So the manual has the operator wait until every node is ready.
-
-**Tests.** `TestAnOnlyVotersReplacementIsFilledOnlyOnceItHasTheOtherNodesFiles` in `internal/node/store` failed before.
+**Tests.** `TestANodeIsFilledOnlyOnceItsNewVoterHasItsFiles` in `internal/node/store` failed before.

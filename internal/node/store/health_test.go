@@ -45,31 +45,37 @@ func TestAReplacedNodeIsFilledOnlyOnceItHasItsCopies(t *testing.T) {
 	})
 }
 
-func TestAnOnlyVotersReplacementIsFilledOnlyOnceItHasTheOtherNodesFiles(t *testing.T) {
+func TestANodeIsFilledOnlyOnceItsNewVoterHasItsFiles(t *testing.T) {
 	for _, givenBack := range []bool{true, false} {
 		simulate(t, "aa", func(g *sim) {
-			ctx, empty := g.t.Context(), g.nodes[1]
-			time.Sleep(2 * time.Second)
-			if err := empty.Filled(); err != nil {
-				g.t.Fatalf("in a new group: %v", err)
-			}
+			ctx := g.t.Context()
+			g.nodes[1].member.Voter = true
 			must(g.nodes[0].StageLabelled(ctx, "model", content(100), []byte("label")))
 			time.Sleep(time.Second)
-			g.refound(1)
-			time.Sleep(time.Second)
-			if empty = g.nodes[1]; empty.Filled() == nil || empty.Short() != 1 {
-				g.t.Fatalf("the empty node is filled: %v, and %d files are short", empty.Filled(), empty.Short())
+			g.refound(1) // node 1 is empty, and has no records
+			g.crash(0, 0)
+			time.Sleep(2 * time.Minute) // however late node 0 joins, and though either restarts
+			for _, i := range []int{1, 0, 0} {
+				if g.nodes[i].stop != nil {
+					g.crash(i, 0)
+				}
+				g.start(i)
+				time.Sleep(time.Second)
+			}
+			holder, voter := g.nodes[0], g.nodes[1]
+			if holder.Filled() == nil || voter.Filled() != nil {
+				g.t.Fatalf("the holder says %v, and the voter %v", holder.Filled(), voter.Filled())
 			}
 			if givenBack {
-				must(empty.cluster.Txn(ctx, nil, must(empty.Orphans(ctx, "model"))[0].Op()))
+				must(voter.cluster.Txn(ctx, nil, must(voter.Orphans(ctx, "model"))[0].Op()))
 			}
-			for began := time.Now(); empty.Filled() != nil; time.Sleep(time.Millisecond) {
-				if time.Since(began) > namingTime+healthEvery {
-					g.t.Fatal(empty.Filled())
+			for began := time.Now(); holder.Filled() != nil; time.Sleep(time.Millisecond) {
+				if time.Since(began) > handOverStall+healthEvery {
+					g.t.Fatal(holder.Filled())
 				}
 			}
-			if has := empty.Bytes() > 0; has != givenBack {
-				g.t.Errorf("it is filled with %d bytes", empty.Bytes())
+			if has := voter.Bytes() > 0; has != givenBack {
+				g.t.Errorf("the holder is filled, and the voter has %d bytes", voter.Bytes())
 			}
 		})
 	}

@@ -174,7 +174,11 @@ func (s *Store) gather(ctx context.Context, prefixes []string) (list []Orphan, a
 	failed := make([]error, len(live))
 	var asks sync.WaitGroup
 	for i, m := range live {
-		asks.Go(func() { answers[i], failed[i] = s.orphansOf(ctx, m, prefixes) })
+		asks.Go(func() {
+			ctx, cancel := whileLive(ctx, s.cluster, m)
+			defer cancel()
+			answers[i], failed[i] = peer.CallJSON[[]string, []Orphan](ctx, s.node, m.Addr, orphansPath, prefixes)
+		})
 	}
 	asks.Wait()
 	at := map[uint64]int{}
@@ -191,12 +195,6 @@ func (s *Store) gather(ctx context.Context, prefixes []string) (list []Orphan, a
 		}
 	}
 	return list, answered
-}
-
-func (s *Store) orphansOf(ctx context.Context, m coord.Member, prefixes []string) ([]Orphan, error) {
-	ctx, cancel := whileLive(ctx, s.cluster, m)
-	defer cancel()
-	return peer.CallJSON[[]string, []Orphan](ctx, s.node, m.Addr, orphansPath, prefixes)
 }
 
 // whileLive returns a context that ends once m has lost its lease, or after five minutes.

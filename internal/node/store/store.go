@@ -56,7 +56,6 @@ var (
 
 // Store is one node's part of the group's store. It is safe for concurrent use.
 type Store struct {
-	others         nameless
 	lacking, short atomic.Int64 // see Filled and Short
 	share          atomic.Int64 // see SetShare
 	inOrder        atomic.Bool  // see KeepOrder
