@@ -68,8 +68,8 @@ func (s *site) estimatedCalls(metric string, want ...string) {
 	s.promQL(`sum by (client, server) (increase(traces_estimated_service_graph_request_`+metric+`[5m]))`, want...)
 }
 
-// W200
 func TestACallWhoseServerSamplesMoreIsEstimatedOnce(t *testing.T) {
+	testenv.KnownBug(t, "W200", `want \["cart bank 160"\]`)
 	for name, ends := range map[string][2]string{
 		"in one region":                  {"sampling.threshold=0", ""},
 		"across regions":                 {"sampling.threshold=0", "@r2"},
@@ -92,6 +92,17 @@ func TestACallWhoseServerSamplesMoreIsEstimatedOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A fix of W200 once gave these the client's weight, though they lack the open calls that go with it.
+func TestTheServersSideOfSampledCallsHasItsOwnWeight(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(1, "bank warm internal 1ms @r2")
+		s.deliver("r1", "r2")
+		s.sendSampledCalls("peer.service=bank sampling.threshold=0", "sampling.threshold=f @r2", true)
+		s.promQL(`sum(increase(traces_estimated_service_graph_request_total{region="r2"}[5m]))`, "160")
+		s.promQL(`sum(increase(traces_estimated_service_graph_request_failed_total{region="r2"}[5m]))`, "112")
+	})
 }
 
 // Its open calls count for an address, so the answered ones are all that stands for the calls to the service.

@@ -194,7 +194,7 @@ func TestASearchFindsAnArrayThatIsADimension(t *testing.T) {
 		many = append(many, fmt.Sprint("a-role-", i))
 	}
 	withSite(t, func(s *site) {
-		for i, roles := range [][]string{{"acme"}, {"admin", "dev"}, many} {
+		for i, roles := range [][]string{{"acme"}, {"admin", "dev"}, many, {strings.Repeat("x", 300), "tail"}} {
 			var elements []byte
 			for _, role := range roles {
 				elements = append(elements, field(1, field(1, []byte(role)))...)
@@ -209,7 +209,7 @@ func TestASearchFindsAnArrayThatIsADimension(t *testing.T) {
 		}
 		s.deliver("r1")
 		s.deliver("r1")
-		for value, want := range map[string]int{`["acme"]`: 10, "acme": 10, `["admin","dev"]`: 11, "dev": 11, `["dev"]`: 0, `["other"]`: 0, "a-role-39": 12, "other": 0} {
+		for value, want := range map[string]int{`["acme"]`: 10, "acme": 10, `["admin","dev"]`: 11, "dev": 11, `["dev"]`: 0, `["other"]`: 0, "a-role-39": 12, "tail": 13, "other": 0} {
 			if got := s.found("", "roles="+value); got != want {
 				s.t.Errorf("%s finds %d traces, want %d", value, got, want)
 			}

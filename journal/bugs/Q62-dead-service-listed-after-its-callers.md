@@ -12,6 +12,8 @@
 
 **Wrong at first.** Any fall in traffic passed for silence, so a caller with a bad certificate was said to be due to its healthy callee. An independent test of the fix, run by a model, found it. A service is now not silent if, in the regions of its change, a quarter of its good calls come from callers whose calls do not fail. Asking that most calls fail would not have done, as the broken caller made most of them. With a sole caller the spans cannot tell.
 
+That rule at first counted open calls as served, so a few client spans with no status made a dead service pass for a living one. A second such test found that, and only the callee's own spans now count.
+
 **Cost.** The overview reads up to 16 more minutes of the service graph, and only if such changes coincide.
 
 **Tests.** `TestTheOverviewListsADeadOrHangingServiceBeforeItsCallers` in `internal/center/webui` failed before.

@@ -10,4 +10,6 @@
 
 **Fix.** An array's text rules a row out only if the dimension lacks one of its strings, and an array that was cut rules nothing out. The attributes then decide, as for any other key.
 
+**Wrong at first.** A value that was cut passed for an array only if it had a comma. An independent test of the fix, run by a model, gave it a first element of 300 bytes. No cut value rules a text out now.
+
 **Tests.** `TestASearchFindsAnArrayThatIsADimension` in `internal/center` failed before.

@@ -1,6 +1,6 @@
 # Q66: a search misses a dimension's key on an event, or `error=true` on a span whose status is OK
 
-**Status:** no bug, as both tags select what the docs say. This was judged by reading.
+**Status:** no bug, as both tags select what the docs say. Another model tried both on real processes, and agreed, once the docs said that only real traces are searched for a dimension on an event.
 
 **Found by** an independent test of the clients and the UI, run by a model.
 

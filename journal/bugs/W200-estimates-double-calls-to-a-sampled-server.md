@@ -1,6 +1,6 @@
 # W200: the estimated graph nearly doubled calls to a server that samples more than its caller
 
-**Status:** fixed. W201 is what it leaves.
+**Status:** open. A fix was made and undone.
 
 **Found by** an independent test of the clients and the UI, run by a model.
 
@@ -8,10 +8,10 @@
 
 **Cause.** An answered call had its server's weight, which stands for the 15 calls whose server spans were sampled out. Those also counted, as open calls with their clients' weight.
 
-**Fix.** If a client's open calls count on the same edge as its answered ones, and its weight is the smaller, an answered call is counted with that weight. The row stores the client's threshold. The durations, and the failures that only the server saw, keep the server's weight, as no open call has them.
+**Tried, and undone** (commit 5aa5a2fd). If a client's open calls counted on the same edge as its answered ones, and its weight was the smaller, an answered call was counted with that weight. The durations, and the failures that only the server saw, kept the server's weight, as no open call has them.
+The sum over all regions was then right. But an independent test of the fix, run by a model, showed that every answer without the open calls became wrong: `edges` estimated 100 calls for 1,600, 10% of errors showed as 100%, and failures over calls in the server's region was 1.6.
+That would fire alerts, which is worse than the bug. The excess also remained if the center learned the server's name only later.
 
-**What was not done.** Giving the whole row the client's weight would have made `_server_seconds_count` and the server's own failures 16 times too low. Doing so whatever the open calls count for would have spoiled the edge of a server that its clients know only by address.
+**What a fix needs.** It is the open calls that are counted again, so they should lose their weight, and the answered ones keep theirs. But a call to a server that has died is open too, and only its client shows that outage.
 
-**Cost.** Such rows have up to two more dimensions. Windows that earlier releases stored keep their estimates (Z6). If the two ends are in different regions, the server's region alone now estimates only the calls whose spans it kept, and the client's region has the rest, as before.
-
-**Tests.** `TestACallWhoseServerSamplesMoreIsEstimatedOnce` in `internal/center` failed before. `TestAServerThatSamplesMoreAndIsNotNamedKeepsItsEstimate` guards the other case.
+**Tests.** `TestACallWhoseServerSamplesMoreIsEstimatedOnce` in `internal/center` is expected to fail. `TestTheServersSideOfSampledCallsHasItsOwnWeight` and `TestAServerThatSamplesMoreAndIsNotNamedKeepsItsEstimate` guard what a fix must keep.

@@ -1,8 +1,8 @@
 # W201: the estimated graph puts a call on another edge if one of its spans was sampled out
 
-**Status:** open. It is what the fix of W200 left.
+**Status:** open.
 
-**Found by** the model that fixed W200, by trying the reverse.
+**Found by** the model that tried to fix W200, by trying the reverse.
 
 **How it shows.** `cart` keeps one span in 16 and `bank` all. Of 160 calls, the estimated graph has 10 from `cart` and 150 from `(caller not seen)`. Their sum is right. If `bank` keeps one in 16, and `cart` keeps all but knows it only by an IP address, the edge to `bank` has the right 160, but the address has 150 more. Neither has a mark.
 

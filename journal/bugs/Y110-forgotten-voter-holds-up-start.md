@@ -16,4 +16,6 @@ With the tester's script, 36 of 36 restarts took 2 to 7 s.
 
 **Cost.** While another voter is away, a forgotten one keeps running and gives the group its vote.
 
+**A limit.** Two forgotten voters of five count each other as serving, so with a third away both go on ending. An independent test of the fix, run by a model, found that. Such a group has too few members to work anyway.
+
 **Tests.** `TestAForgottenVoterEndsOnlyOnceTheOthersHaveAQuorumWithoutIt` in `internal/node/coord`.

@@ -160,7 +160,7 @@ func (t *table) add(g group, tr *track) error {
 			hours = hours[1:]
 		}
 		if sum.count > 0 || sum.errors > 0 || st.known && len(hours) > 0 && hours[0].Start.Before(st.until) {
-			grown += cells[st.slot].add(t.m, sum, st.scale*t.m.weight(tr.Weights))
+			grown += cells[st.slot].add(t.m, sum, st.scale*max(tr.Weight, 1))
 		}
 	}
 	return t.Take(int64(grown))

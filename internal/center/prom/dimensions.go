@@ -221,7 +221,7 @@ func (src *source) rows(ctx context.Context, s *selector, m *metric) (*rows, err
 
 // series returns the labels of the series that a row adds to. Some differences have no label.
 func (r *rows) series(l query.Labels) query.Labels {
-	if l.Unknown, l.Weights = false, (sums.Weights{}); r.edges {
+	if l.Unknown, l.Weight = false, 0; r.edges {
 		l.Kind = span.Kind(slices.Index(r.kinds, r.kindLabel(l.Kind)))
 	}
 	return l

@@ -81,17 +81,6 @@ type metric struct {
 	states []ledger.State
 }
 
-// weight returns how many spans each of a row's stands for in the metric.
-func (m *metric) weight(w sums.Weights) float64 {
-	switch {
-	case m.kind == "histogram": // whose count must agree with its buckets
-		return max(w.Durations, 1)
-	case m.measure == failures:
-		return max(w.Errors, 1)
-	}
-	return max(w.Count, 1)
-}
-
 var catalog = slices.Concat(
 	counters,
 	estimates(counters),

@@ -108,7 +108,7 @@ func (src *source) busiest(ctx context.Context, s *selector, m *metric, rows *ro
 	worth := func(series []*track) (n float64) {
 		for _, t := range series {
 			for _, p := range t.points {
-				n += m.weight(t.Weights) * float64([...]uint64{calls: p.Count, failures: p.Errors}[m.measure])
+				n += max(t.Weight, 1) * float64([...]uint64{calls: p.Count, failures: p.Errors}[m.measure])
 			}
 		}
 		return n

@@ -242,7 +242,7 @@ func (a *adder) target(region, service string, k sums.Key) *tally {
 		s.Labels = Labels{Region: a.region, Unjudged: true}
 	}
 	if a.By&ByWeight != 0 && judged {
-		s.Weights = k.Dimensions.Weights()
+		s.Weight = k.Dimensions.Weight()
 	}
 	if s == a.last && a.lastTally != nil { // neighbouring rows mostly go together
 		return a.lastTally
@@ -371,7 +371,7 @@ func (a *adder) finish() ([]*Series, error) {
 			return cmp.Compare(a.Name, b.Name)
 		}
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Dimensions, b.Dimensions), cmp.Compare(a.flags(), b.flags()),
-			a.Weights.Compare(b.Weights))
+			cmp.Compare(a.Weight, b.Weight))
 	})
 	return slices.Concat(a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), a.doubts(), a.receivers()), nil
 }

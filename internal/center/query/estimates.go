@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -31,12 +30,12 @@ func (e *Engine) Estimates(ctx context.Context, q SumsQuery) (all []Estimate, _ 
 	places := map[time.Time]int{}
 	for _, series := range answer.Series { // those that differ only in their weight are neighbours
 		own := series.Labels
-		if own.Weights = (sums.Weights{}); own != labels {
+		if own.Weight = 0; own != labels {
 			labels = own
 			clear(places)
 		}
 		for _, p := range series.Points {
-			weighted := sums.Weigh(p.Value, cmp.Or(series.Weights, sums.Unweighted))
+			weighted := sums.Weigh(p.Value, max(series.Weight, 1))
 			if i, ok := places[p.Start]; ok {
 				all[i].Add(&weighted)
 			} else {

@@ -44,7 +44,7 @@ type Labels struct {
 	Status          span.Status
 	Dimensions      sums.Dimensions // those of ByDimensions
 	Nested, Refused bool            // see sums.Marks
-	Weights         sums.Weights    // zero unless it is ByWeight
+	Weight          float64         // how many spans each stands for
 	// Unknown means that the rows are old or folded, or were not split by a key, so that a dimension which is not listed may have had any value.
 	Unknown bool
 	// Unjudged is such rows, which a filter can neither take nor refuse. It has no other label but the Region. Engine.Sums reports it as Incomplete.

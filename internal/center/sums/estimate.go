@@ -12,8 +12,7 @@ type Estimate struct {
 	Value
 	Spans, Failures float64
 
-	timed float64 // at least as many spans as Durations stands for
-	split int     // a span has two to the power of this many parts
+	split int // a span has two to the power of this many parts
 }
 
 // splitFor returns the finest split, down to a millionth of a span, at which so many spans fit a histogram.
@@ -23,11 +22,11 @@ func splitFor(spans float64) int {
 }
 
 // Weigh returns the estimate for spans that each stand for so many. It may keep their histogram.
-func Weigh(v Value, w Weights) Estimate {
-	e := Estimate{Value: v, Spans: w.Count * float64(v.Count), Failures: w.Errors * float64(v.Errors), timed: w.Durations * float64(v.Count)}
-	if w != Unweighted { // each span has a whole number of parts, so one weight moves no percentile
-		e.split, e.Sampled = splitFor(e.timed), true
-		e.Durations = scaled(v.Durations, math.Round(math.Ldexp(w.Durations, e.split)))
+func Weigh(v Value, weight float64) Estimate {
+	e := Estimate{Value: v, Spans: weight * float64(v.Count), Failures: weight * float64(v.Errors)}
+	if weight != 1 { // each span has a whole number of parts, so one weight moves no percentile
+		e.split, e.Sampled = splitFor(e.Spans), true
+		e.Durations = scaled(v.Durations, math.Round(math.Ldexp(weight, e.split)))
 	}
 	return e
 }
@@ -35,8 +34,8 @@ func Weigh(v Value, w Weights) Estimate {
 // Add adds the spans of other, which it does not keep.
 func (e *Estimate) Add(other *Estimate) {
 	more := other.Value
-	if e.Spans, e.Failures, e.timed = e.Spans+other.Spans, e.Failures+other.Failures, e.timed+other.timed; e.Sampled || more.Sampled {
-		split := splitFor(e.timed)
+	if e.Spans, e.Failures = e.Spans+other.Spans, e.Failures+other.Failures; e.Sampled || more.Sampled {
+		split := splitFor(e.Spans)
 		e.Durations, more.Durations = scaled(e.Durations, math.Ldexp(1, split-e.split)), scaled(more.Durations, math.Ldexp(1, split-other.split))
 		e.split = split
 	}
@@ -51,7 +50,7 @@ func (e *Estimate) SpansIn(buckets hist.Histogram) float64 {
 // Rounded returns the estimate in whole spans. One that is too large for that is scaled down, which keeps its error rate.
 func (e *Estimate) Rounded() *Value {
 	v, over := e.Value, max(e.Spans/(1<<62), 1)
-	v.Count, v.Errors, v.MayBeLow = uint64(math.Round(e.Spans/over)), uint64(math.Round(min(e.Failures, e.Spans)/over)), v.MayBeLow || over > 1
+	v.Count, v.Errors, v.MayBeLow = uint64(math.Round(e.Spans/over)), uint64(math.Round(e.Failures/over)), v.MayBeLow || over > 1
 	return &v
 }
 

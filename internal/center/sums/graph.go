@@ -75,7 +75,7 @@ func nodeOf(row *span.Row) node {
 type edge struct {
 	window   int64 // in Unix milliseconds
 	from, to node
-	more     Dimensions // the sampling threshold, the CallerRegion, and those of besideOpenCalls
+	more     Dimensions // the sampling threshold and the CallerRegion
 	marks    Marks
 }
 
@@ -225,7 +225,6 @@ type rowNode struct {
 type sender struct {
 	model.Sum
 	callees []callee
-	sampled []model.Edge // to callees that keep fewer spans, which are counted once its target is known
 }
 
 // callee is a node that answered so many of a sender's calls. The zero node has the open ones.
@@ -284,7 +283,6 @@ func endOf(s *model.Sum) model.End { return model.End{Row: s.Row, Status: s.Stat
 // addEdge adds an edge, once all sums are in.
 func (g *graph) addEdge(e model.Edge) {
 	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
-	var waits bool
 	if e.From.Row == nil {
 		if e.To.Row.Op.Kind == span.KindConsumer && (e.Orphan || !g.onlyPolls(e.To)) {
 			if from = g.source(e.To.Row); !e.Orphan {
@@ -294,16 +292,13 @@ func (g *graph) addEdge(e model.Edge) {
 			g.noteLeftOut(e.To, e.Count)
 		}
 		if e.Orphan && !g.joined.withoutUnseen {
-			g.addCalls(e, unseen, "", ofTopic(from.name != ""))
+			g.addCalls(e, unseen, ofTopic(from.name != ""))
 		}
 	} else if i, ok := g.senderOf[e.From]; ok {
 		s := &g.senders[i]
 		if e.To.Row != nil {
 			g.routes[routeOf(s.Row)] += e.Count
 			g.answers.add(wayOfRow(from, s.Row), to.node)
-			if waits = keepsFewer(e.To.Row.Op.Kind, s.Op.Kind, to.sampling, g.node(s.Row).sampling); waits {
-				s.sampled = append(s.sampled, e)
-			}
 		}
 		if e.To.Row == nil && s.Status != span.StatusError {
 			g.untraced[s.Row.Value(span.DimPeer)] = true
@@ -316,24 +311,19 @@ func (g *graph) addEdge(e model.Edge) {
 		}
 	}
 	if e.From.Row != nil && to.ofTopic && call.Of(e.To.Row).Around { // no span under it counts from the topic
-		g.addCalls(e, g.source(e.To.Row), "", 0)
+		g.addCalls(e, g.source(e.To.Row), 0)
 	}
-	if from.name != "" && e.To.Row != nil && !waits {
-		g.addAnswered(e, from, "")
+	if from.name != "" && e.To.Row != nil {
+		g.addCalls(e, from, failure(e.Failed, e.To.Status == span.StatusError)|ofTopic(e.From.Row != nil && to.ofTopic))
 	}
-}
-
-// addAnswered is addCalls for the edge's own caller, or for its topic if it has none.
-func (g *graph) addAnswered(e model.Edge, from node, more Dimensions) {
-	g.addCalls(e, from, more, failure(e.Failed, e.To.Status == span.StatusError)|ofTopic(e.From.Row != nil && g.node(e.To.Row).ofTopic))
 }
 
 // addCalls counts an edge's callees as called by a node.
-func (g *graph) addCalls(e model.Edge, from node, more Dimensions, marks Marks) {
+func (g *graph) addCalls(e model.Edge, from node, marks Marks) {
 	to := g.node(e.To.Row)
 	v := valueOf(to.sampling, e.Count, e.To.Status == span.StatusError || marks&CallerFailed != 0)
 	v.Durations, v.Error, v.Coarsened = e.Durations, e.Error, e.Coarsened || from.name == OtherTopics
-	g.calls.add(edge{e.To.Window.UnixMilli(), from, to.node, to.sampling + more, marks}, &v)
+	g.calls.add(edge{e.To.Window.UnixMilli(), from, to.node, to.sampling, marks}, &v)
 }
 
 // ofTopic returns the marks of a call, given whether it also counts as from a topic.

@@ -109,11 +109,7 @@ func (j *Joins) add(c correction, undo Marks) {
 		j.calls.add(edge{e.window, unseen, e.node, e.sampling, ofTopic(hasTopic) | less}, &v)
 	case called:
 		caller := c.other
-		more := e.sampling.With(CallerRegion, caller.party.Region)
-		if caller.Open && keepsFewer(e.Span.Kind, caller.Span.Kind, e.sampling, caller.sampling) {
-			more += besideOpenCalls(e.node, caller.target, caller.sampling, c.failed)
-		}
-		j.addCall(e, caller.node, more, c.failed, caller.Coarsened, undo)
+		j.addCall(e, caller.node, e.sampling.With(CallerRegion, caller.party.Region), c.failed, caller.Coarsened, undo)
 	case led:
 		if c.failed && !e.Failed {
 			j.addCall(e, e.target, e.sampling, false, false, less)

@@ -31,9 +31,6 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 	if c.to, counted = g.joined.target(endOf(&s.Sum)); !counted {
 		c.to = g.target(s.Row, c.from, s.Status == span.StatusError)
 	}
-	for _, e := range s.sampled {
-		g.addAnswered(e, c.from, besideOpenCalls(g.node(e.To.Row).node, c.to, own.sampling, e.Failed))
-	}
 	switch does := call.Of(s.Row).Target; {
 	case does == call.Handles:
 		return nil

@@ -34,6 +34,7 @@ func TestTheOverviewListsADeadOrHangingServiceBeforeItsCallers(t *testing.T) {
 			}
 			return f
 		}, []string{"cart<", "bank<"}},
+		"its other caller does not wait for an answer": {func(s string) flow { return call(s, map[string]float64{"cart": 1}[s], 11*ms) }, []string{"bank<", "cart<bank"}},
 		"refused":   {func(s string) flow { return call(s, 1, 10*ms) }, []string{"bank<", "cart<bank", "till<bank"}},
 		"timed out": {func(s string) flow { return call(s, 1, 900*ms) }, []string{"bank<", "cart<bank", "till<bank"}},
 		"hanging": {func(s string) flow { return call(s, 1, ms, flow{Service: "bank", Operation: "pay", Takes: 900 * ms}) },

@@ -133,7 +133,7 @@ func (o *outliner) timing(p, parent *query.Path, trees uint64) timing {
 
 // pathTally has a path's calls for each of so many parents as its rate.
 func pathTally(p *query.Path, parents uint64) *tally {
-	t := tally{Estimate: sums.Weigh(sums.Value{Count: p.Count, Errors: p.Errors, Durations: p.Durations}, sums.Unweighted)}
+	t := tally{Estimate: sums.Weigh(sums.Value{Count: p.Count, Errors: p.Errors, Durations: p.Durations}, 1)}
 	t.Count, t.Errors = p.Received, p.Failed
 	t.rate, t.seconds = share(p.Count, parents), float64(parents)
 	return &t

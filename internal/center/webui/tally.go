@@ -24,7 +24,7 @@ func (t *tally) add(o *tally) {
 	t.rate, t.shortRate, t.seconds = t.rate+o.rate, t.shortRate+o.shortRate, max(t.seconds, o.seconds)
 }
 
-func (t *tally) errorShare() float64 { return min(share(t.Failures, t.Spans), 1) }
+func (t *tally) errorShare() float64 { return share(t.Failures, t.Spans) }
 
 // weight is how many spans each that was received stands for.
 func (t *tally) weight() float64 { return max(share(t.Spans, float64(t.Count)), 1) }

@@ -103,7 +103,7 @@ func (s *server) servesOthers(ctx context.Context, c *change, failing *callGraph
 		return false, nil
 	}
 	f := after.in(query.Filter{Regions: c.Regions, Service: c.Service})
-	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, Table: sums.Callers, By: query.ByName, CountsOnly: true})
+	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, Table: sums.Callers, By: query.ByName, CalleeSide: true, CountsOnly: true})
 	if err != nil {
 		return false, err
 	}

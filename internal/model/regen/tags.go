@@ -44,7 +44,7 @@ func rulesOut(dimension, text string) bool {
 	if dimension == "" || strings.Contains(dimension, text) || len(text) >= span.MaxDimensionBytes {
 		return false
 	}
-	if start, _, cut := strings.Cut(dimension, "…"); cut && (strings.Contains(start, ",") || strings.HasPrefix(text, "[")) {
+	if strings.Contains(dimension, "…") {
 		return false // it may lack an array's last elements
 	}
 	var elements []any
