@@ -30,6 +30,7 @@ const year = 365 * 24 * time.Hour
 
 // The spans are acknowledged after the last cut before an outage, so the cut that has them is made much later.
 func TestBadClocksCountAtTheirArrivalAcrossAnOutage(t *testing.T) {
+	t.Parallel()
 	outages := map[string]func(*world){
 		"partition":  func(w *world) { w.isolateAll(2 * time.Minute) },
 		"power loss": func(w *world) { crashAll(w.edges...); time.Sleep(2 * time.Minute) },

@@ -57,6 +57,7 @@ func recoversFromClockStep(t *testing.T, step, lasting time.Duration, center wit
 
 func TestARegionRecoversFromAClockStepWithinThreeMinutes(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	withEachWitness(t, func(t *testing.T, center witness) {
 		t.Parallel()
 		recoversFromClockStep(t, time.Hour, 30*time.Second, center)
@@ -76,6 +77,7 @@ func TestARegionRecoversFromALongClockStepWithinThreeMinutes(t *testing.T) {
 
 // Once the center has spoken, the region needs it no more, even across a power loss.
 func TestAClockStepThatTheCenterDeniesIsNotFollowed(t *testing.T) {
+	t.Parallel()
 	t.Run("link cut", func(t *testing.T) { restartAfterADeniedStep(t, true) })
 	t.Run("link up", func(t *testing.T) { restartAfterADeniedStep(t, false) })
 }
@@ -164,6 +166,7 @@ func TestARegionKeepsItsTimeWhileJumpedClocksAreSlewedBack(t *testing.T) {
 }
 
 func TestClocksThatStayAheadAreFollowedWithinThreeMinutesOnlyIfTheCentersAre(t *testing.T) {
+	t.Parallel()
 	withEachWitness(t, func(t *testing.T, center witness) {
 		t.Parallel()
 		quietly(t, 64, func(w *world) {

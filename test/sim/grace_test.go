@@ -39,6 +39,7 @@ func (w *world) restartWithGrace(grace time.Duration, edges ...*machine) {
 }
 
 func TestAChangeOfGraceLosesNothing(t *testing.T) {
+	t.Parallel()
 	const s = time.Second
 	for name, change := range map[string]func(*world, time.Duration){
 		"over a checkpoint": func(w *world, grace time.Duration) {

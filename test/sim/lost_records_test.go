@@ -32,6 +32,7 @@ func (w *world) everyFewSeconds(d time.Duration) {
 }
 
 func TestARegionThatLosesItsEtcdCountsEachSpanOnce(t *testing.T) {
+	t.Parallel()
 	for _, down := range []time.Duration{0, 3 * time.Minute, 40 * time.Minute} {
 		for _, linked := range []bool{true, false} {
 			t.Run(fmt.Sprint(down, " ", linked), func(t *testing.T) {

@@ -75,6 +75,7 @@ func TestLateSpansOnAbsentNodesMarkTheirOwnWindows(t *testing.T) {
 
 // The first case is what a mix of faults on real processes found, with the seed 51877.
 func TestShortOutagesAreMarked(t *testing.T) {
+	t.Parallel()
 	outages := map[string]func(*world, time.Duration){
 		"most voters die, and the other nodes cannot store": func(w *world, d time.Duration) {
 			crashAll(w.edges[:2]...)
@@ -140,6 +141,7 @@ func TestAResendWhoseFingerprintIsGoneMarksItsWindow(t *testing.T) {
 }
 
 func TestABriefClockStepCostsNothing(t *testing.T) {
+	t.Parallel()
 	for _, edges := range []int{1, 3} {
 		for _, step := range []time.Duration{40 * time.Minute, 20 * time.Minute, -40 * time.Minute} {
 			t.Run(fmt.Sprint(edges, "/", step), func(t *testing.T) {
@@ -184,6 +186,7 @@ func lastingClockStep(t *testing.T, center witness) {
 }
 
 func TestRollingRestartsAndLinkCutsMarkNothing(t *testing.T) {
+	t.Parallel()
 	for _, seed := range someSeeds(max(*seeds/10, 1)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 3+int(seed%3), defaultWindows, func(w *world) {
@@ -208,6 +211,7 @@ func TestRollingRestartsAndLinkCutsMarkNothing(t *testing.T) {
 }
 
 func TestAChangeOfLeaderRefusesNothingAtLiveNodes(t *testing.T) {
+	t.Parallel()
 	for _, seed := range someSeeds(*seeds / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 3+int(seed%3), nil, func(w *world) {
@@ -235,6 +239,7 @@ func TestAChangeOfLeaderRefusesNothingAtLiveNodes(t *testing.T) {
 }
 
 func TestARegionThatMakesNoProgressSaysWhy(t *testing.T) {
+	t.Parallel()
 	for why, stop := range map[string]func(*world){
 		"no cut":            func(w *world) { crashAll(w.edges[1:]...) },
 		"no node can store": func(w *world) { refuseWrites("segments/", w.edges[1:]...) },
@@ -308,6 +313,7 @@ func TestOnlyTheLeaderDeclaresNodesLost(t *testing.T) {
 
 // Owners that cannot deliver lose their partitions for minutes, all but one. Then that one dies.
 func TestShunnedNodesWorkAgainIfNoOthersCan(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			simulate(t, 27, 3, nil, func(w *world) {

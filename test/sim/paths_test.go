@@ -31,6 +31,7 @@ func (w *world) requireSteady(while, within time.Duration) {
 
 func TestEdgesThatCannotReachEachOtherStopNoRegion(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for name, cuts := range map[string][][2]int{
 		"one from two": {{0, 2}, {2, 0}, {0, 3}, {3, 0}},
 		"one from one": {{1, 2}, {2, 1}},

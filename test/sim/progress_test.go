@@ -33,6 +33,7 @@ func (w *world) requireFresh(within time.Duration) {
 }
 
 func TestAHungDiskStopsNoRegion(t *testing.T) {
+	t.Parallel()
 	for name, hangs := range map[string]func(vfs.Op, string) bool{
 		"reads of segments": func(op vfs.Op, name string) bool { return op == vfs.OpRead && strings.HasPrefix(name, "segments") },
 		"everything":        func(vfs.Op, string) bool { return true },
@@ -143,6 +144,7 @@ func poisonedProfile(w *world, samples int64) []byte {
 }
 
 func TestAServiceThatCannotBeEncodedKeepsItsCounts(t *testing.T) {
+	t.Parallel()
 	// The model first merges a service's profiles at its owner, at the shard's seal, or as they come.
 	for _, profiles := range []int{1, 2, 14} {
 		t.Run(fmt.Sprint(profiles, " profiles"), func(t *testing.T) {

@@ -27,6 +27,7 @@ func (w *world) windowsNow() []window {
 }
 
 func TestOneFailureMarksNoWindow(t *testing.T) {
+	t.Parallel()
 	for _, seed := range someSeeds(*seeds / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 3, defaultWindows, func(w *world) {
@@ -48,6 +49,7 @@ func TestOneFailureMarksNoWindow(t *testing.T) {
 }
 
 func TestCrashAtEveryStepOfASeal(t *testing.T) {
+	t.Parallel()
 	for step := range 24 {
 		for _, role := range []string{leader.Role, "any"} {
 			t.Run(fmt.Sprint(role, "/step=", step), func(t *testing.T) {
@@ -139,6 +141,7 @@ func TestSpoolThenPushBack(t *testing.T) {
 }
 
 func TestAbsentHoldersMarkWindowsUntilTheyReturn(t *testing.T) {
+	t.Parallel()
 	for _, seed := range someSeeds(*seeds / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 8, nil, func(w *world) {
@@ -159,6 +162,7 @@ func TestAbsentHoldersMarkWindowsUntilTheyReturn(t *testing.T) {
 }
 
 func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
+	t.Parallel()
 	for _, seed := range someSeeds(*seeds / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 8, nil, func(w *world) {
@@ -203,6 +207,7 @@ func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
 
 func TestSpoolKeepsItsBoundWhenModelsGrow(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, bound := range []config.Bytes{6_000, 7_000, 12_000, 14_000, 22_000, 24_000} {
 		t.Run(fmt.Sprint(bound), func(t *testing.T) {
 			simulate(t, 5, 3, func(c *config.Node) { c.SpoolBytes = bound }, func(w *world) {

@@ -46,6 +46,7 @@ func (w *world) retryUntilTaken(what string, d time.Duration, batch func() []*se
 
 func TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	const size = 1 << 20
 	for name, budget := range map[string]config.Bytes{"the budget": size, "the free space": 2 * size} {
 		t.Run(name, func(t *testing.T) {

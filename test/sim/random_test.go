@@ -191,6 +191,7 @@ func (w *world) randomFaults() {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for _, seed := range someSeeds(*seeds) {
 		schedule := func(c *config.Node) {
 			if seed%7 == 6 { // several windows are open at once
@@ -225,6 +226,7 @@ func TestASeedFixesTrafficAndFaults(t *testing.T) {
 
 // The last node leaves its group just as it finds that the others have lost their disks.
 func TestANodeStopsItsWorkWhateverItsPeersDo(t *testing.T) {
+	t.Parallel()
 	for _, seed := range someSeeds(*seeds / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 3, nil, func(w *world) {

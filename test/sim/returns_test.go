@@ -15,6 +15,7 @@ import (
 // Five of eight edges go, so some segments have no holder left. They return after the operator has given them up.
 func TestSegmentsThatWereDeclaredLostCountWhenTheirNodesReturn(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, seed := range []uint64{90, 91} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 8, nil, func(w *world) {
@@ -56,6 +57,7 @@ func TestSegmentsThatWereDeclaredLostCountWhenTheirNodesReturn(t *testing.T) {
 
 func TestSpansThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, late := range []time.Duration{-3 * time.Second, 0, 25 * time.Second} {
 		t.Run(fmt.Sprint(late), func(t *testing.T) {
 			t.Parallel()
@@ -67,6 +69,7 @@ func TestSpansThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost(t *testi
 // A trace goes into a window by its first span, which is here on another edge than the rest, and up to 13 s earlier.
 func TestTracesThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, late := range []time.Duration{0, 25 * time.Second} {
 		t.Run(fmt.Sprint(late), func(t *testing.T) {
 			t.Parallel()

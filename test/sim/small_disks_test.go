@@ -136,6 +136,7 @@ func TestFullDisksCommitLateSpansWhoseFingerprintsLeaveAfterwards(t *testing.T) 
 
 // Decoding a model takes the leader a fifth of a window at full load, so a region that did that while behind would hardly gain.
 func TestALateCommitLeavesTheDecodingToTheCenterThoughDisksAreShort(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fault func(*world)
 		holds bool

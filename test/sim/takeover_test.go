@@ -24,6 +24,7 @@ func (w *world) lateAndTimely(d time.Duration) {
 // The segments hold late spans, of which some are counted and some are not. Only the fingerprints tell which.
 func TestARegionThatLosesItsEtcdCountsLateSpansAndResendsOnce(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, busy := range []time.Duration{3*time.Minute + 10*time.Second, 3*time.Minute + 24*time.Second, 3*time.Minute + 50*time.Second} {
 		for _, linked := range []bool{true, false} {
 			t.Run(fmt.Sprint(busy, " ", linked), func(t *testing.T) {
@@ -61,6 +62,7 @@ func (w *world) refound() {
 // The only edge that kept its disk comes back after the region has gone on. It has models that were never shipped.
 func TestModelsAndSegmentsThatTurnUpAfterARebuildCountOnce(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, linked := range []bool{true, false} {
 		t.Run(fmt.Sprint(linked), func(t *testing.T) {
 			t.Parallel()
@@ -83,6 +85,7 @@ func TestModelsAndSegmentsThatTurnUpAfterARebuildCountOnce(t *testing.T) {
 // The first edge has short copies of the segments, and the second none. The third comes late with the whole ones.
 func TestALongerCopyOfASegmentCountsOnceWhenItTurnsUp(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, away := range []time.Duration{50 * time.Second, 5 * time.Minute} { // while the segment is still listed, and after that
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
 			t.Parallel()

@@ -35,6 +35,7 @@ func (w *world) spoilNextModel() (window time.Time) {
 
 func TestAModelThatTheCenterCannotReadIsMadeAgain(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	// The longest cut outlasts the duplicate horizon.
 	for _, cut := range []time.Duration{0, 90 * time.Second, 20 * time.Minute} {
 		t.Run(fmt.Sprint("after ", cut), func(t *testing.T) {
@@ -60,6 +61,7 @@ func TestAModelThatTheCenterCannotReadIsMadeAgain(t *testing.T) {
 }
 
 func TestRandomFaultsWhileAModelIsMadeAgain(t *testing.T) {
+	t.Parallel()
 	for _, seed := range someSeeds(*seeds / 16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			// The link must be seen to be down before the commit, or the shipper has the entry as it was.
