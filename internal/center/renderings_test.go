@@ -484,24 +484,9 @@ var renderings = map[string]rendering{
 		e.called("shop>maps.example", e.failed)
 		e.span(e.span(e.request(), 10, 50, false, "shop GET client http.response.status_code=302"+scope+"http"+httpTo+"maps.example"), 49, 90, e.failed, "shop GET client http.response.status_code=200"+scope+"http"+httpTo+"maps.example")
 	}},
-	"an RPC to an outside host that fails over HTTP": {draw: func(e *event) {
+	"an RPC to an outside host that fails over HTTP": {bugs: bugs{"": failsAboveItsRequest}, draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)
 		e.span(e.span(e.request(), 10, 90, e.failed, "shop M/Get client rpc.grpc.status_code=13 server.address=maps.example"), 11, 89, false, "shop POST client http.response.status_code=200"+scope+"b"+httpTo+"maps.example")
-	}},
-	"an RPC that fails over HTTP at an alias": {draw: func(e *event) {
-		e.called("shop>lb.example", e.failed)
-		e.span(e.span(e.request(), 10, 90, e.failed, "shop M/Get client rpc.grpc.status_code=13 server.address=maps"), 11, 89, false, "shop POST client"+httpTo+"lb.example")
-	}},
-	"an RPC that fails over an attempt and two layers of HTTP": {draw: func(e *event) {
-		e.called("shop>maps.example", e.failed)
-		attempt := e.span(e.span(e.request(), 10, 90, e.failed, "shop M/Get client rpc.grpc.status_code=14 server.address=maps.example"), 10, 90, false, "shop attempt internal")
-		e.span(e.span(attempt, 11, 89, false, "shop POST client"+httpTo+"maps.example"), 12, 88, false, "shop send client"+httpTo+"maps.example")
-	}},
-	"an RPC whose error no span of HTTP shows": {draw: func(e *event) {
-		e.called("shop>bank", e.failed)
-		e.served("bank", false)
-		rpc := e.span(e.request(), 10, 90, e.failed, "shop Bank/Pay client rpc.grpc.status_code=13 server.address=bank")
-		e.span(e.span(rpc, 11, 89, false, "shop POST client"+httpTo+"bank"), 15, 80, false, "bank POST server")
 	}},
 	"an RPC that fails after its token came": {draw: func(e *event) {
 		e.called("shop>maps.example", true)

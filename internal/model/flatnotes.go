@@ -39,7 +39,7 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 		own := g.span(child.Row)
 		crosses := call.Counts(g.span(cells.Cells[pair.Parent].Row), own)
 		if crosses {
-			add(note{own: child.Key, caller: cells.Cells[m.Caller(pair.Parent)].Key, failed: m.CallFailed(), count: n, inEdge: true}, child, undealt[pair.Child])
+			add(note{own: child.Key, caller: cells.Cells[m.Caller(pair.Parent)].Key, failed: m.Failed, count: n, inEdge: true}, child, undealt[pair.Child])
 		}
 		if m.AnsweredBy(own, child.Status == span.StatusError) {
 			settled[m.Lead] += n

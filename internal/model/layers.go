@@ -100,7 +100,7 @@ func (l *layers) find(i int32, value string) { l.findings = append(l.findings, f
 func (l *layers) judge() {
 	l.counts = reuse.Zeroed(l.counts, len(l.spans)+1)
 	l.tasked, l.servers = reuse.Zeroed(l.tasked, len(l.spans)), nil
-	var siblings, nameless, named, queries, failures bool
+	var siblings, nameless, named, queries bool
 	for i := range int32(len(l.spans)) {
 		switch s, own := &l.spans[i], l.at(i); {
 		case s.Kind == span.KindServer:
@@ -120,7 +120,7 @@ func (l *layers) judge() {
 		case own.Target == call.Host && l.attr(i, "rpc.method") != nil:
 			l.find(i, call.Apart)
 		case own.Target == call.Request:
-			named, failures = true, failures || own.Procedure && failed(s)
+			named = true
 			l.judgeTransport(i)
 		default:
 			nameless = nameless || own.Target == call.None
@@ -139,9 +139,6 @@ func (l *layers) judge() {
 	}
 	if siblings {
 		l.judgeSiblings()
-	}
-	if failures {
-		l.judgeFailures()
 	}
 }
 
@@ -366,16 +363,10 @@ func (l *layers) judgeTransport(i int32) {
 			l.find(i, call.Aside)
 		}
 	}
-	if l.wraps(outer, i) {
+	fills, endsLate := l.takesMost(i, outer) && out.End-in.End <= max(call.Moment, out.Duration()/100), l.within(i, outer) && 2*(in.End-out.Start) > out.Duration()
+	if l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (fills || endsLate && l.sameRequest(i, outer)) {
 		l.find(outer, call.Again)
 	}
-}
-
-// wraps reports whether the times of a request, and of one under it, show that they are one call.
-func (l *layers) wraps(outer, i int32) bool {
-	in, out := &l.spans[i], &l.spans[outer]
-	fills, endsLate := l.takesMost(i, outer) && out.End-in.End <= max(call.Moment, out.Duration()/100), l.within(i, outer) && 2*(in.End-out.Start) > out.Duration()
-	return l.at(outer).Wraps(l.at(i), failed(in) == failed(out)) && (fills || endsLate && l.sameRequest(i, outer))
 }
 
 // followsUp reports whether a request is under another only because it was made in that one's callback, as a retry or a redirect is.

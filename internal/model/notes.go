@@ -74,7 +74,7 @@ func (w *noter) add(u *unpacked, v Verdicts) {
 		n := note{own: u.key(i), caller: noRow, scale: u.Habits[i].Scale, inSum: true, nested: v.paths[i].entered.Nests(own), root: i == 0 && !u.Fragment}
 		if p.Parent >= 0 && call.Counts(w.span(u.Paths[p.Parent].Row), own) {
 			m := v.paths[p.Parent].making
-			n.caller, n.failed, n.inEdge = u.key(int(m.Caller(p.Parent))), m.CallFailed(), true
+			n.caller, n.failed, n.inEdge = u.key(int(m.Caller(p.Parent))), m.Failed, true
 		} else {
 			n.orphan = v.paths[i].entered.Orphans(own)
 			n.inEdge = n.orphan || own.Kind == span.KindConsumer && !n.nested

@@ -1,6 +1,6 @@
 # W194: a call that fails above a request that succeeded counts as a success
 
-**Status:** partly fixed.
+**Status:** open. Two fixes were tried and undone.
 
 **Found by** a model, while it fixed [W191](W191-request-in-a-callback.md).
 
@@ -11,12 +11,9 @@
 **What failed.** A shard let the wrapper count in place of its only request, if it alone had failed. That mended whole traces. But the center cannot do the same across a cut, so `TestNoAnswerDependsOnWhereATraceWasCut` failed,
 and some failed RPCs that name no peer counted twice after a restart. The failure would have to travel with the call in `model/call`, and the joins would need a correction for it.
 
-**Fix, for RPCs.** A span with an RPC status makes one request, and another only if that has failed. So if it failed, each request that carries it has, and no times or siblings are needed (`Making.PassesFailure`).
-A shard records that in the request's row as the finding `fails`. Across a cut, the join applies the same rule and moves the call to the failed ones. The request still counts in the RPC's place, so no count of calls changes.
+**The second attempt** (commit bd2503f6) did that for RPCs. It took a span with an RPC status to make one request, and another only if that has failed, so each request under a failed RPC had failed.
+An independent test of the fix, run by a model, refuted that with the real `otelgrpc`: 60 good calls under the context of a stream that was then cancelled all counted as failed. So did tokens from the same host, and retries in a callback. Invented failures are worse than the bug, so it was undone.
 
-**Cost.** One more row for such requests, and two optional flags in the lists of cut calls. Models that were fitted before keep their answers.
+**What a fix needs.** The request must also end with its wrapper, and have no status of its own as an RPC. A wrapper may make several requests, as for the pages of a list, and which is the last depends on siblings that may be in other pieces.
 
-**What is left.** A wrapper with no RPC status may make several requests, as for the pages of a list, and only the last would have failed. Which is the last depends on siblings that may be in other pieces, so a join would also have to take a shard's finding back. That was not built.
-
-**Tests.** In `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`: "an RPC to an outside host that fails over HTTP" failed before, and the renderings after it have an alias, three layers, a traced callee and a token.
-Expected to fail: "an SDK that finds an error in a good response".
+**Tests.** In `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, "an RPC to an outside host that fails over HTTP" and "an SDK that finds an error in a good response" are expected to fail. "an RPC that fails after its token came" guards what a fix must keep.

@@ -116,19 +116,6 @@ func (cs calls) addOpen(c edge, v Value, callerSide, dealt bool) {
 	cs.add(c, &timed)
 }
 
-// addOpenOf is addOpen for the calls of a span. If that call.Fails, they have failed, but the caller's side keeps the span's own status.
-func (cs calls) addOpenOf(s *call.Span, c edge, v Value, callerSide, dealt bool) {
-	if s.Fails && callerSide && c.to.kind == ToService {
-		timed := v
-		timed.Coarsened, callerSide = v.Coarsened || dealt, false
-		cs.add(edge{c.window, c.from, c.to, c.more, c.marks | CallerSide}, &timed)
-	}
-	if s.Fails {
-		v.Errors = v.Count
-	}
-	cs.addOpen(c, v, callerSide, dealt)
-}
-
 // callRow is a row of Calls and of Callers, with its value encoded.
 type callRow struct {
 	caller string

@@ -120,11 +120,8 @@ func (j *Joins) add(c correction, undo Marks) {
 	case brought:
 		j.addBrought(e, undo)
 	case doubled:
-		j.calls.addOpenOf(&e.Span, edge{e.window, e.node, e.target, e.sampling, less}, v, false, false)
-		j.calls.addOpenOf(&e.Span, edge{e.window, e.node, e.target.doubted(MayCountTwice), e.sampling, undo}, v, false, false)
-	case fails:
 		j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, false, false)
-		j.calls.addOpenOf(e.Span.Failing(), edge{e.window, e.node, e.target, e.sampling, undo}, v, false, false)
+		j.calls.addOpen(edge{e.window, e.node, e.target.doubted(MayCountTwice), e.sampling, undo}, v, false, false)
 	case timed:
 		j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide | undo}, &v)
 	case unsure:
@@ -141,7 +138,7 @@ func (j *Joins) add(c correction, undo Marks) {
 		moves := c.other == nil || e.target != c.other.node
 		dealt := c.other != nil && j.dealt(e, c.other)
 		if e.target.name != "" {
-			j.calls.addOpenOf(&e.Span, edge{e.window, e.node, e.target, e.sampling, less}, v, moves, dealt)
+			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, moves, dealt)
 		}
 		if v.Coarsened = v.Coarsened || dealt; moves && c.other != nil {
 			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide | undo}, &v)

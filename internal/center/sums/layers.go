@@ -74,16 +74,6 @@ func (f *fragment) mayCarry(lead *end) bool {
 	return lag < call.Moment && (f.takesMost(lead) && -lag <= max(call.Moment, lead.duration()/100) || same && -2*lag < lead.duration())
 }
 
-// wrappedBy reports whether a fragment's top is the same call as the request that it is under, whatever it calls its peer.
-func (f *fragment) wrappedBy(m making) bool {
-	return m.Span != nil && !call.Crosses(m.Span, &f.top.Span) && m.Span.Wraps(&f.top.Span, m.Lead.Failed == f.top.Failed) && f.mayCarry(m.Lead)
-}
-
-// fails reports whether a fragment's top is a request that call.Fails.
-func (f *fragment) fails(m making) bool {
-	return m.PassesFailure(&f.top.Span, f.top.Failed, f.wrappedBy(m)) && !f.aside(m) && !f.retries()
-}
-
 // aside reports whether a fragment's top may be call.Aside to an open call that it is under.
 func (f *fragment) aside(m making) bool {
 	if f.top == nil || m.Span == nil || !m.Lead.Open || !m.Span.MayBeAside(&f.top.Span) || call.Crosses(m.Span, &f.top.Span) {

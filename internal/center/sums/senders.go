@@ -58,7 +58,7 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		default:
 			open = &deck{target: c.to, durations: slices.Clone(to.durations), mixed: to.dealt}
 			if c.to.name != "" {
-				g.calls.addOpenOf(new(call.Of(s.Row)), c, *value(to.durations, false), true, to.dealt)
+				g.calls.addOpen(c, *value(to.durations, false), true, to.dealt)
 			}
 		}
 	}

@@ -22,13 +22,12 @@ type change uint8
 const (
 	called    change = iota // by other, in another service
 	adopted                 // what is above it was found, so it is no call from CallerNotSeen
-	led                     // its piece has its call, but from an internal span under other, or without other's failure
+	led                     // its piece has its call, but from an internal span under other
 	nested                  // it is no request of its own
 	closed                  // it is no open call. If other is set, that answered it from another service.
 	timed                   // other answered it, though it is part of another call
 	polled                  // it only received the message that other sent, or without that, its target
 	brought                 // it was taken for a poll that failed, but has a message
-	fails                   // it stays an open call, and has the failure of a procedure above its fragment
 	doubled                 // it stays an open call, and may also count from CallerNotSeen
 	unsure                  // it may be nested in a span that a claim did not find
 	mayClose                // it is an open call that a fragment may answer or be part of, as its claim fits several spans
@@ -132,7 +131,6 @@ func settle(ends []*end) map[correction]bool {
 			s.closed[id] = cmp.Or(s.closed[id], correction{what: doubled, span: lead})
 		}
 	}
-	s.failOpen(all)
 	s.doubtRivals(all)
 	for _, c := range s.closed {
 		s.correct(c)
@@ -215,14 +213,12 @@ func (s *settling) makings(f *fragment) map[uint32]making {
 	if f.makings == nil {
 		f.makings = map[uint32]making{} // pieces may form a cycle
 		var above making
-		var topFails bool
 		if f.parent != nil {
-			m := s.making(f.parent)
-			if topFails = f.fails(m); m.Has(&f.top.Span) && !f.inCallback() {
+			if m := s.making(f.parent); m.Has(&f.top.Span) && !f.inCallback() {
 				above = f.carrying(m)
 			}
 		}
-		f.makings = f.follow(above, topFails)
+		f.makings = f.follow(above)
 	}
 	return f.makings
 }
@@ -236,17 +232,13 @@ func (f *fragment) carrying(m making) making {
 	return m
 }
 
-// follow returns a fragment's makings, given any call that its top is part of, and whether that top call.Fails.
-func (f *fragment) follow(above making, topFails bool) map[uint32]making {
+// follow returns a fragment's makings, if its top is part of a call.
+func (f *fragment) follow(above making) map[uint32]making {
 	makings := map[uint32]making{0: above}
 	for _, e := range f.below {
 		// An earlier release stored no Place for a request, which it took for no part of any call.
 		if e.Span.Kind.Calls() && !call.Crosses(&f.top.Span, &e.Span) && e.Place >= e.Under {
-			m, own := e.under(makings), &e.Span
-			if e.Place == 0 && topFails || (topFails || above.Span != nil) && m.PassesFailure(own, e.Failed, false) {
-				own = own.Failing()
-			}
-			makings[e.Place+1] = m.With(e, own, e.Failed)
+			makings[e.Place+1] = e.under(makings).With(e, &e.Span, e.Failed)
 		}
 	}
 	return makings
@@ -321,11 +313,12 @@ func (s *settling) place(f *fragment) {
 	if f.top == nil {
 		return
 	}
-	if f.wrappedBy(m) || m.Between && drives(f.top, m) {
+	if m.Span != nil && !call.Crosses(m.Span, &f.top.Span) && m.Span.Wraps(&f.top.Span, m.Lead.Failed == f.top.Failed) && f.mayCarry(m.Lead) ||
+		m.Between && drives(f.top, m) {
 		s.close(m.Lead, nil)
 	}
 	if call.Counts(&f.parent.Span, &f.top.Span) {
-		s.correct(correction{called, f.top, m.Caller(f.parent), m.CallFailed()})
+		s.correct(correction{called, f.top, m.Caller(f.parent), m.Failed})
 		if s.lacksLead(f) {
 			s.correct(correction{what: exposed, span: f.top})
 		}
@@ -370,26 +363,15 @@ func (s *settling) nest(f *fragment) {
 
 // placeBelow corrects the spans of a fragment that are part of a call above it, or answer that.
 func (s *settling) placeBelow(f *fragment) {
-	joined, alone := s.makings(f), f.follow(making{}, false)
+	joined, alone := s.makings(f), f.follow(making{})
 	for _, e := range f.below {
 		m, before := e.under(joined), e.under(alone)
 		if s.answer(m, e, before.Span != nil); m.Has(&e.Span) {
 			s.close(e, nil)
 		} else if drives(e, m) {
 			s.close(m.Lead, nil)
-		} else if (m.Nearest != before.Nearest || m.CallFailed() != before.CallFailed()) && call.Counts(&f.top.Span, &e.Span) {
-			s.correct(correction{led, e, m.Nearest, m.CallFailed()})
-		}
-	}
-}
-
-// failOpen corrects the requests that stay open calls, and whose failure only a span above their fragment shows.
-func (s *settling) failOpen(all []*fragment) {
-	for _, f := range all {
-		for _, e := range f.below {
-			if m := f.makings[e.Place+1]; m.Lead == e && m.Span.Fails && !e.Span.Fails && e.Open && e.target.name != "" && s.closed[openCall{e.id(), e.Place}].span == nil {
-				s.correct(correction{what: fails, span: e})
-			}
+		} else if m.Nearest != before.Nearest && call.Counts(&f.top.Span, &e.Span) {
+			s.correct(correction{led, e, m.Nearest, m.Failed})
 		}
 	}
 }

@@ -113,14 +113,11 @@ func (s *side) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(s.Under))
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
 	dst = codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
-	dst = binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded, s.Span.Aside, s.idle, s.message, s.Span.Procedure)), uint64(s.Longest))
-	if dst = codec.AppendBytes(dst, s.Span.At); s.topicWhere != "" || s.Span.Fails {
-		dst = codec.AppendBytes(dst, string(s.topicWhere))
+	dst = binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded, s.Span.Aside, s.idle, s.message)), uint64(s.Longest))
+	if dst = codec.AppendBytes(dst, s.Span.At); s.topicWhere == "" {
+		return dst
 	}
-	if s.Span.Fails {
-		dst = append(dst, flagsOf(s.Span.Fails))
-	}
-	return dst
+	return codec.AppendBytes(dst, string(s.topicWhere))
 }
 
 // readOldSide reads as much of a side as a list of version 2 has.
@@ -143,12 +140,10 @@ func readSide(in *codec.Reader) *side {
 	if in.Len() > 0 { // since version 4
 		flags := in.Byte()
 		s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
-		s.Span.Procedure = flags&128 != 0
 		s.Span.Aside, s.idle, s.message, s.Longest, s.Span.At = flags&16 != 0, flags&32 != 0, flags&64 != 0, uint16(in.Uvarint()), string(in.Bytes())
 	}
 	if in.Len() > 0 {
 		s.topicWhere = Dimensions(in.Bytes())
 	}
-	s.Span.Fails = in.Len() > 0 && in.Byte()&1 != 0
 	return s
 }

@@ -36,8 +36,6 @@ type Span struct {
 	At                            string // a database's server
 	Apart, Carried, Around, Aside bool   // see the findings of those names
 	Responded                     bool   // it has the error of a remote procedure that was reached
-	Procedure                     bool   // it has the status of a remote procedure
-	Fails                         bool   // see the finding of that name
 }
 
 // The findings of a shard, which are the values of span.DimNested. They are stored.
@@ -51,8 +49,6 @@ const (
 	Aside = "aside"
 	// Carried is a query under which each request goes to its database, and none fetches a token or runs in a callback.
 	Carried = "carried"
-	// Fails is a request that succeeded, and carried a remote procedure that failed. Its call has failed.
-	Fails = "fails"
 	// Empty is a receive span that brought no message, or none that lacks a consumer span beside it.
 	Empty = "empty"
 	// Full is a receive span that says that it brought a message.
@@ -87,18 +83,12 @@ func Of(row *span.Row) Span {
 	s := Span{Service: row.Op.Service, Namespace: row.Value(span.DimNamespace), Kind: row.Op.Kind}
 	if s.Kind.Calls() || s.Kind == span.KindConsumer {
 		s.Target, s.To = targetOf(row)
-		status := row.Value(span.DimRPCStatus)
-		s.Responded, s.Procedure = !slices.Contains(unsentStatuses, status), status != ""
+		s.Responded = !slices.Contains(unsentStatuses, row.Value(span.DimRPCStatus))
 	}
 	if s.Target == Database {
 		s.At = row.Value(span.DimPeer)
 	}
-	return s.With(row.Value(span.DimNested))
-}
-
-// With returns a span as it is with a finding.
-func (s Span) With(finding string) Span {
-	switch {
+	switch finding := row.Value(span.DimNested); {
 	case finding == Empty:
 		s.Target = Handles
 	case finding == Apart && s.Target != Host:
@@ -109,8 +99,6 @@ func (s Span) With(finding string) Span {
 		s.Carried = true
 	case finding == Aside:
 		s.Aside = true
-	case finding == Fails:
-		s.Fails = true
 	case finding == Around:
 		s.Apart, s.Around = true, true
 	case finding == Task:
@@ -315,22 +303,6 @@ func (m Making[T]) carriedBy(child *Span, failed bool) bool {
 		return !child.Stores() && (lead.To == "" || span.MayBeOnePeer(lead.To, child.To))
 	}
 }
-
-// CallFailed reports whether the call has failed for its caller.
-func (m Making[T]) CallFailed() bool { return m.Failed || m.Span != nil && m.Span.Fails }
-
-// PassesFailure reports whether a child Fails. wrapped says that its times show it to be the same call, whatever its peer.
-// A procedure makes one request, and another only if that has failed, so each of them has failed if it has.
-// A span with no such status may make several, as for the pages of a list, and nothing says which of them went wrong.
-func (m Making[T]) PassesFailure(child *Span, failed, wrapped bool) bool {
-	lead := m.Span
-	return lead != nil && lead.Target == Request && (lead.Fails || lead.Procedure && m.leadFailed) &&
-		!failed && child.Kind == span.KindClient && child.Target == Request && !child.Apart && !Crosses(lead, child) && !m.Has(child) &&
-		(wrapped || m.carriedBy(child, failed))
-}
-
-// Failing returns a copy of a span that Fails.
-func (s Span) Failing() *Span { s.Fails = true; return &s }
 
 // With returns the Making of a child.
 func (m Making[T]) With(name T, child *Span, failed bool) Making[T] {
