@@ -231,6 +231,12 @@ func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not se
 
 func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
 
+func untimedUnderAStream(t *testing.T) {
+	testenv.KnownBug(t, "W203", `shop>bank: side 1 has \d+ spans, not 120`)
+}
+
+func takenForTwoCalls(t *testing.T) { testenv.KnownBug(t, "W202", `edges\s+got`) }
+
 func failsAboveItsRequest(t *testing.T) {
 	testenv.KnownBug(t, "W194", `got map\[shop>maps.example:\{60 0\}`)
 }
@@ -500,6 +506,21 @@ var renderings = map[string]rendering{
 	"a traced retry in its request's callback": {before: answers("GET client"+httpTo+"bank", "bank"), draw: func(e *event) {
 		e.call(e.refused(e.request(), 10, "GET client"+httpTo+"bank", "bank"), 120, e.failed, "GET client"+httpTo+"bank", "bank")
 		e.client["shop>bank"] = append(e.client["shop>bank"], 100)
+	}},
+	"a call under a stream to the same service": {bugs: whenApart(untimedUnderAStream), draw: func(e *event) {
+		e.arrived("shop", "bank", false, 800, 790)
+		e.arrived("shop", "bank", e.failed, 20, 10)
+		stream := e.span(e.request(), 10, 810, false, "shop Bank/Watch client rpc.method=Watch rpc.grpc.status_code=0 server.address=bank")
+		e.span(stream, 15, 805, false, "bank Bank/Watch server rpc.method=Watch")
+		e.span(e.span(stream, 300, 320, e.failed, "shop Bank/Pay client rpc.method=Pay rpc.grpc.status_code=0 server.address=bank"), 305, 315, e.failed, "bank Bank/Pay server rpc.method=Pay")
+	}},
+	"a cache between two layers of one transport": {bugs: bugs{"": takenForTwoCalls}, draw: func(e *event) {
+		e.called("shop>maps.example", false)
+		e.span(e.span(e.request(), 10, 50, false, "shop GET client http.response.status_code=200"+scope+"http"+httpTo+"maps.example"), 11, 55, false, "shop GET client http.response.status_code=304"+scope+"http"+httpTo+"maps.example")
+	}},
+	"an SDK that states only its peer, and works long on the token that it fetches from it": {bugs: bugs{"": takenForTwoCalls}, draw: func(e *event) {
+		e.called("shop>login.example", false)
+		e.span(e.span(e.request(), 10, 800, false, "shop login client peer.service=auth"), 11, 15, false, "shop POST client url.path=/token"+httpTo+"login.example")
 	}},
 	"sibling server spans":             twoServerSpans("route"),
 	"sibling server spans of one name": twoServerSpans("GET"),

@@ -559,6 +559,9 @@ func (l *layers) repeats(inner, outer int32) bool {
 		_, other := l.compareRequests(in, out)
 		return in.End <= out.End && l.twoLibraries(inner, outer) && (!other || l.endAlike(in, out) || l.fills(inner, outer))
 	}
+	if p, q := l.text(in, "rpc.method"), l.text(out, "rpc.method"); caller != outerCaller && p != "" && q != "" && !strings.HasSuffix(p, q) && !strings.HasSuffix(q, p) {
+		return false // a call that was made with the context of a stream
+	}
 	return in.End <= out.End && (l.isAbove(caller, outerCaller) || l.isAbove(outerCaller, caller))
 }
 

@@ -40,3 +40,6 @@ So the region can store every request while no sender waits long enough to hear 
 We do not know which of the two that run had.
 
 **Checked by another model,** by reading, which agrees. Release c298602d already defined an outage by completed appends, "however long each took", and promised of an unacknowledged span only that it counts once or not at all.
+
+It happened again when a full run began beside ten scripts of faults and other builds, all on one disk. The load average reached 876, and processes waited for that disk for 44% of five minutes.
+Six tests and five scripts failed, all within the same six minutes, with etcd's writes timing out on every node. Those scripts passed once the disk was free.

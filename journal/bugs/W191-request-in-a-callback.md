@@ -17,6 +17,6 @@ Two spans of one library that overlap must now differ in their status. Or the in
 
 **Not changed.** A library that follows a redirect within its first span, and gives that the last status, has made one call.
 
-**What is left.** Across a cut, a first request that did not fail is part of [W31](W31-layers-in-different-pieces.md), as are spans that come out of order.
+**What is left.** Across a cut, a first request that did not fail is part of [W31](W31-layers-in-different-pieces.md), as are spans that come out of order. What the rule now counts twice is [W202](W202-two-spans-taken-for-two-calls.md).
 
 **Tests.** "a retry in its request's callback", "a traced retry in its request's callback" and "a redirect in its request's callback" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`. `TestLayersAreToldApartAcrossASeal` has the first two.

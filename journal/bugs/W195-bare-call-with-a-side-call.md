@@ -10,6 +10,8 @@
 
 **Fix, for token endpoints.** A shard takes the request for a side call if it ends in the outer span's first quarter, goes to another peer, and has a path that ends in `token` or `access_token`. Across a cut that is part of [W31](W31-layers-in-different-pieces.md).
 
+**Cost.** An SDK whose own early request is to such a path now counts twice ([W202](W202-two-spans-taken-for-two-calls.md)).
+
 **What is left.** With any other path, or none, the spans are those of "an SDK that states only its peer, and reads a long response", so no rule gets both right. The answer should then be marked.
 That needs a doubt on an edge that has no calls, which the sums cannot store, and it would mark every window of such an SDK. It was not built.
 

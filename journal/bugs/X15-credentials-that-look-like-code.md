@@ -15,6 +15,6 @@
 **Wrong at first.** `Token::fromBase64` was blanked, since the rule for joined words wants a mark before digits. So was `Token::Utf8Error`; a path whose two parts begin with capitals now stays, outside brackets.
 That keeps `Password::SEKRET1` too, which has the form of `Secret::SHA256`.
 We first argued that no format separates a name from its value with two colons. An independent test, run by a model, refuted that with LDIF's `userPassword:: …`, and showed that keys such as `ApiKey::AB12CD34EF56GH78` stayed.
-Those are now blanked: a path has no space after its colons, no dash in its first part, and at most one run of digits in its second.
+Those are now blanked: a path has no space after its colons, no dash in its first part, and at most one run of digits in its second. That costs a few paths outside names, such as `Password::Argon2id`, which look like passwords.
 
 **Tests.** `TestACredentialThatBeginsWithAColonIsBlanked` and `TestACredentialWithAnEscapedSeparatorIsBlankedWhole` in `internal/span/redact` failed before.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -34,6 +35,15 @@ func (s *Store) beginHandOver() *handOver {
 		return h
 	}
 	return nil
+}
+
+// allowForAbsence begins the wait anew unless the voter answers, as nothing is named without it.
+func (h *handOver) allowForAbsence(ctx context.Context, cluster *coord.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, healthEvery)
+	defer cancel()
+	if _, err := cluster.Members(ctx); err != nil {
+		h.until = time.Now().Add(handOverStall)
+	}
 }
 
 // left returns how many files are yet to be handed over, or 0 if that has stalled. The caller holds s.mu.

@@ -44,6 +44,9 @@ func (s *Store) Short() int { return int(s.short.Load()) }
 func (s *Store) watchHealth(ctx context.Context) {
 	awaited, marked, giving := s.toCatchUp(), s.copies.filling, s.beginHandOver()
 	for {
+		if giving != nil {
+			giving.allowForAbsence(ctx, s.cluster)
+		}
 		g, lacking := s.group(nil), 0
 		s.mu.Lock()
 		awaited = slices.DeleteFunc(awaited, func(name string) bool {

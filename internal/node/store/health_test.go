@@ -66,6 +66,12 @@ func TestANodeIsFilledOnlyOnceItsNewVoterHasItsFiles(t *testing.T) {
 			if holder.Filled() == nil || voter.Filled() != nil {
 				g.t.Fatalf("the holder says %v, and the voter %v", holder.Filled(), voter.Filled())
 			}
+			g.etcd.Cut(holder.member.Name) // as while the only voter is away
+			time.Sleep(2 * handOverStall)
+			g.etcd.Heal(holder.member.Name)
+			if time.Sleep(5 * time.Second); holder.Filled() == nil {
+				g.t.Fatal("the holder has stopped waiting while its voter was away")
+			}
 			if givenBack {
 				must(voter.cluster.Txn(ctx, nil, must(voter.Orphans(ctx, "model"))[0].Op()))
 			}

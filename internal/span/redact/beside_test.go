@@ -31,7 +31,7 @@ func TestOnlyWhatIsSQLsOwnStaysInSQL(t *testing.T) {
 		"UPDATE t SET password = :p WHERE a = @a", "failed: select 1 from t where t.token = other", `{"sql":"SELECT 1 FROM t WHERE a = 'b' AND token = :token"}`,
 		"SELECT 1 FROM a JOIN b c ON c.token = a.key", "SELECT 1 FROM t WHERE kind IN ('password', 'OAuth')", "EXEC sp_login @password = @p1",
 		"SELECT (SELECT 1 FROM a WHERE b = 2) FROM t WHERE token = other", `insert into "t" ("token", "userName1") values ('«Zq»', 'a')`,
-		`failed to insert into audit: headers=[["x-api-key","«Zq9»"]]`, `select * from t where "t"."active" and "t"."token" = "s"."ref"`, "select * from t where deleted and token = :token",
+		"insert into users as u (password) values ('«Zq»')", `failed to insert into audit: headers=[["x-api-key","«Zq9»"]]`, `select * from t where "t"."active" and "t"."token" = "s"."ref"`, "select * from t where deleted and token = :token",
 	} {
 		checkMarked(t, text)
 	}

@@ -9,7 +9,7 @@ func TestACredentialThatBeginsWithAColonIsBlanked(t *testing.T) {
 	for _, text := range []string{
 		"token:«:hunter2»", "password:«hunter22»", "a token:«:Zq9Secret7Xw» b", "map[password:«:abc» user:a]", "{User:a Password:«:abc»}",
 		"token::refresh", "Token::from_base64", "Token::fromBase64", "auth::token::decode64", "Token::decode64(a)", "Token::base64url::new",
-		"got Token::Utf8Error here", "Secret::SHA256", "{Password:«:Hunter22»}", "(at Token::new)", "[Token::new, Token::get]", "token::refresh_the_session_if_expired",
+		"got Token::Utf8Error here", "Secret::SHA256", "Secret::Ed25519", "{Password:«:Hunter22»}", "(at Token::new)", "[Token::new, Token::get]", "token::refresh_the_session_if_expired",
 		"Login failed. Password:«:Hunter2x9»", "ApiKey:«:AB12CD34EF56GH78»", "X-Api-Key:«:Zq9»", "dn: uid=bob\nuserPassword:: «WnE5aHVudGVyMlg=»\nsn: b",
 	} {
 		checkMarked(t, text)

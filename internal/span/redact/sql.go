@@ -12,7 +12,7 @@ var startOfClause = regexp.MustCompile(`^(?i:` +
 	`exec[\s+]+[^\s+]+[\s+]+@|insert(?:[\s+]+\w+){0,2}[\s+]+into[\s+])`)
 
 // insertWithColumns matches up to the list of an insert's columns.
-var insertWithColumns = regexp.MustCompile(`^insert(?:[\s+]+\w+){0,2}[\s+]+into[\s+]+[^\s+:(]+[\s+]*\(`)
+var insertWithColumns = regexp.MustCompile(`^insert(?:[\s+]+\w+){0,2}[\s+]+into[\s+]+[^\s+:(]+(?:[\s+]+as[\s+]+\w+)?[\s+]*\(`)
 
 // statement is what the scanner knows of SQL in its text. A hint of that has it blank more, and only a statement itself less.
 type statement struct {

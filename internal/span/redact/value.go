@@ -278,7 +278,7 @@ var (
 	schemes = []string{"basic", "bearer", "digest", "negotiate", "ntlm", "oauth", "apikey", "token"}
 
 	nameInCode    = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:_[a-z]|[A-Z][a-z])[a-z]*\d{0,3})+$`)
-	nameOfVariant = regexp.MustCompile(`^[A-Z][A-Za-z_]*\d{0,4}(?:[A-Z_][A-Za-z_]*)?$`)
+	nameOfVariant = regexp.MustCompile(`^[A-Z][A-Za-z_]*\d{0,5}(?:[A-Z_][A-Za-z_]*)?$`)
 	variable      = regexp.MustCompile(`^\$[a-z][A-Za-z_]*$`) // of GraphQL
 	joinedWords   = regexp.MustCompile(`^[A-Za-z][a-z]+(?:(?:[_.-][a-z]|[A-Z][a-z])[a-z]*|[_.-]?[vV]\d+|[_.-]\d{1,4})+$`)
 	plainWords    = regexp.MustCompile(`^[a-z]+(?:$|[\r\n"',.:]| [a-z]+(?:$|[\s"',.:]))|^[A-Za-z]+(?: [a-z]{1,12}){2}(?:$|[\s"',.:])`)
