@@ -17,6 +17,7 @@ further ones of that kind fail at once (`vfs.Guard`), until the disk answers.
 
 **What is left.** The dictionaries and the writer's memory of values have fixed bounds, which do not shrink with `memory_bytes` ([memory-budget](../memory-budget.md)).
 An edge of 256 MiB that took 96 MB of long values held 309 MiB once all was counted.
+An independent test of the edge, run by a model, saw such an edge use 409 to 503 MiB under the workload `cardinality` at commit 9102f12e, and 428 at 0f6d7e75.
 
 **Tried, and undone.** Two thirds of that is the values, once in the writer's dictionary and once in the shard's. We gave values' codes 3/64 of `memory_bytes`, which is the present 96 MiB at 2 GiB, and wrote the rest inline.
 On a real edge of 256 MiB, in one run each, the live heap fell from 260 MiB to 142. With 24 MB of values that came 16 times each, segments grew from 129 MiB to 243, though services were no longer flagged with `attribute counts`.
