@@ -2,6 +2,26 @@
 
 `go run ./bench --rate 500000 --windows 1 --seed 4171`, on an otherwise idle 32-vCPU AMD EPYC VM, alternately, three times each. Every run carried the rate and passed `check`. Cells give the runs in order.
 
+## From c298602d to a34b2be4
+
+These had seed 60817. The later commits undo the fix of W194, and have small fixes that were not measured.
+
+| | c298602d | a34b2be4 | Ratio of medians |
+|---|---|---|---|
+| Edge CPU, ns a span | 8,383; 7,914; 8,938 | 10,857; 8,394; 9,219 | 1.10 |
+| Of that, the walk | 1,354; 1,401; 1,643 | 1,930; 1,592; 1,740 | 1.24 |
+| Of that, profiles | 856; 907; 990 | 1,322; 1,094; 1,198 | 1.32 |
+| Model, MB a window | 59.1; 58.6; 58.8 | 59.3; 59.1; 59.0 | 1.01 |
+| Worst data age, s | 119; 115; 116 | 120; 115; 116 | 1.00 |
+| Acknowledgement p99, ms | 82; 183; 71 | 60; 32; 34 | 0.42 |
+| Peak memory of an edge, MiB | 5,072; 5,300; 5,053 | 5,403; 5,408; 5,442 | 1.07 |
+| Bytes a span to disk | 383; 384; 383 | 396; 396; 396 | 1.03 |
+| Bytes a span to other nodes | 166; 185; 177 | 159; 181; 202 | 1.02 |
+| Waiting for the host, s | 12; 15; 183 | 26; 2; 4 | |
+
+CPU is higher in every pair, but the ranges overlap, so the size of that is uncertain. Those of profiles, memory and the disk do not overlap. None was traced to a fix, though the walk has the search for credentials.
+The release waited more for the host, which may explain its p99. The benchmark begins on a whole minute, and the newer build happened to carry 13 to 20 s more load before it, which may add to its memory.
+
 ## From 732badbd to d89d49a0
 
 These had seed 60817. d89d49a0 has version 5 of the model, the blanking of credentials, the digests of requests and the end of the leader's stall. The fixes of H2, G10, N8 and N9 came after it.
