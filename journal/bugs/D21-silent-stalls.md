@@ -43,3 +43,5 @@ We do not know which of the two that run had.
 
 It happened again when a full run began beside ten scripts of faults and other builds, all on one disk. The load average reached 876, and processes waited for that disk for 44% of five minutes.
 Six tests and five scripts failed, all within the same six minutes, with etcd's writes timing out on every node. Those scripts passed once the disk was free.
+
+A later run failed the audit for such unmarked windows, so they are now listed as [W205](W205-timeouts-leave-no-mark.md).
