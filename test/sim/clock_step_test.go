@@ -57,7 +57,6 @@ func recoversFromClockStep(t *testing.T, step, lasting time.Duration, center wit
 
 func TestARegionRecoversFromAClockStepWithinThreeMinutes(t *testing.T) {
 	testenv.Long(t)
-	t.Parallel()
 	withEachWitness(t, func(t *testing.T, center witness) {
 		t.Parallel()
 		recoversFromClockStep(t, time.Hour, 30*time.Second, center)
@@ -166,7 +165,6 @@ func TestARegionKeepsItsTimeWhileJumpedClocksAreSlewedBack(t *testing.T) {
 }
 
 func TestClocksThatStayAheadAreFollowedWithinThreeMinutesOnlyIfTheCentersAre(t *testing.T) {
-	t.Parallel()
 	withEachWitness(t, func(t *testing.T, center witness) {
 		t.Parallel()
 		quietly(t, 64, func(w *world) {
