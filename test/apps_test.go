@@ -100,11 +100,17 @@ func (a *apps) shop(gateway string, requests int) map[int]int64 {
 	return answers
 }
 
+// appRuntimes installs what the programs need. Call it before t.Parallel, since it replaces what another test's programs would be using.
+func appRuntimes(t *testing.T) (node, python string) {
+	node, python = testenv.Program(t, "node"), testenv.Program(t, "python-with-opentelemetry")
+	output(t, exec.CommandContext(t.Context(), "npm", "ci", "--prefix", "apps", "--ignore-scripts", "--no-audit", "--no-fund"))
+	return node, python
+}
+
 // Python and Node programs under the real SDKs send through a real Collector. What the center
 // exports is held to every fidelity gate, against what the Collector wrote down.
 func TestRealApplicationsPassEveryGate(t *testing.T) {
-	node, python := testenv.Program(t, "node"), testenv.Program(t, "python-with-opentelemetry")
-	output(t, exec.CommandContext(t.Context(), "npm", "ci", "--prefix", "apps", "--ignore-scripts", "--no-audit", "--no-fund"))
+	node, python := appRuntimes(t)
 	a := &apps{system: up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})}
 	truth, began := a.witness(), time.Now()
 

@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,7 +70,8 @@ func TestACalleesPageHasItsOwnOnset(t *testing.T) {
 	s.click("#callees a", "back")
 	s.awaits("h1", "back")
 	s.lacks("#card-when", "Split at")
-	s.sees("#baseline", "Since "+s.clock(8))
+	today := time.Now().UTC().Format(time.DateOnly) + " " // the pages give any other date
+	s.sees("#baseline", "Since "+strings.TrimPrefix(s.start.Add(8*time.Minute).UTC().Format(time.DateTime), today))
 	s.sees("#card-operation", "error rate 0% →")
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/access"
 	"tracefold/internal/node/config"
 	"tracefold/internal/tools/check"
@@ -87,7 +87,7 @@ func TestTwiceTheLoadThatARegionCanCarry(t *testing.T) {
 		if t.Log(w.Start, w.Spans, w.Incomplete); w.Spans == 0 {
 			t.Errorf("the region collapsed: it took nothing of the window at %v", w.Start)
 		}
-		if strings.Contains(fmt.Sprint(w.Incomplete), cut.Behind) {
+		if strings.Contains(fmt.Sprint(w.Incomplete), position.Behind) {
 			marked++
 		}
 	}

@@ -22,5 +22,8 @@ func (c *centerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, cfg, nil, nil, center.Serve)
+	return node.Run(ctx, cfg, nil, nil, func(ctx context.Context, env node.Env) error {
+		go env.WatchDrains(ctx, nil)
+		return center.Serve(ctx, env)
+	})
 }

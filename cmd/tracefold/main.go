@@ -10,7 +10,6 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strconv"
 	"strings"
 	"syscall"
@@ -32,13 +31,6 @@ var commands []kong.Option
 // take a context.Context, which ends on SIGINT or SIGTERM.
 func register(group, name, help string, cmd any) {
 	commands = append(commands, kong.DynamicCommand(name, help, group, cmd))
-}
-
-func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return "tracefold " + build.Main.Version
-	}
-	return "tracefold"
 }
 
 // followParent stops this process once its parent has ended, if that is a `cluster up`
@@ -73,10 +65,9 @@ func main() {
 		os.Args = append(os.Args, "--help")
 	}
 	var flags struct {
-		Version kong.VersionFlag `help:"Print the version."`
+		Version versionFlag `help:"Print the version."`
 	}
 	cli := kong.Parse(&flags, append(commands,
-		kong.Vars{"version": version()},
 		kong.Name("tracefold"),
 		kong.Description("Every region's traces and profiles, from a small model of each minute."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),

@@ -19,6 +19,9 @@ func init() {
 	register("Operate", "declare-lost", "Forget all of a region's nodes that are away, and stop waiting for their data.", &declareLostCmd{})
 }
 
+// commandTimeout is how long a command waits for a group's answer.
+const commandTimeout = 30 * time.Second
+
 type remoteFlags struct {
 	Config string `required:"" help:"The configuration file of any running node of the region or center."`
 }
@@ -33,7 +36,7 @@ func (f remoteFlags) with(ctx context.Context, role string, fn func(context.Cont
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	return fn(ctx, remote)
 }
@@ -56,14 +59,17 @@ func (f remoteFlags) remove(ctx context.Context, name string, step func(context.
 type drainCmd struct {
 	Remote remoteFlags `embed:""`
 	Node   string      `arg:"" help:"The node's name."`
-	Undo   bool        `help:"Let the node take work again."`
+	Undo   bool        `xor:"undo" help:"Let the node take work again."`
+	Wait   bool        `xor:"undo" help:"Show what is left, and return once the node is drained."`
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {
 	if c.Undo {
 		return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error { return r.Drain(ctx, c.Node, false) })
 	}
-	return c.Remote.remove(ctx, c.Node, func(ctx context.Context, r node.Remote) error {
+	var remote node.Remote
+	err := c.Remote.remove(ctx, c.Node, func(ctx context.Context, r node.Remote) error {
+		remote = r
 		if err := r.Drain(ctx, c.Node, true); err != nil {
 			return err
 		}
@@ -75,6 +81,10 @@ func (c *drainCmd) Run(ctx context.Context) error {
 		}
 		return err
 	})
+	if err != nil || !c.Wait {
+		return err
+	}
+	return awaitDrained(ctx, c.Node, func(ctx context.Context) (node.Duties, error) { return remote.Duties(ctx, c.Node) })
 }
 
 type forgetCmd struct {

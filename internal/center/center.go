@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/runs"
+	"tracefold/internal/center/signin"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
 	"tracefold/internal/node"
@@ -72,7 +73,7 @@ func newCenter(env node.Env) *center {
 	c.link.Now = c.clock.median
 	c.link.Busy, c.link.First = c.ledger.Summing, c.ledger.First
 	c.link.HandleAsks(c.ledger)
-	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys, Known: c.known}, env.Cluster, env.Store, env.Peer, c.link)
+	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys, Allow: signin.UseRealTraces, Known: c.known}, env.Cluster, env.Store, env.Peer, c.link)
 	return c
 }
 

@@ -44,6 +44,10 @@ type site struct {
 
 type noRealTraces struct{ jaeger.Archive }
 
+func (noRealTraces) SearchRings(context.Context, archive.RingQuery) (*archive.RingResults, error) {
+	return new(archive.RingResults), nil
+}
+
 func (noRealTraces) Search(context.Context, archive.Query) (*archive.Results, error) {
 	return new(archive.Results), nil
 }
@@ -424,7 +428,7 @@ func TestOnlyTheEdgesThatALossTouchesAreFlagged(t *testing.T) {
 		}
 		cfg := model.Config{CrossRegion: true, MaxOperations: 4}
 		f := model.NewFitter(cfg)
-		f.Plain = func(service uint64) bool {
+		f.CountsOnly = func(service uint64) bool {
 			return service == xxh3.HashString("app") || service == xxh3.HashString("plain")
 		}
 		for _, trace := range s.pending["r1"] {

@@ -135,7 +135,7 @@ func TestARestartGivesNoRuleTheLastWindowOfAnOverdueRegion(t *testing.T) {
 		if n := s.rule(failedCalls, 0); n != 0 {
 			t.Errorf("five minutes later, a rule saw %v of them again", n)
 		}
-		if at := s.Ledger.Cached().Region("r1").Pulse.At; !at.Equal(heard) {
+		if at := s.Ledger.Cached().Region("r1").Heartbeat.At; !at.Equal(heard) {
 			t.Errorf("the heartbeat of %v has moved to %v", heard, at)
 		}
 		if body := s.get("/tracefold/v1/regions", http.StatusOK, nil); strings.Contains(body, "sightings") {

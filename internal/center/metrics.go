@@ -51,9 +51,9 @@ func (c *center) publishMetrics(ctx context.Context) {
 
 func publishRegion(r *ledger.Region) {
 	set := func(g *prometheus.GaugeVec, v int64) { g.WithLabelValues(r.Name).Set(float64(max(v, 0))) }
-	var pulse ledger.Pulse
-	if r.Pulse != nil {
-		pulse = *r.Pulse
+	var pulse ledger.Heartbeat
+	if r.Heartbeat != nil {
+		pulse = *r.Heartbeat
 	}
 	down := pulse.Status.Size
 	for _, n := range pulse.Status.Nodes {

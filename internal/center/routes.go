@@ -5,8 +5,12 @@ import (
 	"net/http"
 
 	"tracefold/internal/center/api"
+	"tracefold/internal/center/grafana"
+	"tracefold/internal/center/grafana/pyroscope"
+	"tracefold/internal/center/grafana/tempo"
 	"tracefold/internal/center/jaeger"
 	"tracefold/internal/center/prom"
+	"tracefold/internal/center/signin"
 	"tracefold/internal/center/webui"
 )
 
@@ -15,15 +19,20 @@ func (c *center) handler() http.Handler {
 	routes := http.NewServeMux()
 	api.Mount(routes, c.engine)
 	webui.Mount(routes, c.engine, c.archive)
-	metrics := prom.New(c.engine, prom.Config{Window: c.Config.Window, Grace: c.Config.Grace, Runs: c.runs, MaxSamples: int(c.Config.MemoryBytes / 512)})
+	metrics := prom.New(c.engine, prom.Config{Window: c.Config.Window, Grace: c.Config.Grace, Runs: c.runs, Examples: c.archive.Examples, MaxSamples: int(c.Config.MemoryBytes / 512)})
 	metrics.Mount(routes)
 	c.archive.Mount(routes, c.engine, metrics.Unheard)
 	jaeger.Mount(routes, c.engine, c.archive, metrics)
+	data := grafana.Source{Engine: c.engine, Metrics: metrics}
+	tempo.Mount(routes, data, c.archive)
+	pyroscope.Mount(routes, data)
 
 	mux := c.Routes(func(ctx context.Context) error {
 		_, err := c.ledger.View(ctx)
 		return err
 	})
-	mux.Handle("/", c.Guard().Handler(measured(routes)))
+	gate := signin.Gate{SignIn: c.Config.SignIn, Full: c.Guard()}
+	gate.ViewerTokens, gate.ProxyTokens = c.SignInTokens()
+	mux.Handle("/", gate.Handler(measured(routes)))
 	return mux
 }

@@ -293,14 +293,14 @@ func (s *sim) fault(random *rand.Rand) {
 
 func TestConcurrentDeliveriesApplyOnce(t *testing.T) {
 	traffic := querytest.NewTraffic(t, 2, first, time.Minute, 12, 3)
-	var parcels []link.Parcel
+	var parcels []link.SentWindow
 	prev := "start"
 	for _, w := range traffic.Windows {
 		e, err := spool.Describe(w, time.Minute, first, prev)
 		if err != nil {
 			t.Fatal(err)
 		}
-		parcels, prev = append(parcels, link.Parcel{Entry: e, Model: w.Model}), e.Hash()
+		parcels, prev = append(parcels, link.SentWindow{Entry: e, Model: w.Model}), e.Hash()
 	}
 	c := querytest.New(t, ledger.Config{})
 	var shippers sync.WaitGroup

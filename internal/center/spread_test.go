@@ -40,7 +40,7 @@ func TestRegionsSpreadOverTheNodesThatAreUp(t *testing.T) {
 			time.Sleep(30 * time.Second)
 			got := map[string]int{}
 			for _, r := range centers.Up("center-0").Value.(*ledger.Ledger).Cached().Regions {
-				got[r.Pulse.Center]++
+				got[r.Heartbeat.Center]++
 			}
 			if !maps.Equal(got, want) {
 				t.Errorf("the nodes have %v regions, not %v", got, want)

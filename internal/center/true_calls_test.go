@@ -415,7 +415,7 @@ func (s *site) deliverWithReserve(region string, cfg model.Config, f *model.Fitt
 }
 
 func withoutSpares(reserve []byte) ([]byte, error) {
-	r, err := model.OpenReserve(int64(len(reserve)), func(at, n int64) ([]byte, error) { return reserve[at : at+n], nil })
+	r, err := model.OpenSpanIndex(int64(len(reserve)), func(at, n int64) ([]byte, error) { return reserve[at : at+n], nil })
 	if err != nil {
 		return nil, err
 	}
@@ -439,12 +439,12 @@ func (s *site) deliverThinned(region string, cfg model.Config, f *model.Fitter, 
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	if s.Deliver(region, spool.Window{Start: s.window, Model: file, Reserve: reserve}); len(reserve) == 0 {
+	if s.Deliver(region, spool.Window{Start: s.window, Model: file, SpanIndex: reserve}); len(reserve) == 0 {
 		return
 	}
 	v, err := s.Ledger.View(s.t.Context())
 	if err == nil {
-		err = s.Ledger.TakeReserve(s.t.Context(), region, s.window, v.Region(region).Record(s.window).ModelHash, reserve)
+		err = s.Ledger.TakeSpanIndex(s.t.Context(), region, s.window, v.Region(region).Record(s.window).ModelHash, reserve)
 	}
 	if err != nil {
 		s.t.Fatal(err)
@@ -456,7 +456,7 @@ func (s *site) answerAsks(region string) {
 	round, err := s.Ledger.Round(s.t.Context(), region)
 	for err == nil && round.To != nil {
 		reply := &link.Reply{From: round.From, To: round.To}
-		for _, window := range round.Reserves {
+		for _, window := range round.SpanIndexes {
 			reply.Answers = append(reply.Answers, link.Answer{Window: window})
 		}
 		if err = s.Ledger.Reply(s.t.Context(), region, reply); err == nil {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
@@ -27,11 +27,11 @@ type absence struct {
 	awaited []*dedup.File
 }
 
-func (f *absentFingerprints) at(snap *cut.Snapshot) *absence {
+func (f *absentFingerprints) at(snap *position.Snapshot) *absence {
 	if a := f.last.Load(); a != nil && a.cut == snap.Seq() {
 		return a
 	}
-	a := &absence{cut: snap.Seq(), young: f.store.Unavailable(fileNames(snap.Young()))}
+	a := &absence{cut: snap.Seq(), young: f.store.Unavailable(fileNames(snap.Recent()))}
 	if last := snap.Last(); last != nil && last.Crowded > snap.OldBytes() && f.store.Away(fileNames(snap.Fingerprints)) {
 		for _, window := range snap.Fingerprints {
 			for i, file := range window.Files {
@@ -45,7 +45,7 @@ func (f *absentFingerprints) at(snap *cut.Snapshot) *absence {
 	return a
 }
 
-func fileNames(windows []*cut.Fingerprints) (names []string) {
+func fileNames(windows []*position.Fingerprints) (names []string) {
 	for _, window := range windows {
 		for _, f := range window.Files {
 			names = append(names, f.Name)

@@ -10,27 +10,27 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
 
 var (
-	errNoCuts      = intake.NodeOnly("this node is out of touch with its region")
+	errNoPositions = intake.NodeOnly("this node is out of touch with its region")
 	errCannotStore = intake.NodeOnly("this node cannot store data on two disks")
-	errBehind      = intake.RegionWide(cut.Behind)
+	errBehind      = intake.RegionWide(position.Behind)
 	errDiskFull    = intake.NodeOnly("this node's disk is full")
 	errDiskBudget  = intake.NodeOnly("this node has used up its disk budget")
 )
 
 // admission is the state of a node's disk and quota, as intake needs it.
 type admission struct {
-	quota            quota
+	rateLimiter      rateLimiter
 	backfill         backfill
-	pace             pace
+	diskLimit        diskLimit
 	full, overBudget atomic.Bool
 	room             atomic.Int64 // the bytes that are left before either
 	spare            atomic.Int64 // those that are left before a commit could lack room
@@ -54,7 +54,7 @@ func (a *admission) lacksDisk() error {
 func (e *Edge) Ready(context.Context) error {
 	switch {
 	case !e.inTouch():
-		return errNoCuts
+		return errNoPositions
 	case e.admission.probeFailed.Load():
 		return errCannotStore
 	}
@@ -74,7 +74,7 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 	case e.pauses.stale(t.Admitted):
 		return errStale
 	case !e.inTouch():
-		return errNoCuts
+		return errNoPositions
 	}
 	a, snap := &e.admission, e.view.Current()
 	last := snap.Last()
@@ -83,10 +83,10 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 		e.refusedFor(t.Refusal)
 		return t.Refusal
 	}
-	if t.Refusal = a.lacksDisk(); t.Refusal == nil && !a.quota.admit(t, last.LimitOf(e.env.Config.Name)) {
+	if t.Refusal = a.lacksDisk(); t.Refusal == nil && !a.rateLimiter.admit(t, last.LimitOf(e.env.Config.Name)) {
 		t.Refusal = errBehind
 	}
-	if t.Refusal == nil && last.Pace.Paused {
+	if t.Refusal == nil && last.DiskLimit.Paused {
 		t.Refusal = errTooFast
 	}
 	// Intake outranks the shards and the merge, whose commit is what frees the disk.
@@ -117,7 +117,7 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 		refusal = e.admission.backfill.admit(b, time.Unix(0, snap.Now()), e.schedule.Window, e.env.Cluster.Size())
 	}
 	if refusal == nil {
-		refusal = e.admission.pace.admit(snap.Last(), b.Spans()+len(b.Profiles()))
+		refusal = e.admission.diskLimit.admit(snap.Last(), b.Spans()+len(b.Profiles()))
 	}
 	if refusal != nil && !e.resends.admit(ctx, snap, b) {
 		e.refusedFor(refusal)
@@ -125,7 +125,7 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 	}
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
 	service := b.Service()
-	return e.store(ctx, came, b, func(size int) { e.admission.quota.settle(t, service, size) })
+	return e.store(ctx, came, b, func(size int) { e.admission.rateLimiter.settle(t, service, size) })
 }
 
 // OnStored keeps an acknowledged request for real traces.
@@ -137,7 +137,7 @@ func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, frame
 		if e.pauses.stale(came) { // asked for each segment that is tried, as the node may be paused in between
 			return nil
 		}
-		if b.Arrived = e.view.Current().Now(); e.witness.MayHaveSlept() {
+		if b.Arrived = e.view.Current().Now(); e.availability.MayHaveSlept() {
 			b.Arrived = 0
 		}
 		out := e.encoder.Append(dst, b, fresh)
@@ -151,7 +151,7 @@ func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, frame
 		return intake.NodeOnly(err.Error())
 	}
 	if e.inTouch() { // or else it refuses all, while slow disks finish what it took before
-		e.witness.Stored()
+		e.availability.Stored()
 	}
 	e.admission.probeFailed.Store(false)
 	return nil
@@ -162,12 +162,12 @@ func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, frame
 // running, without which fingerprints would never be freed.
 func (e *Edge) probe(ctx context.Context) {
 	const check = leader.ProbeEvery / 4
-	for clock.Sleep(ctx, max(leader.ProbeEvery-e.witness.Idle(), check)) {
-		if e.pauses.stale(time.Now()) || e.witness.Idle() < leader.ProbeEvery-check || !e.inTouch() || e.view.Current().Last().Pushback != "" {
+	for clock.Sleep(ctx, max(leader.ProbeEvery-e.availability.Idle(), check)) {
+		if e.pauses.stale(time.Now()) || e.availability.Idle() < leader.ProbeEvery-check || !e.inTouch() || e.view.Current().Last().Pushback != "" {
 			continue
 		}
-		attempt, cancel := context.WithTimeout(ctx, 2*cut.Lapse)
-		if e.store(attempt, time.Now(), new(record.Batch), func(int) {}) != nil && e.witness.Idle() > cut.Lapse {
+		attempt, cancel := context.WithTimeout(ctx, 2*position.LongestPause)
+		if e.store(attempt, time.Now(), new(record.Batch), func(int) {}) != nil && e.availability.Idle() > position.LongestPause {
 			e.admission.probeFailed.Store(true)
 		}
 		cancel()
@@ -179,14 +179,14 @@ func (e *Edge) diskUsed() int64 { return e.segments.Bytes() + e.env.Store.Bytes(
 // diskShort reports whether a third of the node's budget is used, beyond its share of the old fingerprints, of the digests and of the keys' own room.
 func (e *Edge) diskShort() bool {
 	snap := e.view.Current()
-	apart := snap.OldBytes() + snap.DigestBytes() + min(e.spool.ReserveBytes(), e.reserveRoom())
+	apart := snap.OldBytes() + snap.DigestBytes() + min(e.spool.SpanIndexBytes(), e.reserveRoom())
 	return store.Capacity(e.diskUsed()-e.budget.data/3, e.env.Cluster.Size()) > apart
 }
 
 // toStore returns how much the coming commits may store on this node: their models, and its share of the rest.
 func (e *Edge) toStore() int64 {
 	segments, models := e.segments.Bytes(), min(e.unsealed()*e.budget.link.Hard, e.spoolLimit())
-	return min(segments, int64(float64(segments)*storedPart(e.view.Current().Cuts))+models)
+	return min(segments, int64(float64(segments)*storedPart(e.view.Current().Positions))+models)
 }
 
 // promised returns what the coming commits need free, beyond the reserve.

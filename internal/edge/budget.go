@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/background"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/node/config"
 )
@@ -34,7 +34,7 @@ type budget struct {
 	// waiting is for chunks and slots' bodies until their commit. More of them go to the disk.
 	waiting   int64
 	keysInUse int64 // the shipper's, for answering the center
-	lanes     int
+	threads   int
 
 	link model.Budget
 }
@@ -50,7 +50,7 @@ func newBudget(cfg config.Node) budget {
 		recall:  min(disk/100*recallShare, cmp.Or(int64(cfg.RecallBytes), disk)),
 		data:    disk / 100 * (100 - recallShare - reserveShare),
 		reserve: min(disk/100*reserveShare, 2<<30),
-		tables:  memory / 16 * 3, frames: memory / 32, waiting: memory / 16, keysInUse: memory / 16, lanes: lanes,
+		tables:  memory / 16 * 3, frames: memory / 32, waiting: memory / 16, keysInUse: memory / 16, threads: lanes,
 		link: model.LinkBudget(int64(cfg.LinkRate), cfg.Window),
 	}
 }
@@ -64,11 +64,11 @@ const storedBytes = 48
 
 // storedPart returns the part of their size that commits will store of some cuts, at most. A cut counts whole
 // if it does not say how many spans it has, or if it has some from before its time.
-func storedPart(cuts []*cut.Cut) float64 {
+func storedPart(cuts []*position.Position) float64 {
 	var all, stored int64
 	for _, c := range cuts {
 		bytes := c.Bytes()
-		if all += bytes; c.Taken > 0 && !slices.ContainsFunc(c.Ranges, func(r cut.Range) bool { return r.Since != 0 }) {
+		if all += bytes; c.Taken > 0 && !slices.ContainsFunc(c.Ranges, func(r position.Range) bool { return r.Since != 0 }) {
 			bytes = min(bytes, c.Taken*storedBytes)
 		}
 		stored += bytes

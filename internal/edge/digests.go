@@ -9,8 +9,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
@@ -26,7 +26,7 @@ const sureDigestFiles, mostDigestFiles, digestFilesPerSecond = 32, 3000, 200
 type digests struct {
 	store   *store.Store
 	finder  *dedup.Finder
-	holders *lru.Cache[digestSearch, []*cut.Digests]
+	holders *lru.Cache[digestSearch, []*position.Digests]
 	further *rate.Limiter // of the files past sureDigestFiles
 	absent  *absentFingerprints
 }
@@ -39,13 +39,13 @@ type digestSearch struct {
 }
 
 func newDigests(s *store.Store) digests {
-	holders, _ := lru.New[digestSearch, []*cut.Digests](1024) // fails only for a size of zero
+	holders, _ := lru.New[digestSearch, []*position.Digests](1024) // fails only for a size of zero
 	return digests{s, dedup.NewFinder(), holders, rate.NewLimiter(digestFilesPerSecond, 4*mostDigestFiles), &absentFingerprints{store: s}}
 }
 
 // counted reports whether the region has counted a batch. It fails if only a file that is away can tell, and the batch cannot wait for it.
 // If that file is lost, the batch counts, and its windows are marked like those of any data whose fingerprints are gone.
-func (r digests) counted(ctx context.Context, snap *cut.Snapshot, b *record.Batch) (counted bool, away error) {
+func (r digests) counted(ctx context.Context, snap *position.Snapshot, b *record.Batch) (counted bool, away error) {
 	d, ok := b.Digest()
 	absent, files := r.absent.at(snap), snap.OldDigests()
 	if absent.young {
@@ -83,7 +83,7 @@ func (r digests) counted(ctx context.Context, snap *cut.Snapshot, b *record.Batc
 }
 
 // mayHold returns the oldest of the files that may have a request with that end. A request is first sent soon after its end.
-func (r digests) mayHold(old []*cut.Digests, end int64) []*cut.Digests {
+func (r digests) mayHold(old []*position.Digests, end int64) []*position.Digests {
 	if len(old) == 0 {
 		return nil
 	}

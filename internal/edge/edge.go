@@ -12,9 +12,9 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/scratch"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/merge"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/ring"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
@@ -32,36 +32,36 @@ import (
 type Edge struct {
 	env      node.Env
 	budget   budget
-	schedule cut.Schedule
+	schedule position.Schedule
 	started  time.Time
 
 	encoder  *record.Encoder // it appends under the segment writer's lock
 	segments *segment.Node
 	scratch  *scratch.Space
-	view     *cut.View
+	view     *position.View
 	shards   *shard.Node
 	merge    *merge.Node
 	spool    *spool.Spool
 	shipper  *link.Shipper
 	real     *supply.Node
 
-	admission admission
-	resends   resends
-	digests   digests
-	pauses    pauses
-	refusals  refusals
-	witness   *leader.Witness
-	paths     *leader.Paths
-	stall     stall
-	meter     loadMeter
+	admission    admission
+	resends      resends
+	digests      digests
+	pauses       pauses
+	refusals     refusals
+	availability *leader.AvailabilityLog
+	paths        *leader.Paths
+	stall        stall
+	meter        loadMeter
 }
 
 // New returns a node that answers its peers, and does the rest once it is Run.
 func New(env node.Env) *Edge {
 	cfg := env.Config
 	e := &Edge{
-		env: env, budget: newBudget(cfg), schedule: cut.Schedule{Window: cfg.Window, Grace: cfg.Grace},
-		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(), witness: leader.NewWitness(env.Now),
+		env: env, budget: newBudget(cfg), schedule: position.Schedule{Window: cfg.Window, Grace: cfg.Grace},
+		started: time.Now(), encoder: record.NewEncoder(), view: position.NewView(), availability: leader.NewAvailabilityLog(env.Now),
 		resends: newResends(env.Store, newBudget(cfg)), digests: newDigests(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
 	if env.Asleep != nil {
@@ -72,11 +72,11 @@ func New(env node.Env) *Edge {
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{
 		MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3, Remember: e.budget.frames,
 		Arrived: record.FrameArrived, Dropped: cfg.DropKeys, Owner: env.Owner(),
-		InTouch: func() bool { return time.Since(e.view.Current().Heard) < cut.Every*3/2 },
+		InTouch: func() bool { return time.Since(e.view.Current().Heard) < position.Every*3/2 },
 	})
 	e.real = supply.New(supply.Config{
 		// The ring gives way well before the disk is so full that intake pushes back.
-		Ring:  ring.Config{Bytes: e.budget.recall, KeepFree: e.budget.reserve / 2 * 3, Promised: e.promised, DropKeys: cfg.DropKeys},
+		Ring:  ring.Config{Bytes: e.budget.recall, KeepFree: e.budget.reserve / 2 * 3, Promised: e.promised, DropKeys: cfg.DropKeys, FileBytes: int64(cfg.MemoryBytes) / 32},
 		OneIn: cfg.SampleOneIn, Window: cfg.Window, BitsPerSecond: int64(cfg.LinkRate),
 		Spooled: func() bool { _, windows := e.spool.Usage(); return windows > 0 },
 	}, env.FS, env.Cluster, env.Peer)
@@ -84,14 +84,14 @@ func New(env node.Env) *Edge {
 	e.scratch = scratch.New(env.FS, e.budget.waiting, e.admission.room.Load)
 	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.tables, CrossRegion: true, Withhold: true}
 	e.shards = shard.New(shard.Config{
-		Schedule: e.schedule, Model: models, Memory: env.Memory, Scratch: e.scratch, MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
+		Schedule: e.schedule, Model: models, Memory: env.Memory, Scratch: e.scratch, MostThreads: e.budget.threads, OnCandidate: e.real.OnCandidate,
 		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour, DiskRoom: e.admission.spare.Load,
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer, env.Memory)
 	e.merge.Own, e.merge.Stored, e.merge.Scratch = e.shards.Chunk, e.shards.StoredChunk, e.scratch
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
-		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, ReserveRoom: e.reserveRoom, ReserveLimit: e.reserveLimit,
+		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, SpanIndexRoom: e.reserveRoom, ReserveLimit: e.reserveLimit,
 		DropKeys: cfg.DropKeys, CacheBytes: int(e.budget.keysInUse), OpenWindow: e.openWindow,
 		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
 		Remake:   func(ctx context.Context, start time.Time) error { return leader.Remake(ctx, e.region(), start) },
@@ -104,8 +104,8 @@ func New(env node.Env) *Edge {
 		cause, _ := e.refusals.cause.Load().(string)
 		return leader.Report{
 			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(), BadPaths: e.paths.Bad(),
-			Testimony: e.witness.Testify(), Center: e.shipper.CenterClock(), Refused: refused, Uncut: uncut, Cause: cause, Load: e.meter.load(),
-			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.pace.taken(),
+			Testimony: e.availability.Testify(), Center: e.shipper.CenterClock(), Refused: refused, Unpublished: uncut, Cause: cause, Load: e.meter.load(),
+			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.diskLimit.taken(),
 		}
 	})
 	return e
@@ -124,7 +124,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	g.Go(func() error { return e.spool.Run(ctx) })
 	run(e.real.Run)
 	g.Go(func() error {
-		snap, err := e.view.Await(ctx, func(*cut.Snapshot) bool { return true })
+		snap, err := e.view.Await(ctx, func(*position.Snapshot) bool { return true })
 		if err != nil {
 			return nil // ctx ended
 		}

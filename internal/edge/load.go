@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"tracefold/internal/base/memory"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 // loadMeter tells how near this node is to making its region push back.
 type loadMeter struct {
-	latest atomic.Pointer[cut.Load]
+	latest atomic.Pointer[position.Load]
 
 	// For the goroutine of measureLoad.
 	samples []loadSample // of the last window, so that a seal always counts once
@@ -24,11 +24,11 @@ type loadSample struct {
 	memory float64       // the part of its room that the open windows had
 }
 
-func (m *loadMeter) load() cut.Load {
+func (m *loadMeter) load() position.Load {
 	if l := m.latest.Load(); l != nil {
 		return *l
 	}
-	return cut.Load{}
+	return position.Load{}
 }
 
 // add returns the part of a node's cores that it used over a window, and the most of its memory.
@@ -53,7 +53,7 @@ func (e *Edge) measureLoad() {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // fails only for other arguments
 	sample := loadSample{time.Now(), time.Duration(used.Utime.Nano() + used.Stime.Nano()), e.env.Memory.Filled(memory.Windows)}
 	cpu, held := e.meter.add(sample, max(e.schedule.Window, time.Minute), e.env.Cores)
-	load := cut.Load{Node: e.env.Config.Name}
+	load := position.Load{Node: e.env.Config.Name}
 	for _, r := range []struct {
 		name string
 		part float64

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/position"
 )
 
 const (
@@ -20,7 +20,7 @@ var errStale = intake.NodeOnly("this node was paused, and the request may be too
 
 // pauses notices when a process has been stopped, or its machine has slept, for longer than staleAfter.
 type pauses struct {
-	view *cut.View
+	view *position.View
 
 	mu sync.Mutex
 	// Of the last call. Only the region's time shows a sleep, as a wall clock may just have been set.

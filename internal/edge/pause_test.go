@@ -5,12 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 func TestRequestsFromBeforeAndDuringALongPauseAreStale(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, before := &pauses{view: cut.NewView()}, time.Now()
+		p, before := &pauses{view: position.NewView()}, time.Now()
 		p.stale(before)
 		if time.Sleep(time.Minute); p.stale(before) {
 			t.Error("a short pause costs a request")

@@ -12,13 +12,13 @@ import (
 
 func TestANewConnectionGetsAsMuchAsTheOthersOfItsHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var q quota
+		var q rateLimiter
 		var got [4]int
 		random := rand.New(rand.NewPCG(1, 2))
 		for ms := range 120_000 {
 			time.Sleep(time.Millisecond)
 			port := random.IntN(3 + ms/60_000)
-			if ticket := (&intake.Ticket{From: fmt.Sprint("10.0.0.1:", port)}); q.admit(ticket, quotaLimit) {
+			if ticket := (&intake.Ticket{From: fmt.Sprint("10.0.0.1:", port)}); q.admit(ticket, rateLimit) {
 				q.settle(ticket, 0, 10_000)
 				got[port] += ms / 60_000
 			}

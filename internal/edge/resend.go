@@ -8,8 +8,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"tracefold/internal/base/background"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/store"
@@ -46,7 +46,7 @@ func newResends(s *store.Store, b budget) resends {
 func (r resends) affordable() bool { return r.effort.Tokens() > 0 }
 
 // admit reports whether to take a batch in spite of a refusal. It does if half of its samples are resent, or if any is and there is room for the rest, which may be new.
-func (r resends) admit(ctx context.Context, snap *cut.Snapshot, b *record.Batch) bool {
+func (r resends) admit(ctx context.Context, snap *position.Snapshot, b *record.Batch) bool {
 	spans := b.Spans() + profileSpans*len(b.Profiles())
 	r.effort.ReserveN(time.Now(), min(requestSpans+spans, r.effort.Burst()))
 	known, all := r.known(ctx, snap, b)
@@ -54,7 +54,7 @@ func (r resends) admit(ctx context.Context, snap *cut.Snapshot, b *record.Batch)
 }
 
 // known returns how many of a batch's samples are in committed windows that are within their horizon.
-func (r resends) known(ctx context.Context, snap *cut.Snapshot, b *record.Batch) (known, all int) {
+func (r resends) known(ctx context.Context, snap *position.Snapshot, b *record.Batch) (known, all int) {
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
 	defer cancel()
 	vote := func(partition int, keys ...dedup.Key) {
@@ -80,14 +80,14 @@ func (r resends) known(ctx context.Context, snap *cut.Snapshot, b *record.Batch)
 }
 
 // counted passes over a file that cannot be read. The sender will ask again.
-func (r resends) counted(ctx context.Context, snap *cut.Snapshot, partition int, k dedup.Key) bool {
+func (r resends) counted(ctx context.Context, snap *position.Snapshot, partition int, k dedup.Key) bool {
 	read := func(name string, offset int64, size int) ([]byte, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 		return r.store.ReadAt(ctx, name, offset, int64(size))
 	}
-	for _, window := range snap.Young() {
+	for _, window := range snap.Recent() {
 		for _, f := range window.Files {
 			if !f.Partitions.Has(partition) {
 				continue

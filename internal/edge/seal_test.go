@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/coord"
 )
 
@@ -16,10 +16,10 @@ func TestAStoppingNodeWaitsForTheCommitOfASealedWindow(t *testing.T) {
 		defer time.Sleep(time.Minute) // lets the last timers fire
 		defer stop()
 		kv := coord.NewMem(1).Join(ctx, coord.Member{Name: "a", ID: "a", Voter: true})
-		e := &Edge{view: cut.NewView(), schedule: cut.Schedule{Window: time.Minute, Grace: 20 * time.Second}}
+		e := &Edge{view: position.NewView(), schedule: position.Schedule{Window: time.Minute, Grace: 20 * time.Second}}
 		go func() { _ = e.view.Follow(ctx, kv) }()
 		commit := func(next time.Duration) {
-			if _, err := kv.Txn(ctx, nil, (&cut.State{Next: int64(next), Replay: 1}).Put(), (&cut.Cut{Seq: 1, Time: int64(81 * time.Second)}).Put()); err != nil {
+			if _, err := kv.Txn(ctx, nil, (&position.State{Next: int64(next), Replay: 1}).Put(), (&position.Position{Seq: 1, Time: int64(81 * time.Second)}).Put()); err != nil {
 				t.Error(err)
 			}
 		}

@@ -23,13 +23,13 @@ type retrier struct {
 
 // retry runs some senders for five minutes, under a limit of 100 requests a second.
 func retry(senders map[string]*retrier, order ...string) {
-	const size, tick = quotaLimit / 100, time.Millisecond
+	const size, tick = rateLimit / 100, time.Millisecond
 	type request struct {
 		from  string
 		hash  uint64
 		first time.Time
 	}
-	var q quota
+	var q rateLimiter
 	random, due, began := rand.New(rand.NewPCG(3, 4)), map[int][]request{}, time.Now()
 	for now := range int(5 * time.Minute / tick) {
 		time.Sleep(tick)
@@ -45,7 +45,7 @@ func retry(senders map[string]*retrier, order ...string) {
 				ticket.From += strconv.Itoa(random.IntN(s.connections))
 			}
 			switch {
-			case q.admit(ticket, quotaLimit):
+			case q.admit(ticket, rateLimit):
 				q.settle(ticket, 0, size)
 				if s.waiting--; time.Since(began) > time.Minute {
 					s.waits = append(s.waits, time.Since(r.first))

@@ -17,8 +17,8 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/memory"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node"
 	"tracefold/internal/node/config"
@@ -57,6 +57,7 @@ func RunNode(stopping context.Context, cfg config.Node) error {
 		e := New(env)
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { return e.Run(ctx) })
+		g.Go(func() error { env.WatchDrains(ctx, e.duties); return nil })
 		g.Go(func() error {
 			defer stopIfClosed() // only now, so that the last requests can still be stored
 			serving.Store(true)
@@ -124,7 +125,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 func (e *Edge) finishSeal(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sealWait)
 	defer cancel()
-	_, _ = e.view.Await(ctx, func(s *cut.Snapshot) bool { // it stops either way
+	_, _ = e.view.Await(ctx, func(s *position.Snapshot) bool { // it stops either way
 		return s.State == nil || !e.schedule.Seals(s.Last().Time, s.State.Next)
 	})
 }

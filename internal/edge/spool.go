@@ -41,7 +41,7 @@ func (e *Edge) unsealed() int64 {
 		return 1
 	}
 	windows := map[int64]bool{snap.State.Next: true}
-	for _, c := range snap.Cuts {
+	for _, c := range snap.Positions {
 		if len(c.Ranges) > 0 {
 			windows[max(e.schedule.Of(c.Time), snap.State.Next)] = true
 		}

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/position"
 )
 
 const (
@@ -35,7 +35,7 @@ func (s *stall) reason() string {
 
 // late reports whether work waits that this node may have a part in: a cut, its shards' reading, or a commit.
 func (e *Edge) late() bool {
-	const usual = 3 * cut.Every
+	const usual = 3 * position.Every
 	snap := e.view.Current()
 	return time.Since(snap.Heard) > usual || e.shards.Behind() || snap.State != nil && e.schedule.Seals(snap.Last().Time-int64(usual), snap.State.Next)
 }

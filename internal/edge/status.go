@@ -8,23 +8,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tracefold/internal/base/memory"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/supply"
 	"tracefold/internal/link"
 )
 
 // Progress is how a region is doing. It rides in the heartbeat to the center.
 type Progress struct {
-	Leader     string    `json:"leader"`
-	Time       time.Time `json:"time"`          // of the last cut
-	NextWindow time.Time `json:"next_window"`   // the first that is not committed
-	Copies     int       `json:"copies"`        // that an acknowledgement waits for
-	Load       cut.Load  `json:"load,omitzero"` // of the node that is nearest its limit
-	Pushback   string    `json:"pushback,omitempty"`
-	Awaited    int       `json:"segments_in_doubt,omitempty"` // that a model has gone without, and files of records set aside
-	ShortFiles int       `json:"short_files,omitempty"`       // stored files that lack a copy
-	Stalled    string    `json:"stalled,omitempty"`           // why the region makes no progress
+	Leader     string        `json:"leader"`
+	Time       time.Time     `json:"time"`          // of the last cut
+	NextWindow time.Time     `json:"next_window"`   // the first that is not committed
+	Copies     int           `json:"copies"`        // that an acknowledgement waits for
+	Load       position.Load `json:"load,omitzero"` // of the node that is nearest its limit
+	Pushback   string        `json:"pushback,omitempty"`
+	Awaited    int           `json:"segments_in_doubt,omitempty"` // that a model has gone without, and files of records set aside
+	ShortFiles int           `json:"short_files,omitempty"`       // stored files that lack a copy
+	Stalled    string        `json:"stalled,omitempty"`           // why the region makes no progress
 	// SpoolSeconds is how long the spool could go on filling. It is absent until
 	// there is a model to judge by.
 	SpoolSeconds *int64        `json:"spool_seconds_left,omitempty"`
@@ -53,7 +53,7 @@ func (e *Edge) progress() Progress {
 	if snap := e.view.Current(); snap.State != nil {
 		p.Time, p.NextWindow = time.Unix(0, snap.Last().Time).UTC(), time.Unix(0, snap.State.Next).UTC()
 		p.Load = snap.Last().Load
-		p.Pushback, p.Awaited = snap.Last().Refusal(), len(snap.Awaited())+len(snap.State.Aside)
+		p.Pushback, p.Awaited = snap.Last().Refusal(), len(snap.Awaited())+len(snap.State.Deferred)
 	}
 	if windows, ok := e.windowsLeft(); ok {
 		p.SpoolSeconds = new(windows * int64(e.schedule.Window.Seconds()))

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/span/record"
 	"tracefold/internal/testenv"
 )
@@ -21,18 +21,18 @@ func TestOnlyAProfileThatAnEarlyReleaseMayHaveTakenGoesToItsPartition(t *testing
 		"committed by c298602d":     {"receipt", 30 * time.Second, 1},
 	} {
 		profiles := []record.Profile{{End: int64(c.end), Route: 1, Unblanked: 2}}
-		committed := []*cut.Fingerprints{{Receipt: c.receipt, Files: make([]cut.FingerprintFile, 1)}}
-		if routeUnblanked(profiles, &cut.Snapshot{Fingerprints: committed}, cut.Schedule{Window: time.Minute, Grace: 20 * time.Second}); profiles[0].Route != c.want {
+		committed := []*position.Fingerprints{{Receipt: c.receipt, Files: make([]position.FingerprintFile, 1)}}
+		if routeUnblanked(profiles, &position.Snapshot{Fingerprints: committed}, position.Schedule{Window: time.Minute, Grace: 20 * time.Second}); profiles[0].Route != c.want {
 			t.Errorf("one %s has the route %d", name, profiles[0].Route)
 		}
 	}
 }
 
 func TestAProfileOfAnEarlyReleasesBacklogGoesToItsPartition(t *testing.T) {
-	snap := &cut.Snapshot{State: &cut.State{UnblankedUntil: int64(5 * time.Minute)}}
+	snap := &position.Snapshot{State: &position.State{UnblankedUntil: int64(5 * time.Minute)}}
 	for end, want := range map[time.Duration]uint64{0: 2, 4 * time.Minute: 2, time.Hour: 1} {
 		profiles := []record.Profile{{End: int64(end), Route: 1, Unblanked: 2}}
-		if routeUnblanked(profiles, snap, cut.Schedule{Window: time.Minute}); profiles[0].Route != want {
+		if routeUnblanked(profiles, snap, position.Schedule{Window: time.Minute}); profiles[0].Route != want {
 			t.Errorf("one that ends at %s has the route %d", end, profiles[0].Route)
 		}
 	}
@@ -42,8 +42,8 @@ func TestAProfileOfAnEarlyReleasesBacklogGoesToItsPartition(t *testing.T) {
 func TestAProfileGoesToItsPartitionAcrossTwoUpgrades(t *testing.T) {
 	testenv.KnownBug(t, "L87", `it has the route 1`)
 	profiles := []record.Profile{{End: int64(4 * time.Minute), Route: 1, Unblanked: 2}}
-	committed := []*cut.Fingerprints{{Accepting: 5 * time.Minute, Files: make([]cut.FingerprintFile, 1)}}
-	if routeUnblanked(profiles, &cut.Snapshot{Fingerprints: committed}, cut.Schedule{Window: time.Minute}); profiles[0].Route != 2 {
+	committed := []*position.Fingerprints{{Accepting: 5 * time.Minute, Files: make([]position.FingerprintFile, 1)}}
+	if routeUnblanked(profiles, &position.Snapshot{Fingerprints: committed}, position.Schedule{Window: time.Minute}); profiles[0].Route != 2 {
 		t.Errorf("it has the route %d", profiles[0].Route)
 	}
 }

@@ -27,15 +27,15 @@ const usualCacheBytes = 192 << 20
 type answerer struct {
 	spool    *spool.Spool
 	asks     *lru.Cache[askName, []byte]
-	reserves *lru.Cache[string, *model.Reserve] // by file
-	largest  int                                // a reserve that is kept
+	reserves *lru.Cache[string, *model.SpanIndex] // by file
+	largest  int                                  // a reserve that is kept
 	term     context.Context
 	needed   atomic.Pointer[time.Time] // of the last Round, if any
 	answered atomic.Pointer[time.Time] // the region's own time in the Cursor of the last Reply, if any
 }
 
 func newAnswerer(term context.Context, sp *spool.Spool, cacheBytes int) *answerer {
-	return &answerer{spool: sp, asks: lru.New[askName, []byte](cacheBytes / 2), reserves: lru.New[string, *model.Reserve](cacheBytes / 2), largest: cacheBytes / 2, term: term}
+	return &answerer{spool: sp, asks: lru.New[askName, []byte](cacheBytes / 2), reserves: lru.New[string, *model.SpanIndex](cacheBytes / 2), largest: cacheBytes / 2, term: term}
 }
 
 // run does one round after another, until the lane's session ends.
@@ -87,12 +87,12 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 	if err != nil {
 		return err
 	}
-	kept, err := a.spool.Reserves(lane.s.ctx)
+	kept, err := a.spool.SpanIndexes(lane.s.ctx)
 	if err != nil {
 		return err
 	}
 	reply, began := &Reply{From: r.From, To: r.To}, time.Now()
-	for _, window := range r.Reserves {
+	for _, window := range r.SpanIndexes {
 		var asked [][]byte
 		for region, w := range r.Asked(window, a.spool.Window()) {
 			asked = append(asked, asks[askName{region, w.UnixMilli()}])
@@ -100,7 +100,7 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 		if len(asked) == 0 {
 			continue
 		}
-		stored := slices.DeleteFunc(slices.Clone(kept), func(r spool.Reserve) bool { return !r.Start.Equal(window) })
+		stored := slices.DeleteFunc(slices.Clone(kept), func(r spool.SpanIndex) bool { return !r.Start.Equal(window) })
 		if len(stored) == 0 {
 			reply.Answers = append(reply.Answers, Answer{Window: window})
 		}
@@ -124,10 +124,10 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 }
 
 // search fills in an answer, unless the reserve turns out to be gone or useless.
-func (a *answerer) search(stored spool.Reserve, asks [][]byte, answer *Answer) (err error) {
+func (a *answerer) search(stored spool.SpanIndex, asks [][]byte, answer *Answer) (err error) {
 	reserve, ok := a.reserves.Get(stored.File)
 	if !ok {
-		if reserve, err = a.spool.OpenReserve(a.term, stored); err == nil && reserve.Bytes() <= a.largest {
+		if reserve, err = a.spool.OpenSpanIndex(a.term, stored); err == nil && reserve.Bytes() <= a.largest {
 			a.reserves.Add(stored.File, reserve, reserve.Bytes())
 		}
 	}
@@ -151,7 +151,7 @@ func Useless(err error) bool {
 func (a *answerer) fetch(lane *Lane, r *Round) (map[askName][]byte, error) {
 	asks := map[askName][]byte{}
 	var missing []askName
-	for _, window := range r.Reserves {
+	for _, window := range r.SpanIndexes {
 		for region, w := range r.Asked(window, a.spool.Window()) {
 			name := askName{region, w.UnixMilli()}
 			if _, seen := asks[name]; !seen {

@@ -14,10 +14,10 @@ import (
 // A region keeps the keys of calls that may have crossed a border, and the center asks for those that did.
 // The region polls for a Round, fetches the asks that it names, and sends a Reply.
 const (
-	routeRound   = "keys/round"
-	routeAsk     = "keys/ask"
-	routeReply   = "keys/reply"
-	routeReserve = "keys/reserve"
+	routeRound     = "keys/round"
+	routeAsk       = "keys/ask"
+	routeReply     = "keys/reply"
+	routeSpanIndex = "keys/reserve"
 )
 
 // Cursor says how far a region has answered: from the reserves of its windows before
@@ -26,13 +26,13 @@ type Cursor map[string]time.Time
 
 // Round is the work that takes a region from one Cursor to the next.
 type Round struct {
-	Region   string
-	From, To Cursor
-	Reserves []time.Time            // the windows of those that are in reach
-	Again    []time.Time            `json:",omitempty"` // those of Reserves that are new though the Cursor is past them
-	Asks     map[string][]time.Time // the windows of those that are in reach, by region
-	Release  time.Time              // no round will need the reserves of earlier windows
-	Needed   time.Time              // and those before this are thinned before they are passed on, if the region lacks room for them
+	Region      string
+	From, To    Cursor
+	SpanIndexes []time.Time            `json:"Reserves"`   // the windows of those that are in reach
+	Again       []time.Time            `json:",omitempty"` // those of Reserves that are new though the Cursor is past them
+	Asks        map[string][]time.Time // the windows of those that are in reach, by region
+	Release     time.Time              // no round will need the reserves of earlier windows
+	Needed      time.Time              // and those before this are thinned before they are passed on, if the region lacks room for them
 }
 
 // Asked returns the asks that the round puts to the reserve of a window of that length.
@@ -72,7 +72,7 @@ type Asker interface {
 	Ask(ctx context.Context, region string, window time.Time) ([]byte, error)
 	Reply(ctx context.Context, region string, reply *Reply) error
 	// TakeReserve takes over the reserve of a model that was delivered. Replies then say that it is gone.
-	TakeReserve(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error
+	TakeSpanIndex(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error
 }
 
 type askName struct {
@@ -103,12 +103,12 @@ func (s *Server) HandleAsks(a Asker) {
 		}
 		return nil, a.Reply(ctx, region, reply)
 	})
-	s.HandleLane(routeReserve, func(ctx context.Context, region string, body []byte) ([]byte, error) {
+	s.HandleLane(routeSpanIndex, func(ctx context.Context, region string, body []byte) ([]byte, error) {
 		in, of := codec.NewReader(body), new(Answer)
 		if err := unpackJSON(in.Bytes(), of); err != nil {
 			return nil, err
 		}
-		return nil, a.TakeReserve(ctx, region, of.Window, of.ModelHash, in.Take(in.Len()))
+		return nil, a.TakeSpanIndex(ctx, region, of.Window, of.ModelHash, in.Take(in.Len()))
 	})
 }
 
@@ -119,8 +119,8 @@ type packedRound struct {
 }
 
 func (r *Round) pack() ([]byte, error) {
-	p := packedRound{Round: *r, Steps: [][]int64{stepsOf(r.Reserves)}}
-	p.Reserves, p.Asks = nil, map[string][]time.Time{}
+	p := packedRound{Round: *r, Steps: [][]int64{stepsOf(r.SpanIndexes)}}
+	p.SpanIndexes, p.Asks = nil, map[string][]time.Time{}
 	for _, region := range slices.Sorted(maps.Keys(r.Asks)) {
 		p.Asks[region], p.Steps = nil, append(p.Steps, stepsOf(r.Asks[region]))
 	}
@@ -135,7 +135,7 @@ func unpackRound(b []byte) (*Round, error) {
 	if len(p.Steps) != 1+len(p.Asks) {
 		return nil, codec.ErrCorrupt
 	}
-	p.Reserves = windowsOf(p.Steps[0])
+	p.SpanIndexes = windowsOf(p.Steps[0])
 	for i, region := range slices.Sorted(maps.Keys(p.Asks)) {
 		p.Asks[region] = windowsOf(p.Steps[1+i])
 	}

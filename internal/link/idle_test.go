@@ -14,7 +14,7 @@ func TestANATThatForgetsIdleConnectionsDelaysNoWindow(t *testing.T) {
 		for seed := range byte(3) {
 			r.seal(noise(t, seed, 1_000_000))
 			time.Sleep(5 * time.Second)
-			if got := len(r.parcels("r1")); got <= int(seed) {
+			if got := len(r.sentWindows("r1")); got <= int(seed) {
 				t.Errorf("window %d has not arrived after 5 s", seed)
 			}
 			time.Sleep(55 * time.Second)

@@ -37,7 +37,7 @@ type incoming struct {
 }
 
 // complete has the receiver prepare a model while its rest comes, and returns it when it is whole. It is not checked yet.
-func (s *Server) complete(ctx context.Context, region string, p *Parcel, base, names []byte, rest restRef) ([]byte, error) {
+func (s *Server) complete(ctx context.Context, region string, p *SentWindow, base, names []byte, rest restRef) ([]byte, error) {
 	if rest.Chunk < minChunk || rest.Chunk > maxChunk || rest.Bytes < 0 || rest.Bytes > MaxMessage {
 		return nil, fmt.Errorf("%w: an upload of %d bytes in chunks of %d", codec.ErrCorrupt, rest.Bytes, rest.Chunk)
 	}

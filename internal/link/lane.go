@@ -75,7 +75,7 @@ func (l *Lane) call(name string, body []byte, upload func(*message) (func() ([]b
 		return nil, context.Cause(l.s.ctx)
 	}
 	// An earlier call may have sent part of the same bytes. For a large message, that is worth a round trip to ask.
-	call, err := upload(&message{route: lanePrefix + name, body: body, reserve: MaxLaneReply, begun: len(body) > splitChunks*l.s.chunk})
+	call, err := upload(&message{route: lanePrefix + name, body: body, replyBytes: MaxLaneReply, begun: len(body) > splitChunks*l.s.chunk})
 	if err != nil {
 		return nil, err
 	}

@@ -46,18 +46,18 @@ type receiver struct {
 	advises  atomic.Bool  // every node sends the region elsewhere
 
 	mu       sync.Mutex
-	got      map[string][]link.Parcel
+	got      map[string][]link.SentWindow
 	arrived  []time.Time
 	prepared []time.Time // when Prepare was called
 	crossing spool.Entry // what it was last called for
 	status   link.Status
-	forgets  bool                // it has no model to give as a base
-	after    func([]link.Parcel) // runs once a delivery is durable
-	busy     time.Duration       // what a delivery takes
+	forgets  bool                    // it has no model to give as a base
+	after    func([]link.SentWindow) // runs once a delivery is durable
+	busy     time.Duration           // what a delivery takes
 }
 
-func (r *receiver) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
-	if len(r.parcels(region)) == 0 {
+func (r *receiver) Deliver(ctx context.Context, region string, parcels []link.SentWindow) error {
+	if len(r.sentWindows(region)) == 0 {
 		r.tries.Add(1)
 	}
 	if time.Sleep(r.busy); ctx.Err() != nil {
@@ -100,7 +100,7 @@ func (r *receiver) Prepare(_ context.Context, _ string, e spool.Entry, read func
 func (r *receiver) Elsewhere(string) bool { return r.advises.Load() }
 
 func (r *receiver) Model(_ context.Context, region, hash string) ([]byte, error) {
-	for _, p := range r.parcels(region) {
+	for _, p := range r.sentWindows(region) {
 		if p.ModelHash == hash && !r.forgets {
 			return p.Model, nil
 		}
@@ -118,7 +118,7 @@ func (r *receiver) Heard(_ context.Context, region string, status link.Status) (
 	return "", nil
 }
 
-func (r *receiver) parcels(region string) []link.Parcel {
+func (r *receiver) sentWindows(region string) []link.SentWindow {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Clone(r.got[region])
@@ -145,7 +145,7 @@ func runEdges(t *testing.T, edges int, wan *linktest.WAN, cfg link.Config, test 
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := linktest.NewWorld(t)
-		r := &rig{receiver: &receiver{t: t, got: map[string][]link.Parcel{}}, wan: wan}
+		r := &rig{receiver: &receiver{t: t, got: map[string][]link.SentWindow{}}, wan: wan}
 		r.centers = w.NewGroup(pki.Identity{Role: pki.Center, Name: "center"}, 3, func(n *linktest.Node) {
 			l, err := w.Net.Host(n.Name).Listen(n.Name + ":link")
 			if err != nil {
@@ -194,7 +194,7 @@ func (r *rig) seal(models ...[]byte) {
 
 // check requires every sealed window, in order, with its bytes.
 func (r *rig) check() {
-	got := r.parcels("r1")
+	got := r.sentWindows("r1")
 	if len(got) != len(r.sealed) {
 		r.T.Fatalf("the center has %d windows of %d", len(got), len(r.sealed))
 	}
@@ -206,7 +206,7 @@ func (r *rig) check() {
 }
 
 func (r *rig) linkBytes() (n int64) {
-	for _, p := range r.parcels("r1") {
+	for _, p := range r.sentWindows("r1") {
 		n += p.LinkBytes
 	}
 	return n
@@ -288,7 +288,7 @@ func catchUp(t *testing.T, lane func(context.Context, *link.Lane)) {
 		}
 		r.Drain(time.Minute)
 		// The backlog is gone at the first window that did not wait for another.
-		parcels := r.parcels("r1")
+		parcels := r.sentWindows("r1")
 		for i := int(cut / interval); i+1 < len(parcels); i++ {
 			if sealedNext := healed.Add(-cut + time.Duration(i+2)*interval); r.arrived[i].Add(-r.busy).Before(sealedNext) {
 				if took := r.arrived[i].Sub(healed); took > longest {
@@ -367,7 +367,7 @@ func TestTheCenterBeginsOnAModelThatIsStillCrossing(t *testing.T) {
 		file := fragments(t, 150_000)
 		r.seal(file)
 		r.Drain(time.Minute)
-		if r.parcels("r1")[0].Prepared == nil || r.arrived[0].Sub(r.prepared[0]) < 5*time.Second {
+		if r.sentWindows("r1")[0].Prepared == nil || r.arrived[0].Sub(r.prepared[0]) < 5*time.Second {
 			t.Errorf("it began at %v on a model that was whole at %v", r.prepared, r.arrived)
 		}
 		// What it made of a model that stalled is dropped, and the upload goes on.
@@ -452,7 +452,7 @@ func TestADeliveryThatOutlastsItsCallIsAppliedAndNotRepeated(t *testing.T) {
 
 func TestALostConfirmationCostsNoSecondUpload(t *testing.T) {
 	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
-		r.after = func([]link.Parcel) {
+		r.after = func([]link.SentWindow) {
 			r.wan.Cut()
 			time.AfterFunc(20*time.Second, r.wan.Heal)
 		}
@@ -568,7 +568,7 @@ func TestTheCertificateNamesTheRegion(t *testing.T) {
 		impostor(r.World, pki.Identity{Role: pki.Operator, Region: "r1", Name: "operator"})
 		impostor(stranger, pki.Identity{Role: pki.Edge, Region: "r1", Name: "stranger"})
 		time.Sleep(time.Minute)
-		if len(r.parcels("r2")) != 1 || len(r.parcels("")) != 0 {
+		if len(r.sentWindows("r2")) != 1 || len(r.sentWindows("")) != 0 {
 			t.Error("the window of r2's certificate, and only that, must go to r2")
 		}
 	})

@@ -52,7 +52,7 @@ type Node struct {
 }
 
 // Parcel is a window as the center gets it.
-type Parcel struct {
+type SentWindow struct {
 	spool.Entry
 	Model     []byte // the one of Entry.ModelHash, perhaps without some keys; nil if the region lost every copy
 	LinkBytes int64  // what the model took on the link
@@ -96,11 +96,11 @@ func packDelivery(headings []heading, payloads [][]byte) ([]byte, error) {
 }
 
 // completer returns the model of a parcel whose rest is an upload of its own.
-type completer func(p *Parcel, base, names []byte, rest restRef) ([]byte, error)
+type completer func(p *SentWindow, base, names []byte, rest restRef) ([]byte, error)
 
 // unpackDelivery rebuilds a delivery's models. It asks stored for a base that
 // is not in the delivery itself.
-func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), complete completer) ([]Parcel, error) {
+func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), complete completer) ([]SentWindow, error) {
 	in := codec.NewReader(message)
 	var headings []heading
 	if err := unpackJSON(in.Bytes(), &headings); err != nil {
@@ -110,7 +110,7 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), co
 		return nil, fmt.Errorf("a delivery of %d windows is past the limit of %d", len(headings), maxBatch)
 	}
 	models := map[string][]byte{"": nil}
-	parcels := make([]Parcel, len(headings))
+	parcels := make([]SentWindow, len(headings))
 	for i, h := range headings {
 		payload := in.Bytes()
 		if in.Err() != nil {
@@ -119,7 +119,7 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), co
 		if h.Length < time.Millisecond {
 			return nil, fmt.Errorf("%w: a window of length %s", codec.ErrCorrupt, h.Length)
 		}
-		parcels[i] = Parcel{Entry: h.Entry, LinkBytes: int64(len(payload))}
+		parcels[i] = SentWindow{Entry: h.Entry, LinkBytes: int64(len(payload))}
 		if h.Lost {
 			continue
 		}

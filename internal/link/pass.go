@@ -18,10 +18,10 @@ import (
 // its oldest to the center, which then answers for it. If it cannot, or not fast enough, they are thinned; see thin.go.
 
 // keepWithin takes steps while the reserves take more than some bytes, until ctx ends. A step reports whether it did anything.
-func (a *answerer) keepWithin(ctx context.Context, bytes func() int64, failure string, step func(kept []spool.Reserve) (bool, error)) {
+func (a *answerer) keepWithin(ctx context.Context, bytes func() int64, failure string, step func(kept []spool.SpanIndex) (bool, error)) {
 	steps := func() error {
 		for {
-			kept, err := a.spool.Reserves(ctx)
+			kept, err := a.spool.SpanIndexes(ctx)
 			if err != nil || spool.BytesOf(kept) <= max(bytes(), 0) {
 				return err
 			}
@@ -31,7 +31,7 @@ func (a *answerer) keepWithin(ctx context.Context, bytes func() int64, failure s
 		}
 	}
 	for pause := time.Second; clock.Sleep(ctx, pause); {
-		if a.spool.ReserveBytes() <= bytes() {
+		if a.spool.SpanIndexBytes() <= bytes() {
 			continue
 		}
 		if err := steps(); err == nil {
@@ -46,7 +46,7 @@ func (a *answerer) keepWithin(ctx context.Context, bytes func() int64, failure s
 // passOn passes reserves to the center while they take more than their room, until the lane's session ends.
 func (a *answerer) passOn(lane *Lane, room func() int64) {
 	ctx := lane.s.ctx
-	a.keepWithin(ctx, room, "cannot pass keys to the center yet", func(kept []spool.Reserve) (bool, error) {
+	a.keepWithin(ctx, room, "cannot pass keys to the center yet", func(kept []spool.SpanIndex) (bool, error) {
 		needed := a.needed.Load()
 		if needed == nil {
 			return false, nil
@@ -66,8 +66,8 @@ func (a *answerer) passOn(lane *Lane, room func() int64) {
 	})
 }
 
-func (a *answerer) pass(lane *Lane, r spool.Reserve) error {
-	file, err := a.spool.ReadReserve(lane.s.ctx, r)
+func (a *answerer) pass(lane *Lane, r spool.SpanIndex) error {
+	file, err := a.spool.ReadSpanIndex(lane.s.ctx, r)
 	if Useless(err) {
 		return nil
 	} else if err != nil {
@@ -75,7 +75,7 @@ func (a *answerer) pass(lane *Lane, r spool.Reserve) error {
 	}
 	name, err := packJSON(Answer{Window: r.Start, ModelHash: r.ModelHash})
 	if err == nil {
-		_, err = lane.Bulk(routeReserve, append(codec.AppendBytes(nil, name), file...))
+		_, err = lane.Bulk(routeSpanIndex, append(codec.AppendBytes(nil, name), file...))
 	}
 	return err
 }

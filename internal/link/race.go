@@ -104,12 +104,12 @@ func (t *term) outrun(ctx context.Context, fence coord.Cond, w *pathWatch) (winn
 // challenge has another node race, and returns its name if it won.
 func (t *term) challenge(ctx context.Context, fence coord.Cond, c challenge) (winner string) {
 	value, _ := json.Marshal(c) // it cannot fail
-	if done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(reliefKey), coord.Put(raceKey, value)); !done {
+	if done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(handoverKey), coord.Put(raceKey, value)); !done {
 		return ""
 	}
 	clock.Sleep(ctx, startWithin+raceFor+time.Second)
 	_, _ = t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(raceKey)) // the next challenge replaces it
-	e, _ := t.cluster.Get(ctx, reliefKey)                                 // an error is no offer
+	e, _ := t.cluster.Get(ctx, handoverKey)                               // an error is no offer
 	return string(e.Value)
 }
 

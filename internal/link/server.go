@@ -37,7 +37,7 @@ var receivedBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 type Receiver interface {
 	// Deliver takes consecutive windows, all before which some center has
 	// confirmed. A nil error confirms that they are durable.
-	Deliver(ctx context.Context, region string, parcels []Parcel) error
+	Deliver(ctx context.Context, region string, parcels []SentWindow) error
 	// Prepare may begin on a model that is about to be delivered, and of which read waits for the bytes.
 	// It must change nothing. If no read fails, the result is the Prepared of the model's Parcel.
 	Prepare(ctx context.Context, region string, e spool.Entry, read func(offset, n int64) ([]byte, error)) any
@@ -252,7 +252,7 @@ func (s *Server) deliver(ctx context.Context, region string, body []byte) error 
 	var rests []string
 	began := time.Now()
 	parcels, err := unpackDelivery(body, func(hash string) ([]byte, error) { return s.receiver.Model(ctx, region, hash) },
-		func(p *Parcel, base, names []byte, rest restRef) ([]byte, error) {
+		func(p *SentWindow, base, names []byte, rest restRef) ([]byte, error) {
 			rests = append(rests, rest.Name)
 			return s.complete(ctx, region, p, base, names, rest)
 		})

@@ -65,7 +65,7 @@ type Config struct {
 	// CacheBytes is the memory for the asks and reserves that answers need again.
 	CacheBytes int
 	// ReserveRoom, if set, is the bytes that those may take before the oldest are passed to the center.
-	ReserveRoom func() int64
+	SpanIndexRoom func() int64
 	// ReserveLimit, if set, is the bytes past which keys are given up.
 	ReserveLimit func() int64
 
@@ -128,7 +128,7 @@ func (s *Shipper) Run(ctx context.Context) {
 	}
 	var offering sync.WaitGroup
 	defer offering.Wait()
-	offering.Go(func() { s.offerRelief(ctx) })
+	offering.Go(func() { s.offerHandover(ctx) })
 	offering.Go(func() { s.takeChallenges(ctx) })
 	for passed := int64(0); ctx.Err() == nil && s.cluster.Context().Err() == nil; clock.Sleep(ctx, standBack) {
 		standing, leave := context.WithCancel(ctx)
@@ -157,7 +157,7 @@ func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 			t.run(ctx)
 		}
 	}()
-	t.awaitRelief(ctx, fence)
+	t.awaitHandover(ctx, fence)
 	end()
 	tasks.Wait()
 	select {
@@ -299,8 +299,8 @@ func (s *session) serve() error {
 	if s.cfg.Answer {
 		tasks.Go(func() { s.answerer.run(lane) })
 	}
-	if s.cfg.ReserveRoom != nil {
-		tasks.Go(func() { s.answerer.passOn(lane, s.cfg.ReserveRoom) })
+	if s.cfg.SpanIndexRoom != nil {
+		tasks.Go(func() { s.answerer.passOn(lane, s.cfg.SpanIndexRoom) })
 	}
 	if s.cfg.Lane != nil {
 		tasks.Go(func() { s.cfg.Lane(s.ctx, lane) })

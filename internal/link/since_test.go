@@ -25,7 +25,7 @@ func (l *lastHeard) Heard(ctx context.Context, region string, status link.Status
 
 func TestARegionTellsACenterWhatItHasForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, heard := linktest.NewWorld(t), &lastHeard{receiver: &receiver{t: t, got: map[string][]link.Parcel{}}}
+		w, heard := linktest.NewWorld(t), &lastHeard{receiver: &receiver{t: t, got: map[string][]link.SentWindow{}}}
 		var first atomic.Pointer[time.Time]
 		first.Store(new(epoch.Add(-time.Hour)))
 		server := link.NewServer(w.Credentials(pki.Identity{Role: pki.Center, Name: "center"}), heard)

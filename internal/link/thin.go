@@ -15,10 +15,10 @@ import (
 
 // giveWay keeps the reserves within a limit, with or without a center, until the term ends.
 func (a *answerer) giveWay(limit func() int64) {
-	a.keepWithin(a.term, limit, "cannot make room for keys yet", func(kept []spool.Reserve) (bool, error) {
+	a.keepWithin(a.term, limit, "cannot make room for keys yet", func(kept []spool.SpanIndex) (bool, error) {
 		newest := kept[len(kept)-1].Start
-		recent := slices.IndexFunc(kept, func(r spool.Reserve) bool { return a.spool.Near(r, newest) })
-		for _, some := range [][]spool.Reserve{kept[:recent], kept[recent:]} { // regions that are in touch still ask for the recent ones
+		recent := slices.IndexFunc(kept, func(r spool.SpanIndex) bool { return a.spool.Near(r, newest) })
+		for _, some := range [][]spool.SpanIndex{kept[:recent], kept[recent:]} { // regions that are in touch still ask for the recent ones
 			for step := stitch.NoSpares; step <= stitch.Thinnest; step++ {
 				if i := slices.IndexFunc(some, short(step)); i >= 0 {
 					return true, a.thin(a.term, some[i], step)
@@ -34,14 +34,14 @@ func (a *answerer) giveWay(limit func() int64) {
 }
 
 // short returns whether a reserve has yet to take a step.
-func short(step stitch.Thinning) func(spool.Reserve) bool {
-	return func(r spool.Reserve) bool { return r.Thinning < step }
+func short(step stitch.Thinning) func(spool.SpanIndex) bool {
+	return func(r spool.SpanIndex) bool { return r.Thinning < step }
 }
 
-func (a *answerer) thin(ctx context.Context, r spool.Reserve, step stitch.Thinning) error {
+func (a *answerer) thin(ctx context.Context, r spool.SpanIndex, step stitch.Thinning) error {
 	var file []byte
 	if r.Yielding > 0 {
-		reserve, err := a.spool.OpenReserve(ctx, r)
+		reserve, err := a.spool.OpenSpanIndex(ctx, r)
 		if err == nil {
 			background.Do(func() { file, err = reserve.Thin(step) })
 		}

@@ -12,7 +12,7 @@ func TestADeadShippersUploadDoesNotHoldUpItsRegion(t *testing.T) {
 	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
 		file := fragments(t, 150_000)
 		r.seal(file)
-		elsewhere := link.Parcel{Model: file} // as the next shipper delivers it through another node
+		elsewhere := link.SentWindow{Model: file} // as the next shipper delivers it through another node
 		for elsewhere.Start.IsZero() {
 			time.Sleep(10 * time.Millisecond)
 			r.mu.Lock()
@@ -20,7 +20,7 @@ func TestADeadShippersUploadDoesNotHoldUpItsRegion(t *testing.T) {
 			r.mu.Unlock()
 		}
 		_ = r.Kill(r.Shipper())
-		if err := r.Deliver(t.Context(), "r1", []link.Parcel{elsewhere}); err != nil {
+		if err := r.Deliver(t.Context(), "r1", []link.SentWindow{elsewhere}); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(15 * time.Second)

@@ -15,11 +15,11 @@ const slowChunk = 2 * time.Second
 
 // message is a request of any size. One larger than a chunk is uploaded first.
 type message struct {
-	route   string
-	body    []byte
-	reserve int    // the largest reply expected
-	name    string // of its upload: the hash of body, unless it is given
-	begun   bool   // its upload
+	route      string
+	body       []byte
+	replyBytes int    // the largest reply expected
+	name       string // of its upload: the hash of body, unless it is given
+	begun      bool   // its upload
 }
 
 // upload sends the chunks of m that the center does not hold. It sends each
@@ -31,7 +31,7 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 	}
 	if len(m.body) <= s.chunk {
 		return func() ([]byte, error) {
-			return s.exchange(frame{kind: kindCall, name: m.route, body: m.body}, m.reserve, s.chunkLimit()+callLimit)
+			return s.exchange(frame{kind: kindCall, name: m.route, body: m.body}, m.replyBytes, s.chunkLimit()+callLimit)
 		}, admit(len(m.body), s.ctx.Err)
 	}
 	chunks := s.chunks(m)
@@ -53,7 +53,7 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 		if s.ctx.Err() != nil {
 			return nil, context.Cause(s.ctx)
 		}
-		return s.exchange(frame{kindUploaded, m.route, uint64(chunks), []byte(m.name)}, m.reserve, s.chunkLimit()+callLimit)
+		return s.exchange(frame{kindUploaded, m.route, uint64(chunks), []byte(m.name)}, m.replyBytes, s.chunkLimit()+callLimit)
 	}, nil
 }
 

@@ -37,7 +37,7 @@ func FuzzDelivery(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, message []byte) {
 		parcels, _ := unpackDelivery(message, func(string) ([]byte, error) { return nil, errors.New("none") },
-			func(_ *Parcel, _, names []byte, _ restRef) ([]byte, error) { return names, nil })
+			func(_ *SentWindow, _, names []byte, _ restRef) ([]byte, error) { return names, nil })
 		for _, p := range parcels {
 			if p.Model != nil && spool.Hash(p.Model) != p.ModelHash {
 				t.Error("a model does not match its hash")

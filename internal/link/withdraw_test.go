@@ -16,7 +16,7 @@ func TestAConfirmationDoesNotRemoveAWithdrawal(t *testing.T) {
 	run(t, new(linktest.WAN), link.Config{BitsPerSecond: 10e6}, func(t *testing.T, r *rig) {
 		var told atomic.Bool
 		n := r.Up(r.Names[0])
-		r.after = func(parcels []link.Parcel) {
+		r.after = func(parcels []link.SentWindow) {
 			if told.Store(parcels[0].Replaces != ""); told.Load() {
 				return
 			}

@@ -23,7 +23,7 @@ func TestARegionLearnsOfAWithdrawalFromAnotherCenterNode(t *testing.T) {
 // withdrawCenter gives the list to the region, or else to a second center node.
 func withdrawCenter(t *testing.T, toRegion bool, within time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		w, got := linktest.NewWorld(t), &receiver{t: t, got: map[string][]link.Parcel{}}
+		w, got := linktest.NewWorld(t), &receiver{t: t, got: map[string][]link.SentWindow{}}
 		must := func(err error) {
 			if t.Helper(); err != nil {
 				t.Fatal(err)
@@ -52,7 +52,7 @@ func withdrawCenter(t *testing.T, toRegion bool, within time.Duration) {
 			l, err := w.Net.Host("other").Listen("other:link")
 			must(err)
 			go func() {
-				_ = link.NewServer(other, &receiver{t: t, got: map[string][]link.Parcel{}}).Serve(t.Context(), l)
+				_ = link.NewServer(other, &receiver{t: t, got: map[string][]link.SentWindow{}}).Serve(t.Context(), l)
 			}()
 			centers = slices.Insert(centers, 1-int(xxh3.HashString("r1")%2), "other:link") // the region begins with the first
 		}
@@ -62,8 +62,8 @@ func withdrawCenter(t *testing.T, toRegion bool, within time.Duration) {
 		must(w.Authority.Withdraw(dir, []string{stolen.Cert}))
 		time.Sleep(within)
 		region.Seal(spool.Window{Start: epoch.Add(time.Minute), Model: noise(t, 2, 1000)})
-		if time.Sleep(time.Minute); len(got.parcels("r1")) != 1 {
-			t.Errorf("the center got %d windows", len(got.parcels("r1")))
+		if time.Sleep(time.Minute); len(got.sentWindows("r1")) != 1 {
+			t.Errorf("the center got %d windows", len(got.sentWindows("r1")))
 		}
 	})
 }

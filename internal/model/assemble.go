@@ -35,14 +35,14 @@ type assembler struct {
 	refused   names.Filter
 	stretches stretches
 
-	shelves   [Ranges]shelf
+	shelves   [Ranges]serviceRange
 	shelfRows [Ranges]int
 	bytes     [2]uint64 // of attributes and of stacks
 	chunks    []chunkBody
 	outlines  []*group.Outline
 	pieces    uint32
 	links     stitch.Links
-	reserve   reserveWriter
+	spanIndex spanIndexWriter
 	flat      flat.Table
 	spans     map[int64]uint64
 }
@@ -71,7 +71,7 @@ func AssemblePieces(cfg Config, bodies []scratch.Piece) (file []byte, _ ReserveF
 	if err := a.read(bodies); err != nil {
 		return nil, ReserveFile{}, fmt.Errorf("assemble a model: %w", err)
 	}
-	return a.encode(), a.reserve.file(), nil
+	return a.encode(), a.spanIndex.file(), nil
 }
 
 func (a *assembler) encode() []byte {
@@ -175,7 +175,7 @@ func (a *assembler) readServices(r *codec.Reader) *body {
 	}
 	a.bytes[ofAttrs] += r.Uvarint()
 	a.bytes[ofStacks] += r.Uvarint()
-	if sh := (shelf{directory: bytes.Clone(r.Bytes()), blobs: bytes.Clone(r.Bytes())}); len(b.accounts) > 0 {
+	if sh := (serviceRange{directory: bytes.Clone(r.Bytes()), blobs: bytes.Clone(r.Bytes())}); len(b.accounts) > 0 {
 		a.shelves[rangeOf(xxh3.HashString(b.accounts[0].name))] = sh
 	}
 	a.refused.Merge(r)
@@ -200,7 +200,7 @@ func (a *assembler) readTrees(r *codec.Reader, b *body) {
 		}
 		a.chunks = append(a.chunks, chunkBody{groups, bytes.Clone(r.Bytes())})
 	}
-	a.reserve.add(r, b.trees, first)
+	a.spanIndex.add(r, b.trees, first)
 	a.links.Merge(r, first)
 	a.flat.Merge(r, rows)
 	for range r.Count() {
@@ -236,7 +236,7 @@ type layout struct {
 	format    codec.Format
 	head      []byte    // of the index, up to its references
 	blobs     [3][]byte // outlines, links and flat cells
-	shelves   [Ranges]shelf
+	shelves   [Ranges]serviceRange
 	shelfRows [Ranges]int
 	chunks    []chunkBody
 }
@@ -301,15 +301,15 @@ func (s *account) flag(refused bool) *flag {
 		f.scale = hist.FineScale
 	}
 	for what, lost := range map[string]bool{GaveUpPrecision: f.scale < hist.FineScale, GaveUpServices: refused,
-		GaveUpLargeTraces: s.marks&markCut != 0, GaveUpShapes: s.marks&markFlat != 0,
+		GaveUpLargeTraces: s.marks&markSplit != 0, GaveUpShapes: s.marks&markFlat != 0,
 		GaveUpCallerKeys: s.marks&markCallerKeys != 0, GaveUpCalleeKeys: s.marks&markCalleeKeys != 0,
 		GaveUpCallers: s.marks&markCallers != 0, GaveUpTraits: s.marks&markTraits != 0, GaveUpJoins: unjoined(s.marks)} {
 		if lost {
 			f.gaveUp = append(f.gaveUp, what)
 		}
 	}
-	if s.marks&markPlain != 0 {
-		f.gaveUp = append(f.gaveUp, plainLosses...)
+	if s.marks&markCountsOnly != 0 {
+		f.gaveUp = append(f.gaveUp, countsOnlyLosses...)
 	}
 	slices.Sort(f.gaveUp)
 	f.gaveUp = slices.Compact(f.gaveUp)

@@ -214,7 +214,7 @@ func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]
 		if ok && f.recurs(trace, &spans[client]) {
 			stamp = stamp.Lasting(hist.Fine(spans[client].Duration()))
 		}
-		taken[parent], anchors[by] = true, append(anchors[by], stitch.End{Key: stitch.KeyOf(trace, parent).Foster(), Check: f.trace.Check(parent) | stitch.Fosters, Stamp: stamp})
+		taken[parent], anchors[by] = true, append(anchors[by], stitch.End{Key: stitch.KeyOf(trace, parent).Fallback(), Check: f.trace.Check(parent) | stitch.Fallbacks, Stamp: stamp})
 	}
 	return anchors
 }

@@ -146,7 +146,7 @@ func (v Verdicts) leads(path int32) bool {
 
 // Anchor returns the span at a place of a shape as the parent of another piece. Its Group
 // lacks the piece's number. cut returns a Cut with what the row of a path says.
-func (v Verdicts) Anchor(root, node uint32, cut func(path int32) Cut) Cut {
+func (v Verdicts) Anchor(root, node uint32, cut func(path int32) Boundary) Boundary {
 	var path int32
 	var lead, leadShape, under uint32
 	for place, shape := range v.trees.Descend(root, node) {

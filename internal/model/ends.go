@@ -13,10 +13,10 @@ import (
 )
 
 // Ends is the two sides of the calls that a seal or a region's border cut.
-type Ends struct{ Callers, Callees []Cut }
+type Ends struct{ Callers, Callees []Boundary }
 
 // Cut is a span that a join bears on. The join is that of its Key, or for a fragment, of its Claim if that is set.
-type Cut struct {
+type Boundary struct {
 	Key   stitch.Key
 	Check stitch.Check
 	Stamp stitch.Stamp // plus one, of an Anchor, of a Top with a key, or of a Below that is either; or else 0
@@ -31,9 +31,9 @@ type Cut struct {
 	Timed  bool // an anchor has its own Bucket, and its Lead has the same
 	// OpenBelow, of a Loose anchor or its Lead, is one more than its place if it is an open call.
 	OpenBelow uint32
-	Lead      *Cut // of an anchor that is Led
+	Lead      *Boundary // of an anchor that is Led
 	// Fits is for the parent of a claim that is older than a change to its rows. It has each span that the claim may mean.
-	Fits *[]Cut
+	Fits *[]Boundary
 	// Caller is the From of the Edge of a Placed, or of a Below in another service.
 	// Of a client's Anchor that is not Open, it is any child that serves or is in another service, or the client itself if those are in several.
 	Caller *span.Row
@@ -79,7 +79,7 @@ type Facts struct {
 }
 
 // Callers returns the cuts that some anchors of the model's Reserve stand for. Those that name no span are left out.
-func (m *Model) Callers(anchors []stitch.End) ([]Cut, error) {
+func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
 	c, err := m.Catalog()
 	if err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (m *Model) Callers(anchors []stitch.End) ([]Cut, error) {
 }
 
 func joinEnds(all []Ends) Ends {
-	callers, callees := make([][]Cut, len(all)), make([][]Cut, len(all))
+	callers, callees := make([][]Boundary, len(all)), make([][]Boundary, len(all))
 	for i, e := range all {
 		callers[i], callees[i] = e.Callers, e.Callees
 	}
@@ -131,18 +131,18 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 				continue
 			}
 			for _, end := range own.Fragments {
-				c := Cut{Key: end.Key, Check: end.Check, Stamp: end.Stamp + 1, Facts: Facts{Role: Top, Longest: f.longestTop()}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
+				c := Boundary{Key: end.Key, Check: end.Check, Stamp: end.Stamp + 1, Facts: Facts{Role: Top, Longest: f.longestTop()}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
 				if end.Node == stitch.Twin {
 					c.Role = Twin
 				} else if len(own.Within(end.Piece, end.Piece+1).Claims) > 0 { // the sums go by that, and only regeneration by the key
-					f.Callees = append(f.Callees, f.at(Cut{Key: end.Key, Check: end.Check, Group: c.Group | math.MaxUint32}, Seeker, 0))
+					f.Callees = append(f.Callees, f.at(Boundary{Key: end.Key, Check: end.Check, Group: c.Group | math.MaxUint32}, Seeker, 0))
 					continue
 				}
 				f.addFragment(c, run.Shape)
 			}
 			for _, c := range own.Claims {
 				c.Step = 0 // only regeneration needs it, so the sums do not store it
-				f.addFragment(Cut{Claim: &c.Claim, Facts: Facts{Role: Top, Longest: f.longestTop()}, Group: uint64(c.Piece) << 32, Bucket: f.topBucket(c.Piece)}, run.Shape)
+				f.addFragment(Boundary{Claim: &c.Claim, Facts: Facts{Role: Top, Longest: f.longestTop()}, Group: uint64(c.Piece) << 32, Bucket: f.topBucket(c.Piece)}, run.Shape)
 			}
 		}
 	}
@@ -180,7 +180,7 @@ func (f *endFinder) longestTop() uint16 {
 func (f *endFinder) path(shape uint32) int32 { return f.unpacked.Shapes[shape].Path }
 
 // at returns c for the spans of a path.
-func (f *endFinder) at(c Cut, role Role, path int32) Cut {
+func (f *endFinder) at(c Boundary, role Role, path int32) Boundary {
 	key := f.unpacked.key(int(path))
 	c.End, c.Role, c.Coarsened, c.Failed = f.graph.end(key), role, f.graph.coarsened(key), key.Status == span.StatusError
 	return c
@@ -191,12 +191,12 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	if a.Node >= f.unpacked.Shapes[root].Size {
 		return
 	}
-	c, role := Cut{Key: a.Key, Check: a.Check, Stamp: a.Stamp + 1}, Anchor
-	if a.Check&stitch.Fosters != 0 {
-		c.Key, role = a.Key.Foster(), Foster
+	c, role := Boundary{Key: a.Key, Check: a.Check, Stamp: a.Stamp + 1}, Anchor
+	if a.Check&stitch.Fallbacks != 0 {
+		c.Key, role = a.Key.Fallback(), Foster
 	}
 	c.Bucket, c.Timed = bucketOf(a.Stamp)
-	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(c, role, path) })
+	anchor := f.Anchor(root, a.Node, func(path int32) Boundary { return f.at(c, role, path) })
 	if role == Foster && anchor.Row.Op.Kind != span.KindClient {
 		return
 	}
@@ -210,7 +210,7 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 		anchor.Lead.Group = anchor.Group
 		f.Callers = append(f.Callers, *anchor.Lead)
 	}
-	f.addWrapper(a, root, Cut{Key: c.Key, Check: c.Check})
+	f.addWrapper(a, root, Boundary{Key: c.Key, Check: c.Check})
 }
 
 func bucketOf(stamp stitch.Stamp) (_ uint16, timed bool) {
@@ -221,7 +221,7 @@ func bucketOf(stamp stitch.Stamp) (_ uint16, timed bool) {
 }
 
 // time gives a Below its own duration and stamp, if the model has those in an anchor. The top of a fragment has its stamp anyway.
-func (f *endFinder) time(below *Cut) {
+func (f *endFinder) time(below *Boundary) {
 	piece, node := uint32(below.Group>>32), below.Place
 	if node > 0 {
 		below.Stamp = 0
@@ -235,15 +235,15 @@ func (f *endFinder) time(below *Cut) {
 }
 
 // noteProducer gives the anchor of a receive span its Caller, whether that Failed, and a Bucket, if its parent is in its piece and in another service.
-func (f *endFinder) noteProducer(a stitch.End, root uint32, anchor *Cut) {
+func (f *endFinder) noteProducer(a stitch.End, root uint32, anchor *Boundary) {
 	path := f.path(f.shapeAt(root, a.Node))
 	if parent := f.unpacked.Paths[path].Parent; f.spanOf(path).Target == call.Receives && parent >= 0 && call.Counts(f.spanOf(parent), f.spanOf(path)) {
 		m := f.paths[parent].making
-		anchor.Caller, anchor.Failed, anchor.Bucket = f.at(Cut{}, Anchor, m.Caller(parent)).Row, m.Failed, f.cardOf(a.Piece, path)
+		anchor.Caller, anchor.Failed, anchor.Bucket = f.at(Boundary{}, Anchor, m.Caller(parent)).Row, m.Failed, f.tupleOf(a.Piece, path)
 	}
 }
 
-func (f *endFinder) noteRootPoll(a stitch.End, anchor *Cut) {
+func (f *endFinder) noteRootPoll(a stitch.End, anchor *Boundary) {
 	if top := f.spanOf(0); a.Node == 0 && !f.unpacked.Fragment && anchor.Row.Value(span.DimMessaging) == "receive" && !top.Apart && top.Target != call.Polls {
 		anchor.RootPoll, anchor.Bucket = true, f.topBucket(a.Piece)
 	}
@@ -257,7 +257,7 @@ func (f *endFinder) shapeAt(root, node uint32) (shape uint32) {
 }
 
 // addWrapper adds the open call directly above that of an anchor, if there is one. A loose one is there as a Below.
-func (f *endFinder) addWrapper(a stitch.End, root uint32, c Cut) {
+func (f *endFinder) addWrapper(a stitch.End, root uint32, c Boundary) {
 	var shapes, places [2]uint32 // of the last two leads
 	for place, shape := range f.unpacked.Descend(root, a.Node) {
 		if f.leads(f.path(shape)) {
@@ -275,7 +275,7 @@ func (f *endFinder) addWrapper(a stitch.End, root uint32, c Cut) {
 }
 
 // addFragment adds a Top or Twin, and the spans that its parent bears on.
-func (f *endFinder) addFragment(c Cut, root uint32) {
+func (f *endFinder) addFragment(c Boundary, root uint32) {
 	top := f.at(c, c.Role, 0)
 	top.Serving = call.Exposed
 	if f.Callees = append(f.Callees, top); c.Role == Twin {
@@ -295,7 +295,7 @@ func (f *endFinder) addFragment(c Cut, root uint32) {
 			}
 			for range run.Count {
 				if below = append(below, run.Shape); kind.Serves() && !entered.Nests(f.spanOf(path)) {
-					c.Bucket, c.Serving = f.deal(path), entered
+					c.Bucket, c.Serving = f.assign(path), entered
 					f.Callees = append(f.Callees, f.at(c, Inner, path))
 				}
 			}
@@ -304,7 +304,7 @@ func (f *endFinder) addFragment(c Cut, root uint32) {
 }
 
 // addBelow adds a fragment's loose client and producer spans, and the children of its loose spans that are not loose themselves.
-func (f *endFinder) addBelow(c Cut, root uint32) {
+func (f *endFinder) addBelow(c Boundary, root uint32) {
 	type visit struct{ shape, place, under uint32 }
 	for todo := []visit{{shape: root}}; len(todo) > 0; {
 		v := todo[len(todo)-1]
@@ -315,7 +315,7 @@ func (f *endFinder) addBelow(c Cut, root uint32) {
 		below.Under, below.Between = v.under, parent >= 0 && !f.spanOf(parent).Kind.Calls()
 		if !f.paths[path].loose {
 			if call.Counts(f.spanOf(parent), f.spanOf(path)) {
-				below.Caller, below.Bucket = f.at(c, Below, f.paths[parent].making.Caller(parent)).Row, f.deal(path)
+				below.Caller, below.Bucket = f.at(c, Below, f.paths[parent].making.Caller(parent)).Row, f.assign(path)
 			}
 			f.Callees = append(f.Callees, below)
 			continue
@@ -335,12 +335,14 @@ func (f *endFinder) addBelow(c Cut, root uint32) {
 }
 
 // deal returns a duration of a path in the block at hand.
-func (f *endFinder) deal(path int32) uint16 { return f.unpacked.Grid(path).Index(f.cells[path].next()) }
+func (f *endFinder) assign(path int32) uint16 {
+	return f.unpacked.Grid(path).Index(f.cells[path].next())
+}
 
 // dealing gives out the buckets of a cell's spans, each once.
 type dealing struct {
-	bins  []group.Bin
-	dealt uint32 // of the first
+	bins     []group.Bin
+	assigned uint32 // of the first
 }
 
 func innerCells(b *group.Block) map[int32]*dealing {
@@ -352,10 +354,10 @@ func innerCells(b *group.Block) map[int32]*dealing {
 }
 
 func (d *dealing) next() uint16 {
-	if d.dealt == d.bins[0].Count && len(d.bins) > 1 {
-		d.bins, d.dealt = d.bins[1:], 0
+	if d.assigned == d.bins[0].Count && len(d.bins) > 1 {
+		d.bins, d.assigned = d.bins[1:], 0
 	}
-	d.dealt++
+	d.assigned++
 	return d.bins[0].Bucket
 }
 

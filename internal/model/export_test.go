@@ -16,14 +16,14 @@ func Reseal(file []byte) {
 }
 
 // CompareGuide returns an error unless each group reads from the guide as it decodes from its chunk.
-func (m *Model) CompareGuide() error {
+func (m *Model) CompareQueryIndex() error {
 	u, err := m.newUnpacker()
 	if err != nil {
 		return err
 	}
 	number := 0
 	for _, c := range m.chunks {
-		text := func(g *Group) string { return fmt.Sprint(*g.Outline, g.Habits, g.Shapes, g.Blocks, g.Links) }
+		text := func(g *Group) string { return fmt.Sprint(*g.Outline, g.UsualStarts, g.Shapes, g.Blocks, g.Links) }
 		decodeErr := u.each(c, func(want *unpacked) {
 			got, readErr := m.Group(number)
 			if err = cmp.Or(err, readErr); err == nil && text(got) != text(&want.Group) {

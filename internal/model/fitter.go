@@ -23,13 +23,13 @@ import (
 // What a shard notes about a service.
 const (
 	markBadClock   = 1 << iota
-	markCut        // it has the most spans in a piece of a trace that passed the byte cap
+	markSplit      // it has the most spans in a piece of a trace that passed the byte cap
 	markFlat       // a tree was counted flat because memory was full; see Fitter.admits
 	markCallerKeys // a span of it that was counted flat had an anchor
 	markUnjoined   // a fragment's parent may have been fitted by a shard that is gone, or that has forgotten it
 	markOrphan     // the same of a server or consumer, which is joined anyway if its caller had an anchor
 	markKeyless    // some caller of its servers or consumers would have had none
-	markPlain      // see plain.go
+	markCountsOnly // see plain.go
 	markCalleeKeys // one of those anchors mayNest
 	markCallers    // a fragment of it was counted flat, and another service may have called that
 	markTraits     // as markFlat, but the tree only lost its traits
@@ -47,7 +47,7 @@ const maxTrace = 1 << 20
 // Fitter builds one shard's partial model of one window. It is not safe for concurrent use.
 type Fitter struct {
 	// Plain, if set, chooses plain services by their hash.
-	Plain func(service uint64) bool
+	CountsOnly func(service uint64) bool
 
 	cfg       Config
 	names     *names.Table
@@ -183,19 +183,19 @@ func (f *Fitter) name(row uint32, slot int) {
 }
 
 // AddTrace is Add for one trace of whole spans.
-func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (notable Notable) {
+func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (notable Candidate) {
 	if f.own == nil {
 		f.own = span.NewBatch(f.cfg.MemoryBytes / 2)
 	}
 	f.own.Reset()
 	f.own.AddTrace(id, spans)
-	f.Add(f.own, func(_ span.TraceID, _ []span.Skeleton, why Notable) { notable |= why })
+	f.Add(f.own, func(_ span.TraceID, _ []span.Skeleton, why Candidate) { notable |= why })
 	return notable
 }
 
 // Add adds traces whose spans are in any order and have any flaws, once duplicates are removed and bad clocks
 // corrected. More spans of a trace may come in a later call. onNotable, if set, must not keep the spans.
-func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton, Notable)) {
+func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton, Candidate)) {
 	f.batch = b
 	f.layers.mark(b)
 	f.number()
@@ -290,17 +290,17 @@ func (f *Fitter) markLargest() {
 			largest = s
 		}
 	}
-	largest.Marks |= markCut
+	largest.Marks |= markSplit
 }
 
-func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
+func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Candidate) {
 	f.trace = stitch.TraceOf(id)
 	trace := f.trace.Hash
 	if f.nameless = id == (span.TraceID{}); f.nameless && f.linker.Shadowed != nil { // its spans are of several traces
 		f.linker.Detach(spans, slices.Clone(f.linker.Order))
 	}
 	f.detachStrays(trace, spans)
-	if f.describe(spans); f.addPlain(spans) {
+	if f.describe(spans); f.addCountsOnly(spans) {
 		return 0
 	}
 	f.measure(spans)
@@ -326,7 +326,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 		entry := f.entry(top)
 		f.tops = f.tops.Add(hist.Round(hist.FineScale).Index(f.records[top].Bucket), 1)
 		reasons := f.judge(entry, piece)
-		head.Keep = reasons&NotableShape != 0
+		head.Keep = reasons&CandidateShape != 0
 		notable |= reasons
 		if fits, blame := f.admits(&f.treeRoom, piece); fits {
 			f.log(f.route(entry, &f.records[top]), &head, piece)
@@ -503,8 +503,8 @@ func (f *Fitter) AddProfile(body []byte, end int64) error {
 		op := span.NewOp(service, "", 0)
 		owner := f.names.Owner(op)
 		f.atHand = op.ServiceHash
-		if f.stacks.TotalsOnly = isPlain(f.Plain, op.ServiceHash); f.stacks.TotalsOnly {
-			owner.Marks |= markPlain
+		if f.stacks.TotalsOnly = isCountsOnly(f.CountsOnly, op.ServiceHash); f.stacks.TotalsOnly {
+			owner.Marks |= markCountsOnly
 		}
 		err = f.stacks.Add(owner.Name, windowOf(end, f.cfg.Window), body)
 		f.atHand = 0

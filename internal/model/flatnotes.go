@@ -20,7 +20,7 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 		n.from, n.scale = uint32(len(l.bins)), uint8(c.Grid.Scale)
 		if from != nil {
 			n.guessed = n.guessed || n.count < c.Durations.Count() && len(c.Durations) > 1
-			deal(from, n.count, func(index uint16, count uint64) { l.bins = appendBin(l.bins, c.Grid.Index(index), uint32(count)) })
+			assign(from, n.count, func(index uint16, count uint64) { l.bins = appendBin(l.bins, c.Grid.Index(index), uint32(count)) })
 		}
 		if n.to = uint32(len(l.bins)); n.count > 0 {
 			l.notes = append(l.notes, n)
@@ -129,7 +129,7 @@ func (g graph) followFlat(cells *flat.Table, pairs []flat.Call, fn func(pair fla
 }
 
 // deal takes n durations out of a histogram, evenly by rank, and calls fn with each bucket that gave any.
-func deal(h hist.Histogram, n uint64, fn func(index uint16, count uint64)) {
+func assign(h hist.Histogram, n uint64, fn func(index uint16, count uint64)) {
 	all, seen, dealt := h.Count(), uint64(0), uint64(0)
 	for i := 0; i < len(h) && dealt < n; i++ {
 		seen += h[i].Count

@@ -53,7 +53,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 	if err != nil {
 		return nil, err
 	}
-	w := guideWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
+	w := queryIndexWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
 	pack := func(number int) (*packedChunk, error) {
 		data, err := u.load(g.chunks[number].blob) // which may wait for the link, so not in a turn
 		if err != nil {
@@ -247,8 +247,8 @@ func (m *Model) Usage() (entropy.Usage, error) {
 		if err != nil {
 			return nil, err
 		}
-		if s == s.shelf.services[0] {
-			fresh.usage["attributes/words"] += float64(s.shelf.wordBlob.size)
+		if s == s.serviceRange.services[0] {
+			fresh.usage["attributes/words"] += float64(s.serviceRange.wordBlob.size)
 		}
 	}
 	if _, err = fresh.Flat(); err == nil {

@@ -120,16 +120,16 @@ func (m *Model) MayHave(key string) (has bool, err error) {
 			return true, err
 		}
 	}
-	var shelf *openShelf
+	var shelf *openServiceRange
 	for service, err := range m.services("") {
 		if err != nil || service.gaveUp(values.GaveUpAll, values.GaveUpCounts) {
 			return true, err
 		}
-		if service.shelf != shelf {
+		if service.serviceRange != shelf {
 			if words, err := service.words(); err != nil || words.Has([]string{key}) {
 				return true, err
 			}
-			shelf = service.shelf
+			shelf = service.serviceRange
 		}
 	}
 	return false, nil

@@ -21,7 +21,7 @@ func TestAModelOfAnyVersionHidesSomeKeysAndKeepsAllElse(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	guide, err := m.Guide()
+	guide, err := m.QueryIndex()
 	if err != nil {
 		t.Fatal(err)
 	}

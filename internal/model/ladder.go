@@ -7,39 +7,39 @@ import (
 )
 
 // treeRung is how much is kept of the trees that a service starts.
-type treeRung int
+type treeLevel int
 
 // From treesRepeated on, the spans of rare shapes are counted flat.
 const (
-	treesBanded treeRung = iota // everything
-	treesWhole                  // every shape, but no bands
+	treesBanded treeLevel = iota // everything
+	treesWhole                   // every shape, but no bands
 	treesRepeated
 	treesCommon // and only an eighth of the keys of cut edges
 	treesTypical
 	treesNone
-	treeRungs
+	treeLevels
 )
 
 // keeps reports whether a shape that came count times stays a tree. Failures go later than the rest.
-func (r treeRung) keeps(count uint32, failed bool) bool {
-	least := [treeRungs][2]uint32{treesRepeated: {2, 1}, treesCommon: {16, 2}, treesTypical: {256, 16}}
+func (r treeLevel) keeps(count uint32, failed bool) bool {
+	least := [treeLevels][2]uint32{treesRepeated: {2, 1}, treesCommon: {16, 2}, treesTypical: {256, 16}}
 	return r < treesNone && count >= least[r][bit(failed)]
 }
 
 // fewerShapes returns the next rung that gives up shapes.
-func (r treeRung) fewerShapes() treeRung { return max(r+1, treesRepeated) }
+func (r treeLevel) fewerShapes() treeLevel { return max(r+1, treesRepeated) }
 
 // step is one step of the ladder that a service goes down when bytes are short.
 type step struct {
 	attrs, stacks int
-	trees         treeRung
+	trees         treeLevel
 	declared      bool // buckets are as wide as the declared error allows
 	fold          names.Level
 }
 
 const (
-	lastAttrs  = values.Rungs - 1
-	lastStacks = stacks.Rungs - 1
+	lastAttrs  = values.Levels - 1
+	lastStacks = stacks.Levels - 1
 )
 
 var ladder = [...]step{

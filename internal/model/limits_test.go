@@ -339,21 +339,21 @@ func TestAHugeTraceFlagsItsSourceAndNotItsCaller(t *testing.T) {
 }
 
 func TestNotableTracesAreFew(t *testing.T) {
-	f, counts := model.NewFitter(model.Config{}), map[model.Notable]int{}
+	f, counts := model.NewFitter(model.Config{}), map[model.Candidate]int{}
 	for n := range 200 {
 		if n == 100 {
-			f, counts = f.Next(), map[model.Notable]int{}
+			f, counts = f.Next(), map[model.Candidate]int{}
 		}
 		spans := call("back", "op")
 		if spans[0].Start -= int64(n) * 1e6; n >= 150 {
 			spans = call("back", "new")
 		}
 		notable := f.AddTrace(traceID(n), spans)
-		for _, reason := range []model.Notable{model.NotableError, model.NotableSlow, model.NotableShape} {
+		for _, reason := range []model.Candidate{model.CandidateError, model.CandidateSlow, model.CandidateShape} {
 			counts[notable&reason]++
 		}
 	}
-	if counts[model.NotableError] != 3 || counts[model.NotableSlow] > 50 || counts[model.NotableSlow] < 30 || counts[model.NotableShape] != 1 {
+	if counts[model.CandidateError] != 3 || counts[model.CandidateSlow] > 50 || counts[model.CandidateSlow] < 30 || counts[model.CandidateShape] != 1 {
 		t.Errorf("got %v", counts)
 	}
 }

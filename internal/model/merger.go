@@ -25,7 +25,7 @@ import (
 // Merger merges one key range of all shards' partial models. It is not safe for concurrent use.
 type Merger struct {
 	// Plain, if set, chooses plain services by their hash.
-	Plain func(service uint64) bool
+	CountsOnly func(service uint64) bool
 	// Parts is what was added, by shard. Offer lets go of the trees, names and values that it has read from them,
 	// and only a plan that coarsens something reads them again. So they may be taken away until Encode asks for them.
 	Parts [][][]byte
@@ -53,12 +53,12 @@ type Merger struct {
 	refused  names.Filter
 
 	// Made by Offer.
-	offer   []byte
-	offers  map[uint64]*offer
-	order   []*owned
-	finest  *trees
-	encoded values.Encoded    // at step 0
-	payers  map[uint64]uint64 // by an entry's template: the service that it calls, if that makes most of its shapes
+	offer           []byte
+	offers          map[uint64]*offer
+	order           []*owned
+	finest          *trees
+	encoded         values.Encoded    // at step 0
+	chargedServices map[uint64]uint64 // by an entry's template: the service that it calls, if that makes most of its shapes
 }
 
 // ErrNoParts means that Encode needs the Merger's Parts. It can be called again with them.
@@ -167,8 +167,8 @@ func (m *Merger) addService(r *codec.Reader) {
 		m.services[name] = s
 	}
 	s.marks |= uint16(r.Uvarint())
-	if m.stacks.TotalsOnly = isPlain(m.Plain, s.hash); m.stacks.TotalsOnly {
-		s.marks |= markPlain
+	if m.stacks.TotalsOnly = isCountsOnly(m.CountsOnly, s.hash); m.stacks.TotalsOnly {
+		s.marks |= markCountsOnly
 	}
 	s.Bound(int(m.cfg.mergeBytes()/nameCost), m.cfg.MaxOperations)
 	s.Merge(r)
@@ -188,7 +188,7 @@ func (m *Merger) Offer() []byte {
 	if m.offer != nil {
 		return m.offer
 	}
-	m.offers, m.payers = map[uint64]*offer{}, map[uint64]uint64{}
+	m.offers, m.chargedServices = map[uint64]*offer{}, map[uint64]uint64{}
 	mine := map[uint64]bool{}
 	if m.err == nil {
 		m.finest = m.countTrees(&plan{}, nil, m.offers)
@@ -218,7 +218,7 @@ func (m *Merger) reload() {
 		return
 	}
 	fresh := NewMerger(m.cfg) // which numbers rows as m did
-	fresh.Plain = m.Plain
+	fresh.CountsOnly = m.CountsOnly
 	for _, parts := range m.Parts {
 		m.err = cmp.Or(m.err, fresh.Add(parts...))
 	}

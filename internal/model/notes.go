@@ -71,7 +71,7 @@ func (w *noter) add(u *unpacked, v Verdicts) {
 	first := len(w.notes)
 	for i, p := range u.Paths {
 		own := w.span(p.Row)
-		n := note{own: u.key(i), caller: noRow, scale: u.Habits[i].Scale, inSum: true, nested: v.paths[i].entered.Nests(own), root: i == 0 && !u.Fragment}
+		n := note{own: u.key(i), caller: noRow, scale: u.UsualStarts[i].Scale, inSum: true, nested: v.paths[i].entered.Nests(own), root: i == 0 && !u.Fragment}
 		if p.Parent >= 0 && call.Counts(w.span(u.Paths[p.Parent].Row), own) {
 			m := v.paths[p.Parent].making
 			n.caller, n.failed, n.inEdge = u.key(int(m.Caller(p.Parent))), m.Failed, true

@@ -34,11 +34,11 @@ type Model struct {
 
 	outlineBlob, linkBlob, flatBlob blob
 	chunks                          []chunk
-	shelves                         [Ranges]shelfRef
+	shelves                         [Ranges]serviceRangeRef
 	rows, groups                    int
 
-	guide lazy[*guide]
-	flat  lazy[*flat.Table]
+	queryIndex lazy[*queryIndex]
+	flat       lazy[*flat.Table]
 }
 
 // file is what blobs are read from.
@@ -252,8 +252,8 @@ func (m *Model) verify() error {
 			return err
 		}
 		blobs = append(blobs, s.attrBlob, s.symbolBlob, s.stackBlob)
-		if s == s.shelf.services[0] {
-			blobs = append(blobs, s.shelf.wordBlob)
+		if s == s.serviceRange.services[0] {
+			blobs = append(blobs, s.serviceRange.wordBlob)
 		}
 	}
 	for _, b := range blobs {

@@ -18,15 +18,15 @@ import (
 // offer is what one service would cost, in bytes. A range knows the trees of its
 // own entries, and the rest for its own services, so offers add up.
 type offer struct {
-	trees, flattened [treeRungs]uint64 // flattened is in spans
-	paths            [treeRungs]uint64 // of those trees
-	spans            uint64            // of the service's own
-	traits, extras   uint64            // of those trees, which leaves them out
-	crowding         uint64            // what its offending rows add to the trees of any entry, and trees leaves out
+	trees, flattened [treeLevels]uint64 // flattened is in spans
+	paths            [treeLevels]uint64 // of those trees
+	spans            uint64             // of the service's own
+	traits, extras   uint64             // of those trees, which leaves them out
+	crowding         uint64             // what its offending rows add to the trees of any entry, and trees leaves out
 	// At each level of folding. text is the part of names that the link caches, and flat is if all its spans were.
 	names, text, flat [names.Levels]uint64
-	attrs             [values.Rungs]uint64
-	words             [values.Rungs]uint64 // and likewise of attrs
+	attrs             [values.Levels]uint64
+	words             [values.Levels]uint64 // and likewise of attrs
 	stacks            stacks.Cost
 	folds             [names.Levels]names.Fold
 }
@@ -101,12 +101,12 @@ const (
 
 type decision struct {
 	step   int
-	least  treeRung // the rung of its trees whatever the step, for the sake of Budget.Paths
+	least  treeLevel // the rung of its trees whatever the step, for the sake of Budget.Paths
 	detail detail
 	fold   names.Fold
 }
 
-func (d *decision) trees() treeRung { return max(ladder[d.step].trees, d.least) }
+func (d *decision) trees() treeLevel { return max(ladder[d.step].trees, d.least) }
 
 var untouched decision
 
@@ -128,7 +128,7 @@ func decodePlan(b []byte) (*plan, error) {
 		p.limit, p.weight = r.Uvarint(), stacks.ReadWeight(r)
 		for range r.Count() {
 			service := r.Uint64()
-			p.services[service] = &decision{min(int(r.Byte()), lastStep), min(treeRung(r.Byte()), treesNone), detail(r.Byte()), names.ReadFold(r)}
+			p.services[service] = &decision{min(int(r.Byte()), lastStep), min(treeLevel(r.Byte()), treesNone), detail(r.Byte()), names.ReadFold(r)}
 		}
 	})
 }
@@ -179,8 +179,8 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 }
 
 // boundPaths returns the rungs that keep a model within so many paths, unless that is 0. The service with the most gives way first.
-func boundPaths(offers map[uint64]*offer, most int64) map[uint64]treeRung {
-	rungs, total := map[uint64]treeRung{}, int64(0)
+func boundPaths(offers map[uint64]*offer, most int64) map[uint64]treeLevel {
+	rungs, total := map[uint64]treeLevel{}, int64(0)
 	paths := func(service uint64) int64 { return int64(offers[service].paths[rungs[service]]) }
 	for service := range offers {
 		total += paths(service)
@@ -206,11 +206,11 @@ type bid struct {
 	own, whole [len(ladder)]float64 // without its flat rows, and its flat rows if all its spans were in them
 	cached     [len(ladder)]float64 // what the file has besides, and the link does not carry
 	step       int
-	least      treeRung // see decision
+	least      treeLevel // see decision
 	detail     detail
 }
 
-func newBid(service uint64, o *offer, least treeRung, weight stacks.Weight, cached float64) *bid {
+func newBid(service uint64, o *offer, least treeLevel, weight stacks.Weight, cached float64) *bid {
 	b := &bid{offer: o, service: service, least: least}
 	for i, s := range ladder {
 		b.cached[i] = cached * float64(o.text[s.fold]+o.words[s.attrs]+uint64(o.stacks.Symbols(s.stacks, weight)))

@@ -48,7 +48,7 @@ func (s *Service) profiles() ([]*stacks.Series, error) {
 	if s.stackBlob.size < largeProfile || m.bare == m.size || m.usage != nil {
 		return s.decodeProfiles()
 	}
-	x, err := m.openGuide()
+	x, err := m.openQueryIndex()
 	if err != nil {
 		return nil, err
 	}

@@ -90,7 +90,7 @@ func (w *withheld) parts() [][]byte {
 }
 
 // reserveWriter joins the slots' parts of a Reserve, and copies none of them.
-type reserveWriter struct {
+type spanIndexWriter struct {
 	prefixes, pages scratch.Content
 	prefixSum       uint32
 	index           []byte
@@ -99,7 +99,7 @@ type reserveWriter struct {
 }
 
 // add reads a part whose pieces are numbered from first. What is left of r is the end of from.
-func (w *reserveWriter) add(r *codec.Reader, from scratch.Piece, first uint32) {
+func (w *spanIndexWriter) add(r *codec.Reader, from scratch.Piece, first uint32) {
 	next := func() ([]byte, scratch.Piece) {
 		b, end := r.Bytes(), from.Len()-r.Len()
 		return b, from.Slice(end-len(b), end)
@@ -113,7 +113,7 @@ func (w *reserveWriter) add(r *codec.Reader, from scratch.Piece, first uint32) {
 	}
 }
 
-func (w *reserveWriter) file() ReserveFile {
+func (w *spanIndexWriter) file() ReserveFile {
 	if w.index == nil && !w.lacking {
 		return ReserveFile{}
 	}
@@ -146,7 +146,7 @@ func (f ReserveFile) join() ([]byte, error) {
 // Reserve is the anchors that a model leaves out, since no fragment is known to want them. Its
 // region keeps it, and answers the center's asks from it. The file has all keys' prefixes,
 // and then the rest of each anchor in pages, so an ask that finds little reads little.
-type Reserve struct {
+type SpanIndex struct {
 	file
 	prefixes []byte
 	pages    []anchorPage
@@ -162,8 +162,8 @@ type anchorPage struct {
 }
 
 // OpenReserve reads the prefixes in a file of that size.
-func OpenReserve(size int64, read func(offset, n int64) ([]byte, error)) (*Reserve, error) {
-	r := &Reserve{file: file{size, read}}
+func OpenSpanIndex(size int64, read func(offset, n int64) ([]byte, error)) (*SpanIndex, error) {
+	r := &SpanIndex{file: file{size, read}}
 	prefixes, err := r.readIndex()
 	if err == nil {
 		r.prefixes, err = r.load(prefixes)
@@ -171,7 +171,7 @@ func OpenReserve(size int64, read func(offset, n int64) ([]byte, error)) (*Reser
 	return r, err
 }
 
-func (r *Reserve) readIndex() (prefixes blob, _ error) {
+func (r *SpanIndex) readIndex() (prefixes blob, _ error) {
 	index, at, version, err := r.index(reserveFormat, 0)
 	if err != nil {
 		return prefixes, fmt.Errorf("open a reserve: %w", err)
@@ -195,9 +195,9 @@ func (r *Reserve) readIndex() (prefixes blob, _ error) {
 }
 
 // Bytes is the memory that the reserve holds.
-func (r *Reserve) Bytes() int { return 200 + len(r.prefixes) }
+func (r *SpanIndex) Bytes() int { return 200 + len(r.prefixes) }
 
-func (r *Reserve) prefix(i int) uint64 { return prefixIn(r.prefixes[i*prefixBytes:]) }
+func (r *SpanIndex) prefix(i int) uint64 { return prefixIn(r.prefixes[i*prefixBytes:]) }
 
 func prefixIn(b []byte) uint64 { return uint64(b[4])<<32 | uint64(binary.LittleEndian.Uint32(b)) }
 
@@ -233,7 +233,7 @@ func eachPrefix(asks [][]byte, fn func(uint64)) (err error) {
 
 // find returns, in order, the anchors with a prefix that is asked for. Both sides are millions and
 // few match, so each is sifted by the other, and only what is left is compared.
-func (r *Reserve) find(asks [][]byte) (hits []int, _ error) {
+func (r *SpanIndex) find(asks [][]byte) (hits []int, _ error) {
 	const askBytes = 3 // for each prefix, at least
 	size := 0
 	for _, ask := range asks {
@@ -263,7 +263,7 @@ func (r *Reserve) find(asks [][]byte) (hits []int, _ error) {
 }
 
 // Answer returns the anchors that any of the asks may mean, in order of key. See stitch.Ask.
-func (r *Reserve) Answer(asks ...[]byte) (anchors []stitch.End, _ error) {
+func (r *SpanIndex) Answer(asks ...[]byte) (anchors []stitch.End, _ error) {
 	hits, err := r.find(asks)
 	if err != nil {
 		return nil, err
@@ -287,7 +287,7 @@ func (r *Reserve) Answer(asks ...[]byte) (anchors []stitch.End, _ error) {
 }
 
 // readPage calls more with each anchor of a page and its number, until that returns false.
-func (r *Reserve) readPage(p anchorPage, more func(at int, a stitch.End, goneAt stitch.Thinning) bool) error {
+func (r *SpanIndex) readPage(p anchorPage, more func(at int, a stitch.End, goneAt stitch.Thinning) bool) error {
 	page, err := r.load(p.blob)
 	if err != nil {
 		return err
@@ -305,7 +305,7 @@ func (r *Reserve) readPage(p anchorPage, more func(at int, a stitch.End, goneAt 
 }
 
 // readAnchor reads what withheld.add wrote in a page.
-func (r *Reserve) readAnchor(in *codec.Reader, last stitch.End, prefix uint64) stitch.End {
+func (r *SpanIndex) readAnchor(in *codec.Reader, last stitch.End, prefix uint64) stitch.End {
 	v, tag := in.Uvarint(), stitch.Key(last.Key.Tag())
 	a := stitch.End{Piece: last.Piece, Node: uint32(v >> nodeAt), Stamp: stitch.Stamp(v>>stampAt) % lowStamp}
 	if v&1 == 1 {
@@ -350,7 +350,7 @@ func Exchange(reserve []byte, asks ...[]byte) (_ *Answered, size int, _ error) {
 	if reserve == nil {
 		return nil, 0, nil
 	}
-	r, err := OpenReserve(int64(len(reserve)), inMemory(reserve).read)
+	r, err := OpenSpanIndex(int64(len(reserve)), inMemory(reserve).read)
 	if err != nil {
 		return nil, 0, err
 	}

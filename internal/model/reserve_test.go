@@ -28,7 +28,7 @@ func randomAnchors(n int) []stitch.End {
 
 // encodeReserve returns the file of anchors in order of piece, as two slots would make it.
 func encodeReserve(anchors []stitch.End) []byte {
-	var file reserveWriter
+	var file spanIndexWriter
 	for part := range slices.Chunk(anchors, len(anchors)*2/3) {
 		var w withheld
 		first := part[0].Piece
@@ -92,7 +92,7 @@ func TestAThinnedReserveAnswersWithWhatStays(t *testing.T) {
 	foretold := ReserveFile{Head: file}.ThinnestBytes()
 	ask, wanted := askFor(all, 1)
 	for step := stitch.NoSpares; step <= stitch.Thinnest; step++ {
-		r, err := OpenReserve(int64(len(file)), inMemory(file).read)
+		r, err := OpenSpanIndex(int64(len(file)), inMemory(file).read)
 		if err != nil || r.Lacking() != (step > stitch.NoSpares) {
 			t.Fatalf("before step %d it says that it lacks keys: %v, %v", step, r.Lacking(), err)
 		}
@@ -157,7 +157,7 @@ func BenchmarkReserve(b *testing.B) {
 	})
 	for name, asks := range map[string][][]byte{"hits": {ask}, "misses": {strangers}, "misses-of-12": slices.Repeat([][]byte{strangers}, 12)} {
 		b.Run(name, func(b *testing.B) {
-			r, err := OpenReserve(int64(len(file)), inMemory(file).read)
+			r, err := OpenSpanIndex(int64(len(file)), inMemory(file).read)
 			for b.Loop() && err == nil {
 				_, err = r.Answer(asks...)
 			}
@@ -190,7 +190,7 @@ func TestAReserveKeepsItsStampsDetailsUntilItIsThinned(t *testing.T) {
 	if !slices.Equal(answer(file), wanted) {
 		t.Error("the answer has other stamps")
 	}
-	r, err := OpenReserve(int64(len(file)), inMemory(file).read)
+	r, err := OpenSpanIndex(int64(len(file)), inMemory(file).read)
 	if err == nil {
 		file, err = r.Thin(stitch.NoSpares)
 	}

@@ -14,13 +14,13 @@ import (
 
 // A shelf is the part of a file that holds one range's services: a directory,
 // and the blobs that it refers to. The range's Merger makes it whole.
-type shelf struct {
+type serviceRange struct {
 	directory, blobs []byte
 	version          byte // of the file
 }
 
 // add appends a service.
-func (sh *shelf) add(rows *names.Stored, timeline, attrs, symbols, stacks []byte) {
+func (sh *serviceRange) add(rows *names.Stored, timeline, attrs, symbols, stacks []byte) {
 	if sh.directory = rows.Append(sh.directory); sh.version >= 3 {
 		layout, body := values.Halves(attrs)
 		sh.directory, attrs = codec.AppendBytes(sh.directory, layout), body
@@ -130,7 +130,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 		list = append(list, s.Name)
 	}
 	attrs, reports := m.encodeValues(p)
-	sh := shelf{version: fileFormat.Version}
+	sh := serviceRange{version: fileFormat.Version}
 	if len(list) > 0 {
 		sh.directory = put(codec.AppendBytes(nil, text.Append(nil, list)), &sh.blobs, attrs.Words)
 	}

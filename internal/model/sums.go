@@ -34,7 +34,7 @@ type Tally struct {
 	Ends     Ends
 	Services []*Service // those that have rows
 	// Guide finishes the guide, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
-	Guide func() ([]byte, error)
+	QueryIndex func() ([]byte, error)
 
 	graph
 	sums, edges noteIndex
@@ -64,7 +64,7 @@ func (m *Model) Tally() (*Tally, error) {
 	logs, ends := make([]noteLog, len(m.chunks)+1), make([]Ends, len(m.chunks))
 	t := &Tally{graph: g, Services: slices.Compact(slices.Clone(g.owners))}
 	var noters reuse.Pool[noter]
-	t.Guide, err = g.unpack(cells, true, func(chunk int, groups iter.Seq[*unpacked]) {
+	t.QueryIndex, err = g.unpack(cells, true, func(chunk int, groups iter.Seq[*unpacked]) {
 		w := noters.Get()
 		defer noters.Put(w)
 		w.graph, w.notes, w.bins = g, w.notes[:0], w.bins[:0]

@@ -9,12 +9,12 @@ import (
 )
 
 // Lacking reports whether thinning has taken anchors out of the reserve.
-func (r *Reserve) Lacking() bool { return r.lacking }
+func (r *SpanIndex) Lacking() bool { return r.lacking }
 
 // Thin returns the reserve's file without the anchors that go at a step or before it, or nil if it has none of those.
 // The others lose their stamps' details.
-func (r *Reserve) Thin(step stitch.Thinning) ([]byte, error) {
-	var file reserveWriter
+func (r *SpanIndex) Thin(step stitch.Thinning) ([]byte, error) {
+	var file spanIndexWriter
 	var part withheld
 	for i := 0; i < len(r.pages) && r.staying*prefixBytes < int64(len(r.prefixes)); i++ {
 		p := r.pages[i]
@@ -44,7 +44,7 @@ func (r *Reserve) Thin(step stitch.Thinning) ([]byte, error) {
 
 // ThinnestBytes estimates what is left of the file after all thinning.
 func (f ReserveFile) ThinnestBytes() int64 {
-	r := &Reserve{file: file{int64(len(f.Head)) + f.Rest.Len(), inMemory(f.Head).read}}
+	r := &SpanIndex{file: file{int64(len(f.Head)) + f.Rest.Len(), inMemory(f.Head).read}}
 	prefixes, err := r.readIndex()
 	if err != nil || prefixes.size == 0 {
 		return r.size

@@ -97,7 +97,7 @@ func TestTimelinesAreExactWhateverElseIsGivenUp(t *testing.T) {
 			w.SpansPerSecond = 300
 			fitters := []*model.Fitter{model.NewFitter(c.cfg), model.NewFitter(c.cfg)}
 			for _, f := range fitters {
-				f.Plain = func(uint64) bool { return c.plain }
+				f.CountsOnly = func(uint64) bool { return c.plain }
 			}
 			// The traffic crosses a window's end. Some more is three hours late, and some five minutes early.
 			for _, from := range []time.Time{epoch.Add(-8 * time.Second), epoch.Add(-3 * time.Hour), epoch.Add(5 * time.Minute)} {

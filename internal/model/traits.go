@@ -52,8 +52,8 @@ func (s *seats) addScopes(g *group.Group) {
 			if !at.scoped {
 				continue
 			}
-			if b.Grades != nil && at.to > at.from+1 { // without grades a path's spans are alike, so any order will do
-				band = at.Band(at.class, g.Least(s.cells[site.Path], b.Grades[j]))
+			if b.CoarseDurations != nil && at.to > at.from+1 { // without grades a path's spans are alike, so any order will do
+				band = at.Band(at.class, g.Least(s.cells[site.Path], b.CoarseDurations[j]))
 			}
 			if next := &s.next[at.from-first+band]; *next < len(s.scopes) {
 				s.scopes[*next] = s.bySite[j]
@@ -125,19 +125,19 @@ func (p *placer) arrange() (all []arrangement, _ error) {
 
 // Arranged reports whether traits decide any of the model's cards.
 func (m *Model) Arranged() (bool, error) {
-	x, err := m.openGuide()
+	x, err := m.openQueryIndex()
 	return err == nil && len(x.arrangements) > 0, err
 }
 
 // Cards returns the table that the service's regenerated spans are dealt from, or nil in a model of version 2.
-func (s *Service) Cards() (*values.Table, error) {
+func (s *Service) Tuples() (*values.Table, error) {
 	return s.cards.get(&s.model.spares, func(held *atomic.Int64) (*values.Table, error) {
 		read, err := s.Values()
 		table, ok := read.(*values.Table)
 		if err != nil || !ok {
 			return nil, err
 		}
-		x, err := s.model.openGuide()
+		x, err := s.model.openQueryIndex()
 		if err != nil {
 			return nil, err
 		}

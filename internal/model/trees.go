@@ -73,17 +73,17 @@ type counter struct {
 	*Merger
 	*trees
 	*treeMemory
-	scales  []uint8 // by row
-	offends []bool  // by row; see offenders
-	cutoff  uint16  // the rank from which trees are timed
-	groups  int     // in the chunk at hand
-	nChunks int
-	pieces  uint32
-	links   stitch.Links
-	flat    *flat.Table
-	spans   map[int64]uint64 // by window, but for those in flat
-	windows []int64
-	cuts    tree.Cuts
+	scales     []uint8 // by row
+	offends    []bool  // by row; see offenders
+	cutoff     uint16  // the rank from which trees are timed
+	groups     int     // in the chunk at hand
+	nChunks    int
+	pieces     uint32
+	links      stitch.Links
+	flat       *flat.Table
+	spans      map[int64]uint64 // by window, but for those in flat
+	windows    []int64
+	boundaries tree.Boundaries
 
 	// Of the entry at hand.
 	flattened              uint64 // spans
@@ -93,7 +93,7 @@ type counter struct {
 
 // countTrees counts the forest with each entry service at its planned rung plus
 // any extra. If offers is not nil, it adds what each rung would cost.
-func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint64]*offer) *trees {
+func (m *Merger) countTrees(p *plan, extra map[uint64]treeLevel, offers map[uint64]*offer) *trees {
 	t := &trees{services: map[uint64]*treeCost{}}
 	c := &counter{Merger: m, trees: t, treeMemory: treeMemories.Get().reset(), scales: make([]uint8, len(m.refs)),
 		flat: m.flat.Renamed(func(row uint32) uint32 { return row }), spans: map[int64]uint64{}, cutoff: m.slowness.cutoff(m.cfg.TimedSpans)}
@@ -104,8 +104,8 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 	if offers != nil {
 		c.offends = m.offenders()
 	}
-	rung := func(service uint64) treeRung {
-		if isPlain(m.Plain, service) {
+	rung := func(service uint64) treeLevel {
+		if isCountsOnly(m.CountsOnly, service) {
 			return treesNone
 		}
 		return p.of(service).trees() + extra[service]
@@ -115,7 +115,7 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 	for _, pieces := range entries {
 		ref := c.ref(&pieces[0].Nodes[0])
 		service := ref.Service
-		if payer, ok := m.payers[ref.Template]; ok && offers == nil && (rung(payer) != rung(service) || p.of(payer).detail != p.of(service).detail) {
+		if payer, ok := m.chargedServices[ref.Template]; ok && offers == nil && (rung(payer) != rung(service) || p.of(payer).detail != p.of(service).detail) {
 			var calling []*tree.Piece
 			calling, pieces = c.split(pieces, payer)
 			c.detail = p.of(payer).detail
@@ -123,12 +123,12 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 		}
 		c.flattened, c.detail, c.traitBytes, c.extraBytes = 0, p.of(service).detail, 0, 0
 		g, size := c.count(pieces, rung(service), t.costOf(service))
-		for r := treesBanded; offers != nil && c.flattened > 0 && r < treeRungs; r++ {
+		for r := treesBanded; offers != nil && c.flattened > 0 && r < treeLevels; r++ {
 			offerOf(offers, service).flattened[r] += c.flattened
 		}
 		if offers != nil && g != nil {
-			if payer, ok := c.payer(g); ok {
-				m.payers[ref.Template], service = payer, payer
+			if payer, ok := c.chargedService(g); ok {
+				m.chargedServices[ref.Template], service = payer, payer
 			}
 			offerOf(offers, service).traits += c.traitBytes
 			offerOf(offers, service).extras += c.extraBytes
@@ -180,7 +180,7 @@ func (t *trees) costOf(service uint64) *treeCost {
 
 // payer returns the service that makes most of a group's trees new shapes, if there is one.
 // The trees that reach it count against it, so that it cannot get its callers coarsened.
-func (c *counter) payer(g *group.Group) (service uint64, ok bool) {
+func (c *counter) chargedService(g *group.Group) (service uint64, ok bool) {
 	const many = 8
 	shapes := 0
 	for i := range g.Shapes {
@@ -259,7 +259,7 @@ func (c *counter) compare(a, b *tree.Piece) int {
 
 // count encodes one entry's pieces, and returns the group, if any is left, and its bytes without its traits.
 // If that would take too much memory, it goes down the rungs until it does not.
-func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*group.Group, uint64) {
+func (c *counter) count(pieces []*tree.Piece, rung treeLevel, cost *treeCost) (*group.Group, uint64) {
 	traits := c.detail < noTraits && rung == treesBanded
 	o := group.Options{Bands: rung == treesBanded, Traits: traits, NoExtras: !traits || c.detail == noExtras, Slow: c.slow(),
 		Timed: traits, Cutoff: c.cutoff, Scale: func(row uint32) uint8 { return c.scales[row] },
@@ -267,7 +267,7 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 	if rung >= treesCommon {
 		o.MaxTag /= 8
 		for _, p := range pieces {
-			cost.gaveUp |= lostJoins * bit(p.IsCut())
+			cost.gaveUp |= lostJoins * bit(p.IsSplit())
 			c.loseKeys(p)
 		}
 	}
@@ -305,7 +305,7 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 }
 
 // needsTraits reports whether a piece has traits, and spans that could disagree without them.
-func needsTraits(p *tree.Piece) bool { return p.HasChanges() && (len(p.Nodes) > 1 || p.IsCut()) }
+func needsTraits(p *tree.Piece) bool { return p.HasChanges() && (len(p.Nodes) > 1 || p.IsSplit()) }
 
 func (c *counter) countSpans(g *group.Group) {
 	c.windows = g.Windows(c.windows)
@@ -330,7 +330,7 @@ func (c *counter) endChunk() {
 }
 
 // flattenRare counts flat the pieces whose shapes the rung does not keep, and returns the others.
-func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung, cost *treeCost) (kept []*tree.Piece) {
+func (c *counter) flattenRare(pieces []*tree.Piece, rung treeLevel, cost *treeCost) (kept []*tree.Piece) {
 	hashes, counts := make([]uint64, len(pieces)), map[uint64]uint32{}
 	for i, p := range pieces {
 		hashes[i] = c.builder.Hash(p)
@@ -352,14 +352,14 @@ func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung, cost *treeCos
 
 // loseKeys flags the services at a piece's ends of its cut edges.
 func (c *counter) loseKeys(p *tree.Piece) {
-	if !p.IsCut() {
+	if !p.IsSplit() {
 		return
 	}
-	if p.Cuts(&c.cuts); p.Fragment {
+	if p.Boundaries(&c.boundaries); p.Fragment {
 		top := c.ref(&p.Nodes[0])
-		c.costOf(top.Service).gaveUp |= lostCalleeKeys | lostCallers*bit(c.cuts.MayBeCalled())
+		c.costOf(top.Service).gaveUp |= lostCalleeKeys | lostCallers*bit(c.boundaries.MayBeCalled())
 	}
-	for _, a := range c.cuts.Anchors {
+	for _, a := range c.boundaries.Anchors {
 		if ref := c.ref(&p.Nodes[a.Node]); a.Key < stitch.Spare {
 			c.costOf(ref.Service).gaveUp |= lostCallerKeys | lostCalleeKeys*bit(mayNest(a, ref.Kind))
 		}
@@ -392,11 +392,11 @@ func (c *counter) flatten(p *tree.Piece, parents []int32) {
 
 // estimate adds what a group would take at each rung, given its bytes at the first.
 func estimate(o *offer, g *group.Group, size uint64) {
-	var weights [treeRungs]float64
-	var kept [treeRungs]uint64 // the spans of one tree of each shape
+	var weights [treeLevels]float64
+	var kept [treeLevels]uint64 // the spans of one tree of each shape
 	g.Census(func(shape, trees uint32, failed bool) {
 		spans := g.Shapes[shape].Size
-		for rung := range treeRungs {
+		for rung := range treeLevels {
 			if rung.keeps(trees, failed) {
 				weights[rung] += float64(spans) * math.Sqrt(float64(trees))
 				kept[rung] += uint64(spans)
@@ -411,7 +411,7 @@ func estimate(o *offer, g *group.Group, size uint64) {
 	// Cells grow with about the square root of their spans.
 	unbanded := float64(size) * (0.3 + 0.7/math.Sqrt(float64(len(g.Blocks))))
 	o.trees[treesBanded] += size
-	for rung := treesWhole; rung < treeRungs; rung++ {
+	for rung := treesWhole; rung < treeLevels; rung++ {
 		o.trees[rung] += uint64(unbanded * math.Pow(weights[rung]/weights[treesBanded], 0.7))
 	}
 }
@@ -419,7 +419,7 @@ func estimate(o *offer, g *group.Group, size uint64) {
 // coarsenTrees counts the forest as planned. While the range takes well over what
 // it offered, each coarsened service that is over its own offer goes a rung further.
 func (m *Merger) coarsenTrees(p *plan) *trees {
-	extra := map[uint64]treeRung{}
+	extra := map[uint64]treeLevel{}
 	for {
 		t := m.countTrees(p, extra, nil)
 		var offered, taken uint64

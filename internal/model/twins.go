@@ -14,14 +14,14 @@ import (
 // The cuts by which a client is joined with a server that has its id and is no fragment. See sharedids.go.
 
 // addTwins adds those of an anchor in a block.
-func (f *endFinder) addTwins(a stitch.End, root uint32, anchor *Cut) {
+func (f *endFinder) addTwins(a stitch.End, root uint32, anchor *Boundary) {
 	if !a.Names() {
 		return
 	}
 	shape := f.shapeAt(root, a.Node)
 	path := f.path(shape)
 	own, parent := f.spanOf(path), f.unpacked.Paths[path].Parent
-	c := Cut{Key: a.Key, Check: a.Check, Group: uint64(a.Piece)<<32 | math.MaxUint32}
+	c := Boundary{Key: a.Key, Check: a.Check, Group: uint64(a.Piece)<<32 | math.MaxUint32}
 	switch {
 	case own.Kind == span.KindClient:
 		if a.Node == 0 {
@@ -33,7 +33,7 @@ func (f *endFinder) addTwins(a stitch.End, root uint32, anchor *Cut) {
 	case own.Kind != span.KindServer:
 	case parent >= 0:
 		m := f.paths[parent].making
-		c.Caller, c.Led, c.Bucket = f.at(c, Placed, m.Caller(parent)).Row, m.Span != nil, f.cardOf(a.Piece, path)
+		c.Caller, c.Led, c.Bucket = f.at(c, Placed, m.Caller(parent)).Row, m.Span != nil, f.tupleOf(a.Piece, path)
 		f.Callers = append(f.Callers, f.at(c, Placed, path))
 	case !f.unpacked.Fragment:
 		c.Bucket = f.topBucket(a.Piece)
@@ -42,14 +42,14 @@ func (f *endFinder) addTwins(a stitch.End, root uint32, anchor *Cut) {
 }
 
 // addStrays notes the children of a client that may really be its server's: their service as its Caller, and other windows than its own as cuts.
-func (f *endFinder) addStrays(client *Cut, shape uint32) {
+func (f *endFinder) addStrays(client *Boundary, shape uint32) {
 	var added []End
 	for _, run := range f.unpacked.Shapes[shape].Children {
 		path := f.path(run.Shape)
 		if child := f.spanOf(path); !child.Kind.Serves() && !call.Crosses(f.spanOf(f.path(shape)), child) {
 			continue
 		}
-		stray := f.at(Cut{Key: client.Key, Check: client.Check, Group: client.Group}, Stray, path)
+		stray := f.at(Boundary{Key: client.Key, Check: client.Check, Group: client.Group}, Stray, path)
 		if client.Caller = cmp.Or(client.Caller, stray.Row); client.Caller.Op.Service != stray.Row.Op.Service {
 			client.Caller = client.Row
 		}
@@ -60,7 +60,7 @@ func (f *endFinder) addStrays(client *Cut, shape uint32) {
 }
 
 // cardOf returns a duration of a path in the block at hand, by a piece's rank there. It does not depend on which other anchors have come.
-func (f *endFinder) cardOf(piece uint32, path int32) uint16 {
+func (f *endFinder) tupleOf(piece uint32, path int32) uint16 {
 	at := slices.IndexFunc(f.block.Cells, func(c group.Cell) bool { return c.Path == path })
 	cell := &f.block.Cells[at]
 	rank, bins := uint32(uint64(piece-f.base)*uint64(cell.Count)/uint64(f.block.Pieces)), cell.Bins

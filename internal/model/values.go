@@ -19,7 +19,7 @@ import (
 
 // countValues counts a service's values as planned. folded is the services whose rows the plan changes.
 func (m *Merger) countValues(s *owned, p *plan, folded values.Services) *values.Counted {
-	if s.marks&markPlain != 0 {
+	if s.marks&markCountsOnly != 0 {
 		return &values.Counted{}
 	}
 	if s.Closed() {
@@ -85,8 +85,8 @@ const valuesExpansion = 40 // from encoded bytes to memory
 // words returns those of the service's shelf.
 func (s *Service) words() (*values.Words, error) {
 	m := s.model
-	return s.shelf.words.get(&m.spares, func(held *atomic.Int64) (*values.Words, error) {
-		b, err := m.load(s.shelf.wordBlob)
+	return s.serviceRange.words.get(&m.spares, func(held *atomic.Int64) (*values.Words, error) {
+		b, err := m.load(s.serviceRange.wordBlob)
 		if err != nil {
 			return nil, err
 		}
@@ -270,7 +270,7 @@ func (p *placer) appendTaken(dst []byte, cells []flat.Cell, owners []*Service) [
 // Taken returns how many ordinals the trees took of each band of a service, by values.Layout.FirstBand.
 // Its flat spans have the rest. It is empty if the service lacks either.
 func (m *Model) Taken(s *Service) ([]uint32, error) {
-	x, err := m.openGuide()
+	x, err := m.openQueryIndex()
 	if err != nil {
 		return nil, err
 	}

@@ -43,13 +43,13 @@ type scrubber struct {
 // find takes the values out of rows and profiles, and notes whether the model has any.
 func (s *scrubber) find() error {
 	s.profiles = map[*Service][]byte{}
-	var shelf *openShelf
+	var shelf *openServiceRange
 	var inWords bool
 	for service, err := range s.services("") {
-		if err == nil && service.shelf != shelf {
+		if err == nil && service.serviceRange != shelf {
 			var words *values.Words
 			if words, err = service.words(); err == nil {
-				shelf, inWords = service.shelf, words.Has(s.keys)
+				shelf, inWords = service.serviceRange, words.Has(s.keys)
 			}
 		}
 		var had []string // the keys that it has had
@@ -114,7 +114,7 @@ func (s *scrubber) file() ([]byte, error) {
 	var sizes [2]int // of attributes and of stacks
 	for r := 0; r < Ranges && err == nil; r++ {
 		l.shelfRows[r] = s.shelves[r].rows
-		l.shelves[r], err = s.scrubShelf(r, &sizes)
+		l.shelves[r], err = s.scrubServiceRange(r, &sizes)
 	}
 	if err == nil {
 		l.chunks, err = s.chunksWithoutTraits(summary)
@@ -129,8 +129,8 @@ func (s *scrubber) file() ([]byte, error) {
 	return l.file(), nil
 }
 
-func (s *scrubber) scrubShelf(r int, sizes *[2]int) (sh shelf, _ error) {
-	old, err := s.shelf(r)
+func (s *scrubber) scrubServiceRange(r int, sizes *[2]int) (sh serviceRange, _ error) {
+	old, err := s.serviceRange(r)
 	if err != nil || len(old.services) == 0 {
 		return sh, err
 	}

@@ -23,7 +23,19 @@ func (e Env) Guard() access.Guard {
 	if e.Config.Role == pki.Edge {
 		return e.guard(e.Config.Token, e.tokens, pki.Sender)
 	}
-	return e.guard(e.Config.Token, e.tokens, pki.Operator)
+	g := e.guard(e.Config.Token, e.tokens, pki.Operator)
+	if g.Tokens == nil && e.Config.HasRoles() {
+		g.Tokens = func() []string { return nil }
+	}
+	return g
+}
+
+// SignInTokens follows the token files of a center's viewers and of its proxy. Each is nil if there is no such file.
+func (e Env) SignInTokens() (viewers, proxy func() []string) {
+	if p := e.Config.SignIn.Proxy; p != nil {
+		proxy = followTokens(e.Cluster.Context(), p.TokenFile, p.Token)
+	}
+	return followTokens(e.Cluster.Context(), e.Config.ViewerTokenFile, e.Config.ViewerToken), proxy
 }
 
 // MonitorGuard returns who may see the node's own metrics, profiles and status.
@@ -39,7 +51,7 @@ func (e Env) MonitorGuard() access.Guard {
 // Shield wraps all that the node serves on its HTTP port. A node on loopback with no token trusts whoever
 // can connect, which includes any web page that is open on its machine, so it refuses what such pages send.
 func (e Env) Shield(routes http.Handler) http.Handler {
-	if cfg := e.Config; !cfg.TLS.Serve && cfg.TokenFile == "" && config.Loopback(cfg.HTTP) {
+	if cfg := e.Config; !cfg.TLS.Serve && cfg.TokenFile == "" && !cfg.HasRoles() && config.Loopback(cfg.HTTP) {
 		return access.LocalOnly(routes, cfg.SharedNames)
 	}
 	return routes

@@ -92,7 +92,7 @@ func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings
 		}
 	}
 	if cfg.Role == pki.Edge {
-		background.Enable(max(3-background.Cores(), 1)) // turns leave one free; more would only lengthen the queue behind a collection
+		background.Enable(2) // one slices segments, and one is free even in a Hurry; more would only lengthen the queue behind a collection
 	} else {
 		background.Enable(background.Cores() + 4) // for decoding models, and for those that tally them or roll up
 	}
@@ -151,6 +151,9 @@ func credentials(cfg config.Node) (*pki.Credentials, error) {
 	return creds, nil
 }
 
+// These bound the default of memory_bytes.
+const memoryPerCore, mostMemory = 2 << 30, 16 << 30
+
 // size fills in the budgets that the configuration leaves to the machine.
 func (e *Env) size() error {
 	if err := e.FS.MkdirAll("."); err != nil {
@@ -163,10 +166,9 @@ func (e *Env) size() error {
 	limits := readCgroup(os.DirFS("/"))
 	machine := min(system.TotalMemory(), limits.memory)
 	e.Cores = min(float64(runtime.GOMAXPROCS(0)), limits.cores)
-	const perCore, most = 2 << 30, 16 << 30
 	c := &e.Config
 	c.DiskBytes = cmp.Or(c.DiskBytes, config.Bytes(disk))
-	c.MemoryBytes = cmp.Or(c.MemoryBytes, min(config.Bytes(machine/2), config.Bytes(math.Ceil(e.Cores))*perCore, most))
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, min(config.Bytes(machine/2), config.Bytes(math.Ceil(e.Cores))*memoryPerCore, mostMemory))
 	e.Memory = memory.NewBudget(int64(c.MemoryBytes) / 16 * 11) // the rest is for garbage, and for what Go does not count
 	e.public = publicConnections(e.Memory)
 	return nil
@@ -181,6 +183,7 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	if err != nil {
 		return err
 	}
+	e.awaitOwnName(ctx)
 	if err := e.Peer.Start(serving, cfg.Peer); err != nil {
 		return err
 	}

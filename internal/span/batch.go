@@ -1,6 +1,7 @@
 package span
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -59,13 +60,14 @@ type Batch struct {
 	Traces    []Trace
 	Spans     []Skeleton
 	Variables []Variable
-	Digests   []uint64              // each at the place of the first variable that had it
+	Packed    []byte                // what the spans were unpacked from, which has their digests
 	Contents  []uint64              // see Content
-	Former    map[int][]Fingerprint // by place, like Contents: the other fingerprints that earlier releases gave a span
 	Parents   []int32               // by span of a trace that HasParents: a place among the trace's spans, or -1
+	Former    map[int][]Fingerprint // by place, like Contents: the other fingerprints that earlier releases gave a span
 
-	limit int64
-	pairs []*Pair // scratch
+	spelled spelledTexts
+	limit   int64
+	pairs   []*Pair // scratch
 }
 
 // Trace is the spans of a Batch that have one trace id.
@@ -84,8 +86,9 @@ func NewBatch(catalogBytes int64) *Batch {
 // Reset empties the batch. Its Catalog stays, unless that is full.
 func (b *Batch) Reset() {
 	const keep = 1 << 16 // spans; room for a giant trace is given back
-	if b.Traces, b.Spans, b.Variables, b.Digests = b.Traces[:0], b.Spans[:0], b.Variables[:0], b.Digests[:0]; cap(b.Spans) > keep {
-		b.Spans, b.Variables, b.Digests, b.Contents = nil, nil, nil, nil
+	b.spelled.reset()
+	if b.Traces, b.Spans, b.Variables, b.Packed = b.Traces[:0], b.Spans[:0], b.Variables[:0], b.Packed[:0]; cap(b.Spans) > keep || cap(b.Packed) > 64*keep {
+		b.Spans, b.Variables, b.Packed, b.Contents, b.spelled.texts = nil, nil, nil, nil, nil
 	}
 	b.Contents = b.Contents[:0]
 	clear(b.Former)
@@ -150,11 +153,10 @@ func (b *Batch) AddTrace(id TraceID, spans []Span) {
 		b.Variables = append(b.Variables, Numbered(b.NumberResource(resource)))
 		for _, a := range attrs {
 			var v Variable
-			if at := len(b.Variables); !a.Opaque {
+			if !a.Opaque {
 				v = b.Variable(b.NumberPair(a.Pair))
 			} else if a.Digest != 0 {
-				v, b.Digests = OpaqueVariable(at), reuse.Extend(b.Digests, at+1)
-				b.Digests[at] = a.Digest
+				v, b.Packed = OpaqueVariable(len(b.Packed), 8), binary.LittleEndian.AppendUint64(b.Packed, a.Digest)
 			}
 			b.Variables, b.pairs = append(b.Variables, v), append(b.pairs, a.Pair)
 		}
@@ -190,7 +192,12 @@ func (b *Batch) Expand(s *Skeleton) Span {
 				v = b.Variables[at].Value()
 			}
 		}
-		attrs[i].Pair = b.Pair(v)
+		if v.Spelled() {
+			key := b.Pair(form[i])
+			attrs[i].Pair = NewPair(key.Key, key.Type, string(b.AppendSpelled(nil, v)))
+		} else {
+			attrs[i].Pair = b.Pair(v)
+		}
 	}
 	return Span{ID: s.ID, Parent: s.Parent, Start: s.Start, End: s.End, Op: row.Op, Row: row,
 		Resource: b.Resource(b.Variables[s.First].Value()), Attrs: attrs, Status: s.Status, Flags: s.Flags}

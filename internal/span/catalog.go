@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 )
 
@@ -87,6 +88,9 @@ func newCatalog() Catalog {
 
 // Rows is more than the number of any row.
 func (c *Catalog) Rows() int { return len(c.rows) }
+
+// Forms is more than the number of any form.
+func (c *Catalog) Forms() int { return len(c.forms) }
 
 // Values is more than the Number of any Value.
 func (c *Catalog) Values() int { return len(c.values) }
@@ -222,6 +226,9 @@ func (c *Catalog) AddDimension(s *Skeleton, p *Pair) {
 
 // Form returns the form that has a number.
 func (c *Catalog) Form(number uint32) Form { return c.attrs[c.forms[number-1]:c.forms[number]] }
+
+// PrefetchValue begins to load a value's entry.
+func (c *Catalog) PrefetchValue(v Value) { prefetch.At(c.values, int(v.Number())) }
 
 // Row returns the row that has a number.
 func (c *Catalog) Row(number uint32) *Row { return c.rows[number] }

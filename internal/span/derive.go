@@ -14,23 +14,7 @@ import (
 // error if the attributes say so. It removes the Hidden pairs from Attrs. It is safe to call for
 // many spans at once, and allocates only for a row that it has not met lately.
 func (s *Span) Derive() {
-	key := s.Op.Hash
-	if s.Resource != nil {
-		key ^= s.Resource.rowHash
-	}
-	var have Use
-	hidden, pairs := false, make([]*Pair, 0, 32) // those that bear on rows
-	for _, a := range s.Attrs {
-		if a.source != 0 || a.Added {
-			have, hidden, pairs = have|a.gives(), hidden || a.Hidden, append(pairs, a.Pair)
-		}
-	}
-	needed := have.Needed(s.Op.Kind)
-	for _, p := range pairs {
-		if p.Added || needed&p.source.Use() != 0 {
-			key = p.mixInto(key)
-		}
-	}
+	key, hidden, pairs := s.rowKey(make([]*Pair, 0, 32))
 	d := derivations.find(key)
 	if d == nil {
 		row, failed := DeriveRow(s.Op, s.Resource, pairs)
@@ -44,6 +28,33 @@ func (s *Span) Derive() {
 	if hidden {
 		s.Attrs = slices.DeleteFunc(s.Attrs, func(a Attr) bool { return a.Hidden })
 	}
+}
+
+// RowKey returns a hash of all that Derive would read of the span.
+func (s *Span) RowKey() uint64 {
+	key, _, _ := s.rowKey(make([]*Pair, 0, 8))
+	return key
+}
+
+// rowKey also appends the pairs that bear on rows, and reports whether any is Hidden.
+func (s *Span) rowKey(pairs []*Pair) (key uint64, hidden bool, _ []*Pair) {
+	key = s.Op.Hash
+	if s.Resource != nil {
+		key ^= s.Resource.rowHash
+	}
+	var have Use
+	for _, a := range s.Attrs {
+		if a.source != 0 || a.Added {
+			have, hidden, pairs = have|a.gives(), hidden || a.Hidden, append(pairs, a.Pair)
+		}
+	}
+	needed := have.Needed(s.Op.Kind)
+	for _, p := range pairs {
+		if p.Added || needed&p.source.Use() != 0 {
+			key = p.mixInto(key)
+		}
+	}
+	return key, hidden, pairs
 }
 
 // mixInto adds the pair to a hash.

@@ -292,7 +292,7 @@ func DeriveRow(op *Op, resource *Resource, attrs []*Pair) (row *Row, failed bool
 	for _, p := range slices.Backward(added) {
 		set(p.Key, p.RowText())
 	}
-	row = NewRow(op, append([]*Pair(nil), dimensions...))
+	row = newRowOfCopy(op, dimensions)
 	if len(lacks) > 0 { // the record is older than rows, or its resource had no room
 		row.Unknown, row.Hash = true, row.Hash+UnknownHash
 	}

@@ -2,6 +2,7 @@ package span
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/zeebo/xxh3"
 )
@@ -35,12 +36,48 @@ func (s *Skeleton) LacksIDs(trace TraceID) bool { return s.ID == 0 || trace == (
 func (s *Skeleton) FingerprintByIDs(trace TraceID) Fingerprint { return s.hash(trace, 0) }
 
 func (s *Skeleton) hash(trace TraceID, seed uint64) Fingerprint {
-	var b [49]byte
-	copy(b[:], trace[:])
+	var b identity
+	b.set(trace, s)
+	return b.hash(seed)
+}
+
+// identity is what a fingerprint hashes.
+type identity [49]byte
+
+func (b *identity) set(trace TraceID, s *Skeleton) {
+	*(*TraceID)(b[:]) = trace
 	binary.LittleEndian.PutUint64(b[16:], s.ID)
 	binary.LittleEndian.PutUint64(b[24:], uint64(s.Start))
 	binary.LittleEndian.PutUint64(b[32:], uint64(s.End))
 	binary.LittleEndian.PutUint64(b[40:], s.Service)
 	b[48] = byte(s.Kind)
+}
+
+func (b *identity) hash(seed uint64) Fingerprint {
 	return Fingerprint{xxh3.HashSeed(b[:], seed), uint16(xxh3.HashSeed(b[:], ^seed))}
+}
+
+// Fingerprinter takes the fingerprints of many spans. It writes several identities before it hashes them,
+// because a CPU stalls on a load that spans two recent stores.
+type Fingerprinter struct{ some [16]identity }
+
+// Each yields the place in the batch of each span of a trace, and its Fingerprint.
+func (f *Fingerprinter) Each(b *Batch, t *Trace) iter.Seq2[int, Fingerprint] {
+	return func(yield func(int, Fingerprint) bool) {
+		for from := t.From; from < t.To; from += len(f.some) {
+			spans := b.Spans[from:min(from+len(f.some), t.To)]
+			for i := range spans {
+				f.some[i].set(t.ID, &spans[i])
+			}
+			for i := range spans {
+				fingerprint := f.some[i].hash(0)
+				if spans[i].LacksIDs(t.ID) {
+					fingerprint = spans[i].Fingerprint(t.ID, b.Content(from+i))
+				}
+				if !yield(from+i, fingerprint) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -37,11 +37,12 @@ func DroppedKeys(typed []string) (keys []string, _ error) {
 	return keys, nil
 }
 
+const maxAddedDimensions = 16
+
 // CheckDimensions says what is wrong with the keys that an operator adds as dimensions, given those that are dropped.
 func CheckDimensions(added, dropped []string) error {
-	const most = 16
-	if len(added) > most {
-		return fmt.Errorf("%d dimensions are added, and the most is %d", len(added), most)
+	if len(added) > maxAddedDimensions {
+		return fmt.Errorf("%d dimensions are added, and the most is %d", len(added), maxAddedDimensions)
 	}
 	for _, key := range added {
 		stray := strings.ContainsFunc(key, func(r rune) bool { return parts(r) && r != ' ' && r != '[' && r != ']' || r == '*' })

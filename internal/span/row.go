@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/reuse"
 )
 
 // The default dimensions. Each stands for the old and new attribute names that the semantic conventions have for it.
@@ -19,13 +21,19 @@ const (
 	DimHTTPStatus  = "http.response.status_code"
 	DimRPCStatus   = "rpc.response.status_code"
 	DimError       = "error.type"                 // or the type of the span's last exception
-	DimPeer        = "peer.service"               // the host or service that a client calls, or its database's server
+	DimPeer        = "peer.service"               // the host or service that a client calls, its database's server, or its topic's broker
 	DimDatabase    = "db.namespace"               // the database that a client calls; without a name, its system
 	DimDBSystem    = "db.system.name"             // such as postgresql
 	DimMessaging   = "messaging.operation.type"   // such as send or receive, for a client or producer span that has a topic
 	DimTopic       = "messaging.destination.name" // what a producer writes or a consumer reads; without a name, the kind of broker
 	DimSampling    = "sampling.threshold"         // the "th" of the trace state, as it was sent
 )
+
+// DefaultDimensions lists those keys.
+var DefaultDimensions = []string{
+	DimNamespace, DimEnvironment, DimVersion, DimMethod, DimRoute, DimHTTPStatus,
+	DimRPCStatus, DimError, DimPeer, DimDatabase, DimTopic, DimSampling, DimDBSystem, DimMessaging,
+}
 
 // DimNested is a dimension that no attribute gives and no query sees. In it a shard records what
 // a span's times, attributes and neighbours show of its part in a call. Package call has its values.
@@ -50,7 +58,17 @@ type Row struct {
 
 // NewRow returns the row with its hash set. It sorts and keeps dimensions, whose keys must differ.
 func NewRow(op *Op, dimensions []*Pair) *Row {
-	r := &Row{Op: op, Dimensions: dimensions, Hash: op.Hash}
+	return new(Row).set(op, dimensions)
+}
+
+// newRowOfCopy is NewRow for dimensions that it must not keep.
+func newRowOfCopy(op *Op, dimensions []*Pair) *Row {
+	r, kept := reuse.WithList[Row](dimensions)
+	return r.set(op, kept)
+}
+
+func (r *Row) set(op *Op, dimensions []*Pair) *Row {
+	*r = Row{Op: op, Dimensions: dimensions, Hash: op.Hash}
 	if len(dimensions) > 0 {
 		slices.SortFunc(dimensions, func(a, b *Pair) int { return strings.Compare(a.Key, b.Key) })
 		b := make([]byte, 0, 128)
@@ -81,6 +99,9 @@ func (r *Row) Value(key string) string {
 	}
 	return ""
 }
+
+// Has reports whether a pair is among the row's dimensions.
+func (r *Row) Has(p *Pair) bool { return r.Value(p.Key) == p.Value }
 
 // Weight returns how many spans each of the row's stands for, by the sampling rate that they state.
 func (r *Row) Weight() float64 { return Weight(r.Value(DimSampling)) }

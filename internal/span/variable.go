@@ -11,6 +11,7 @@ const (
 	ByDigest = 0
 	ByNumber = 0x80 // that of the Value
 	BySize   = 0x81 // it is an integer from 0 to 65,535
+	ByText   = 0x82 // it is any other spelled Value
 
 	maxAlias = 0x7f
 )
@@ -18,8 +19,9 @@ const (
 // MaxValues is more than the Number of any Value.
 const MaxValues = 1 << 24
 
-// OpaqueVariable returns the Variable that has only a digest, given the place of that in Batch.Digests. The Variable 0 lacks even that.
-func OpaqueVariable(place int) Variable { return Variable(place+1) << 32 }
+// OpaqueVariable returns the Variable that has only a digest, given the place of that in Batch.Packed and how many bytes it has there.
+// Those are the digest's highest. The Variable 0 lacks even a digest.
+func OpaqueVariable(place, bytes int) Variable { return Variable(place)<<32 | Variable(bytes)<<16 }
 
 // Numbered returns the Variable that names a Value by its number.
 func Numbered(v Value) Variable { return Variable(v)<<32 | ByNumber }
@@ -29,10 +31,10 @@ func (v Variable) Opaque() bool { return uint8(v) == ByDigest }
 
 // Digest returns that of an opaque Variable, or 0.
 func (b *Batch) Digest(v Variable) uint64 {
-	if at := uint64(v>>32) - 1; at < uint64(len(b.Digests)) {
-		return b.Digests[at]
+	if v == 0 {
+		return 0
 	}
-	return 0
+	return binary.LittleEndian.Uint64(b.Packed[v>>32:]) << (64 - 8*uint8(v>>16))
 }
 
 // Value returns that of a Variable that is not opaque.

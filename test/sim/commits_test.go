@@ -465,7 +465,7 @@ func TestOldFingerprintsOutliveTheRegionsEtcd(t *testing.T) {
 			w.mixed(70 * time.Second)
 			w.loseEtcd()
 			time.Sleep(3 * time.Minute)
-			if snap := w.records(); len(snap.Young()) == len(snap.Fingerprints) {
+			if snap := w.records(); len(snap.Recent()) == len(snap.Fingerprints) {
 				w.t.Error("no fingerprints are old, and so would give way to new data")
 			}
 			w.oracle.resend(w.oracle.recent(2 * time.Hour))
@@ -483,7 +483,7 @@ func TestRecordsThatWereSetAsideOutliveTheRegionsEtcd(t *testing.T) {
 		w.loseEtcd()
 		w.oracle.add(spanAt(4e6, time.Now().Add(-10*time.Minute)))
 		w.untilSecond(4 * 60)
-		if len(w.records().State.Aside) == 0 {
+		if len(w.records().State.Deferred) == 0 {
 			w.t.Fatal("nothing is set aside")
 		}
 		w.loseEtcd()

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/store"
 	"tracefold/internal/testenv"
@@ -46,12 +46,12 @@ func (w *world) killInTurn(kills int, each func()) {
 }
 
 // records returns the region's records as the first edge sees them.
-func (w *world) records() *cut.Snapshot {
+func (w *world) records() *position.Snapshot {
 	ctx, stop := context.WithTimeout(w.t.Context(), time.Minute)
 	defer stop()
-	view := cut.NewView()
+	view := position.NewView()
 	go view.Follow(ctx, w.edges[0].member.Load()) //nolint:errcheck // then Await fails
-	snap, err := view.Await(ctx, func(*cut.Snapshot) bool { return true })
+	snap, err := view.Await(ctx, func(*position.Snapshot) bool { return true })
 	w.must(err)
 	return snap
 }
@@ -97,13 +97,13 @@ func TestACheckpointThatCannotBeReadIsReplayed(t *testing.T) {
 		ctx, stop := context.WithCancel(w.t.Context())
 		defer stop()
 		var stoodIn atomic.Bool
-		view, etcd := cut.NewView(), w.edges[0].member.Load()
-		go view.Follow(ctx, etcd)                       //nolint:errcheck // then nothing stands in
-		go view.Await(ctx, func(s *cut.Snapshot) bool { //nolint:errcheck // only ctx ends it
+		view, etcd := position.NewView(), w.edges[0].member.Load()
+		go view.Follow(ctx, etcd)                            //nolint:errcheck // then nothing stands in
+		go view.Await(ctx, func(s *position.Snapshot) bool { //nolint:errcheck // only ctx ends it
 			for _, c := range s.Checkpoints {
 				_, _ = etcd.Txn(ctx, nil, store.DeleteOp(c.Name))
 			}
-			if slices.ContainsFunc(s.State.Tenures, func(t cut.Tenure) bool { return t.Session == cut.FromCheckpoint }) {
+			if slices.ContainsFunc(s.State.Assignments, func(t position.Assignment) bool { return t.Session == position.FromCheckpoint }) {
 				stoodIn.Store(true)
 			}
 			return false

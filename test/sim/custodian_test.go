@@ -15,7 +15,7 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -37,14 +37,14 @@ type custodian struct {
 	named     map[string]bool                   // the stored files that have had a name
 	spooled   map[string]string                 // the file of each entry
 	waiting   map[string]bool                   // those with records that were set aside, until a commit takes them
-	states    map[*coord.Mem]cut.State          // the latest
+	states    map[*coord.Mem]position.State     // the latest
 }
 
 // guard has a custodian judge every removal.
 func (w *world) guard() {
 	w.custodian = &custodian{
 		t: w.t, disks: map[*machine]*vfs.Mem{}, committed: map[segment.ID]int64{}, synced: map[segment.ID]map[*machine]int64{},
-		named: map[string]bool{}, spooled: map[string]string{}, waiting: map[string]bool{}, states: map[*coord.Mem]cut.State{},
+		named: map[string]bool{}, spooled: map[string]string{}, waiting: map[string]bool{}, states: map[*coord.Mem]position.State{},
 	}
 }
 
@@ -80,7 +80,7 @@ func (c *custodian) observe(etcd *coord.Mem, e coord.Entry) {
 		}
 		c.spooled[e.Key] = it.File
 	}
-	var st cut.State
+	var st position.State
 	if !c.reads(e, "region/state", &st) {
 		return
 	}
@@ -91,10 +91,10 @@ func (c *custodian) observe(etcd *coord.Mem, e coord.Entry) {
 			c.committed[id] = max(c.committed[id], offset)
 		}
 	}
-	for _, f := range c.states[etcd].Aside {
+	for _, f := range c.states[etcd].Deferred {
 		c.waiting[f.Name] = st.Sealed == c.states[etcd].Sealed
 	}
-	for _, f := range st.Aside {
+	for _, f := range st.Deferred {
 		c.waiting[f.Name] = true
 	}
 	c.states[etcd] = st
@@ -190,7 +190,7 @@ func (c *custodian) spare(f storedCopy) bool {
 		return c.has(func(other storedCopy) bool {
 			return strings.HasPrefix(other.name, kind+window) || !c.named[f.name] && strings.HasPrefix(other.name, spool.FilePrefix+window)
 		})
-	case cut.AsideDir:
+	case position.AsideDir:
 		return !c.waiting[f.name]
 	}
 	return true

@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/config"
 )
 
 // awaitCheckpoint kills a node at a seal, and returns once another has stored its work on that window.
 func (w *world) awaitCheckpoint() {
 	leading := w.holder(leader.Role)
-	view := cut.NewView()
+	view := position.NewView()
 	go view.Follow(w.t.Context(), leading.member.Load()) //nolint:errcheck // it ends with the node
 	w.awaitSeal()
 	time.Sleep(leading.cfg.Grace - w.cfg.Grace)

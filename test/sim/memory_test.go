@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/position"
 )
 
 // Durations of every size make the flat table grow with each span.
@@ -43,7 +43,7 @@ func TestAShardOutOfMemoryPushesBackUntilItsSeal(t *testing.T) {
 				w.t.Errorf("after the seal, %s refuses: %v", m.cfg.Name, err)
 			}
 		}
-		if windows := w.settle(); refused == 0 || marked(windows, cut.Behind) == 0 {
+		if windows := w.settle(); refused == 0 || marked(windows, position.Behind) == 0 {
 			w.t.Errorf("%d batches were refused, in the windows %+v", refused, windows)
 		}
 	})

@@ -10,9 +10,9 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
@@ -192,9 +192,9 @@ func offeredBytes(t *testing.T, seed uint64) (rate float64) {
 		time.Sleep(80 * time.Second)
 		ctx, cancel := context.WithTimeout(context.Background(), measure)
 		defer cancel()
-		view, sizes := cut.NewView(), map[uint64]int64{}
+		view, sizes := position.NewView(), map[uint64]int64{}
 		go view.Follow(ctx, w.edges[0].member.Load()) //nolint:errcheck // then nothing is counted
-		_, _ = view.Await(ctx, func(s *cut.Snapshot) bool { sizes[s.Last().Seq] = s.Last().Bytes(); return false })
+		_, _ = view.Await(ctx, func(s *position.Snapshot) bool { sizes[s.Last().Seq] = s.Last().Bytes(); return false })
 		for _, size := range sizes {
 			rate += float64(size) / float64(len(sizes))
 		}
@@ -292,14 +292,14 @@ func TestAModelThatLacksSpansIsNeverCommitted(t *testing.T) {
 func TestANodeWhoseShardIsStuckLosesItsPartitions(t *testing.T) {
 	simulate(t, 27, 4, minuteWindows, func(w *world) {
 		time.Sleep(2 * time.Minute)
-		view, stuck := cut.NewView(), w.edges[3]
+		view, stuck := position.NewView(), w.edges[3]
 		go func() { _ = view.Follow(w.edges[0].member.Load().Context(), w.edges[0].member.Load()) }()
 		holds := func(stalled time.Duration) bool {
 			leader.ServeReports(stuck.peer, func() leader.Report {
 				return leader.Report{Progress: shard.Progress{Stalled: stalled}, Heard: view.Current().Seq()}
 			})
 			time.Sleep(10 * time.Second)
-			return slices.ContainsFunc(view.Current().State.Tenures, func(t cut.Tenure) bool { return t.Node == stuck.cfg.Name })
+			return slices.ContainsFunc(view.Current().State.Assignments, func(t position.Assignment) bool { return t.Node == stuck.cfg.Name })
 		}
 		if slow, hung := holds(30*time.Second), holds(time.Minute); !slow || hung {
 			w.t.Errorf("it has partitions while it is slow: %v; and while it is stuck: %v", slow, hung)

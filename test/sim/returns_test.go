@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tracefold/internal/base/vfs"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/testenv"
 )
 
@@ -185,7 +185,7 @@ func (w *world) loseAllButDigests(gone []*machine) {
 	crashAll(w.edges...)
 	for _, m := range gone {
 		for _, name := range m.disk.Files() {
-			if data, _ := vfs.ReadFile(m.disk, name); bytes.Contains(data, []byte(cut.DigestsDir)) {
+			if data, _ := vfs.ReadFile(m.disk, name); bytes.Contains(data, []byte(position.DigestsDir)) {
 				w.must(vfs.WriteAtomic(w.edges[0].disk, name, data))
 			}
 		}

@@ -12,8 +12,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/base/background"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/config"
 	"tracefold/internal/testenv"
 )
@@ -80,7 +80,6 @@ func (w *world) floodWithLateSpans(crashFirst bool) {
 	w.awaitSeal()
 	time.Sleep(20 * time.Second) // the spool is empty
 	for _, m := range w.edges {
-		m.disk.SetFault(nil)
 		m.disk.SetCapacity(3 << 20)
 	}
 	old := w.oracle.recent(time.Hour)[0]
@@ -88,6 +87,9 @@ func (w *world) floodWithLateSpans(crashFirst bool) {
 		crashAll(gone...)
 	}
 	time.Sleep(20 * time.Second)
+	for _, m := range stay { // any sooner, and repair could still give them a file's third copy
+		m.disk.SetFault(nil)
+	}
 	w.awaitSeal()
 	random := rand.NewChaCha8([32]byte{})
 	for i := range 180 {
@@ -117,9 +119,9 @@ func (w *world) floodWithLateSpans(crashFirst bool) {
 	for id, skip := range st.Skipped {
 		left += st.Base[id] - skip.From
 	}
-	waiting := len(st.Aside) > 0 || !crashFirst && left > 1<<20
+	waiting := len(st.Deferred) > 0 || !crashFirst && left > 1<<20
 	if age := time.Since(time.Unix(0, st.Next)); age > 2*time.Minute || !waiting {
-		w.t.Errorf("%d files are set aside, %d bytes are left in segments, and a window of %s ago is not committed", len(st.Aside), left, age)
+		w.t.Errorf("%d files are set aside, %d bytes are left in segments, and a window of %s ago is not committed", len(st.Deferred), left, age)
 	}
 	w.settle()
 }
@@ -164,8 +166,8 @@ func TestALateCommitLeavesTheDecodingToTheCenterThoughDisksAreShort(t *testing.T
 				for ; st.Next == window; st = w.records().State {
 					time.Sleep(time.Second)
 				}
-				if slices.ContainsFunc(st.Held, func(h cut.Held) bool { return h.Window == window }) != c.holds {
-					w.t.Errorf("the window of %d was committed with %+v held", window, st.Held)
+				if slices.ContainsFunc(st.Retained, func(h position.Retained) bool { return h.Window == window }) != c.holds {
+					w.t.Errorf("the window of %d was committed with %+v held", window, st.Retained)
 				}
 				w.center.heal()
 				w.settle()

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/vfs"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/testenv"
 )
@@ -113,7 +113,7 @@ func TestFingerprintsThatNobodyTakesOverAreDeleted(t *testing.T) {
 	t.Parallel()
 	quietly(t, 84, func(w *world) {
 		w.everyFewSeconds(3 * time.Minute)
-		time.Sleep(cut.KeepFingerprints + 3*time.Minute)
+		time.Sleep(position.KeepFingerprints + 3*time.Minute)
 		w.everyFewSeconds(time.Minute)
 		time.Sleep(3 * time.Minute)
 		w.loseEtcd()

@@ -79,7 +79,7 @@ func (h *history) fit(region int) (windows []spool.Window) {
 			w.Notes = []spool.Note{{Reason: "the region pushed back", From: at(minute), To: at(minute + 1)}}
 		}
 		var err error
-		w.Model, w.Reserve, err = new(model.Link).Finish(cfg, budget, f.Seal())
+		w.Model, w.SpanIndex, err = new(model.Link).Finish(cfg, budget, f.Seal())
 		windows = append(windows, must(w, err))
 	}
 	return windows
@@ -119,7 +119,7 @@ type node struct {
 	routes *http.ServeMux
 }
 
-func (n node) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
+func (n node) Deliver(ctx context.Context, region string, parcels []link.SentWindow) error {
 	for i, p := range parcels {
 		if n.has(lostModel, int(region[1]-'0'), int(p.Start.Sub(at(0))/time.Minute)) {
 			parcels[i].Model = nil

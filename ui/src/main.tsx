@@ -13,6 +13,7 @@ import { TreesPage } from "./pages/trees";
 import { ValuesPage } from "./pages/values";
 import { Header } from "./parts/header";
 import { Notice } from "./parts/panel";
+import { SignedIn } from "./parts/user";
 import { cameBack, page, param, useNavigation, visit, type Page } from "./url";
 import { deliveries, progress, rangeProblem, ViewContext, viewOf } from "./view";
 import "uplot/dist/uPlot.min.css";
@@ -114,6 +115,7 @@ function Shell({ status, error, silence }: Heard & { status: Status }) {
         <Body key={[page(), param("service"), page() === "trace" && visit()].join("\n")} />
       </main>
       <footer>
+        <SignedIn />
         <a href="ui/licenses.txt">Licences</a>
       </footer>
     </ViewContext.Provider>

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -12,30 +13,60 @@ type Urgency int
 
 // The window that is due sets the data age, and its merge waits for its shards.
 const (
-	Due     Urgency = iota // a shard that has yet to seal that window
-	Merging                // that window
-	Ahead                  // a shard that has sealed it
+	Due       Urgency = iota // a shard that has yet to seal that window
+	Merging                  // that window
+	Ahead                    // a shard that has sealed it
+	Searching                // the ring, for an operator
 )
 
-// Turns returns how many computations of an edge run at once. They leave a quarter of the cores to acknowledgements:
+// Turns returns how many computations of an edge usually run at once. They leave a quarter of the cores to acknowledgements:
 // a host or a control group pauses all threads of a machine that has no idle time (journal/no-burst.md).
 func Turns() int { return max(cores*3/4, 1) }
 
-var line struct {
-	sync.Mutex
-	held    int
-	usage   Usage
-	waiting []*Turn // the most urgent first, and then in order of coming
+// Hurry says whether the node is behind. While it is, every core has a turn for all work but searches:
+// slower acknowledgements cost users less than old data, lost detail or refusals do.
+func Hurry(on bool) {
+	line.Lock()
+	defer line.Unlock()
+	line.hurried = on && enabled.Load()
+	grant()
 }
 
-// Usage is how long turns have been held, and how much of that their threads had a core.
-type Usage struct{ Held, OnCore time.Duration }
+// TurnsNow is Turns, or more during a Hurry.
+func TurnsNow() int {
+	line.Lock()
+	defer line.Unlock()
+	return turnsFor(Ahead)
+}
+
+func turnsFor(u Urgency) int {
+	if line.hurried && u < Searching {
+		return cores
+	}
+	return Turns()
+}
+
+var line struct {
+	sync.Mutex
+	hurried bool
+	held    int
+	usage   Usage
+	process time.Duration // its CPU time, when usage was last taken
+	waiting []*Turn       // the most urgent first, and then in order of coming
+}
+
+// Usage is how long turns have been held, how much of that their threads had a core, and the CPU time of the whole process.
+type Usage struct{ Held, OnCore, Process time.Duration }
 
 // Used returns the usage since the last call. It stays zero where it is not known.
 func Used() (u Usage) {
 	line.Lock()
 	defer line.Unlock()
 	u, line.usage = line.usage, Usage{}
+	if used := new(syscall.Rusage); enabled.Load() && syscall.Getrusage(syscall.RUSAGE_SELF, used) == nil {
+		process := time.Duration(used.Utime.Nano() + used.Stime.Nano())
+		u.Process, line.process = process-line.process, process
+	}
 	return u
 }
 
@@ -105,7 +136,12 @@ func (t *Turn) give() {
 		t.held, t.since = false, time.Time{}
 		line.held--
 	}
-	for ; line.held < Turns() && len(line.waiting) > 0; line.waiting = line.waiting[1:] {
+	grant()
+}
+
+// grant gives the free turns to those who wait.
+func grant() {
+	for ; len(line.waiting) > 0 && line.held < turnsFor(line.waiting[0].urgency); line.waiting = line.waiting[1:] {
 		line.held++
 		line.waiting[0].held = true
 		close(line.waiting[0].granted)

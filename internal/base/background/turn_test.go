@@ -56,3 +56,30 @@ func TestWorkThatNobodyWantsLeavesTheLine(t *testing.T) {
 		first.Give()
 	})
 }
+
+func TestANodeThatIsBehindUsesEveryCore(t *testing.T) {
+	defer func(was int) { cores = was }(cores)
+	cores = 2
+	oneTurn(t)
+	synctest.Test(t, func(t *testing.T) {
+		var merge, shard, search Turn
+		var all sync.WaitGroup
+		holding := func() int { synctest.Wait(); return line.held }
+		merge.Take(t.Context(), Merging)
+		all.Go(func() { search.Take(t.Context(), Searching) })
+		all.Go(func() { shard.Take(t.Context(), Ahead) })
+		if holding() != 1 {
+			t.Error("no core is left for acknowledgements")
+		}
+		if Hurry(true); holding() != 2 || !shard.held {
+			t.Error("the shard still waits")
+		}
+		if shard.Give(); holding() != 1 {
+			t.Error("a search has the last core")
+		}
+		Hurry(false)
+		merge.Give()
+		all.Wait()
+		search.Give()
+	})
+}

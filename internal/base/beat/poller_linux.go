@@ -15,6 +15,7 @@ type poller struct {
 	urgent int // one of those that cannot wait for it, which Go's poller watches
 	file   *os.File
 	next   *Run
+	tuner  tuner
 
 	mu     sync.Mutex
 	conns  map[int32]*conn
@@ -55,18 +56,20 @@ func (p *poller) run() {
 	}
 }
 
-// beat makes one run of all that comes in a Period, and reports whether anything did.
+// beat makes one run of all that comes in a period, and reports whether anything did.
 func (p *poller) beat() bool {
-	end, events := time.Now().Add(Period), 0
-	p.next = new(Run)
-	for _, before := range [...]time.Duration{early, 0} {
-		_ = p.file.SetReadDeadline(end.Add(-before))
+	c, events, last := p.tuner.begin(), 0, 0
+	p.next = &Run{cycle: c}
+	for _, before := range [...]time.Duration{c.scale(early), 0} {
+		_ = p.file.SetReadDeadline(c.began.Add(c.period - before))
 		for ; p.awaitUrgent(); events++ {
 			p.next.start(true)
 		}
-		events += p.wake(p.all)
+		last = p.wake(p.all)
+		events += last
 		p.next.start(before > 0)
 	}
+	p.tuner.end(last > 0)
 	return events > 0
 }
 

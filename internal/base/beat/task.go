@@ -1,7 +1,7 @@
 // Package beat does the work of many connections in one burst on each beat.
 //
 // Waking a thread costs as much as decoding a hundred spans, and Go wakes one whenever a goroutine
-// hands work to another. So a Listener's connections are read only twice in a Period, and they and their
+// hands work to another. So a Listener's connections are read only twice in a period, and they and their
 // requests are Tasks, which take turns on one thread without the scheduler (journal/beat.md).
 package beat
 
@@ -14,12 +14,10 @@ import (
 )
 
 const (
-	// Period is the time from one beat to the next.
-	Period = 15 * time.Millisecond
 	// Connections are also read this long before each beat, so that little is left to do on it.
 	early = 5 * time.Millisecond
 	// A Run gets a second goroutine after helpAfter, and four in all after half as long again.
-	// After twice as long, its tasks wait for each other no more.
+	// After twice as long, its tasks wait for each other no more. All these grow with a longer period.
 	helpAfter = 6 * time.Millisecond
 	// mostIdle is how many finished tasks are kept, as their stacks have grown already.
 	mostIdle = 512
@@ -157,6 +155,8 @@ func (t *Task) step() {
 // one is blocked, the run is over: each gets a goroutine, as does whatever is added later.
 // The zero value is ready to be filled.
 type Run struct {
+	cycle // zero unless it is a beat's
+
 	mu      sync.Mutex
 	tasks   []*Task
 	later   []func()
@@ -212,7 +212,7 @@ func (r *Run) orNew() *Run {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.over {
-		return new(Run)
+		return &Run{cycle: r.cycle}
 	}
 	return r
 }
@@ -227,7 +227,7 @@ func (r *Run) start(held bool) {
 	switch r.held = held; {
 	case r.runners > 0:
 	case r.hasTurn():
-		r.runners, r.helps, r.timer = 1, 0, time.AfterFunc(helpAfter, r.help)
+		r.runners, r.helps, r.timer = 1, 0, time.AfterFunc(r.scale(helpAfter), r.help)
 		go r.giveTurns()
 	case !held:
 		r.over = true
@@ -271,7 +271,7 @@ func (r *Run) help() {
 			r.runners++
 			go r.giveTurns()
 		}
-		r.timer.Reset(helpAfter / 2)
+		r.timer.Reset(r.scale(helpAfter) / 2)
 		return
 	}
 	for _, t := range r.tasks {

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"runtime"
+	"testing"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -26,7 +27,10 @@ func ZstdWith(level zstd.EncoderLevel, window int, most uint64, dictionary strin
 		panic(err)
 	}
 	// The first use makes a channel, which must not belong to one test's synctest bubble.
-	e.EncodeAll([]byte{0}, nil)
+	// It also takes up to 20 MB, which a short command should not pay for unless it compresses.
+	if testing.Testing() {
+		e.EncodeAll([]byte{0}, nil)
+	}
 	d, err := zstd.NewReader(nil, reading...)
 	if err != nil {
 		panic(err)

@@ -3,7 +3,6 @@ package gunzip
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"math/bits"
 )
 
@@ -29,7 +28,7 @@ func (f *inflater) member(dst, src []byte) (n int, ok bool) {
 			return 0, false
 		}
 	}
-	sizeAndSum := uint64(f.out)<<32 | uint64(crc32.ChecksumIEEE(dst[:f.out]))
+	sizeAndSum := uint64(f.out)<<32 | uint64(checksum(dst[:f.out], f.in[:]))
 	return f.out, (f.pos+7)/8+trailer == len(f.src) && binary.LittleEndian.Uint64(src[len(src)-trailer:]) == sizeAndSum
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"unsafe"
+
+	"tracefold/internal/base/prefetch"
 )
 
 // A usual inflater waits for each symbol before it can find the next, and guesses wrongly
@@ -87,7 +89,11 @@ func (f *inflater) round() bool {
 	for i := range n {
 		starts[i] = cursor(start+i*size) | cursor(i*laneRoom)<<symbolShift | cursor(i*laneRoom)<<matchShift
 	}
+	ahead := f.pos/8 + window
 	for active := copy(f.lanes[:], starts[:n]); active > 0; {
+		for end := min(ahead+5*prefetch.LineBytes, len(f.src)); ahead < end; ahead += prefetch.LineBytes { // the next round's input
+			prefetch.At(f.src, ahead)
+		}
 		before, still := f.lanes, 0
 		for left := burst; left > 0; {
 			var lane int

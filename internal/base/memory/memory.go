@@ -145,6 +145,12 @@ func (a *Account) Short() (short bool) {
 	return short
 }
 
+// Tight reports whether it found over three quarters of it live. Each collection then frees so little that a cache costs more than it saves.
+func (a *Account) Tight() (tight bool) {
+	a.change(func() { tight = a.budget.live > a.budget.limit/4*3 })
+	return tight
+}
+
 // Set notes that the account holds that many bytes, allowed or not.
 func (a *Account) Set(bytes int64) { a.change(func() { a.held = bytes }) }
 

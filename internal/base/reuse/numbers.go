@@ -1,6 +1,11 @@
 package reuse
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+
+	"tracefold/internal/base/prefetch"
+)
 
 // Numbers gives keys numbers other than 0. It is several times as fast as a map, and so is emptying it.
 // Reset or Grow must come before any other use.
@@ -23,12 +28,17 @@ func (t *Numbers) Reset(n int) {
 
 // entry returns a key's entry, or the empty one where it belongs.
 func (t *Numbers) entry(key uint64) *numbered {
-	for i := key * 0x9e3779b97f4a7c15 >> (t.shift % 64); ; i++ {
+	for i := t.home(key); ; i++ {
 		if e := &t.entries[i&uint64(len(t.entries)-1)]; e.key == key || e.number == 0 {
 			return e
 		}
 	}
 }
+
+// Prefetch begins to load what a look-up of a key will need.
+func (t *Numbers) Prefetch(key uint64) { prefetch.At(t.entries, int(t.home(key))) }
+
+func (t *Numbers) home(key uint64) uint64 { return key * 0x9e3779b97f4a7c15 >> (t.shift % 64) }
 
 // Len is the number of keys.
 func (t *Numbers) Len() int { return t.n }
@@ -66,4 +76,14 @@ func (t *Numbers) Grow(n int) {
 	if t.n = held; cap(t.spare) > mostSpare {
 		t.spare = nil
 	}
+}
+
+// ShareTail drops the list all[from:], which has some hash, if an equal one came before. It returns what is left, and where the list to use begins.
+// lists remembers them, and must be Reset when all is emptied.
+func ShareTail[T comparable](all []T, from int, hash uint64, lists *Numbers) (_ []T, begins uint32) {
+	first := lists.Add(hash, uint32(from)+1) - 1
+	if end := int(first) + len(all) - from; end <= from && slices.Equal(all[first:end], all[from:]) {
+		return all[:from], first
+	}
+	return all, uint32(from)
 }

@@ -31,3 +31,33 @@ func Reserve[T any](s []T, n int) []T {
 	}
 	return append(make([]T, 0, 2*len(s)+n), s...)
 }
+
+// Buffer returns b emptied, or nil if it is so large that it was probably needed only once.
+func Buffer(b []byte) []byte {
+	if cap(b) > 2<<20 {
+		return nil
+	}
+	return b[:0]
+}
+
+// WithList returns a new T and a copy of a list for it to hold. If the list is short they are one object.
+// The collector's work is mostly a cache miss for each object, so this halves it for those that live long.
+func WithList[T, E any](list []E) (*T, []E) {
+	switch n := len(list); {
+	case n == 0:
+		return new(T), nil
+	case n <= 6:
+		both := new(struct {
+			head T
+			room [6]E
+		})
+		return &both.head, append(both.room[:0:n], list...)
+	case n > 12 && n <= 20:
+		both := new(struct {
+			head T
+			room [20]E
+		})
+		return &both.head, append(both.room[:0:n], list...)
+	}
+	return new(T), slices.Clone(list)
+}

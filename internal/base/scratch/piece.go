@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 )
 
 // ErrLost means that a piece cannot be read back, so its data must be made again. It says nothing against the data itself.
@@ -20,7 +21,7 @@ var ErrDamaged = fmt.Errorf("%w on the disk", ErrLost)
 
 var errHung = fmt.Errorf("the disk has left a read unanswered for %s", readWithin)
 
-const blockBytes = 32 << 10 // for each checksum
+const blockBytes = 8 << 10 // for each checksum
 
 // entry is what one Put added.
 type entry struct {
@@ -60,7 +61,10 @@ func (p Piece) Len() int { return p.to - p.from }
 func (p Piece) Slice(from, to int) Piece { return Piece{p.entry, p.from + from, p.from + to} }
 
 // Bytes returns the piece's bytes, which must not be changed. Its only error is ErrLost.
-func (p Piece) Bytes() ([]byte, error) {
+func (p Piece) Bytes() ([]byte, error) { return p.BytesIn(new([]byte)) }
+
+// BytesIn is Bytes with memory to read into, which it enlarges if need be. The result is valid until that is used again.
+func (p Piece) BytesIn(memory *[]byte) ([]byte, error) {
 	if p.Len() == 0 {
 		return nil, nil
 	}
@@ -74,7 +78,12 @@ func (p Piece) Bytes() ([]byte, error) {
 	}
 	defer f.release()
 	first, end := p.from/blockBytes, (p.to+blockBytes-1)/blockBytes
-	b, err := f.read(e.offset+int64(first*blockBytes), min(end*blockBytes, e.size)-first*blockBytes)
+	*memory = reuse.Resize(*memory, min(end*blockBytes, e.size)-first*blockBytes)
+	b := *memory
+	err := f.read(e.offset+int64(first*blockBytes), b)
+	if errors.Is(err, errHung) {
+		*memory = nil // the read may still write to it
+	}
 	if err != nil || !slices.Equal(checksums(b), e.sums[first:end]) {
 		f.space.failed.Store(new(time.Now()))
 		return nil, errors.Join(fmt.Errorf("%w: %s does not read as it was written", ErrDamaged, f.name), err)
@@ -83,25 +92,25 @@ func (p Piece) Bytes() ([]byte, error) {
 }
 
 // read returns part of a file that the caller holds. It gives up on a disk that hangs, and does not ask it again until it has answered.
-func (f *File) read(offset int64, size int) ([]byte, error) {
+func (f *File) read(offset int64, b []byte) error {
 	if f.space.hung.Load() > 0 {
-		return nil, errHung
+		return errHung
 	}
-	b, done := make([]byte, size), make(chan struct{})
+	done := make(chan struct{})
 	var err error
 	f.hold()
 	go func() {
-		_, err = io.ReadFull(io.NewSectionReader(f.handle, offset, int64(size)), b)
+		_, err = io.ReadFull(io.NewSectionReader(f.handle, offset, int64(len(b))), b)
 		f.release()
 		close(done)
 	}()
 	select {
 	case <-done:
-		return b, err
+		return err
 	case <-time.After(readWithin):
 		f.space.hung.Add(1)
 		go func() { <-done; f.space.hung.Add(-1) }()
-		return nil, errHung
+		return errHung
 	}
 }
 
@@ -114,6 +123,19 @@ func (c Content) Len() (n int64) {
 		n += int64(p.Len())
 	}
 	return n
+}
+
+// Bytes returns a copy of all the pieces. Its only error is ErrLost.
+func (c Content) Bytes() ([]byte, error) {
+	all := make([]byte, 0, c.Len())
+	for _, p := range c {
+		data, err := p.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, data...)
+	}
+	return all, nil
 }
 
 // Open returns a reader that has only one piece in memory at a time. It must be closed, and reads on after the pieces' Files are.
@@ -134,9 +156,10 @@ func (c Content) Open() io.ReadCloser {
 }
 
 type reader struct {
-	at    []byte
-	rest  Content
-	close func()
+	at     []byte
+	memory []byte
+	rest   Content
+	close  func()
 }
 
 func (r *reader) Read(b []byte) (_ int, err error) {
@@ -144,7 +167,7 @@ func (r *reader) Read(b []byte) (_ int, err error) {
 		if len(r.rest) == 0 {
 			return 0, io.EOF
 		}
-		if r.at, err = r.rest[0].Bytes(); err != nil {
+		if r.at, err = r.rest[0].BytesIn(&r.memory); err != nil {
 			return 0, err
 		}
 		r.rest = r.rest[1:]

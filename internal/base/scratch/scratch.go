@@ -1,7 +1,7 @@
 // Package scratch holds large data that waits for a commit, and that can be made again if the node dies.
 //
 // A node keeps a fixed amount of it in memory, and moves the rest to its own disk. Those files are never synced, have checksums,
-// and are deleted when the node starts. Nobody waits for a write: data stays in memory until it is written, and for good if it cannot be.
+// and are deleted when the node starts. Put does not wait for a write: data stays in memory until it is written, and for good if it cannot be.
 package scratch
 
 import (
@@ -24,6 +24,8 @@ const (
 	distrustFor = 10 * time.Minute
 	// readWithin is how long a commit waits for a read, before the data counts as lost and is made again.
 	readWithin = 15 * time.Second
+	// hungAfter is how long one write may take on a disk that is only slow.
+	hungAfter = 10 * time.Second
 )
 
 // Space is one node's scratch data. It is safe for concurrent use. A nil Space keeps everything in memory.
@@ -33,6 +35,8 @@ type Space struct {
 	room   func() int64
 
 	inMemory, onDisk atomic.Int64
+	queued           atomic.Int64
+	writing          atomic.Pointer[time.Time] // when the latest write began, until one ends
 	failed           atomic.Pointer[time.Time] // when data last could not be written or read back
 	hung             atomic.Int64              // reads that are past readWithin
 }
@@ -57,6 +61,25 @@ func (s *Space) Clear() error {
 // OnDisk is the size of all files.
 func (s *Space) OnDisk() int64 { return s.onDisk.Load() }
 
+// Behind reports whether more data waits to be written than the Space may keep in memory. Those who
+// can should then wait before they add more. A disk that hangs is not worth waiting for.
+func (s *Space) Behind() bool {
+	return s != nil && s.queued.Load() > s.memory && !s.hangs()
+}
+
+func (s *Space) hangs() bool {
+	began := s.writing.Load()
+	return began != nil && time.Since(*began) > hungAfter
+}
+
+// Room is how many more bytes the disk can be expected to take.
+func (s *Space) Room() int64 {
+	if s == nil || !s.canWrite(0) || s.hangs() {
+		return 0
+	}
+	return s.room()
+}
+
 func (s *Space) canWrite(bytes int64) bool {
 	failed := s.failed.Load()
 	return s.room() > bytes && s.hung.Load() == 0 && (failed == nil || time.Since(*failed) > distrustFor)
@@ -75,6 +98,7 @@ type File struct {
 	name    string
 	handle  vfs.File // nil until the first write, and after the last user
 	size    int64
+	added   int64 // by Put, in all
 }
 
 // NewFile returns an empty File, which must be closed.
@@ -86,7 +110,7 @@ func (f *File) Put(data []byte) Piece {
 	p.entry.file = f
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if s == nil || f.closed || n == 0 {
+	if f.added += n; s == nil || f.closed || n == 0 {
 		return p
 	}
 	if s.inMemory.Load()+n <= s.memory {
@@ -94,6 +118,7 @@ func (f *File) Put(data []byte) Piece {
 		s.inMemory.Add(n)
 		return p
 	}
+	s.queued.Add(n)
 	if f.queue = append(f.queue, p.entry); !f.writing {
 		f.writing = true
 		f.users++
@@ -109,11 +134,18 @@ func (f *File) OnDisk() int64 {
 	return f.size
 }
 
+// InMemory is how many have not.
+func (f *File) InMemory() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.added - f.size
+}
+
 // Close gives up the pieces. A reader that is open can still read them all.
 func (f *File) Close() {
 	f.mu.Lock()
 	again := f.closed
-	f.closed, f.queue = true, nil
+	f.closed = true
 	f.mu.Unlock()
 	if !again {
 		f.release()
@@ -153,27 +185,28 @@ func (f *File) writeQueue() {
 	defer f.release()
 	for {
 		f.mu.Lock()
-		queue := f.queue
+		queue, closed := f.queue, f.closed
 		f.queue, f.writing = nil, len(queue) > 0
 		f.mu.Unlock()
 		if len(queue) == 0 {
 			return
 		}
 		for _, e := range queue {
-			if err := f.write(e); err != nil {
-				slog.Warn("Data that waits for a commit stays in memory", "error", err)
-				f.space.failed.Store(new(time.Now()))
-				break
+			if s := f.space; !closed && s.canWrite(int64(e.size)) {
+				if err := f.write(e); err != nil {
+					slog.Warn("Data that waits for a commit stays in memory", "error", err)
+					s.failed.Store(new(time.Now()))
+				}
 			}
+			f.space.queued.Add(-int64(e.size))
 		}
 	}
 }
 
 func (f *File) write(e *entry) error {
 	s, data := f.space, *e.data.Load()
-	if !s.canWrite(int64(len(data))) {
-		return nil
-	}
+	s.writing.Store(new(time.Now()))
+	defer s.writing.Store(nil)
 	if f.handle == nil {
 		name := path.Join(dir, rand.Text())
 		if err := s.disk.MkdirAll(dir); err != nil {
@@ -187,6 +220,9 @@ func (f *File) write(e *entry) error {
 	}
 	if _, err := f.handle.WriteAt(data, f.size); err != nil {
 		return fmt.Errorf("write %s: %w", f.name, err)
+	}
+	if end := f.size + int64(len(data)); end/vfs.SyncEvery > f.size/vfs.SyncEvery {
+		f.handle.WriteBack()
 	}
 	e.offset, e.sums = f.size, checksums(data)
 	e.data.Store(nil)

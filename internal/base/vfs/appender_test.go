@@ -46,3 +46,24 @@ func TestADirectWriteThatIsRefusedGoesThroughThePageCache(t *testing.T) {
 		t.Errorf("read %q", got)
 	}
 }
+
+func TestDirectReadsGiveWhatWasWrittenAtAnyOffset(t *testing.T) {
+	want := bytes.Repeat([]byte("0123456"), SyncEvery/3)
+	f, err := OS(t.TempDir()).Create("f")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if err := WriteDirect(f, want); err != nil {
+		t.Fatal(err)
+	}
+	var r DirectReader
+	for _, offset := range []int{0, 17, Block, len(want) - Block - 1, len(want) - 1, len(want)} {
+		for _, n := range []int{1, Block, SyncEvery + 1} {
+			end := min(offset+n, len(want))
+			if got, err := r.Read(f, int64(offset), n); !bytes.Equal(got, want[offset:end]) || (err == nil) != (end == offset+n) {
+				t.Errorf("%d bytes at %d: got %d, and %v", n, offset, len(got), err)
+			}
+		}
+	}
+}

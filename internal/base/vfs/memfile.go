@@ -102,6 +102,15 @@ func (f *memFile) change(c change) error {
 	return nil
 }
 
+func (f *memFile) Named() error {
+	return f.do(OpOpen, func() error {
+		if f.fs.files[f.name] != f.inode {
+			return syscall.ENOENT
+		}
+		return nil
+	})
+}
+
 func (f *memFile) Write(b []byte) (int, error) {
 	n, err := f.WriteAt(b, f.pos)
 	f.pos += int64(n)
@@ -175,3 +184,5 @@ func (f *memFile) Close() error {
 	f.closed = true
 	return nil
 }
+
+func (*memFile) WriteBack() {}

@@ -34,7 +34,7 @@ func (o osFS) Create(name string) (File, error) {
 }
 func (o osFS) Open(name string) (File, error)   { return o.open(name, os.O_RDONLY) }
 func (o osFS) Append(name string) (File, error) { return o.open(name, os.O_RDWR) }
-func (o osFS) Remove(name string) error         { return os.Remove(o.path(name)) }
+func (o osFS) Remove(name string) error         { return remove(o.path(name)) }
 func (o osFS) Rename(from, to string) error     { return os.Rename(o.path(from), o.path(to)) }
 func (o osFS) MkdirAll(dir string) error        { return makeDir(o.path(dir)) }
 func (o osFS) SyncDir(dir string) error         { return syncDir(o.path(dir)) }
@@ -64,7 +64,7 @@ func (o osFS) Space() (free, total int64, err error) {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: string(o), Err: err}
 	}
 	block := blockSize(&s)
-	return int64(s.Bavail * block), int64(s.Blocks * block), nil
+	return int64(s.Bavail*block) + beingFreed(&s), int64(s.Blocks * block), nil
 }
 
 func makeDir(dir string) error {
@@ -99,6 +99,18 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) Named() error {
+	own, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(f.Name())
+	if err == nil && !os.SameFile(own, named) {
+		return &fs.PathError{Op: "stat", Path: f.Name(), Err: fs.ErrNotExist}
+	}
+	return err
 }
 
 func (f osFile) Truncate(size int64) error {

@@ -1,6 +1,9 @@
 package vfs
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 func blockSize(s *syscall.Statfs_t) uint64 { return uint64(s.Bsize) }
 
@@ -9,3 +12,9 @@ func (osFile) Evict() error { return nil }
 
 // Direct does nothing either.
 func (osFile) Direct() {}
+
+func (osFile) WriteBack() {}
+
+func remove(path string) error { return os.Remove(path) }
+
+func beingFreed(*syscall.Statfs_t) int64 { return 0 }

@@ -48,10 +48,15 @@ type File interface {
 	// for good, even if a later Sync succeeds.
 	Sync() error
 	Size() (int64, error)
+	// Named fails with fs.ErrNotExist if the file has been deleted or replaced since it was opened.
+	Named() error
 	// Evict drops the synced bytes from the page cache, so that the next reads test the disk.
 	Evict() error
-	// Direct makes writes bypass the page cache, where the file system allows it. They
-	// still need Sync. Only an Appender writes to such a file, and nothing reads from it.
+	// WriteBack starts to move what was written to the disk, and promises nothing. Left to itself, the kernel
+	// writes half a minute's worth at once, and every sync on that disk waits behind it.
+	WriteBack()
+	// Direct makes reads and writes bypass the page cache, where the file system allows it. Writes
+	// still need Sync. Only an Appender writes to such a file, and only a DirectReader reads from it.
 	Direct()
 }
 

@@ -27,7 +27,7 @@ func Mount(mux *http.ServeMux, e *query.Engine) {
 		"timeline":   JSON(s.timeline).Only("kind"),
 		"dimensions": JSON(s.dimensions).Only(),
 		"edges":      JSON(s.edges).Only("callers", "peers", "where", "by"),
-		"profile":    Handler(s.profile).Only("type", "version"),
+		"profile":    Handler(s.profile).Only("type", "version", "operation"),
 		"profiles":   JSON(s.profiles).Only(),
 		"export":     Handler(s.export).Only(TraceParameters...),
 	} {
@@ -48,7 +48,7 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	f, err := query.ParseFilter(r.Form)
 	if err == nil {
-		err = h(w, r.WithContext(query.OneMoment(r.Context())), f)
+		err = h(w, r.WithContext(query.OneSnapshot(r.Context())), f)
 	}
 	if err != nil {
 		writeError(w, err)
@@ -85,7 +85,7 @@ func (h Handler) Only(more ...string) Handler {
 }
 
 // lists is the parameters that may be repeated.
-var lists = []string{"region", "where", "by"}
+var lists = []string{"region", "where", "by", "attr"}
 
 // Taking returns h, which refuses any other parameter, and a second value of one that is no list. An answer that ignored a filter would mislead.
 func (h Handler) Taking(known ...string) Handler {
@@ -174,4 +174,13 @@ func boolParam(r *http.Request, name string) (bool, error) {
 		return false, fmt.Errorf("%w: %s must be true or false", query.ErrInvalid, name)
 	}
 	return v, nil
+}
+
+// SetHeaders sets the headers that every answer to a query has, and adds a WarningHeader for each warning.
+func SetHeaders(w http.ResponseWriter, warnings ...string) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	for _, line := range warnings {
+		w.Header().Add(WarningHeader, Printable(line))
+	}
 }

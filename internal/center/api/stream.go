@@ -90,11 +90,11 @@ func Printable(s string) string {
 }
 
 func (s server) profile(w http.ResponseWriter, r *http.Request, f query.Filter) error {
-	result, err := s.Pprof(r.Context(), query.ProfileQuery{Filter: f, Type: r.Form.Get("type"), Version: r.Form.Get("version")}, Warnings)
+	result, err := s.Pprof(r.Context(), query.ProfileQuery{Filter: f, Type: r.Form.Get("type"), Version: r.Form.Get("version"), Operation: r.Form.Get("operation")}, Warnings)
 	if err != nil {
 		return err
 	}
-	w.Header()[WarningHeader] = Warnings(result.Coverage)
+	w.Header()[WarningHeader] = append(Warnings(result.Coverage), result.Caveats...)
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Disposition", `attachment; filename="profile.pb.gz"`)
 	_, _ = w.Write(result.File) // it fails only if the client has gone

@@ -1,5 +1,9 @@
 // Package archive is the center's end of real traces. It keeps what the regions
 // send in the replicated store, searches it, and recalls traces by id.
+//
+// Every read of a real span goes through this package, which first checks the user's role. A trace comes with notes on
+// what it may lack, which are worked out at each read. Its files are in the store and their entries in etcd, so they
+// survive a node's crash. Recalls and searches in progress do not.
 package archive
 
 import (
@@ -26,6 +30,7 @@ import (
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/exact"
+	"tracefold/internal/span/search"
 )
 
 const (
@@ -50,6 +55,16 @@ type Config struct {
 	DropKeys func(context.Context) (map[string][]string, error)
 	// Known, if set, returns what the sums have shown of the services.
 	Known func(context.Context) (*sums.Known, error)
+	// Allow, if set, is asked before each search, look-up and recall, with its context and a few words on what it is.
+	Allow func(ctx context.Context, action string) error
+}
+
+// allow must be the first call of each method that gives anything of real traces.
+func (a *Archive) allow(ctx context.Context, action string) error {
+	if a.cfg.Allow == nil {
+		return nil
+	}
+	return a.cfg.Allow(ctx, action)
 }
 
 // Lanes is a link.Server.
@@ -67,7 +82,7 @@ type Archive struct {
 	view      atomic.Pointer[view]
 	indexes   *lru.Cache[string, *index]
 	searching chan struct{}
-	board     board
+	longPolls longPolls
 }
 
 // entry names one file: a region's bundle, or a recalled trace.
@@ -101,9 +116,10 @@ func New(cfg Config, cluster *coord.Cluster, files *store.Store, p *peer.Node, l
 	a.view.Store(&view{bundles: map[string][]*entry{}, replaced: make(chan struct{})})
 	lanes.HandleLane(exact.RoutePlan, a.servePlan)
 	lanes.HandleLane(exact.RouteBundle, a.serveBundle)
-	lanes.HandleLane(exact.RouteAsks, a.board.serveAsks)
+	lanes.HandleLane(exact.RouteAsks, a.longPolls.serveAsks)
 	lanes.HandleLane(exact.RouteAnswer, a.serveAnswer)
-	peer.HandleBytes(p, askPath, a.board.ask)
+	lanes.HandleLane(search.RouteReport, a.longPolls.serveReport)
+	peer.HandleBytes(p, askPath, a.longPolls.ask)
 	return a
 }
 

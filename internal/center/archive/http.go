@@ -32,6 +32,7 @@ func (a *Archive) Mount(mux *http.ServeMux, e *query.Engine, unheard Unheard) {
 		return a.serveSearch(r, f, unheard)
 	}
 	mux.Handle("GET "+Path, api.JSON(search).OwnKeys(e).Only(append([]string{"limit"}, api.TraceParameters...)...))
+	mux.Handle("GET "+SearchPath, a.searchRoute(e))
 	mux.Handle("GET "+Path+"/{id}", api.Answering(e, api.Handler(a.serveTrace).Taking("recall", "format")))
 }
 

@@ -102,14 +102,14 @@ func (b *builder) need() need {
 	return n
 }
 
-func always(why string) exact.Lapse {
-	return exact.Lapse{From: math.MinInt64 / 2, To: math.MaxInt64, Why: why}
+func always(why string) exact.Gap {
+	return exact.Gap{From: math.MinInt64 / 2, To: math.MaxInt64, Why: why}
 }
 
-// lacks takes in a region's lapses. The first since the trace began ends the time through which
+// lacks takes in a region's gaps. The first since the trace began ends the time through which
 // the way is complete, and those in the time that the trace needs are doubts.
-func (w *way) lacks(n need, region string, lapses []exact.Lapse) {
-	for _, l := range lapses {
+func (w *way) lacks(n need, region string, gaps []exact.Gap) {
+	for _, l := range gaps {
 		if l.Kinds != 0 && l.Kinds&w.kinds == 0 || l.To < n.start && !n.headless {
 			continue
 		}
@@ -126,11 +126,11 @@ func (w *way) lacks(n need, region string, lapses []exact.Lapse) {
 func (n need) recalled(c *recall, regions []string) way {
 	w := way{kinds: exact.Recalled, through: c.Asked}
 	for _, region := range regions {
-		lapses, asked := c.Lapses[region]
+		gaps, asked := c.Gaps[region]
 		if !asked {
-			lapses = []exact.Lapse{always("it was not asked when this trace was recalled")}
+			gaps = []exact.Gap{always("it was not asked when this trace was recalled")}
 		}
-		w.lacks(n, region, lapses)
+		w.lacks(n, region, gaps)
 	}
 	if c.Asked < n.end+int64(exact.Lag) {
 		w.doubts = append(w.doubts, "it was recalled just after its end, when more spans may have been on their way")
@@ -164,10 +164,10 @@ func (a *Archive) storedWays(v *view, when need, t *Trace, sources []source) (wa
 	sample, exemplar := newWay(exact.Sample), newWay(exact.Exemplar, later...)
 	for _, region := range regions {
 		if sampled {
-			sample.lacks(when, region, sampleLapses(v.bundles[region], t, when))
+			sample.lacks(when, region, sampleGaps(v.bundles[region], t, when))
 		}
 		if chosen != nil {
-			exemplar.lacks(when, region, exemplarLapses(v.bundles[region], chosen))
+			exemplar.lacks(when, region, exemplarGaps(v.bundles[region], chosen))
 		}
 	}
 	if sampled {
@@ -181,43 +181,43 @@ func (a *Archive) storedWays(v *view, when need, t *Trace, sources []source) (wa
 	return ways
 }
 
-// sampleLapses returns the times for which a region's bundles may lack t's spans.
-func sampleLapses(bundles []*entry, t *Trace, when need) (lapses []exact.Lapse) {
+// sampleGaps returns the times for which a region's bundles may lack t's spans.
+func sampleGaps(bundles []*entry, t *Trace, when need) (gaps []exact.Gap) {
 	var covered int64
 	for _, e := range bundles {
 		b := e.Bundle
 		if b.From > covered+seam {
-			lapses = append(lapses, exact.Lapse{From: covered, To: b.From, Why: "the center has no sample of it for this time"})
+			gaps = append(gaps, exact.Gap{From: covered, To: b.From, Why: "the center has no sample of it for this time"})
 		}
 		if b.To >= when.start && !b.Keeps(t.TraceID) {
-			lapses = append(lapses, exact.Lapse{From: b.From, To: b.To, Why: "its sample left this trace out for a time"})
+			gaps = append(gaps, exact.Gap{From: b.From, To: b.To, Why: "its sample left this trace out for a time"})
 		}
-		lapses = append(lapses, b.Lapses...)
+		gaps = append(gaps, b.Gaps...)
 		covered = max(covered, b.To)
 	}
-	rest := exact.Lapse{From: covered, To: math.MaxInt64, Why: "its sample for this time has not all come yet"}
+	rest := exact.Gap{From: covered, To: math.MaxInt64, Why: "its sample for this time has not all come yet"}
 	if when.open && time.Since(time.Unix(0, covered)) > overdue {
 		rest = always(rest.Why)
 	}
-	return append(lapses, rest)
+	return append(gaps, rest)
 }
 
-// exemplarLapses returns the times for which a region may have left out its spans of the exemplars of chosen.
-func exemplarLapses(bundles []*entry, chosen *entry) []exact.Lapse {
+// exemplarGaps returns the times for which a region may have left out its spans of the exemplars of chosen.
+func exemplarGaps(bundles []*entry, chosen *entry) []exact.Gap {
 	i := slices.IndexFunc(bundles, func(e *entry) bool {
 		return e == chosen || e.Region != chosen.Region && !chosen.Salvaged && e.Bundle.Completed >= chosen.rev
 	})
 	switch {
 	case i < 0:
-		return []exact.Lapse{always("it has not yet been searched for this exemplar")}
+		return []exact.Gap{always("it has not yet been searched for this exemplar")}
 	case bundles[i].At-chosen.At > int64(recent):
-		return []exact.Lapse{always("it was out of reach when this exemplar was chosen")}
+		return []exact.Gap{always("it was out of reach when this exemplar was chosen")}
 	}
-	return slices.Concat(bundles[i].Bundle.Lapses, followLapses(bundles[i].Bundle.To, bundles[i+1:]))
+	return slices.Concat(bundles[i].Bundle.Gaps, followGaps(bundles[i].Bundle.To, bundles[i+1:]))
 }
 
-// followLapses returns the times after a search for which the bundles that followed it may lack an exemplar's spans.
-func followLapses(searched int64, later []*entry) (lapses []exact.Lapse) {
+// followGaps returns the times after a search for which the bundles that followed it may lack an exemplar's spans.
+func followGaps(searched int64, later []*entry) (gaps []exact.Gap) {
 	covered, until := searched, searched+int64(exact.FollowFor)
 	for _, e := range later {
 		b := e.Bundle
@@ -225,11 +225,11 @@ func followLapses(searched int64, later []*entry) (lapses []exact.Lapse) {
 			break
 		}
 		covered = max(covered, b.To)
-		for _, l := range b.Lapses {
+		for _, l := range b.Gaps {
 			if l.Kinds == 0 { // the others are of that round's search
-				lapses = append(lapses, l)
+				gaps = append(gaps, l)
 			}
 		}
 	}
-	return append(lapses, exact.Lapse{From: min(covered, until), To: math.MaxInt64, Why: "it was searched before the trace's last spans were sure to have come"})
+	return append(gaps, exact.Gap{From: min(covered, until), To: math.MaxInt64, Why: "it was searched before the trace's last spans were sure to have come"})
 }

@@ -154,7 +154,7 @@ func (a *Archive) addRow(ctx context.Context, b *builder, e *entry, row *row) er
 }
 
 // trace returns what is stored of a trace, or nil, and its size or the files that could not be read.
-func (r *reading) trace(ctx context.Context, id span.TraceID, held *query.Held) (t *Trace, bytes, unread int) {
+func (r *reading) trace(ctx context.Context, id span.TraceID, held *query.Reservation) (t *Trace, bytes, unread int) {
 	b := newBuilder(id, held)
 	sources, unread := r.gather(ctx, b)
 	if t = b.trace(); t != nil {
@@ -166,6 +166,9 @@ func (r *reading) trace(ctx context.Context, id span.TraceID, held *query.Held) 
 
 // Stored returns what the center holds of a trace, or a *Miss. It asks no region. It counts memory as Get does.
 func (a *Archive) Stored(ctx context.Context, id span.TraceID) (*Trace, error) {
+	if err := a.allow(ctx, fmt.Sprintf("look up %x", id[:])); err != nil {
+		return nil, err
+	}
 	r, err := a.begin(ctx)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"tracefold/internal/node/peer"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
+	"tracefold/internal/span/search"
 )
 
 const (
@@ -26,11 +28,11 @@ var errNoCenter = errors.New("its link is down, or ends at a center node that ca
 
 var errSilent = peer.Sentinel("archive/silent", "it did not answer in time: its link is down or busy, or the trace is large. What it still sends is kept, so ask again")
 
-// reply is one region's answer to a recall.
+// reply is one region's answer to a recall, or its report on a task.
 type reply struct {
 	regionPieces
-	lapses []exact.Lapse
-	err    error
+	search.Report // of which an exact.Answer has the Gaps
+	err           error
 }
 
 // Get asks every region for a trace, and returns within 5 s what they and the
@@ -38,6 +40,9 @@ type reply struct {
 // It counts as a query's memory until it returns, and fails if other queries leave it none. It waits for no turn,
 // since a silent region would then hold up every look-up.
 func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
+	if err := a.allow(ctx, fmt.Sprintf("recall %x", id[:])); err != nil {
+		return nil, err
+	}
 	if id == (span.TraceID{}) {
 		return nil, &Miss{id, []Reason{{centerName, "an id of zeros names no trace"}}}
 	}
@@ -50,7 +55,7 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	replies := make([]reply, len(regions))
 	var wg sync.WaitGroup
 	for i, region := range regions {
-		wg.Go(func() { replies[i] = a.askRegion(limited, region, id, held) })
+		wg.Go(func() { replies[i] = a.askRegion(limited, askRequest{Region: region, Trace: id}, held) })
 	}
 	b := newBuilder(id, held)
 	var sources []source
@@ -100,9 +105,11 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 }
 
 // askRegion asks through every center node, of which one has the region's link.
-func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID, held *query.Held) reply {
-	ctx, cancel := context.WithCancel(ctx)
+func (a *Archive) askRegion(ctx context.Context, ask askRequest, held *query.Reservation) reply {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
+	region := ask.Region
+	ask.Within = askLimit
 	live := a.cluster.Live()
 	replies := make(chan reply, len(live))
 	admit := func(bytes int64) error { return held.Add(2 * bytes) } // the node with the link has a copy
@@ -110,10 +117,8 @@ func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID,
 		go func() {
 			r := reply{regionPieces: regionPieces{region: region}}
 			var body []byte
-			var answer exact.Answer
-			if body, r.err = peer.CallAdmitted(ctx, a.peer, m.Addr, askPath, askRequest{region, id, askLimit}, admit); r.err == nil {
-				r.pieces, r.err = exact.Unpack(body, &answer)
-				r.lapses = answer.Lapses
+			if body, r.err = peer.CallAdmitted(ctx, a.peer, m.Addr, askPath, ask, admit); r.err == nil {
+				r.pieces, r.err = exact.Unpack(body, &r.Report)
 			}
 			replies <- r
 		}()
@@ -134,32 +139,32 @@ func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID,
 	return failed
 }
 
-// recall is what one recall covered: in each of its regions, all that arrived before Asked, but for the lapses.
+// recall is what one recall covered: in each of its regions, all that arrived before Asked, but for the gaps.
 type recall struct {
-	Asked  int64
-	Lapses map[string][]exact.Lapse
+	Asked int64
+	Gaps  map[string][]exact.Gap `json:"Lapses"`
 }
 
-// recallOf folds each region's lapses that end before start into one, which keeps an entry small.
+// recallOf folds each region's gaps that end before start into one, which keeps an entry small.
 func recallOf(replies []reply, asked time.Time, start int64) *recall {
-	c := &recall{asked.UnixNano(), map[string][]exact.Lapse{}}
+	c := &recall{asked.UnixNano(), map[string][]exact.Gap{}}
 	for _, r := range replies {
-		var lapses []exact.Lapse
-		var early exact.Lapse
-		for _, l := range r.lapses {
+		var gaps []exact.Gap
+		var early exact.Gap
+		for _, l := range r.Gaps {
 			if l.To >= start {
-				lapses = append(lapses, l)
+				gaps = append(gaps, l)
 			} else if l.To > early.To {
 				early.To, early.Why = l.To, l.Why
 			}
 		}
 		if early.To > 0 {
-			lapses = append(lapses, early)
+			gaps = append(gaps, early)
 		}
 		if r.err != nil {
-			lapses = append(lapses, always(r.err.Error()))
+			gaps = append(gaps, always(r.err.Error()))
 		}
-		c.Lapses[r.region] = lapses
+		c.Gaps[r.region] = gaps
 	}
 	return c
 }
@@ -193,7 +198,7 @@ func miss(id span.TraceID, center Reason, replies []reply) *Miss {
 		if len(r.pieces) > 0 {
 			why = []string{"its spans are too large to send"}
 		}
-		for _, l := range r.lapses {
+		for _, l := range r.Gaps {
 			if l.Why != "" {
 				why = append(why, l.Why)
 			}

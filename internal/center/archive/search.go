@@ -27,6 +27,9 @@ const (
 // Search finds stored traces. It asks no region. Its errors are those of package query.
 // It calls query.Show for the traces that it holds, and ends early when the answer has no room.
 func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
+	if err := a.allow(ctx, "search the center"); err != nil {
+		return nil, err
+	}
 	if q.Limit = cmp.Or(q.Limit, query.DefaultTraces); q.Limit < 0 || q.Limit > MaxTraces {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d real traces", query.ErrInvalid, q.Limit, MaxTraces)
 	}
@@ -51,7 +54,7 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 			return nil, err
 		}
 	}
-	s := &search{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread, room: query.Room(ctx)}
+	s := &storedSearch{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread, room: query.Room(ctx)}
 	files := slices.DeleteFunc(slices.Clone(r.view.entries), func(e *entry) bool { return !s.promising(e) })
 	slices.Reverse(files)
 	slices.SortStableFunc(files, func(x, y *entry) int { return cmp.Compare(y.LastEnd, x.LastEnd) }) // they arrive in any order
@@ -67,7 +70,7 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 	return s.results(), nil
 }
 
-type search struct {
+type storedSearch struct {
 	*reading
 	Query
 	seen   map[span.TraceID]bool
@@ -81,7 +84,7 @@ type search struct {
 }
 
 // goesOn reports whether to read a trace that has a span with this end, and so starts no later.
-func (s *search) goesOn(ctx context.Context, end int64) bool {
+func (s *storedSearch) goesOn(ctx context.Context, end int64) bool {
 	if len(s.found) == s.Limit && end <= s.found[s.Limit-1].Start.UnixNano() {
 		return false
 	}
@@ -89,7 +92,7 @@ func (s *search) goesOn(ctx context.Context, end int64) bool {
 	return !s.short && s.err == nil && ctx.Err() == nil
 }
 
-func (s *search) results() *Results {
+func (s *storedSearch) results() *Results {
 	notes := unreadNotes(s.failed)
 	if s.short {
 		notes = append(notes, "the traces are large, so the search ended early")
@@ -138,7 +141,7 @@ func (q *Query) matches(ix *index) (rows []*row) {
 	return rows
 }
 
-func (s *search) file(ctx context.Context, e *entry) {
+func (s *storedSearch) file(ctx context.Context, e *entry) {
 	ix, err := s.index(ctx, e)
 	if err != nil {
 		s.failed++
@@ -161,7 +164,7 @@ func (s *search) file(ctx context.Context, e *entry) {
 }
 
 // keep puts a trace among those found, if it is new enough and there is room.
-func (s *search) keep(ctx context.Context, t *Trace) {
+func (s *storedSearch) keep(ctx context.Context, t *Trace) {
 	at := sort.Search(len(s.found), func(i int) bool { return s.found[i].Start.Before(t.Start) })
 	if at == s.Limit {
 		return

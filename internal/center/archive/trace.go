@@ -24,7 +24,7 @@ func decode(p exact.Piece) (ptrace.Traces, bool) {
 	if err != nil {
 		return ptrace.NewTraces(), false
 	}
-	return td, p.Marks&exact.Cut == 0
+	return td, p.Marks&exact.Truncated == 0
 }
 
 // ServiceOf returns the service that models count a resource's spans under.
@@ -78,7 +78,7 @@ type builder struct {
 	bytes int
 	shown int64 // the trace's ShownBytes so far
 	// held counts what a look-up holds. Once that fails, nothing more is added.
-	held *query.Held
+	held *query.Reservation
 	// dropKeys is by region. A region takes them out of what it sends now, so they matter only for stored pieces.
 	dropKeys map[string][]string
 }
@@ -89,7 +89,7 @@ const decodedBytes = 10
 // seenBytes is about what a span takes in builder.seen.
 const seenBytes = 150
 
-func newBuilder(id span.TraceID, held *query.Held) *builder {
+func newBuilder(id span.TraceID, held *query.Reservation) *builder {
 	return &builder{id: id, seen: map[identity]sighting{}, held: held}
 }
 

@@ -1,5 +1,7 @@
 // Package jaeger serves Jaeger's HTTP query APIs, the legacy one and v3, from the
-// center's regenerated and real traces. docs/jaeger.md describes them.
+// center's regenerated and real traces. docs/reference/jaeger.md describes them.
+//
+// The package only translates requests and answers, and keeps no state.
 package jaeger
 
 import (
@@ -13,20 +15,16 @@ import (
 	"time"
 
 	"tracefold/internal/center/api"
-	"tracefold/internal/center/archive"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/span"
+	"tracefold/internal/center/viewer"
 	"tracefold/internal/span/record"
 )
 
 // Archive is the part of archive.Archive that is used here.
-type Archive interface {
-	Search(context.Context, archive.Query) (*archive.Results, error)
-	Get(context.Context, span.TraceID) (*archive.Trace, error)
-}
+type Archive = viewer.Archive
 
 type server struct {
 	data    *query.Engine
@@ -67,18 +65,14 @@ type request struct {
 type handler func(*request) (any, error)
 
 func (h handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
-	r := &request{Request: in.WithContext(query.OneMoment(in.Context()))}
+	r := &request{Request: in.WithContext(query.OneSnapshot(in.Context()))}
 	r.err = query.ParseForm(r.Request)
 	var answer any
 	err := r.err
 	if err == nil {
 		answer, err = h(r)
 	}
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Cache-Control", "no-store")
-	for _, line := range r.warnings {
-		w.Header().Add(api.WarningHeader, api.Printable(line))
-	}
+	api.SetHeaders(w, r.warnings...)
 	switch status := query.HTTPStatus(err); {
 	case err == nil:
 		api.WriteJSON(w, http.StatusOK, answer)

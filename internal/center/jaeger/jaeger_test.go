@@ -22,6 +22,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/center/viewer"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
 )
@@ -39,6 +40,10 @@ func (a oneTrace) Search(_ context.Context, q archive.Query) (*archive.Results, 
 		return &archive.Results{}, nil
 	}
 	return &archive.Results{Traces: []*archive.Trace{a()}}, nil
+}
+
+func (oneTrace) SearchRings(context.Context, archive.RingQuery) (*archive.RingResults, error) {
+	return &archive.RingResults{}, nil
 }
 
 func (a oneTrace) Get(_ context.Context, id span.TraceID) (*archive.Trace, error) {
@@ -207,7 +212,7 @@ func TestSearch(t *testing.T) {
 		answer := c.search(params)
 		for _, trace := range answer.Data {
 			warnings := strings.Join(slices.Concat(trace.Spans[0].Warnings), "\n")
-			if synthetic := hasTag(trace.Processes["p1"].Tags, "tracefold.synthetic", true); synthetic != strings.Contains(warnings, regenerated) {
+			if synthetic := hasTag(trace.Processes["p1"].Tags, "tracefold.synthetic", true); synthetic != strings.Contains(warnings, viewer.Regenerated) {
 				t.Fatalf("%s: a trace is marked wrongly: %+v", params, trace)
 			} else if !synthetic {
 				got[1]++

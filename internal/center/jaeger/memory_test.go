@@ -50,7 +50,7 @@ func smallCenter(t *testing.T, memory int64, attributes map[string]string) (*que
 		kept := realTrace(at)
 		for located := range fromArchive(kept).spans {
 			for key, value := range attributes {
-				located.span.Attributes().PutStr(key, value)
+				located.Span.Attributes().PutStr(key, value)
 			}
 		}
 		return kept

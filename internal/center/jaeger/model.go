@@ -10,62 +10,25 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/viewer"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
 	"tracefold/internal/span/pspan"
 )
 
 // located is a span with what OTLP keeps around it.
-type located struct {
-	region   string // empty in a regenerated trace, whose resources name it
-	resource pcommon.Resource
-	scope    pcommon.InstrumentationScope
-	span     ptrace.Span
-}
+type located viewer.Located
 
 func (t *trace) spans(yield func(located) bool) {
-	for _, p := range t.parts {
-		for _, rs := range p.Resources() {
-			for _, ss := range rs.ScopeSpans().All() {
-				for _, s := range ss.Spans().All() {
-					if !yield(located{p.Region, rs.Resource(), ss.Scope(), s}) {
-						return
-					}
-				}
-			}
-		}
-	}
+	t.Spans(func(at viewer.Located) bool { return yield(located(at)) })
 }
 
-// top returns the earliest root, or else the earliest span whose parent is missing, or else the earliest.
-func (t *trace) top() (top located) {
-	ids, best := t.ids(), -1
-	for at := range t.spans {
-		rank := 0
-		if parent := at.span.ParentSpanID(); parent.IsEmpty() {
-			rank = 2
-		} else if !ids[parent] {
-			rank = 1
-		}
-		if rank > best || rank == best && at.span.StartTimestamp() < top.span.StartTimestamp() {
-			top, best = at, rank
-		}
-	}
-	return top
-}
-
-func (t *trace) ids() map[pcommon.SpanID]bool {
-	ids := map[pcommon.SpanID]bool{}
-	for at := range t.spans {
-		ids[at.span.SpanID()] = true
-	}
-	return ids
-}
+func (t *trace) top() located { return located(t.Top()) }
 
 // service is the name that the span is counted under.
-func (at located) service() string { return archive.ServiceOf(at.resource) }
+func (at located) service() string { return archive.ServiceOf(at.Resource) }
 
-func (at located) failed() bool { return pspan.Failed(at.span) }
+func (at located) failed() bool { return pspan.Failed(at.Span) }
 
 func duration(s ptrace.Span) time.Duration {
 	return max(s.EndTimestamp().AsTime().Sub(s.StartTimestamp().AsTime()), 0)
@@ -147,12 +110,12 @@ func appendTags(tags []tag, m pcommon.Map, except string) []tag {
 
 // tags follows OpenTelemetry's mapping to formats that have no kind, status or scope.
 func (at located) tags() []tag {
-	s := at.span
-	tags := appendTags(appendTags([]tag{}, s.Attributes(), ""), at.scope.Attributes(), "")
+	s := at.Span
+	tags := appendTags(appendTags([]tag{}, s.Attributes(), ""), at.Scope.Attributes(), "")
 	status := map[ptrace.StatusCode]string{ptrace.StatusCodeOk: "OK", ptrace.StatusCodeError: "ERROR"}[s.Status().Code()]
 	for _, field := range [][2]string{
 		{keyKind, kindName(s.Kind())}, {keyStatus, status}, {span.KeyStatusMessage, s.Status().Message()},
-		{span.KeyScopeName, at.scope.Name()}, {keyScopeVersion, at.scope.Version()}, {keyTraceState, s.TraceState().AsRaw()},
+		{span.KeyScopeName, at.Scope.Name()}, {keyScopeVersion, at.Scope.Version()}, {keyTraceState, s.TraceState().AsRaw()},
 	} {
 		if field[1] != "" {
 			tags = append(tags, textTag(field[0], field[1]))
@@ -165,9 +128,9 @@ func (at located) tags() []tag {
 }
 
 func (at located) process() process {
-	p := process{at.service(), appendTags([]tag{}, at.resource.Attributes(), keyService)}
-	if at.region != "" {
-		p.Tags = append(p.Tags, textTag(regen.KeyRegion, at.region))
+	p := process{at.service(), appendTags([]tag{}, at.Resource.Attributes(), keyService)}
+	if at.Region != "" {
+		p.Tags = append(p.Tags, textTag(regen.KeyRegion, at.Region))
 	}
 	return p
 }
@@ -184,33 +147,33 @@ func logs(s ptrace.Span) []log {
 func hexID(id pcommon.SpanID) string { return cmp.Or(id.String(), "0000000000000000") }
 
 func (t *trace) legacy() legacyTrace {
-	t.separateIDs()
+	t.SeparateIDs()
 	return t.rawLegacy()
 }
 
 // rawLegacy leaves the spans' ids as they were sent.
 func (t *trace) rawLegacy() legacyTrace {
-	out := legacyTrace{TraceID: t.id.String(), Processes: map[string]process{}, Warnings: t.warnings}
+	out := legacyTrace{TraceID: t.ID.String(), Processes: map[string]process{}, Warnings: t.Warnings}
 	processes, top := map[pcommon.Resource]string{}, t.top()
 	for at := range t.spans {
-		if processes[at.resource] == "" {
-			processes[at.resource] = "p" + strconv.Itoa(len(processes)+1)
-			out.Processes[processes[at.resource]] = at.process()
+		if processes[at.Resource] == "" {
+			processes[at.Resource] = "p" + strconv.Itoa(len(processes)+1)
+			out.Processes[processes[at.Resource]] = at.process()
 		}
 		s := legacySpan{
-			TraceID: out.TraceID, SpanID: hexID(at.span.SpanID()), Operation: at.span.Name(), References: []reference{},
-			Start: uint64(at.span.StartTimestamp()) / 1000, Duration: duration(at.span).Microseconds(),
-			Tags: at.tags(), Logs: logs(at.span), ProcessID: processes[at.resource],
+			TraceID: out.TraceID, SpanID: hexID(at.Span.SpanID()), Operation: at.Span.Name(), References: []reference{},
+			Start: uint64(at.Span.StartTimestamp()) / 1000, Duration: duration(at.Span).Microseconds(),
+			Tags: at.tags(), Logs: logs(at.Span), ProcessID: processes[at.Resource],
 		}
-		if parent := at.span.ParentSpanID(); !parent.IsEmpty() {
+		if parent := at.Span.ParentSpanID(); !parent.IsEmpty() {
 			s.References = append(s.References, reference{"CHILD_OF", out.TraceID, hexID(parent)})
 		}
-		for _, l := range at.span.Links().All() {
+		for _, l := range at.Span.Links().All() {
 			s.References = append(s.References, reference{"FOLLOWS_FROM", l.TraceID().String(), hexID(l.SpanID())})
 		}
-		if at.span == top.span { // Jaeger's UI and Grafana show only a span's warnings
-			if s.Warnings = t.warnings; !t.through.IsZero() {
-				s.Tags = append(s.Tags, textTag("tracefold.complete_through", t.through.Format(time.RFC3339)))
+		if at.Span == top.Span { // Jaeger's UI and Grafana show only a span's warnings
+			if s.Warnings = t.Warnings; !t.Through.IsZero() {
+				s.Tags = append(s.Tags, textTag("tracefold.complete_through", t.Through.Format(time.RFC3339)))
 			}
 		}
 		out.Spans = append(out.Spans, s)

@@ -3,7 +3,6 @@ package jaeger
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,18 +10,16 @@ import (
 	"strings"
 	"time"
 
-	"go.opentelemetry.io/collector/pdata/pcommon"
-	"go.opentelemetry.io/collector/pdata/ptrace"
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/viewer"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
-	"tracefold/internal/span/exact"
 )
 
 const (
@@ -32,111 +29,31 @@ const (
 
 	// maxSpans is where a search stops adding traces of one kind. A span takes about 5 kB on its way out.
 	maxSpans = 40_000
-
-	regenerated = "This trace was regenerated from a model. Its shape and durations are typical, but this request never happened."
 )
 
-// trace is a real or a regenerated trace. It owns its parts.
+// trace is a trace on its way into an answer.
 type trace struct {
-	id        span.TraceID
-	parts     []archive.Part
-	synthetic bool
-	warnings  []string
-	through   time.Time    // see archive.Summary.CompleteThrough
-	model     *regen.Trace // in place of all that, until the trace is known to fit the answer
+	*viewer.Trace
+	model *regen.Trace // in place of its spans, until the trace is known to fit the answer
 }
 
-func unbuilt(t *regen.Trace) *trace { return &trace{model: t} }
+func unbuilt(t *regen.Trace) *trace { return &trace{&viewer.Trace{}, t} }
 
 func (t *trace) shownBytes() int64 {
 	if t.model != nil {
 		return query.ShownBytes(t.model)
 	}
-	return (&archive.Trace{Parts: t.parts}).ShownBytes()
+	return (&archive.Trace{Parts: t.Parts}).ShownBytes()
 }
 
-func fromModel(t *regen.Trace) *trace {
-	td := ptrace.NewTraces()
-	regen.OTLP(t, td)
-	out := &trace{id: t.ID, parts: []archive.Part{{Traces: td}}, synthetic: true, warnings: []string{regenerated}}
-	if t.Fragment {
-		out.warnings = append(out.warnings, "This is a fragment: no model holds the parent of its top span.")
-	}
-	if slices.ContainsFunc(t.Spans, func(s regen.Span) bool { return s.Coarsened }) {
-		out.warnings = append(out.warnings, "Its spans with the tag "+regen.KeyCoarsened+" are from a coarsened model.")
-	}
-	return out
-}
+func fromModel(t *regen.Trace) *trace { return &trace{Trace: viewer.FromModel(t)} }
 
-func fromArchive(t *archive.Trace) *trace {
-	return &trace{id: t.TraceID, parts: t.Parts, warnings: slices.Clone(t.Notes), through: t.CompleteThrough}
-}
+func fromArchive(t *archive.Trace) *trace { return &trace{Trace: viewer.FromArchive(t)} }
 
-// separateIDs gives a server span that has its client's id, as in Zipkin, a new one. It
-// goes under the client and takes the id's children. No viewer can draw the trace otherwise.
-func (t *trace) separateIDs() {
-	clients, renamed, used := map[pcommon.SpanID]bool{}, map[pcommon.SpanID]pcommon.SpanID{}, t.ids()
-	for at := range t.spans {
-		clients[at.span.SpanID()] = clients[at.span.SpanID()] || at.span.Kind() == ptrace.SpanKindClient
-	}
-	var next uint64
-	servers := map[ptrace.Span]bool{}
-	for at := range t.spans {
-		if old := at.span.SpanID(); clients[old] && at.span.Kind() == ptrace.SpanKindServer {
-			id := old
-			for used[id] {
-				next++
-				binary.BigEndian.PutUint64(id[:], next)
-			}
-			at.span.SetSpanID(id)
-			at.span.SetParentSpanID(old)
-			used[id], servers[at.span], renamed[old] = true, true, cmp.Or(renamed[old], id)
-		}
-	}
-	for at := range t.spans {
-		if id, ok := renamed[at.span.ParentSpanID()]; ok && !servers[at.span] {
-			at.span.SetParentSpanID(id)
-		}
-	}
-}
-
-// get finds a trace by an id in any of the forms that logs have.
-func (s *server) get(r *request, text string) (*trace, error) {
-	id, err := exact.ParseID(text)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
-	}
-	var notRegenerated error
-	if window, ok := regen.Locate(id); ok {
-		t, err := s.data.Lookup(r.Context(), id)
-		if err == nil {
-			coverage, err := s.data.Coverage(r.Context(), query.Filter{From: window, To: window.Add(1)})
-			coverage.BadClocks = slices.DeleteFunc(coverage.BadClocks, func(b ledger.BadClock) bool {
-				return b.Service != "" && !slices.ContainsFunc(t.Spans, func(sp regen.Span) bool { return sp.Region == b.Region && sp.Op.Service == b.Service })
-			})
-			coverage.Incomplete = append(coverage.Incomplete, s.data.Misplaced(t)...)
-			found := fromModel(t)
-			r.warnings = api.Warnings(coverage)
-			found.warnings = append(found.warnings, r.warnings...)
-			return found, err
-		}
-		notRegenerated = err
-		if !errors.Is(err, query.ErrNotFound) { // a real id may look like one of ours
-			return nil, err
-		}
-	}
-	t, err := s.real.Get(r.Context(), id)
-	if errors.Is(err, query.ErrNotFound) {
-		err = errors.Join(notRegenerated, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := t.Show(r.Context()); err != nil {
-		return nil, err
-	}
-	r.warnings = t.Notes
-	return fromArchive(t), nil
+func (s *server) get(r *request, id string) (*trace, error) {
+	t, lacks, err := viewer.Get(r.Context(), s.data, s.real, id)
+	r.warnings = lacks
+	return &trace{Trace: t}, err
 }
 
 // search asks for the traces with one span that passes every filter and has every tag.
@@ -178,11 +95,11 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 
 	var kept, made []*trace
 	var keptNotes, madeNotes []string
-	var unsure bool
+	var unsure, unsearched bool
 	room := query.Room(r.Context())
 	both, ctx := errgroup.WithContext(r.Context())
 	if source != onlyRegenerated {
-		both.Go(func() (err error) { kept, keptNotes, err = s.findReal(ctx, q); return err })
+		both.Go(func() (err error) { kept, keptNotes, unsearched, err = s.findReal(ctx, q, source); return err })
 	}
 	if source != onlyReal {
 		both.Go(func() (err error) { made, madeNotes, unsure, err = s.findRegenerated(ctx, q); return err })
@@ -207,12 +124,12 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(found) == 0 && unsure { // Jaeger's clients show nothing but an error's text
+	if len(found) == 0 && (unsure || unsearched && source == onlyReal) { // Jaeger's clients show nothing but an error's text
 		return nil, fmt.Errorf("%w: no trace was found, but there may be some: %s", query.ErrNotFound, strings.Join(r.warnings, "; "))
 	}
 	for _, t := range found {
 		for _, line := range r.warnings {
-			t.warnings = append(t.warnings, "The search lacks data: "+line)
+			t.Warnings = append(t.Warnings, "The search lacks data: "+line)
 		}
 	}
 	return found, nil
@@ -243,18 +160,25 @@ func fit(r *request, kept, made []*trace) ([]*trace, error) {
 	return found, nil
 }
 
-func (s *server) findReal(ctx context.Context, q search) (found []*trace, notes []string, err error) {
+// findReal also reports whether the regions left some of the range unsearched.
+func (s *server) findReal(ctx context.Context, q search, from source) (found []*trace, notes []string, unsearched bool, err error) {
 	aq := archive.QueryOf(q.TraceQuery)
 	aq.Limit = min(q.Limit, archive.MaxTraces)
 	if len(q.tags)+len(q.NotStatus) > 0 {
 		aq.Match = func(t *archive.Trace) bool { return q.matches(fromArchive(t)) }
 	}
 	result, err := s.real.Search(ctx, aq)
+	if errors.Is(err, query.ErrForbidden) && from == anySource {
+		return nil, []string{err.Error()}, true, nil
+	}
+	if err == nil && q.needsRings(len(result.Traces), from) {
+		unsearched, err = s.addFromRings(ctx, q, from, result)
+	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, false, err
 	}
 	found, notes = convert(result.Traces, fromArchive)
-	return found, append(notes, result.Notes...), nil
+	return found, append(notes, result.Notes...), unsearched, nil
 }
 
 // convert stops at maxSpans, and then says so.
@@ -268,7 +192,7 @@ func convert[T any](all []T, from func(T) *trace) (found []*trace, notes []strin
 		if t.model != nil {
 			spans += len(t.model.Spans)
 		}
-		for _, p := range t.parts {
+		for _, p := range t.Parts {
 			spans += p.Traces.SpanCount()
 		}
 		found = append(found, t)

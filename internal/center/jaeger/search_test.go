@@ -20,7 +20,7 @@ func TestASearchThatRunsOutOfTimeKeepsItsRealTraces(t *testing.T) {
 	s := &server{data: data.Engine, real: oneTrace(func() *archive.Trace { return realTrace(at) })} // with no time for tags
 	r := &request{Request: httptest.NewRequestWithContext(context.Background(), "GET", "/", nil)}
 	found, err := s.find(r, search{TraceQuery: query.TraceQuery{Filter: query.Filter{Service: "back"}}, tags: map[string]string{"event": "retry"}})
-	if err != nil || len(found) != 1 || found[0].synthetic || !slices.Contains(r.warnings, errTagTime.Error()) {
+	if err != nil || len(found) != 1 || found[0].Synthetic || !slices.Contains(r.warnings, errTagTime.Error()) {
 		t.Errorf("%d traces, with %q: %v", len(found), r.warnings, err)
 	}
 }

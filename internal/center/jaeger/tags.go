@@ -173,15 +173,15 @@ func modelKey(key string) string {
 // matches reports whether a span of a trace passes the filters, and has every tag.
 func (q *search) matches(t *trace) bool {
 	filters := archive.QueryOf(q.TraceQuery)
-	if t.synthetic { // its durations were drawn from their buckets
+	if t.Synthetic { // its durations were drawn from their buckets
 		shortest, _ := hist.Bounds(hist.Index(int64(q.MinDuration)))
 		_, longest := hist.Bounds(hist.Index(int64(q.MaxDuration)))
 		filters.MinDuration, filters.MaxDuration = time.Duration(shortest), time.Duration(longest)
 		filters.From, filters.To = time.Time{}, time.Time{} // its search has judged its times, which are not exact
 	}
-	passes := filters.SpanFilter(t.parts)
+	passes := filters.SpanFilter(t.Parts)
 	for at := range t.spans {
-		if !slices.Contains(q.NotStatus, at.status()) && passes(at.region, at.resource, at.scope, at.span) && at.hasAll(q.tags) {
+		if !slices.Contains(q.NotStatus, at.status()) && passes(at.Region, at.Resource, at.Scope, at.Span) && at.hasAll(q.tags) {
 			return true
 		}
 	}
@@ -193,7 +193,7 @@ func (at located) status() span.Status {
 	switch {
 	case at.failed():
 		return span.StatusError
-	case at.span.Status().Code() == ptrace.StatusCodeOk:
+	case at.Span.Status().Code() == ptrace.StatusCodeOk:
 		return span.StatusOK
 	}
 	return span.StatusUnset
@@ -203,7 +203,7 @@ func (at located) status() span.Status {
 func (at located) hasAll(wanted map[string]string) bool {
 	process := append([]tag{textTag(keyService, at.service())}, at.process().Tags...)
 	all := slices.Concat(at.tags(), process)
-	for _, l := range logs(at.span) {
+	for _, l := range logs(at.Span) {
 		all = append(all, l.Fields...)
 	}
 	for key, value := range wanted {
@@ -216,7 +216,7 @@ func (at located) hasAll(wanted map[string]string) bool {
 		own, ofResource := strings.CutPrefix(key, resourcePrefix)
 		dimension, want := span.AsDimension(key, value)
 		has := among(all, key) || otherKeys[key] != "" && among(all, otherKeys[key]) || ofResource && among(process, own) ||
-			own == regen.KeyCloudRegion && among(process, regen.KeyRegion) || value != "" && archive.Dimension(at.resource, at.scope, at.span, dimension) == want
+			own == regen.KeyCloudRegion && among(process, regen.KeyRegion) || value != "" && archive.Dimension(at.Resource, at.Scope, at.Span, dimension) == want
 		if !has {
 			return false
 		}

@@ -11,7 +11,7 @@ import (
 
 func TestV3RepairsTextThatIsNotUTF8(t *testing.T) {
 	found := fromArchive(realTrace(time.Now()))
-	found.top().span.Attributes().PutStr("item", "caf\xc3")
+	found.top().Span.Attributes().PutStr("item", "caf\xc3")
 	answer, err := otlp(&request{Request: httptest.NewRequestWithContext(t.Context(), "GET", "/", nil)}, found)
 	if text, _ := json.Marshal(answer); err != nil || len(text) == 0 || !utf8.Valid(text) {
 		t.Errorf("%q: %v", text, err)

@@ -81,15 +81,15 @@ func otlp(r *request, traces ...*trace) (any, error) {
 	all := ptrace.NewTraces()
 	for _, t := range traces {
 		if !raw {
-			t.separateIDs()
+			t.SeparateIDs()
 		}
-		if len(t.warnings) > 0 && (t.synthetic || !raw) {
-			warnings := t.top().span.Attributes().PutEmptySlice(keyWarnings)
-			for _, line := range t.warnings {
+		if len(t.Warnings) > 0 && (t.Synthetic || !raw) {
+			warnings := t.top().Span.Attributes().PutEmptySlice(keyWarnings)
+			for _, line := range t.Warnings {
 				warnings.AppendEmpty().SetStr(line)
 			}
 		}
-		for _, p := range t.parts {
+		for _, p := range t.Parts {
 			p.Traces.ResourceSpans().MoveAndAppendTo(all.ResourceSpans())
 		}
 	}
@@ -131,9 +131,9 @@ func (s *server) v3Summaries(r *request) (any, error) {
 }
 
 func (t *trace) summary() summary {
-	top, ids, services := t.top(), t.ids(), map[string]*tally{}
-	s := summary{TraceID: t.id.String(), Service: top.service(), Operation: top.span.Name(), Start: math.MaxUint64}
-	if t.synthetic { // a list of summaries shows nothing else of a trace
+	top, ids, services := t.top(), t.IDs(), map[string]*tally{}
+	s := summary{TraceID: t.ID.String(), Service: top.service(), Operation: top.Span.Name(), Start: math.MaxUint64}
+	if t.Synthetic { // a list of summaries shows nothing else of a trace
 		s.Operation += " (regenerated)"
 	}
 	for at := range t.spans {
@@ -141,8 +141,8 @@ func (t *trace) summary() summary {
 		services[name] = cmp.Or(services[name], &tally{Name: name})
 		services[name].add(at)
 		s.add(at)
-		s.Start, s.End = min(s.Start, uint64(at.span.StartTimestamp())), max(s.End, uint64(at.span.EndTimestamp()))
-		if parent := at.span.ParentSpanID(); !parent.IsEmpty() && !ids[parent] {
+		s.Start, s.End = min(s.Start, uint64(at.Span.StartTimestamp())), max(s.End, uint64(at.Span.EndTimestamp()))
+		if parent := at.Span.ParentSpanID(); !parent.IsEmpty() && !ids[parent] {
 			s.Orphans++
 		}
 	}

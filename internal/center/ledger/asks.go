@@ -94,7 +94,7 @@ func (v *View) askAgain(r *Region, round *link.Round, window time.Time) {
 		}
 		return windows
 	}
-	round.Reserves, round.Again = insert(round.Reserves, window), insert(round.Again, window)
+	round.SpanIndexes, round.Again = insert(round.SpanIndexes, window), insert(round.Again, window)
 	for _, by := range v.askers(r, &link.Reply{To: round.To}, window) {
 		round.Asks[by.region.Name] = insert(round.Asks[by.region.Name], by.ask)
 	}
@@ -120,7 +120,7 @@ func (v *View) round(r *Region) *link.Round {
 			round.To[other.Name] = clock.Later(round.From[other.Name], clock.Earlier(other.Next, end))
 			round.Asks[other.Name] = starts(other.Records, other, other.asksWith)
 		}
-		round.Reserves = starts(r.withheld, r, func(*Record) bool { return true })
+		round.SpanIndexes = starts(r.withheld, r, func(*Record) bool { return true })
 	}
 	for _, other := range v.Regions {
 		round.Release = clock.Earlier(round.Release, other.Next)
@@ -136,10 +136,14 @@ func (v *View) round(r *Region) *link.Round {
 }
 
 // inTouch reports whether a region was heard from just now.
-func (r *Region) inTouch() bool { return r.Pulse != nil && r.now().Sub(r.Pulse.At) < 6*time.Second }
+func (r *Region) inTouch() bool {
+	return r.Heartbeat != nil && r.now().Sub(r.Heartbeat.At) < 6*time.Second
+}
 
 // silent reports whether a region has missed more heartbeats than a busy link or a new leader explains.
-func (r *Region) silent() bool { return r.Pulse != nil && r.now().Sub(r.Pulse.At) > 20*time.Second }
+func (r *Region) silent() bool {
+	return r.Heartbeat != nil && r.now().Sub(r.Heartbeat.At) > 20*time.Second
+}
 
 // Round implements link.Asker. A round costs about as much for one region's ask as for all, so
 // it waits up to a sixth of a window for those that are in touch and one window behind.
@@ -262,7 +266,7 @@ func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Repl
 		if rec != nil && !rec.Withheld && r.notes["answers-"+rec.Hash] == nil && len(within(r.withheld, a.Window, a.Window.Add(1))) > 0 {
 			return nil, nil // it was asked for a second model only
 		}
-		if rec != nil && a.ModelHash == "" && rec.Reserve.Name != "" {
+		if rec != nil && a.ModelHash == "" && rec.SpanIndex.Name != "" {
 			if err := l.answerFor(ctx, rec, askers, &a); err != nil {
 				return nil, err
 			}
@@ -300,7 +304,7 @@ func (l *Ledger) takeForSeconds(ctx context.Context, region string, reply *link.
 		var err error
 		rec, a := r.seconds[i], given
 		if rec.ModelHash != a.ModelHash {
-			if a.Anchors = nil; rec.Reserve.Name != "" {
+			if a.Anchors = nil; rec.SpanIndex.Name != "" {
 				err = l.answerFor(ctx, rec, v.askers(r, &link.Reply{To: reply.To}, a.Window), &a)
 			}
 		}
@@ -414,7 +418,7 @@ func (l *Ledger) withAnchors(ctx context.Context, r *Region, rec *Record, anchor
 	for _, a := range anchors {
 		numbers[a.Key] = cmp.Or(numbers[a.Key], rec.LastAnswer)
 	}
-	decks, err := l.readDecks(ctx, r, rec)
+	decks, err := l.readPools(ctx, r, rec)
 	if err != nil {
 		return nil, err
 	}
@@ -424,7 +428,7 @@ func (l *Ledger) withAnchors(ctx context.Context, r *Region, rec *Record, anchor
 	}
 	background.Do(func() {
 		files = [][]byte{model.EncodeAnswered(anchors, brought), nil}
-		var callers []model.Cut
+		var callers []model.Boundary
 		if callers, err = m.Callers(anchors); err == nil {
 			files[1], err = sums.EncodeAnswers(callers, decks, numbers)
 		}

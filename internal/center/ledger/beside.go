@@ -16,13 +16,13 @@ import (
 
 // The kinds of file that a window gets after it was applied.
 const (
-	anchorsKind = "anchors"
-	answersKind = "answers"
-	reserveKind = "reserve"
-	parentsKind = "parents"
+	anchorsKind   = "anchors"
+	answersKind   = "answers"
+	spanIndexKind = "reserve"
+	parentsKind   = "parents"
 )
 
-var labelledKinds = []string{modelKind, sumsKind, anchorsKind, answersKind, reserveKind, parentsKind, mergedKind, mergedJoinsKind}
+var labelledKinds = []string{modelKind, sumsKind, anchorsKind, answersKind, spanIndexKind, parentsKind, mergedKind, mergedJoinsKind}
 
 // stageBeside stores such a file of rec. Its label has the Anchors and the LastAnswer that go with it.
 func (l *Ledger) stageBeside(ctx context.Context, kind, region string, rec *Record, data []byte) (File, coord.Op, error) {
@@ -60,7 +60,7 @@ type nameless struct {
 }
 
 // find returns the fullest of the window's files of a kind, or nil. name, if not empty, is the one that it must have.
-func (w *remains) find(kind, name string) (best *nameless) {
+func (w *orphanFiles) find(kind, name string) (best *nameless) {
 	for i, f := range w.beside {
 		if f.Kind == kind && cmp.Or(name, f.Name) == f.Name &&
 			(best == nil || cmp.Or(cmp.Compare(f.Record.LastAnswer, best.Record.LastAnswer), cmp.Compare(f.File.Bytes, best.File.Bytes)) > 0) {
@@ -71,7 +71,7 @@ func (w *remains) find(kind, name string) (best *nameless) {
 }
 
 // answers returns the window's Answers, and the Anchors that go with them if its model is there.
-func (w *remains) answers() (answers, anchors *nameless) {
+func (w *orphanFiles) answers() (answers, anchors *nameless) {
 	if answers = w.find(answersKind, ""); answers != nil && w.model != nil {
 		if anchors = w.find(anchorsKind, answers.Record.Anchors.Name); anchors == nil {
 			return nil, nil
@@ -81,7 +81,7 @@ func (w *remains) answers() (answers, anchors *nameless) {
 }
 
 // attach gives a revived window the files that it had got.
-func (w *remains) attach(a *arrival) {
+func (w *orphanFiles) attach(a *arrival) {
 	name := func(field *File, f *nameless) {
 		if f != nil {
 			*field, a.files = f.File, append(a.files, f.Op())
@@ -97,12 +97,12 @@ func (w *remains) attach(a *arrival) {
 	name(&rec.Anchors, anchors)
 	name(&rec.Parents, w.find(parentsKind, ""))
 	if w.model != nil {
-		name(&rec.Reserve, w.find(reserveKind, ""))
+		name(&rec.SpanIndex, w.find(spanIndexKind, ""))
 	}
 }
 
 // resumeAsking sets how far a region has answered, before some of its windows are salvaged.
-func (l *Ledger) resumeAsking(ctx context.Context, region string, windows []*remains) error {
+func (l *Ledger) resumeAsking(ctx context.Context, region string, windows []*orphanFiles) error {
 	for {
 		r, err := l.region(ctx, region)
 		if err != nil {
@@ -129,7 +129,7 @@ func (l *Ledger) resumeAsking(ctx context.Context, region string, windows []*rem
 }
 
 // lastAsked returns what the newest of some windows' labels says. The calls of any whose answers are missing are Missed. A merged record needs none.
-func (r *Region) lastAsked(windows []*remains) (last asked) {
+func (r *Region) lastAsked(windows []*orphanFiles) (last asked) {
 	had := map[int64]uint32{}
 	for _, w := range windows {
 		if w.Answered != nil {

@@ -44,7 +44,7 @@ func (f *findings) file(step *change, r *Region, host *Record) {
 }
 
 // claimedFirst is claimed for all the claims of a model that is new to its region's joins.
-func (l *Ledger) claimedFirst(ctx context.Context, r *Region, rec *Record, claims *sums.Claims, read func() (sums.Cuts, error), found *findings) error {
+func (l *Ledger) claimedFirst(ctx context.Context, r *Region, rec *Record, claims *sums.Claims, read func() (sums.Boundaries, error), found *findings) error {
 	gone, err := l.claimed(ctx, r, rec, claims)
 	if err != nil {
 		return err
@@ -93,14 +93,14 @@ func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims *su
 		if err != nil {
 			return nil, err
 		}
-		parents := make([]model.Cut, len(claims.List))
+		parents := make([]model.Boundary, len(claims.List))
 		if err := regen.Callers(ctx, m, claims.List, parents); err != nil {
 			return nil, err
 		}
 		for i := range parents {
 			found[i] = found[i] || parents[i].Row != nil
 		}
-		if err := claims.Found(parents, func() ([]byte, error) { return l.readDecks(ctx, r, held) }); err != nil {
+		if err := claims.Found(parents, func() ([]byte, error) { return l.readPools(ctx, r, held) }); err != nil {
 			return nil, err
 		}
 	}

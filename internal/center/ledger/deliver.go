@@ -43,14 +43,14 @@ var (
 // Deliver applies consecutive windows of a region. Some center must have
 // confirmed all that the region sealed before them, so a gap is a loss. A repeat
 // is ignored. A nil error means that the outcome is durable.
-func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
+func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.SentWindow) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
 	for searched, most := "", len(parcels); ; {
 		r, err := l.region(ctx, region)
 		if err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(parcels, func(p link.Parcel) bool { return r.lostModelOf(p) != nil }); i >= 0 {
+		if i := slices.IndexFunc(parcels, func(p link.SentWindow) bool { return r.lostModelOf(p) != nil }); i >= 0 {
 			if err := l.takeBack(ctx, r, parcels[i]); err != nil {
 				return err
 			}
@@ -74,14 +74,14 @@ func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parc
 			return err
 		}
 		if n > 0 {
-			parcels = parcels[slices.IndexFunc(parcels, func(p link.Parcel) bool { return !p.Start.Before(arrivals[n].Start) }):]
+			parcels = parcels[slices.IndexFunc(parcels, func(p link.SentWindow) bool { return !p.Start.Before(arrivals[n].Start) }):]
 		}
 	}
 }
 
 // arrival is a parcel that is not a repeat.
 type arrival struct {
-	link.Parcel
+	link.SentWindow
 	conflict  bool         // its window was decided without it
 	counts    bool         // all the same: see second.go
 	succeeds  Succession   // see inplace.go
@@ -92,13 +92,13 @@ type arrival struct {
 	staged    []store.Ref // those of files that are new
 }
 
-func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
+func (r *Region) arrivals(parcels []link.SentWindow) (arrivals []*arrival) {
 	next := r.Next
 	for _, p := range parcels {
 		if p.Lacks == nil { // c298602d ships no key that its heartbeat names
 			p.Lacks = r.heardKeys()
 		}
-		a := &arrival{Parcel: p, conflict: p.Start.Before(next), confirmed: parcels[0].Start}
+		a := &arrival{SentWindow: p, conflict: p.Start.Before(next), confirmed: parcels[0].Start}
 		if a.conflict && r.settled(p) {
 			deliveries.WithLabelValues(r.Name, "repeat").Inc()
 			continue
@@ -153,7 +153,7 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (n i
 		return 0, err
 	}
 
-	b := &booking{change: change{region: r.Name}, before: r, head: r.Head}
+	b := &transaction{change: change{region: r.Name}, before: r, head: r.Head}
 	b.head.Writers = r.writers()
 	for ; n < len(arrivals) && coord.Fits(b.ops); n++ {
 		b.add(arrivals[n])
@@ -185,7 +185,7 @@ func (l *Ledger) discard(arrivals []*arrival) {
 
 // settled reports whether nothing is to be done with a parcel for a decided
 // window: it came before, or holds nothing that could be shown.
-func (r *Region) settled(p link.Parcel) bool {
+func (r *Region) settled(p link.SentWindow) bool {
 	hash := p.Hash()
 	rec := r.Record(p.Start)
 	turnedUp := rec != nil && rec.Lost != "" && p.Model != nil
@@ -194,7 +194,7 @@ func (r *Region) settled(p link.Parcel) bool {
 }
 
 // overtaken reports whether a model was applied after all, by another build, while its region withdrew it.
-func overtaken(p link.Parcel, rec *Record) bool {
+func overtaken(p link.SentWindow, rec *Record) bool {
 	return p.Replaces != "" && rec != nil && rec.Hash == p.Replaces && rec.Lost == "" && rec.ModelHash != p.ModelHash
 }
 
@@ -227,9 +227,9 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 			d, err = l.digest(ctx, r, before, m, rec.Start)
 			<-l.summing
 			defer held.keep(0)
-			held.keep(int64(len(d.guide) + len(d.sums.Data))) // a slow disk must not keep other models from being summed
+			held.keep(int64(len(d.queryIndex) + len(d.sums.Data))) // a slow disk must not keep other models from being summed
 		}
-		summary, file, guide, rec.ProfilesTo = d.summary, d.sums, d.guide, d.profilesTo
+		summary, file, guide, rec.ProfilesTo = d.summary, d.sums, d.queryIndex, d.profilesTo
 		rec.LateOpen, rec.LateUnseen = timesOf(d.open, rec.Length), timesOf(d.unseen, rec.Length)
 	}
 	if len(a.Model)+len(guide) > l.cfg.fileBytes() { // queries then make the guide themselves
@@ -284,7 +284,7 @@ type digest struct {
 	summary    model.Summary
 	profilesTo time.Time
 	sums       sums.File
-	guide      []byte
+	queryIndex []byte
 
 	open, unseen []time.Time // see Record.LateOpen
 }
@@ -323,7 +323,7 @@ func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *mo
 	return d, model.Guard(func() error {
 		var finish func() sums.File
 		err := background.All(func() (err error) {
-			finish, d.guide, err = sums.Begin(m, r.Name, start, l.memory(ctx, r.Name, start))
+			finish, d.queryIndex, err = sums.Begin(m, r.Name, start, l.memory(ctx, r.Name, start))
 			return err
 		}, func() error {
 			return m.DecodeDetails() // the region can still make the model again
@@ -362,7 +362,7 @@ func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f su
 		IndexBytes: f.IndexBytes,
 		Callees:    f.Callees,
 		Callers:    f.Callers,
-		Decks:      f.Decks,
+		Pools:      f.Pools,
 	}
 	var encoded []byte
 	if !lab.Entry.Start.IsZero() {

@@ -30,7 +30,7 @@ func (k lacking) from(key string) time.Time {
 }
 
 // noteLacks takes in an arrival's list.
-func (b *booking) noteLacks(a *arrival) {
+func (b *transaction) noteLacks(a *arrival) {
 	k := b.before.lacking()
 	if b.head.Lacking != nil {
 		k = *b.head.Lacking
@@ -63,8 +63,8 @@ func (r *Region) lacking() lacking {
 	if k.Unlisted = k.Reach; !r.WritersFrom.IsZero() {
 		k.Unlisted = r.reachBefore(r.WritersFrom)
 	}
-	if r.Pulse != nil {
-		for key, heard := range r.Pulse.Dropped {
+	if r.Heartbeat != nil {
+		for key, heard := range r.Heartbeat.Dropped {
 			k.From[key] = clock.Later(k.Unlisted, r.reachBefore(heard))
 		}
 	}
@@ -86,10 +86,10 @@ func (r *Region) reachBefore(t time.Time) (reach time.Time) {
 
 // heardKeys returns the keys of the last heartbeat. They are nil if there is none, or if its release names none.
 func (r *Region) heardKeys() []string {
-	if r.Pulse == nil {
+	if r.Heartbeat == nil {
 		return nil
 	}
-	return r.Pulse.Status.DropKeys
+	return r.Heartbeat.Status.DropKeys
 }
 
 // Dropped returns the keys that answers must leave out of the region's data. r may be nil.
@@ -102,7 +102,7 @@ func (r *Region) Dropped() span.Dropped {
 
 func (r *Region) findDropped() span.Dropped {
 	keys := r.heardKeys()
-	if r.Pulse == nil {
+	if r.Heartbeat == nil {
 		keys = r.hiding.Keys
 	}
 	if keys == nil {
@@ -124,10 +124,10 @@ func (l *Ledger) formerDropped(ctx context.Context, region string) (span.Dropped
 		return nil, nil
 	}
 	r, err := l.region(ctx, region)
-	if err != nil || r.Pulse == nil {
+	if err != nil || r.Heartbeat == nil {
 		return nil, err
 	}
-	return r.Pulse.Dropped, nil
+	return r.Heartbeat.Dropped, nil
 }
 
 // hiding is what else the center has found out about a region's dropped keys.
@@ -138,7 +138,7 @@ type hiding struct {
 
 // resumeHiding takes a region's keys from its newest stored model, before any is applied again. The region may not be heard from for long.
 func (l *Ledger) resumeHiding(ctx context.Context, r *Region, keys []string) error {
-	if r.Pulse != nil || len(keys) == 0 {
+	if r.Heartbeat != nil || len(keys) == 0 {
 		return nil
 	}
 	_, err := l.cluster.Txn(ctx, nil, coord.Put(key(r.Name, kindHiding, ""), format.WrapJSON(hiding{Keys: keys})))

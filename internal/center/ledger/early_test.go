@@ -122,7 +122,7 @@ func TestAHorizonIsAWindowsBoundary(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			c.send(link.Parcel{Entry: e, Model: querytest.Fit(t, length, call)})
+			c.send(link.SentWindow{Entry: e, Model: querytest.Fit(t, length, call)})
 			time.Sleep(length)
 			if h := c.Ledger.Cached().Region("r1").Horizon.Sums; !h.IsZero() && !ledger.Floor(h, length).Equal(h) {
 				t.Fatalf("the horizon is %s", h)

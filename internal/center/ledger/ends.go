@@ -79,7 +79,7 @@ func (l *Ledger) readCutParts(ctx context.Context, r *Region, rec *Record, read 
 	b, err := l.standIn(rec.Sums, func() error { return read(&parts) }, func() ([]byte, error) {
 		f, err := l.sumsAgain(ctx, r, new(*rec))
 		ends := int64(len(f.Data)) - f.Callees - f.Callers
-		return append(codec.AppendBytes(binary.AppendUvarint(nil, uint64(f.Callees)), f.Data[ends-f.Decks:ends]), f.Data[ends:]...), err
+		return append(codec.AppendBytes(binary.AppendUvarint(nil, uint64(f.Callees)), f.Data[ends-f.Pools:ends]), f.Data[ends:]...), err
 	})
 	if in := codec.NewReader(b); b != nil {
 		parts = cutParts{callees: int(in.Uvarint()), decks: in.Bytes(), ends: in.Take(in.Len())}
@@ -87,7 +87,7 @@ func (l *Ledger) readCutParts(ctx context.Context, r *Region, rec *Record, read 
 	return parts, err
 }
 
-func (l *Ledger) readEnds(ctx context.Context, r *Region, rec *Record) (sums.Cuts, error) {
+func (l *Ledger) readEnds(ctx context.Context, r *Region, rec *Record) (sums.Boundaries, error) {
 	parts, err := l.readCutParts(ctx, r, rec, func(parts *cutParts) (err error) {
 		if f := rec.Sums; f.Callers+f.Callees > 0 {
 			parts.callees = int(f.Callees)
@@ -96,15 +96,15 @@ func (l *Ledger) readEnds(ctx context.Context, r *Region, rec *Record) (sums.Cut
 		return err
 	})
 	if err != nil {
-		return sums.Cuts{}, err
+		return sums.Boundaries{}, err
 	}
 	return sums.ReadEnds(parts.ends, parts.callees, rec.Start)
 }
 
-func (l *Ledger) readDecks(ctx context.Context, r *Region, rec *Record) ([]byte, error) {
+func (l *Ledger) readPools(ctx context.Context, r *Region, rec *Record) ([]byte, error) {
 	parts, err := l.readCutParts(ctx, r, rec, func(parts *cutParts) (err error) {
 		f := rec.Sums
-		parts.decks, err = l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees-f.Decks, f.Decks)
+		parts.decks, err = l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees-f.Pools, f.Pools)
 		return err
 	})
 	return parts.decks, err

@@ -40,7 +40,7 @@ func (l *Ledger) Backdate(ctx context.Context, region string, starts []time.Time
 		if err != nil {
 			return err
 		}
-		guide, err := m.Guide()
+		guide, err := m.QueryIndex()
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ func (v *View) awaited(r *Region) time.Time {
 }
 
 // heldFrom returns the first of r's windows whose model a join may still need.
-func (v *View) heldFrom(r *Region) time.Time {
+func (v *View) retainedFrom(r *Region) time.Time {
 	unjoined, _ := r.firstUnjoined(r)
 	return clock.Earlier(v.awaited(r), unjoined).Add(-r.reach())
 }
@@ -61,21 +61,21 @@ func (h hold) covers(rec *Record) bool { return !rec.Start.Before(h.from) && rec
 
 // joinModel returns the model's file, if the center still has it.
 func (r *Record) joinModel() File {
-	if r.Held.Name != "" {
-		return r.Held
+	if r.Retained.Name != "" {
+		return r.Retained
 	}
 	return r.Model
 }
 
 // letGo drops the files that only joins need.
 func (r *Record) letGo() {
-	if r.Held, r.Reserve = (File{}), (File{}); r.Model.Name == "" {
+	if r.Retained, r.SpanIndex = (File{}), (File{}); r.Model.Name == "" {
 		r.Anchors = File{}
 	}
 }
 
 // TakeReserve implements link.Asker.
-func (l *Ledger) TakeReserve(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error {
+func (l *Ledger) TakeSpanIndex(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error {
 	var staged coord.Op
 	var stored File
 	for {
@@ -84,17 +84,17 @@ func (l *Ledger) TakeReserve(ctx context.Context, region string, window time.Tim
 			return err
 		}
 		rec := r.withModel(window, modelHash)
-		if rec == nil || !rec.Withheld || rec.joinModel().Name == "" || rec.Reserve.Name != "" {
+		if rec == nil || !rec.Withheld || rec.joinModel().Name == "" || rec.SpanIndex.Name != "" {
 			return nil
 		}
 		if stored.Name == "" {
-			if stored, staged, err = l.stageBeside(ctx, reserveKind, region, rec, file); err != nil {
+			if stored, staged, err = l.stageBeside(ctx, spanIndexKind, region, rec, file); err != nil {
 				return err
 			}
 			continue // that took a while
 		}
 		step, next := &change{region, []coord.Op{staged}}, *rec
-		next.Reserve = stored
+		next.SpanIndex = stored
 		step.put(next.kind(), next.name, &next)
 		if done, err := l.edit(ctx, r, step, r.Horizon); done || err != nil {
 			return err
@@ -111,8 +111,8 @@ func (l *Ledger) answerFor(ctx context.Context, rec *Record, askers []asker, a *
 		}
 	}
 	background.Do(func() {
-		var reserve *model.Reserve
-		if reserve, err = model.OpenReserve(rec.Reserve.Bytes, l.reader(ctx, rec.Reserve)); err == nil {
+		var reserve *model.SpanIndex
+		if reserve, err = model.OpenSpanIndex(rec.SpanIndex.Bytes, l.reader(ctx, rec.SpanIndex)); err == nil {
 			a.Lacking = reserve.Lacking()
 			a.Anchors, err = reserve.Answer(asks...)
 		}

@@ -54,7 +54,7 @@ func callAcross(t *testing.T, c *querytest.Center, window int) {
 	c.Deliver("r2", spool.Window{Start: at(window), Model: querytest.Fit(t, time.Minute, querytest.Trace{ID: call.ID, Spans: call.Spans[1:]})})
 	ask, err := c.Ledger.Ask(t.Context(), "r2", at(window))
 	must(t, err)
-	answered, _, err := model.Exchange(caller.Reserve, ask)
+	answered, _, err := model.Exchange(caller.SpanIndex, ask)
 	must(t, err)
 	anchors, _, err := answered.Numbered()
 	must(t, err)

@@ -50,7 +50,7 @@ func TestAWholeWindowCountsAfterTwoSnapshotsOfIt(t *testing.T) {
 		t.Run(fmt.Sprint(order), func(t *testing.T) {
 			run(t, ledger.Config{}, func(t *testing.T, c center) {
 				before := sealedBy("own", nil, c.chain(0, "a", until(59, by("own", c.window(0, 0)))))
-				history := func(sealer string, calls uint64) []link.Parcel {
+				history := func(sealer string, calls uint64) []link.SentWindow {
 					windows := append([]spool.Window{until(int64(calls)*10, by("own", callsInWindow1(t, calls)))}, c.idle(2, 14)...)
 					parcels := sealedBy(sealer, before, c.chain(0, before[0].Hash(), windows...))
 					parcels[0].SealerStarted, parcels[0].Taken = at(5), model.Totals{Spans: 2 * calls}

@@ -205,7 +205,7 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 
 // parties returns the models that a step of r may need, if it takes in those up to next. What comes of their claims goes into found, unless that is nil.
 func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress, found *findings) (parties []*sums.Party) {
-	first, cache := r.Next, lru.New[*Record, sums.Cuts](joinCacheBytes)
+	first, cache := r.Next, lru.New[*Record, sums.Boundaries](joinCacheBytes)
 	for _, other := range v.Regions {
 		if since, due := r.firstUnjoined(other); due {
 			first = clock.Earlier(first, since)
@@ -227,7 +227,7 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress,
 			if rec.delivered().Before(r.joined[other.Name]) {
 				p.FirstNew = r.taken[other.Name] + 1
 			}
-			p.Read = func() (cuts sums.Cuts, err error) {
+			p.Read = func() (cuts sums.Boundaries, err error) {
 				cuts, ok := cache.Get(rec)
 				if ok {
 					return cuts, nil

@@ -157,11 +157,11 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 	if err != nil {
 		return "", err
 	}
-	pulse := Pulse{At: l.Now(), Center: l.cluster.Self().Name, Status: status, Dropped: dropped, Sightings: l.Cached().sightings[region]}
+	pulse := Heartbeat{At: l.Now(), Center: l.cluster.Self().Name, Status: status, Dropped: dropped, Sightings: l.Cached().sightings[region]}
 	if pulse.Began, pulse.BeganIn, err = l.began(ctx, region, status); err != nil {
 		return "", err
 	}
-	ops := append(l.Cached().told(region, status), coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse)))
+	ops := append(l.Cached().told(region, status), coord.Put(key(region, kindHeartbeat, ""), format.WrapJSON(pulse)))
 	if !status.Since.IsZero() && l.First(region).IsZero() { // the first delivery must see it
 		ops = append(ops, coord.Put(tickKey, []byte{1}))
 	}

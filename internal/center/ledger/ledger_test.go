@@ -57,18 +57,18 @@ func (c center) window(i int, ends ...int) spool.Window {
 }
 
 // chain returns the parcels of a region that began at window first, after the entry whose hash is prev.
-func (c center) chain(first int, prev string, windows ...spool.Window) (parcels []link.Parcel) {
+func (c center) chain(first int, prev string, windows ...spool.Window) (parcels []link.SentWindow) {
 	for _, w := range windows {
 		e, err := spool.Describe(w, time.Minute, at(first), prev)
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		parcels, prev = append(parcels, link.Parcel{Entry: e, Model: w.Model}), e.Hash()
+		parcels, prev = append(parcels, link.SentWindow{Entry: e, Model: w.Model}), e.Hash()
 	}
 	return parcels
 }
 
-func (c center) send(parcels ...link.Parcel) {
+func (c center) send(parcels ...link.SentWindow) {
 	c.t.Helper()
 	if err := c.Ledger.Deliver(c.t.Context(), "r1", parcels); err != nil {
 		c.t.Fatal(err)
@@ -84,7 +84,7 @@ func TestAPreparedModelIsStoredLikeAnyOther(t *testing.T) {
 			t.Fatal("Prepare must make something, and apply nothing")
 		}
 		c.send(early)
-		if err := c.Ledger.Deliver(t.Context(), "r2", []link.Parcel{p}); err != nil {
+		if err := c.Ledger.Deliver(t.Context(), "r2", []link.SentWindow{p}); err != nil {
 			t.Fatal(err)
 		}
 		v, _ := c.Ledger.View(t.Context())
@@ -118,7 +118,7 @@ func TestSlowLinksHoldUpNoOtherRegion(t *testing.T) {
 			go prepare(last)
 		}
 		time.Sleep(time.Second)
-		go func() { _ = c.Ledger.Deliver(t.Context(), "r1", []link.Parcel{p}) }() // a failure shows below
+		go func() { _ = c.Ledger.Deliver(t.Context(), "r1", []link.SentWindow{p}) }() // a failure shows below
 		time.Sleep(time.Second)
 		c.expect("3")
 	})

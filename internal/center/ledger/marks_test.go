@@ -81,27 +81,27 @@ func TestBadClocksMayCountTwiceForAHorizonAfterARestart(t *testing.T) {
 func TestEntriesOfVersionOneAreAppliedWhateverTheirNotes(t *testing.T) {
 	run(t, ledger.Config{}, func(_ *testing.T, c center) {
 		prev := "a"
-		send := func(i int, change func(*link.Parcel)) {
+		send := func(i int, change func(*link.SentWindow)) {
 			p := c.chain(0, prev, c.window(i))[0]
 			change(&p)
 			c.send(p)
 			prev = p.Hash()
 		}
-		send(0, func(p *link.Parcel) {
+		send(0, func(p *link.SentWindow) {
 			p.Version, p.Notes = 0, []spool.Note{{ID: "down/0", Reason: "down", From: at(0), To: at(1)}}
 		})
-		send(1, func(p *link.Parcel) {
+		send(1, func(p *link.SentWindow) {
 			for n := range 2400 {
 				p.Version, p.Notes = 0, append(p.Notes, spool.Note{ID: fmt.Sprint("away/", n), Reason: away, From: at(1), To: at(2)})
 			}
 		})
 		c.expect("0? 0?")
-		send(2, func(p *link.Parcel) {
+		send(2, func(p *link.SentWindow) {
 			for n := range 2400 {
 				p.Version, p.Resolved = 0, append(p.Resolved, fmt.Sprint("away/", n))
 			}
 		})
-		send(3, func(*link.Parcel) {})
+		send(3, func(*link.SentWindow) {})
 		c.expect("0? 0 0 0")
 	})
 }

@@ -354,5 +354,5 @@ func (l *Ledger) readSums(ctx context.Context, region string, f File) (sums.File
 	if errors.Is(err, store.ErrLost) {
 		err = errors.Join(err, l.Repair(ctx, region, f.Name))
 	}
-	return sums.File{Data: data, IndexBytes: f.IndexBytes, Callees: f.Callees, Callers: f.Callers, Decks: f.Decks}, err
+	return sums.File{Data: data, IndexBytes: f.IndexBytes, Callees: f.Callees, Callers: f.Callers, Pools: f.Pools}, err
 }

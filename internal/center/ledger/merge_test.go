@@ -32,11 +32,11 @@ var fewRecords = ledger.Config{RecordBytes: 56 << 10, Limits: querytest.Within(l
 
 var stories struct {
 	sync.Once
-	parcels []link.Parcel
+	parcels []link.SentWindow
 }
 
 // story returns a region's windows with late and early spans, calls that seals cut, idle and lost windows, marks, a dropped key and a rebuild.
-func (c center) story() []link.Parcel {
+func (c center) story() []link.SentWindow {
 	stories.Do(func() {
 		var windows []spool.Window
 		for i := range storyMinutes {
@@ -90,7 +90,7 @@ func (c center) storyWindow(i int) spool.Window {
 }
 
 // tell delivers parcels at the pace of their windows.
-func (c center) tell(parcels []link.Parcel) {
+func (c center) tell(parcels []link.SentWindow) {
 	for some := range slices.Chunk(parcels, 7) {
 		time.Sleep(time.Until(some[len(some)-1].End()))
 		c.send(some...)

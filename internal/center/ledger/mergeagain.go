@@ -60,7 +60,7 @@ func (r *Region) forgottenMerge(lab label) []*Record {
 func (r *Record) gap() bool { return r.Hash == "" }
 
 // mergeAgain puts a stored merged record in the place of its forgottenMerge, if r is still the latest.
-func (l *Ledger) mergeAgain(ctx context.Context, r *Region, w *remains) error {
+func (l *Ledger) mergeAgain(ctx context.Context, r *Region, w *orphanFiles) error {
 	all, a, h := r.forgottenMerge(w.label), w.reviveMerged(), r.Horizon
 	slog.Warn("merged sums turned up for windows whose own files are gone", "region", r.Name, "from", a.Start, "to", a.End())
 	rec, run, reach := a.record, slices.DeleteFunc(slices.Clone(all), (*Record).second), *a.record

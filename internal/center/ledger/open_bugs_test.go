@@ -28,7 +28,7 @@ func withheld(t *testing.T, window int, trace querytest.Trace) spool.Window {
 	f.AddTrace(trace.ID, trace.Spans)
 	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
 	must(t, err)
-	return spool.Window{Start: at(window), Model: file, Reserve: reserve}
+	return spool.Window{Start: at(window), Model: file, SpanIndex: reserve}
 }
 
 func half(kind span.Kind) querytest.Trace {
@@ -112,7 +112,7 @@ func (c center) answer(region string, w spool.Window) {
 	for asker, window := range round.Asked(w.Start, time.Minute) {
 		ask, err := c.Ledger.Ask(c.t.Context(), asker, window)
 		must(c.t, err)
-		found, _, err := model.Exchange(w.Reserve, ask)
+		found, _, err := model.Exchange(w.SpanIndex, ask)
 		if must(c.t, err); found != nil {
 			anchors, _, err := found.Numbered()
 			must(c.t, err)

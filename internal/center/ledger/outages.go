@@ -29,7 +29,7 @@ const lateTurnedAway = "its late spans were due while the region could not take 
 
 // noteLateSpans marks the windows before an outage whose late spans were due in it. Those are as far before it as
 // each of the region's last few whole models had spans before its own window.
-func (b *booking) noteLateSpans(name string, outage spool.Note) {
+func (b *transaction) noteLateSpans(name string, outage spool.Note) {
 	const models, leastSpans = 3, 10
 	r, first := b.before, outage.From.Add(-LateReach-3*models*b.before.Length)
 	marks := r.Incomplete(first, outage.From)

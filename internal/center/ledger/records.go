@@ -29,17 +29,17 @@ const (
 	// its latest revision is up to date.
 	tickKey = prefix + "tick"
 
-	kindHead     = "head"
-	kindHorizon  = "horizon"
-	kindPulse    = "pulse"
-	kindWindow   = "window"
-	kindConflict = "conflict"
-	kindRollup   = "rollup"
-	kindJoined   = "joined"
-	kindAsked    = "asked"
-	kindTaken    = "taken"
-	kindHiding   = "hiding"
-	kindNotes    = "notes"
+	kindHead      = "head"
+	kindHorizon   = "horizon"
+	kindHeartbeat = "pulse"
+	kindWindow    = "window"
+	kindConflict  = "conflict"
+	kindRollup    = "rollup"
+	kindJoined    = "joined"
+	kindAsked     = "asked"
+	kindTaken     = "taken"
+	kindHiding    = "hiding"
+	kindNotes     = "notes"
 )
 
 func key(region, kind, name string) string {
@@ -94,7 +94,7 @@ type Horizon struct {
 }
 
 // Pulse is a region's last heartbeat.
-type Pulse struct {
+type Heartbeat struct {
 	At     time.Time   `json:"at"`
 	Center string      `json:"center"`
 	Status link.Status `json:"status"`
@@ -114,7 +114,7 @@ type File struct {
 	Bytes            int64
 	IndexBytes       int   `json:",omitempty"` // of a sums file
 	Callees, Callers int64 `json:",omitempty"` // see sums.File
-	Decks            int64 `json:",omitempty"`
+	Pools            int64 `json:"Decks,omitempty"`
 	LabelBytes       int64 `json:",omitempty"` // stored with it
 }
 
@@ -184,8 +184,8 @@ type Record struct {
 	// Parents has those that the keeper found for the model's claims.
 	Parents File `json:",omitzero"`
 	// Held is the model once it has expired, and Reserve the reserve if the region passed it on. Both stay only while joins may need them.
-	Held    File `json:",omitzero"`
-	Reserve File `json:",omitzero"`
+	Retained  File `json:"Held,omitzero"`
+	SpanIndex File `json:"Reserve,omitzero"`
 
 	// Orphans is what changed, while this was the newest record, in each window's fragments that have no parent.
 	Orphans []byte `json:",omitempty"`
@@ -260,7 +260,7 @@ func (r *Record) lastUse() time.Time {
 func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
 
 func (r *Record) files() []File {
-	return append([]File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Held, r.Reserve, r.Parents}, r.Joins.partFiles()...)
+	return append([]File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Retained, r.SpanIndex, r.Parents}, r.Joins.partFiles()...)
 }
 
 // due is the time up to which a region's windows expire with the record.

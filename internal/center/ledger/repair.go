@@ -94,10 +94,10 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string, joins *rejoin
 			rec.Model, rec.ModelLost = File{}, true
 			rec.letGo()
 			r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
-		case rec.Held.Name:
+		case rec.Retained.Name:
 			rec.letGo()
-		case rec.Reserve.Name:
-			rec.Reserve = File{}
+		case rec.SpanIndex.Name:
+			rec.SpanIndex = File{}
 		case rec.Parents.Name:
 			rec.Parents = File{}
 		case rec.Sums.Name:

@@ -21,14 +21,14 @@ func (l *Ledger) began(ctx context.Context, region string, status link.Status) (
 		return time.Time{}, "", nil
 	}
 	r, err := l.region(ctx, region)
-	if err != nil || r.Pulse == nil || r.Pulse.Began.IsZero() {
+	if err != nil || r.Heartbeat == nil || r.Heartbeat.Began.IsZero() {
 		return status.OpenWindow, status.History, err
 	}
-	return r.Pulse.Began, r.Pulse.BeganIn, nil
+	return r.Heartbeat.Began, r.Heartbeat.BeganIn, nil
 }
 
 // showsRebuild reports whether the region had run before it began the chain whose first window starts at a time.
-func (p *Pulse) showsRebuild(first time.Time) bool {
+func (p *Heartbeat) showsRebuild(first time.Time) bool {
 	return p != nil && !p.Began.IsZero() && (p.Began.Before(first) || p.BeganIn != "" && p.Status.History != "" && p.Status.History != p.BeganIn)
 }
 

@@ -62,7 +62,7 @@ func TestARegionThatIsRebuiltWithLongerWindowsKeepsItsFirst(t *testing.T) {
 			w := by("new", spool.Window{Start: start, Model: querytest.Fit(t, length, call)})
 			e, err := spool.Describe(w, length, at(0), prev)
 			must(t, err)
-			c.send(sealedBy("second", nil, []link.Parcel{{Entry: e, Model: w.Model}})...)
+			c.send(sealedBy("second", nil, []link.SentWindow{{Entry: e, Model: w.Model}})...)
 			prev = e.Hash()
 		}
 		for range 2 { // the second time, from a roll-up

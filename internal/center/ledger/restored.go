@@ -49,8 +49,8 @@ func (l *Ledger) First(region string) time.Time {
 // firstListed returns where the history of a region begins, given the first entry that this ledger gets.
 func (r *Region) firstListed(e *spool.Entry) time.Time {
 	first := clock.Earlier(e.First, e.Start)
-	if r.Pulse != nil && !r.Pulse.Status.Since.IsZero() {
-		first = clock.Earlier(first, r.Pulse.Status.Since)
+	if r.Heartbeat != nil && !r.Heartbeat.Status.Since.IsZero() {
+		first = clock.Earlier(first, r.Heartbeat.Status.Since)
 	}
 	return first.UTC()
 }
@@ -79,7 +79,7 @@ func (l *Ledger) copied(ctx context.Context) int64 {
 // markRestored calls mark for the windows that lack data if the region was restored together with the center.
 // Until a restored center books its loss, at the next delivery, it also marks those that the lost models may have added to.
 func (r *Region) markRestored(mark func(start, end time.Time, reason string)) {
-	if r.Epoch > 0 && r.Pulse != nil && !r.Pulse.Status.Confirmed.Before(r.Next) {
+	if r.Epoch > 0 && r.Heartbeat != nil && !r.Heartbeat.Status.Confirmed.Before(r.Next) {
 		mark(r.Next.Add(-span.MaxLate), r.Next, "the center lacks later windows that it had confirmed, and those may have held some of its spans")
 	} else if r.Epoch > 0 && r.unheard {
 		mark(r.Next.Add(-span.MaxLate), r.Next, "the center started from a copy of its data, and does not know yet whether it had confirmed later windows")

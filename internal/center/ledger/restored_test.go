@@ -24,7 +24,9 @@ func TestASnapshotOfARegionAndTheCenterIsMarkedIfAnotherRegionCanTell(t *testing
 		for order, r2First := range map[string]bool{"r2 first": true, "r1 first": false} {
 			t.Run(name+", "+order, func(t *testing.T) {
 				run(t, ledger.Config{}, func(t *testing.T, c center) {
-					deliver := func(region string, parcels []link.Parcel) { must(t, c.Ledger.Deliver(t.Context(), region, parcels)) }
+					deliver := func(region string, parcels []link.SentWindow) {
+						must(t, c.Ledger.Deliver(t.Context(), region, parcels))
+					}
 					r1 := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2), c.window(3), c.window(4), c.window(5, 5))
 					r2 := sealedBy("steady", nil, c.chain(0, "b", c.idle(0, 6)...))
 					deliver("r1", sealedBy("first", nil, r1[:2]))
@@ -49,16 +51,16 @@ func TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld(t *testing.T) {
 	const all = "1? 1? 1? 1? l 1? 1?"
 	for name, tc := range map[string]struct {
 		lost   []int // the windows for which its model has spans
-		change func(parcels []link.Parcel)
+		change func(parcels []link.SentWindow)
 		want   string
 	}{
 		"on time":           {[]int{4}, nil, "1 1 1 1 l 1 1"},
 		"late":              {[]int{2, 4}, nil, "1 1 1? 1? l 1 1"},
 		"early":             {[]int{4, 5}, nil, "1 1 1 1 l 1? 1"},
-		"with a mark":       {[]int{4}, func(p []link.Parcel) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(0), To: at(5)}} }, all},
-		"unread before":     {[]int{4}, func(p []link.Parcel) { p[3].Unread = at(3) }, all},
-		"a new, other past": {[]int{4}, func(p []link.Parcel) { p[5].Sealer, p[6].Sealer = "second", "second" }, all},
-		"a snapshot of the region with a window in its spool": {[]int{4}, func(p []link.Parcel) { p[6].Sealer, p[6].SealerStarted = "second", at(7) }, all},
+		"with a mark":       {[]int{4}, func(p []link.SentWindow) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(0), To: at(5)}} }, all},
+		"unread before":     {[]int{4}, func(p []link.SentWindow) { p[3].Unread = at(3) }, all},
+		"a new, other past": {[]int{4}, func(p []link.SentWindow) { p[5].Sealer, p[6].Sealer = "second", "second" }, all},
+		"a snapshot of the region with a window in its spool": {[]int{4}, func(p []link.SentWindow) { p[6].Sealer, p[6].SealerStarted = "second", at(7) }, all},
 	} {
 		t.Run(name, func(t *testing.T) { loseWindowFour(t, tc.lost, tc.change, tc.want) })
 	}
@@ -66,11 +68,11 @@ func TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld(t *testing.T) {
 
 func TestARestoreOfTheCenterMarksNoMoreThanALostMarkDid(t *testing.T) {
 	testenv.KnownBug(t, "B8+", `the windows are \[1\? 1\? 1\? 1\? l`)
-	loseWindowFour(t, []int{4}, func(p []link.Parcel) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(4), To: at(5)}} }, "1 1 1 1 l 1 1")
+	loseWindowFour(t, []int{4}, func(p []link.SentWindow) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(4), To: at(5)}} }, "1 1 1 1 l 1 1")
 }
 
 // loseWindowFour delivers seven windows but for that one, whose model has a span for each of some windows. Each other has one of its own.
-func loseWindowFour(t *testing.T, lost []int, change func([]link.Parcel), want string) {
+func loseWindowFour(t *testing.T, lost []int, change func([]link.SentWindow), want string) {
 	run(t, ledger.Config{}, func(_ *testing.T, c center) {
 		parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 2), c.window(3, 3), c.window(4, lost...), c.window(5, 5), c.window(6, 6))
 		if change != nil {

@@ -87,7 +87,7 @@ func (v *View) uses() usage {
 			if rec.empty() {
 				rec = &Record{Sums: rec.Model, Joins: rec.Joins, Ahead: rec.Ahead} // it goes with the sums
 			}
-			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.Reserve.stored()}), append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Parents.stored() + rec.Joins.joinsFile().Bytes + rec.Ahead.joinsFile().Bytes})
+			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.SpanIndex.stored()}), append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Parents.stored() + rec.Joins.joinsFile().Bytes + rec.Ahead.joinsFile().Bytes})
 		}
 		for _, u := range r.rollups {
 			if one := (use{u.Start.Add(r.Length), u.Sums.Bytes}); u.Profiles {
@@ -164,7 +164,7 @@ func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, fa
 	}
 	target, full := v.target(limits, l.cfg.recordBytes())
 	for _, r := range v.Regions {
-		c, h, err := l.expiry(ctx, r, target, hold{v.heldFrom(r), full})
+		c, h, err := l.expiry(ctx, r, target, hold{v.retainedFrom(r), full})
 		if failures = errors.Join(failures, err); len(c.ops) == 0 {
 			continue
 		}
@@ -183,7 +183,7 @@ func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, fa
 // The newest stays while the region is heard, as the next model comes as a difference from it.
 func (r *Region) keptFrom() time.Time {
 	delivered := len(r.Records) > 0 && r.now().Sub(r.Records[len(r.Records)-1].AppliedAt) < silence
-	if delivered || r.Pulse != nil && r.now().Sub(r.Pulse.At) < silence {
+	if delivered || r.Heartbeat != nil && r.now().Sub(r.Heartbeat.At) < silence {
 		return r.Next.Add(-r.Length)
 	}
 	return r.Next
@@ -221,12 +221,12 @@ func (l *Ledger) expiry(ctx context.Context, r *Region, target Horizon, held hol
 				h.Sums = clock.Later(h.Sums, until)
 			case !rec.due().After(target.Models) && rec.Model.Name != "" && !rec.empty():
 				bare := *rec
-				if bare.Model, bare.Held = (File{}), rec.Model; kind != kindWindow || !held.covers(rec) {
+				if bare.Model, bare.Retained = (File{}), rec.Model; kind != kindWindow || !held.covers(rec) {
 					bare.letGo()
 				}
 				c.replace(kind, rec, &bare)
 				h.Models = clock.Later(h.Models, until)
-			case (rec.Held.Name != "" || rec.Reserve.Name != "") && !held.covers(rec):
+			case (rec.Retained.Name != "" || rec.SpanIndex.Name != "") && !held.covers(rec):
 				bare := *rec
 				bare.letGo()
 				c.replace(kind, rec, &bare)

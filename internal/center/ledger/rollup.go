@@ -160,7 +160,7 @@ func (l *Ledger) source(ctx context.Context, p Piece, profiles bool) (s sums.Sou
 		s.Model, err = l.openModel(ctx, p.Record.Model)
 		return s, p.Record.Model.Name, err
 	}
-	s.File = sums.File{IndexBytes: p.Sums.IndexBytes, Callees: p.Sums.Callees, Callers: p.Sums.Callers, Decks: p.Sums.Decks}
+	s.File = sums.File{IndexBytes: p.Sums.IndexBytes, Callees: p.Sums.Callees, Callers: p.Sums.Callers, Pools: p.Sums.Pools}
 	s.Data, err = l.files.Get(ctx, p.Sums.Name)
 	return s, p.Sums.Name, err
 }

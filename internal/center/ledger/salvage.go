@@ -62,22 +62,22 @@ func readLabel(b []byte) (lab label, err error) {
 }
 
 // remains is the nameless files of one window.
-type remains struct {
+type orphanFiles struct {
 	label       // of the sums, if they are there
 	model, sums *store.Orphan
 	beside      []nameless
 }
 
 // groupRemains groups a region's orphans by the entry that they are of.
-func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
-	byHash, beside := map[string]*remains{}, map[string][]nameless{}
+func groupOrphanFiles(region string, orphans []store.Orphan) (all []*orphanFiles) {
+	byHash, beside := map[string]*orphanFiles{}, map[string][]nameless{}
 	for _, o := range orphans {
 		lab, err := readLabel(o.Label)
 		if err != nil || lab.Region != region {
 			continue
 		}
 		if lab.Kind == mergedKind {
-			all = append(all, &remains{label: lab, sums: &o})
+			all = append(all, &orphanFiles{label: lab, sums: &o})
 			continue
 		}
 		if lab.Kind != modelKind && lab.Kind != sumsKind {
@@ -86,7 +86,7 @@ func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
 		}
 		w := byHash[lab.Record.Hash]
 		if w == nil {
-			w = &remains{label: lab}
+			w = &orphanFiles{label: lab}
 			byHash[lab.Record.Hash] = w
 			all = append(all, w)
 		}
@@ -107,9 +107,9 @@ func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
 // since the region goes on with an entry of another history. That entry is next, which may be nil.
 // Labels tell that only to a ledger that has nothing of the region, or whose last window one of
 // them follows or has merged. Otherwise they may be another installation's, and only the region's word counts.
-func remainsOf(r *Region, orphans []store.Orphan, next *spool.Entry) []*remains {
+func orphanFilesOf(r *Region, orphans []store.Orphan, next *spool.Entry) []*orphanFiles {
 	confirmed := cmp.Or(next, new(spool.Entry)).Start
-	all := slices.DeleteFunc(groupRemains(r.Name, orphans), func(w *remains) bool { return w.Conflict })
+	all := slices.DeleteFunc(groupOrphanFiles(r.Name, orphans), func(w *orphanFiles) bool { return w.Conflict })
 	claimed, behind := confirmed, r.Epoch == 0
 	for _, w := range all {
 		claimed, behind = clock.Later(claimed, w.Confirmed), behind || w.Entry.Prev == r.Hash || w.State != nil && w.Record.isOf(r.Hash, r.Next.Add(-1))
@@ -117,8 +117,8 @@ func remainsOf(r *Region, orphans []store.Orphan, next *spool.Entry) []*remains 
 	if behind {
 		confirmed = claimed
 	}
-	all = spool.Lineage(withoutMerged(all, r.Next), func(w *remains) *spool.Entry { return &w.Entry })
-	return slices.DeleteFunc(all, func(w *remains) bool {
+	all = spool.Lineage(withoutMerged(all, r.Next), func(w *orphanFiles) *spool.Entry { return &w.Entry })
+	return slices.DeleteFunc(all, func(w *orphanFiles) bool {
 		forgotten := behind && next != nil && !w.Entry.Follows(next.Sealer, next.End())
 		return w.Entry.Start.Before(r.Next) || !w.Entry.Start.Before(confirmed) && !forgotten
 	})
@@ -135,7 +135,7 @@ func (l *Ledger) salvage(ctx context.Context, region string, next *spool.Entry) 
 	if err != nil {
 		return err
 	}
-	windows := remainsOf(r, orphans, next)
+	windows := orphanFilesOf(r, orphans, next)
 	if len(windows) > 0 {
 		slog.Warn("applying windows again from stored files that had lost their records", "region", region, "windows", len(windows))
 		if err := errors.Join(l.resumeAsking(ctx, region, windows), l.resumeHiding(ctx, r, windows[len(windows)-1].Entry.Lacks)); err != nil {
@@ -144,7 +144,7 @@ func (l *Ledger) salvage(ctx context.Context, region string, next *spool.Entry) 
 	}
 	for len(windows) > 0 {
 		before := r.Next
-		if err := l.applyRemains(ctx, r, windows[:min(len(windows), staging)]); err != nil {
+		if err := l.applyOrphanFiles(ctx, r, windows[:min(len(windows), staging)]); err != nil {
 			return err
 		}
 		if r, err = l.region(ctx, region); err != nil { // other nodes may be at it too
@@ -153,13 +153,13 @@ func (l *Ledger) salvage(ctx context.Context, region string, next *spool.Entry) 
 		if !r.Next.After(before) {
 			return fmt.Errorf("%w: the stored files of %s were found too long ago to be named", ErrUnavailable, region)
 		}
-		windows = slices.DeleteFunc(windows, func(w *remains) bool { return w.Entry.Start.Before(r.Next) })
+		windows = slices.DeleteFunc(windows, func(w *orphanFiles) bool { return w.Entry.Start.Before(r.Next) })
 	}
 	return nil
 }
 
 // applyRemains applies as many of windows as fit one transaction, if r is still the latest.
-func (l *Ledger) applyRemains(ctx context.Context, r *Region, windows []*remains) (err error) {
+func (l *Ledger) applyOrphanFiles(ctx context.Context, r *Region, windows []*orphanFiles) (err error) {
 	arrivals := make([]*arrival, len(windows))
 	for i, w := range windows {
 		if arrivals[i], err = l.revive(ctx, w); err != nil {
@@ -179,11 +179,11 @@ func (l *Ledger) applyRemains(ctx context.Context, r *Region, windows []*remains
 }
 
 // revive names a window's files again. Without its sums, it is applied from its model.
-func (l *Ledger) revive(ctx context.Context, w *remains) (*arrival, error) {
+func (l *Ledger) revive(ctx context.Context, w *orphanFiles) (*arrival, error) {
 	if w.State != nil {
 		return w.reviveMerged(), nil
 	}
-	a := &arrival{Parcel: link.Parcel{Entry: w.Entry, LinkBytes: w.Record.LinkBytes}, confirmed: w.Confirmed}
+	a := &arrival{SentWindow: link.SentWindow{Entry: w.Entry, LinkBytes: w.Record.LinkBytes}, confirmed: w.Confirmed}
 	if w.sums == nil {
 		data, err := l.files.ReadOrphan(ctx, *w.model)
 		if err == nil || errors.Is(err, store.ErrLost) {

@@ -109,7 +109,7 @@ func TestWindowsWithManyNotesAreAppliedAndRecovered(t *testing.T) {
 }
 
 // foreignFiles returns a disk with the files of another installation's r1, and six windows of this one's.
-func (c center) foreignFiles() (*vfs.Mem, []link.Parcel) {
+func (c center) foreignFiles() (*vfs.Mem, []link.SentWindow) {
 	for _, p := range c.chain(0, "theirs", c.window(0, 0), c.window(1, 1), c.window(2, 2, 2), c.window(3, 3, 3), c.window(4, 4, 4)) {
 		c.send(p)
 	}

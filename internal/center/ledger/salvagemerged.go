@@ -60,9 +60,9 @@ func (r *Region) mergedLabel(kind string, run []*Record, rec *Record) label {
 }
 
 // withoutMerged leaves out the remains that a later merge has replaced, and the merged records that begin before a time.
-func withoutMerged(all []*remains, from time.Time) []*remains {
-	merged := slices.DeleteFunc(slices.Clone(all), func(w *remains) bool { return w.State == nil || w.Entry.Start.Before(from) })
-	slices.SortFunc(merged, func(a, b *remains) int {
+func withoutMerged(all []*orphanFiles, from time.Time) []*orphanFiles {
+	merged := slices.DeleteFunc(slices.Clone(all), func(w *orphanFiles) bool { return w.State == nil || w.Entry.Start.Before(from) })
+	slices.SortFunc(merged, func(a, b *orphanFiles) int {
 		return cmp.Or(b.State.At.Compare(a.State.At), cmp.Compare(b.Entry.Length, a.Entry.Length))
 	})
 	var chosen []*Record
@@ -71,16 +71,16 @@ func withoutMerged(all []*remains, from time.Time) []*remains {
 			chosen = slices.Insert(chosen, firstAfter(chosen, w.Entry.Start), &w.Record)
 		}
 	}
-	return slices.DeleteFunc(all, func(w *remains) bool {
+	return slices.DeleteFunc(all, func(w *orphanFiles) bool {
 		by := overlapping(chosen, w.Entry.Start, w.Entry.End())
 		return len(by) > 0 && by[0] != &w.Record
 	})
 }
 
 // reviveMerged names the files of a merged record again.
-func (w *remains) reviveMerged() *arrival {
+func (w *orphanFiles) reviveMerged() *arrival {
 	rec := w.Record
-	a := &arrival{Parcel: link.Parcel{Entry: w.Entry}, record: &rec, files: []coord.Op{w.sums.Op()}, merged: w.State}
+	a := &arrival{SentWindow: link.SentWindow{Entry: w.Entry}, record: &rec, files: []coord.Op{w.sums.Op()}, merged: w.State}
 	rec.Sums = w.File
 	if rec.Sums.LabelBytes = w.sums.LabelSize; rec.Joins == nil {
 		return a
@@ -94,7 +94,7 @@ func (w *remains) reviveMerged() *arrival {
 }
 
 // bookMerged books a merged record that was salvaged. The head becomes what it was after the last of those windows, as far as that is known.
-func (b *booking) bookMerged(a *arrival) {
+func (b *transaction) bookMerged(a *arrival) {
 	rec, then, h := a.record, a.merged.Head, &b.head
 	if h.Epoch == 0 {
 		*h = Head{First: then.First, Next: then.First, Epoch: 1}

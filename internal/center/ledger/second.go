@@ -61,7 +61,7 @@ func (r *Region) Latest(old *Record) *Record { return r.withModel(old.Start, old
 func (r *Region) Models() []*Record { return r.models }
 
 // countsAsSecond reports whether a model for a decided window has only data that is not counted yet.
-func (r *Region) countsAsSecond(p link.Parcel) bool {
+func (r *Region) countsAsSecond(p link.SentWindow) bool {
 	if p.Model == nil || p.Replaces != "" {
 		return false
 	}
@@ -70,12 +70,12 @@ func (r *Region) countsAsSecond(p link.Parcel) bool {
 }
 
 // bookSecond books a model for a decided window.
-func (b *booking) bookSecond(a *arrival) {
+func (b *transaction) bookSecond(a *arrival) {
 	rec, reason := a.record, secondKept
 	switch {
 	case !rec.Oldest.IsZero() || a.counts && a.Oldest.IsZero():
 		rec.With, rec.AppliedAt, reason = b.head.Next, b.now(), secondCounted
-		rec.Withheld = rec.Withheld && (a.Model != nil || rec.Answers.Name != "" || rec.Reserve.Name != "") // a model that turned up here has outlived its region's reserve
+		rec.Withheld = rec.Withheld && (a.Model != nil || rec.Answers.Name != "" || rec.SpanIndex.Name != "") // a model that turned up here has outlived its region's reserve
 		if rec.Merged == nil {
 			b.noteWriters(a)
 		}
@@ -86,7 +86,7 @@ func (b *booking) bookSecond(a *arrival) {
 		for _, n := range a.Notes {
 			b.note(rec.Hash, n)
 		}
-	case overtaken(a.Parcel, b.before.Record(a.Start)):
+	case overtaken(a.SentWindow, b.before.Record(a.Start)):
 		reason = madeAgain
 	}
 	b.put(kindConflict, timeName(rec.Start)+"-"+rec.Hash, rec)

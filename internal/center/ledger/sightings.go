@@ -38,8 +38,8 @@ func (v *View) noteSightings(before *View, now time.Time) {
 	v.sightings = map[string][]Sighting{}
 	for _, r := range v.Regions {
 		all := slices.Clone(before.sightings[r.Name])
-		if r.Pulse != nil {
-			all = append(all, r.Pulse.Sightings...)
+		if r.Heartbeat != nil {
+			all = append(all, r.Heartbeat.Sightings...)
 		}
 		if v.rev != before.rev || len(all) == 0 {
 			all = append(all, Sighting{now, v.rev, r.Next, v.Joined(r), r.lastFiled()})
@@ -66,10 +66,10 @@ func (l *Ledger) saveSightings(ctx context.Context, fence coord.Cond) (more bool
 	v := l.Cached()
 	for _, r := range v.Regions {
 		own := v.sightings[r.Name]
-		if !r.silent() || slices.EqualFunc(last(r.Pulse.Sightings), last(own), Sighting.sameState) {
+		if !r.silent() || slices.EqualFunc(last(r.Heartbeat.Sightings), last(own), Sighting.sameState) {
 			continue
 		}
-		pulse, k := *r.Pulse, key(r.Name, kindPulse, "")
+		pulse, k := *r.Heartbeat, key(r.Name, kindHeartbeat, "")
 		pulse.Sightings = own
 		if _, err := l.cluster.Txn(ctx, []coord.Cond{fence, coord.Unchanged(k, r.pulseRev)}, coord.Put(k, format.WrapJSON(pulse))); err != nil {
 			return false, err

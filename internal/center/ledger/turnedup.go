@@ -71,8 +71,8 @@ func (l *Ledger) salvageLate(ctx context.Context, region string) error {
 	if err != nil {
 		return err
 	}
-	all := groupRemains(region, orphans)
-	slices.SortFunc(all, func(a, b *remains) int { // a merged record goes before what is left of its windows' files
+	all := groupOrphanFiles(region, orphans)
+	slices.SortFunc(all, func(a, b *orphanFiles) int { // a merged record goes before what is left of its windows' files
 		return cmp.Or(a.Entry.Start.Compare(b.Entry.Start), cmp.Compare(b.Entry.Length, a.Entry.Length))
 	})
 	for _, w := range all {
@@ -102,7 +102,7 @@ func (l *Ledger) listing(ctx context.Context, region string, lab label) (*Region
 		if err != nil || !lab.Entry.Start.Before(r.First) || !r.lacks(lab) {
 			return r, err
 		}
-		b := &booking{change: change{region: region}, before: r, head: r.Head, notes: map[string]notes{}}
+		b := &transaction{change: change{region: region}, before: r, head: r.Head, notes: map[string]notes{}}
 		b.beginWith(lab)
 		if _, err := l.commit(ctx, &b.change, r.sameHead()); err != nil {
 			return nil, err
@@ -111,7 +111,7 @@ func (l *Ledger) listing(ctx context.Context, region string, lab label) (*Region
 }
 
 // beginWith books the chain of a label, and the rebuild that ended it, before the region's first window.
-func (b *booking) beginWith(lab label) {
+func (b *transaction) beginWith(lab label) {
 	r, head := b.before, b.head
 	if head.First = lab.Entry.First; lab.State != nil {
 		head.First = lab.State.Head.First
@@ -142,7 +142,7 @@ func (l *Ledger) restoreModel(ctx context.Context, r *Region, old *Record, model
 }
 
 // lostModelOf returns the record that has only the sums of a parcel's model, or nil.
-func (r *Region) lostModelOf(p link.Parcel) *Record {
+func (r *Region) lostModelOf(p link.SentWindow) *Record {
 	if p.Model == nil || !p.Start.Before(r.Next) || !p.End().After(r.Horizon.Models) {
 		return nil
 	}
@@ -153,7 +153,7 @@ func (r *Region) lostModelOf(p link.Parcel) *Record {
 }
 
 // hides reports whether a parcel lacks each key that is not hidden in all of rec's windows, as rec's own model then did.
-func (r *Region) hides(p link.Parcel, rec *Record) bool {
+func (r *Region) hides(p link.SentWindow, rec *Record) bool {
 	for key, from := range r.lacking().From {
 		if from.Before(rec.lastUse()) && !slices.Contains(p.Lacks, key) {
 			return false
@@ -163,7 +163,7 @@ func (r *Region) hides(p link.Parcel, rec *Record) bool {
 }
 
 // takeBack stores a parcel that repeats a model which the center has lost, if r is still the latest. Its region deletes it once it is confirmed.
-func (l *Ledger) takeBack(ctx context.Context, r *Region, p link.Parcel) error {
+func (l *Ledger) takeBack(ctx context.Context, r *Region, p link.SentWindow) error {
 	old := r.lostModelOf(p)
 	lab := label{Region: r.Name, Entry: p.Entry, Confirmed: p.Start, Conflict: old.second(), Counts: old.second(), Record: Record{
 		Start: old.Start, End: old.End, Length: old.Length, Hash: old.Hash, LinkBytes: old.LinkBytes, ModelHash: old.ModelHash, Withheld: old.Withheld, Succession: old.Succession,
@@ -180,7 +180,7 @@ func (l *Ledger) takeBack(ctx context.Context, r *Region, p link.Parcel) error {
 }
 
 // applySecond counts a stored model as a second one, if r is still the latest.
-func (l *Ledger) applySecond(ctx context.Context, r *Region, w *remains) error {
+func (l *Ledger) applySecond(ctx context.Context, r *Region, w *orphanFiles) error {
 	a, err := l.revive(ctx, w)
 	if err != nil || a.record == nil && a.Model == nil {
 		return err
@@ -188,7 +188,7 @@ func (l *Ledger) applySecond(ctx context.Context, r *Region, w *remains) error {
 	slog.Warn("counting a stored model that turned up after its window was decided", "region", r.Name, "window", a.Start)
 	a.conflict, a.counts, a.succeeds = true, true, w.Record.Succession
 	if a.record != nil && a.record.Withheld {
-		if err := l.resumeAsking(ctx, r.Name, []*remains{w}); err != nil {
+		if err := l.resumeAsking(ctx, r.Name, []*orphanFiles{w}); err != nil {
 			return err
 		}
 		w.attach(a)

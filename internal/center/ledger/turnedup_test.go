@@ -66,10 +66,10 @@ func (c center) sameWindows(want []query.Window) {
 
 // The region changes its leader at window 2, is idle in window 4, and is rebuilt at window 5.
 func TestEveryStoredModelCountsInWhateverOrderItsFilesTurnUp(t *testing.T) {
-	for release, strip := range map[string]func(*link.Parcel){
-		"present":  func(*link.Parcel) {},
-		"c298602d": func(p *link.Parcel) { p.Version, p.Stamps = 3, nil },
-		"732badbd": func(p *link.Parcel) { p.Version, p.Origin = 2, spool.Origin{} },
+	for release, strip := range map[string]func(*link.SentWindow){
+		"present":  func(*link.SentWindow) {},
+		"c298602d": func(p *link.SentWindow) { p.Version, p.Stamps = 3, nil },
+		"732badbd": func(p *link.SentWindow) { p.Version, p.Origin = 2, spool.Origin{} },
 	} {
 		for seed := range uint64(6) {
 			t.Run(fmt.Sprint(release, "/", seed), func(t *testing.T) {

@@ -58,7 +58,7 @@ func (v *View) lateUnjoined(from, to time.Time) (late []Range) {
 	const missedBeat = 3 * time.Second
 	away := slices.ContainsFunc(v.Regions, func(r *Region) bool {
 		_, due := v.unanswered(r)
-		return due && r.Pulse != nil && r.now().Sub(r.Pulse.At) > missedBeat
+		return due && r.Heartbeat != nil && r.now().Sub(r.Heartbeat.At) > missedBeat
 	})
 	for _, r := range v.Regions {
 		for _, rec := range r.Records[firstAfter(r.Records, v.Joined(r)):] {

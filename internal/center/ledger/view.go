@@ -31,9 +31,9 @@ type Region struct {
 	Name string
 	Head
 	Horizon   Horizon
-	Pulse     *Pulse    // nil until the region is heard from
-	Records   []*Record // by Start; they cover the windows that have not expired
-	Conflicts []*Record // by Start; models that came for windows already decided
+	Heartbeat *Heartbeat `json:"Pulse"` // nil until the region is heard from
+	Records   []*Record  // by Start; they cover the windows that have not expired
+	Conflicts []*Record  // by Start; models that came for windows already decided
 
 	pulseRev, toldRev   int64
 	unheard             bool            // the center started from a copy, and the region has not said since what was confirmed to it
@@ -146,9 +146,9 @@ func (d *draft) update(kind, name string, e coord.Entry) error {
 	case kindHiding:
 		d.hiding = hiding{}
 		return format.UnwrapJSON(e.Value, &d.hiding)
-	case kindPulse:
-		d.Pulse, d.pulseRev = new(Pulse), e.Rev
-		return format.UnwrapJSON(e.Value, d.Pulse)
+	case kindHeartbeat:
+		d.Heartbeat, d.pulseRev = new(Heartbeat), e.Rev
+		return format.UnwrapJSON(e.Value, d.Heartbeat)
 	case kindTold:
 		d.toldRev = e.Rev
 		return nil

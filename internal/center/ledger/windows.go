@@ -110,6 +110,9 @@ func (r *Region) shares(rec *Record, from, to time.Time) iter.Seq[Share] {
 	}
 }
 
+// NeverDelivered is the reason of the gap of a region that has no window yet.
+const NeverDelivered = "the region has never delivered a window"
+
 // undelivered is the most past windows that are listed of a region that never delivered.
 const undelivered = 20_000
 
@@ -195,7 +198,7 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 		}
 	}
 	if r.Epoch == 0 {
-		add(from, to, Pending, "the region has never delivered a window")
+		add(from, to, Pending, NeverDelivered)
 		return gaps
 	}
 	horizon := r.horizon(models)

@@ -14,7 +14,7 @@ import (
 )
 
 // withdrawn is p after its region has withdrawn it, when the window until was the next to be committed.
-func (c center) withdrawn(p link.Parcel, until int) link.Parcel {
+func (c center) withdrawn(p link.SentWindow, until int) link.SentWindow {
 	p.Replaces, p.Recount = p.Hash(), spool.Recount{Since: p.Start, Until: at(until)}
 	p.Model, p.Taken = c.window(0).Model, model.Totals{}
 	p.ModelHash = spool.Hash(p.Model)

@@ -99,7 +99,7 @@ func (ws writers) forgottenBy(e *spool.Entry) (reach time.Time) {
 }
 
 // noteWriters records whether an arrival's model replays data, and whose data it has.
-func (b *booking) noteWriters(a *arrival) {
+func (b *transaction) noteWriters(a *arrival) {
 	rec := a.record
 	if b.head.WritersFrom.IsZero() && a.NamesWriters() && !rec.second() {
 		b.head.WritersFrom = rec.Start

@@ -24,7 +24,7 @@ func by(writers string, w spool.Window) spool.Window {
 }
 
 // sealedBy has one run seal some parcels, after others that it remembers.
-func sealedBy(run string, remembered []link.Parcel, parcels []link.Parcel) []link.Parcel {
+func sealedBy(run string, remembered []link.SentWindow, parcels []link.SentWindow) []link.SentWindow {
 	earlier := map[string]int64{}
 	for _, p := range remembered {
 		earlier[p.Sealer] = p.End().Unix()
@@ -162,7 +162,7 @@ func TestAWriterThatLeftTheListIsStillKnownToBeReplayed(t *testing.T) {
 
 // twoHistories delivers windows up to 11. Former voters have sealed those from 1 on, while the present one
 // was away with its own model of window 1. It returns that model, which has a late call too.
-func (c center) twoHistories(writers string) (present link.Parcel, former []link.Parcel) {
+func (c center) twoHistories(writers string) (present link.SentWindow, former []link.SentWindow) {
 	shared := sealedBy("present", nil, c.chain(0, "a", by("p", c.window(0, 0))))
 	former = sealedBy("former", nil, c.chain(0, "fork", append([]spool.Window{by("f", c.window(1, 1))}, c.idle(2, 13)...)...))
 	c.send(shared...)

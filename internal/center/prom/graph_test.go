@@ -187,7 +187,7 @@ func TestAGraphGoesOnWithoutJoinsOnlyForTheWindowsThatAreOverdue(t *testing.T) {
 	withLive(t, func(c *live) {
 		for m := range 6 {
 			w := c.window(m, c.calls(m, 60, "get", 0))
-			w.Reserve = []byte{1}
+			w.SpanIndex = []byte{1}
 			c.deliverAfter(25*time.Second, "r1", w)
 		}
 		if got := c.points(`sum(increase(traces_service_graph_request_total{server="back"}[1m]))`, 1); got != "60 60 60 60" {

@@ -34,7 +34,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 		"metadata":            metadata,
 		"format_query":        s.formatQuery,
 		"alerts":              fixed(map[string]any{"alerts": []any{}}),
-		"query_exemplars":     fixed([]any{}),
+		"query_exemplars":     s.exemplars,
 		"rules":               fixed(map[string]any{"groups": []any{}}),
 		"status/buildinfo":    fixed(map[string]string{"application": "tracefold", "version": compatibleVersion}),
 	} {

@@ -28,6 +28,8 @@ const (
 
 // Config is what a Server needs to know of the node.
 type Config struct {
+	// Examples finds the real spans that are given as exemplars. Without it there are none.
+	Examples Examples
 	// Window is the step of a subquery that names none. It and Grace say when a window is overdue.
 	Window, Grace time.Duration
 	// MaxSamples is the most that the engine holds for one query, at 16 bytes each; 5 million.

@@ -32,7 +32,7 @@ func newAsking(t *testing.T) *asking { return newAskingWithin(t, ledger.Limits{}
 
 // newAskingWithin gives the center limits, and each region so many bytes for its keys, unless room is nil.
 func newAskingWithin(t *testing.T, limits ledger.Limits, room func() int64) *asking {
-	return newAskingWith(t, limits, link.Config{ReserveRoom: room})
+	return newAskingWith(t, limits, link.Config{SpanIndexRoom: room})
 }
 
 func newAskingWith(t *testing.T, limits ledger.Limits, cfg link.Config) *asking {
@@ -140,7 +140,7 @@ func TestCallsAreJoinedByAsking(t *testing.T) {
 			}
 			a.settled()
 			for _, r := range a.regions {
-				if kept, err := r.Up(r.Names[0]).Value.(*spool.Spool).Reserves(t.Context()); len(kept) > 0 || err != nil {
+				if kept, err := r.Up(r.Names[0]).Value.(*spool.Spool).SpanIndexes(t.Context()); len(kept) > 0 || err != nil {
 					t.Errorf("%d reserves are kept after their reach: %v", len(kept), err)
 				}
 			}
@@ -154,7 +154,7 @@ func TestCallsWhoseKeysAreGoneAreMarked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAsking(t)
 		for minute := range minutes {
-			windows[1][minute].Reserve = []byte("damaged")
+			windows[1][minute].SpanIndex = []byte("damaged")
 			for region := range windows {
 				a.seal(region, windows[region][minute])
 			}

@@ -102,7 +102,7 @@ func (w *win) deal(blocks *regen.Blocks) {
 	if w.pieces < sample.Pieces {
 		sample = w.Thin(sample, w.pieces, rand.New(rand.NewPCG(w.seed, 1)).Float64)
 	}
-	blocks.Deal(w.Group, sample, w.seed, func(tree []regen.Timed) {
+	blocks.Assign(w.Group, sample, w.seed, func(tree []regen.Timed) {
 		for at, s := range tree {
 			if w.roles[s.Path] == top {
 				w.spans = append(w.spans, tree[at:at+int(s.Size)]...)

@@ -104,7 +104,7 @@ func (how drawing) draw(t *testing.T) (windows [3][]spool.Window, truth tallies)
 			if err != nil {
 				t.Fatal(err)
 			}
-			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve})
+			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, SpanIndex: reserve})
 		}
 	}
 	return windows, truth

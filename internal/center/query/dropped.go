@@ -27,11 +27,11 @@ func (e *Engine) drops(region string) (d sums.Drops) {
 func (e *Engine) droppedVersion() string { return e.ledger.Cached().DroppedVersion() }
 
 // heartbeatOf returns a region's last heartbeat as the API shows it, or nil.
-func heartbeatOf(r *ledger.Region) *ledger.Pulse {
-	if r.Pulse == nil {
+func heartbeatOf(r *ledger.Region) *ledger.Heartbeat {
+	if r.Heartbeat == nil {
 		return nil
 	}
-	shown := *r.Pulse
+	shown := *r.Heartbeat
 	shown.Dropped, shown.Sightings = r.Dropped(), nil
 	return &shown
 }

@@ -81,7 +81,7 @@ func cutWorkload(t *testing.T, minutes int, withhold bool) (models [3][]spool.Wi
 			if err != nil {
 				t.Fatal(err)
 			}
-			models[region] = append(models[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve})
+			models[region] = append(models[region], spool.Window{Start: at(minute), Model: file, SpanIndex: reserve})
 		}
 	}
 	return models, truth, sent, durations

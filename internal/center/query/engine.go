@@ -117,27 +117,27 @@ type selection struct {
 	usage
 }
 
-type momentKey struct{}
+type snapshotKey struct{}
 
 // OneMoment returns a context whose queries share a moment of the ledger, no earlier than
 // the first of them. Making sure of one takes a round trip to the node's peers.
-func OneMoment(ctx context.Context) context.Context {
-	return context.WithValue(ctx, momentKey{}, new(atomic.Pointer[ledger.View]))
+func OneSnapshot(ctx context.Context) context.Context {
+	return context.WithValue(ctx, snapshotKey{}, new(atomic.Pointer[ledger.View]))
 }
 
-func moment(ctx context.Context) *atomic.Pointer[ledger.View] {
-	if shared, ok := ctx.Value(momentKey{}).(*atomic.Pointer[ledger.View]); ok {
+func snapshot(ctx context.Context) *atomic.Pointer[ledger.View] {
+	if shared, ok := ctx.Value(snapshotKey{}).(*atomic.Pointer[ledger.View]); ok {
 		return shared
 	}
 	return new(atomic.Pointer[ledger.View])
 }
 
 func (e *Engine) latest(ctx context.Context) (v *ledger.View, err error) {
-	if v = moment(ctx).Load(); v != nil {
+	if v = snapshot(ctx).Load(); v != nil {
 		return v, nil
 	}
 	if v, err = e.ledger.View(ctx); err == nil {
-		moment(ctx).Store(v)
+		snapshot(ctx).Store(v)
 	}
 	return v, err
 }
@@ -236,7 +236,7 @@ func run[T any](ctx context.Context, e *Engine, f Filter, fn func(context.Contex
 		if again, err := e.recover(ctx, err); !again || try == maxTries {
 			return *new(T), err
 		}
-		moment(ctx).Store(nil)
+		snapshot(ctx).Store(nil)
 	}
 }
 

@@ -163,7 +163,7 @@ func (e *Engine) regenerate(ctx context.Context, s *selection, q TraceQuery, win
 
 func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {
 	rq := q.regen(windows[0].from, windows[len(windows)-1].to, func(string) {})
-	memory, counted := &Held{usage: usage{engine: e}}, int64(0)
+	memory, counted := &Reservation{usage: usage{engine: e}}, int64(0)
 	defer memory.Release()
 	rq.Clip, rq.Room = true, func(bytes int64) int64 { // the exports that are running share one query's memory
 		room := e.limits.MemoryBytes / int64(max(len(e.exports), 1))

@@ -89,7 +89,7 @@ func TestCallsWhoseEndsAreFarApart(t *testing.T) {
 				var room, limit atomic.Int64
 				room.Store(math.MaxInt64)
 				limit.Store(math.MaxInt64)
-				a := newAskingWith(t, ledger.Limits{}, link.Config{ReserveRoom: room.Load, ReserveLimit: limit.Load})
+				a := newAskingWith(t, ledger.Limits{}, link.Config{SpanIndexRoom: room.Load, ReserveLimit: limit.Load})
 				a.play(windows, 0, 10)
 				room.Store(cmp.Or(c.room, math.MaxInt64))
 				limit.Store(cmp.Or(c.limit, math.MaxInt64))

@@ -23,9 +23,9 @@ func (a *asking) idle(from, to int) {
 	}
 }
 
-func (a *asking) reserveBytes(region int) int64 {
+func (a *asking) spanIndexBytes(region int) int64 {
 	r := a.regions[region]
-	return r.Up(r.Names[0]).Value.(*spool.Spool).ReserveBytes()
+	return r.Up(r.Names[0]).Value.(*spool.Spool).SpanIndexBytes()
 }
 
 // The last region is cut off for longer than the center keeps models, or than the others have room for their keys.
@@ -54,8 +54,8 @@ func TestALongCutLosesNoCall(t *testing.T) {
 				}
 				a.idle(minutes, 50)
 				time.Sleep(2 * time.Minute)
-				if kept := a.reserveBytes(0); kept > c.room || a.reserveBytes(2) == 0 {
-					t.Errorf("r0 keeps %d bytes of keys, and r2 %d", kept, a.reserveBytes(2))
+				if kept := a.spanIndexBytes(0); kept > c.room || a.spanIndexBytes(2) == 0 {
+					t.Errorf("r0 keeps %d bytes of keys, and r2 %d", kept, a.spanIndexBytes(2))
 				}
 				a.wans[2].Heal()
 				center := a.settled()
@@ -63,7 +63,7 @@ func TestALongCutLosesNoCall(t *testing.T) {
 				compareEdges(t, edges(t, center, query.SumsQuery{Table: sums.Calls, Step: query.PerWindow, CallerSide: true}), sums.Calls, sent)
 				for _, r := range center.Ledger.Cached().Regions {
 					for _, rec := range r.Records[:minutes-3] {
-						if rec.Held.Name+rec.Reserve.Name != "" || (rec.Model.Name == "") != (c.limits.RetainModels > 0) {
+						if rec.Retained.Name+rec.SpanIndex.Name != "" || (rec.Model.Name == "") != (c.limits.RetainModels > 0) {
 							t.Errorf("%s still has %+v", r.Name, rec)
 						}
 					}

@@ -146,11 +146,16 @@ func (e *Engine) WithOwnKeys(ctx context.Context, f Filter, v url.Values) (Filte
 	return f, err
 }
 
+// ErrForbidden is what a user who may not see real traces gets in their place.
+var ErrForbidden = errors.New("real traces are only for the role investigator")
+
 // HTTPStatus returns the status code for an error of this package.
 func HTTPStatus(err error) int {
 	switch {
 	case errors.Is(err, ErrInvalid):
 		return http.StatusBadRequest
+	case errors.Is(err, ErrForbidden):
+		return http.StatusForbidden
 	case errors.Is(err, ErrNotFound):
 		return http.StatusNotFound
 	case errors.Is(err, ErrLimit):
@@ -159,4 +164,13 @@ func HTTPStatus(err error) int {
 		return http.StatusServiceUnavailable
 	}
 	return http.StatusInternalServerError
+}
+
+// CutPair splits KEY=VALUE as a person types it, and reports whether it has the equals sign.
+func CutPair(text string) (key, value string, ok bool) {
+	key, value, ok = strings.Cut(text, "=")
+	if strings.HasSuffix(key, " ") { // as in "key = value"; otherwise a value's spaces are its own
+		value = strings.TrimSpace(value)
+	}
+	return strings.TrimSpace(key), value, ok
 }

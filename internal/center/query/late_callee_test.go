@@ -62,7 +62,7 @@ func fitTimed(t *testing.T, minutes int, spans ...timed) (windows [3][]spool.Win
 			if err != nil {
 				t.Fatal(err)
 			}
-			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve})
+			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, SpanIndex: reserve})
 		}
 	}
 	return windows

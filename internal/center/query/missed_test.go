@@ -24,7 +24,7 @@ func TestKeysThatAreGoneMarkBothEndsInTheSpansWindow(t *testing.T) {
 			if minute == 3 {
 				traces = append(traces, querytest.Trace{ID: span.TraceID{1}, Spans: []span.Span{late}})
 			}
-			windows[1][minute].Reserve = []byte("damaged")
+			windows[1][minute].SpanIndex = []byte("damaged")
 			a.seal(0, spool.Window{Start: at(minute), Model: querytest.Fit(t, time.Minute, traces...)})
 			a.seal(1, windows[1][minute])
 			a.seal(2, spool.Window{Start: at(minute), Model: querytest.Fit(t, time.Minute)})

@@ -17,7 +17,7 @@ type serviceIn struct {
 
 // onlyPolls is a regen.Query's OnlyPolls, for the sources of withSources.
 func onlyPolls(source regen.Source, row *span.Row, status span.Status) (bool, error) {
-	s := source.Shelf.(*shelf)
+	s := source.ModelLookup.(*modelLookup)
 	rec := s.records[source]
 	in := serviceIn{rec.Record, row.Op.Service}
 	if s.polls[in] == nil {

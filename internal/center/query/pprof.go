@@ -14,7 +14,8 @@ import (
 
 // Pprof is a merged profile as a gzipped file.
 type Pprof struct {
-	File []byte
+	File    []byte
+	Caveats []string // as a Profile has them
 	Coverage
 }
 
@@ -45,10 +46,10 @@ func (e *Engine) Pprof(ctx context.Context, q ProfileQuery, comments func(Covera
 			if !p.From.IsZero() {
 				merged.TimeNanos, merged.DurationNanos = p.From.UnixNano(), int64(p.To.Sub(p.From))
 			}
-			merged.Comments = comments(p.Coverage)
+			merged.Comments = append(comments(p.Coverage), p.Caveats...)
 			return merged.Write(&file)
 		})
-		return &Pprof{file.Bytes(), p.Coverage}, err
+		return &Pprof{file.Bytes(), p.Caveats, p.Coverage}, err
 	})
 }
 

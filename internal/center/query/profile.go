@@ -27,6 +27,8 @@ type ProfileQuery struct {
 	// nothing that is selected measures CPU.
 	Type    string
 	Version string
+	// Operation selects the samples that their profiler has labelled with a span's name.
+	Operation string
 }
 
 // Profile is the sum of some profiles.
@@ -36,6 +38,10 @@ type Profile struct {
 	From, To time.Time // the outermost windows with profiles; zero if there are none
 	// Versions is the nanoseconds of each version, whichever the query selects.
 	Versions map[string]uint64
+	// Operations is those that samples are labelled with, sorted, whichever the query selects.
+	Operations []string
+	// Caveats says in sentences what the profile of an operation lacks.
+	Caveats []string
 	Coverage
 }
 
@@ -67,10 +73,18 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 		!slices.ContainsFunc(totals, func(t sums.Profile) bool { return selected(t) && t.Type == stacks.CPU }) {
 		p.Type = stacks.Wall
 	}
-	var nanos, samples uint64
+	var nanos, samples, unattributed uint64
 	for _, t := range totals {
 		if t.Type != p.Type {
 			continue
+		}
+		if selected(t) {
+			p.Operations, unattributed = append(p.Operations, t.Operations()...), stacks.Plus(unattributed, t.Unattributed())
+		}
+		if q.Operation != "" {
+			if t.Series = t.OfOperation(q.Operation); t.Series == nil {
+				continue
+			}
 		}
 		p.Versions[t.Version] = stacks.Plus(p.Versions[t.Version], t.Time())
 		if selected(t) {
@@ -81,7 +95,21 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 			p.From, p.To = clock.Earlier(cmp.Or(p.From, t.From), t.From), clock.Later(p.To, t.To)
 		}
 	}
+	slices.Sort(p.Operations)
+	if p.Operations = slices.Compact(p.Operations); q.Operation != "" && len(totals) > 0 {
+		p.Caveats = operationCaveats(len(p.Operations) > 0, unattributed)
+	}
 	return p, nil
+}
+
+func operationCaveats(anyLabelled bool, unattributed uint64) (caveats []string) {
+	if !anyLabelled {
+		caveats = append(caveats, "no stored sample names its operation: have the profiler add the label span_name")
+	}
+	if unattributed > 0 {
+		caveats = append(caveats, fmt.Sprintf("up to %.3g s more may be of this operation, in stacks that were pruned whole", float64(unattributed)/1e9))
+	}
+	return caveats
 }
 
 // profileTotals adds up the selection's profiles. Callers share the result.

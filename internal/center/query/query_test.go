@@ -341,7 +341,7 @@ func TestOneMomentLastsUntilItsFilesAreReplaced(t *testing.T) {
 	deliver := func(i int) {
 		c.Deliver("r1", spool.Window{Start: at(i), Model: querytest.Fit(t, time.Minute, querytest.Call(1, "op", at(i), time.Millisecond, span.StatusOK))})
 	}
-	ctx := query.OneMoment(t.Context())
+	ctx := query.OneSnapshot(t.Context())
 	deliver(0)
 	for i := range 2 {
 		if regions, err := c.Regions(ctx); err != nil || !regions[0].Next.Equal(at(1)) {

@@ -33,9 +33,9 @@ func answerRounds(t *testing.T, c *querytest.Center, windows []spool.Window) {
 				must(err)
 				asks = append(asks, ask)
 			}
-			if a := (link.Answer{Window: w.Start}); len(asks) > 0 && slices.ContainsFunc(round.Reserves, w.Start.Equal) {
-				if w.Reserve != nil {
-					reserve, err := model.OpenReserve(int64(len(w.Reserve)), func(offset, n int64) ([]byte, error) { return w.Reserve[offset : offset+n], nil })
+			if a := (link.Answer{Window: w.Start}); len(asks) > 0 && slices.ContainsFunc(round.SpanIndexes, w.Start.Equal) {
+				if w.SpanIndex != nil {
+					reserve, err := model.OpenSpanIndex(int64(len(w.SpanIndex)), func(offset, n int64) ([]byte, error) { return w.SpanIndex[offset : offset+n], nil })
 					must(err)
 					a.ModelHash = spool.Hash(w.Model)
 					a.Anchors, err = reserve.Answer(asks...)
@@ -44,7 +44,7 @@ func answerRounds(t *testing.T, c *querytest.Center, windows []spool.Window) {
 				reply.Answers = append(reply.Answers, a)
 			}
 			if w.Start.Before(round.Release) {
-				windows[i].Reserve = nil
+				windows[i].SpanIndex = nil
 			}
 		}
 		if round.To == nil {
@@ -70,7 +70,7 @@ func TestJoinedCallsAreRecoveredWithTheLedger(t *testing.T) {
 			}
 			time.Sleep(time.Hour)
 			first := c.Ledger.Cached().Region("r0").Records[0]
-			if first.Model.Name+first.Held.Name != "" || windows[0].Reserve != nil {
+			if first.Model.Name+first.Retained.Name != "" || windows[0].SpanIndex != nil {
 				t.Fatalf("the model or the reserve is still there: %+v", first)
 			}
 			disk = disk.Clone()

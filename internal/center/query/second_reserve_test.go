@@ -40,7 +40,7 @@ func TestARestoredRegionsReservesAreAsked(t *testing.T) {
 			for region := range windows {
 				w := window(region, minute, region == 0)
 				if region == 0 && minute == all-1 { // only a reserve moves its cursor
-					w.Model, w.Reserve = loneCaller(t, w.Start)
+					w.Model, w.SpanIndex = loneCaller(t, w.Start)
 					w.Origin = spool.Origin{Writers: []string{"v"}, Stamps: []spool.Stamps{{w.Start.Unix(), w.Start.Unix()}}, Arrived: w.Start}
 				}
 				a.seal(region, w)
@@ -107,7 +107,7 @@ func TestTheReservesOfModelsThatWereTakenOverAreAsked(t *testing.T) {
 			for region := range windows {
 				w := idle(minute)
 				if region == 0 && (minute == 1 || minute == all-1) { // so window 1 has two reserves
-					w.Model, w.Reserve = loneCaller(t, w.Start)
+					w.Model, w.SpanIndex = loneCaller(t, w.Start)
 					w = from("v", w)
 				} else if region > 0 && minute < minutes {
 					w = from("w", windows[region][minute])

@@ -39,7 +39,7 @@ func TestKeysGiveWayWhileAnotherRegionIsCutOff(t *testing.T) {
 	}
 	windows, all := fitTimed(t, minutes, spans...), 0
 	for _, w := range windows[1] {
-		all += len(w.Reserve)
+		all += len(w.SpanIndex)
 	}
 	for name, c := range map[string]struct {
 		share  float64 // of the keys that the disks hold
@@ -58,7 +58,7 @@ func TestKeysGiveWayWhileAnotherRegionIsCutOff(t *testing.T) {
 				var room atomic.Int64
 				room.Store(math.MaxInt64)
 				limit := int64(c.share * float64(all))
-				a := newAskingWith(t, ledger.Limits{}, link.Config{ReserveRoom: room.Load, ReserveLimit: func() int64 { return limit }})
+				a := newAskingWith(t, ledger.Limits{}, link.Config{SpanIndexRoom: room.Load, ReserveLimit: func() int64 { return limit }})
 				a.wans[0].Cut()
 				for minute := range minutes {
 					for region := range windows {
@@ -66,8 +66,8 @@ func TestKeysGiveWayWhileAnotherRegionIsCutOff(t *testing.T) {
 					}
 					time.Sleep(20 * time.Second)
 					r := a.regions[1]
-					if firm, _ := r.Up(r.Names[0]).Value.(*spool.Spool).FirmBytes(); max(firm, a.reserveBytes(1)) > limit {
-						t.Fatalf("r1 keeps %d bytes of keys, and pushes back for %d, with room for %d", a.reserveBytes(1), firm, limit)
+					if firm, _ := r.Up(r.Names[0]).Value.(*spool.Spool).FirmBytes(); max(firm, a.spanIndexBytes(1)) > limit {
+						t.Fatalf("r1 keeps %d bytes of keys, and pushes back for %d, with room for %d", a.spanIndexBytes(1), firm, limit)
 					}
 				}
 				if c.passed {

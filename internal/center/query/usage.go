@@ -125,7 +125,7 @@ func Room(ctx context.Context) int64 {
 
 // Held is the memory of work that learns its size as it goes, such as putting a real trace together.
 // It counts with all queries', for at most one query's limit. It is safe for concurrent use.
-type Held struct {
+type Reservation struct {
 	mu    sync.Mutex
 	usage usage
 	bytes int64
@@ -134,15 +134,15 @@ type Held struct {
 }
 
 // Hold returns a Held on the engine of a request, which it may outlast. Outside a request it counts nothing, like a nil one.
-func Hold(ctx context.Context) *Held {
+func Hold(ctx context.Context) *Reservation {
 	if u, ok := ctx.Value(answeringKey{}).(*usage); ok {
-		return &Held{usage: usage{engine: u.engine}}
+		return &Reservation{usage: usage{engine: u.engine}}
 	}
 	return nil
 }
 
 // HoldInTurn is Hold for work of which a turn bounds how much runs at once. It leaves other queries less room, but its own Add does not fail.
-func HoldInTurn(ctx context.Context) *Held {
+func HoldInTurn(ctx context.Context) *Reservation {
 	h := Hold(ctx)
 	if h != nil {
 		h.sure = true
@@ -152,12 +152,12 @@ func HoldInTurn(ctx context.Context) *Held {
 
 // Add counts bytes before they are taken. It fails if other queries leave no room. It then releases
 // all at once, so that they can finish, and every later call fails too.
-func (h *Held) Add(bytes int64) error { return h.change(bytes, true) }
+func (h *Reservation) Add(bytes int64) error { return h.change(bytes, true) }
 
 // Count counts bytes that are taken already, or if negative, given back.
-func (h *Held) Count(bytes int64) { _ = h.change(bytes, false) }
+func (h *Reservation) Count(bytes int64) { _ = h.change(bytes, false) }
 
-func (h *Held) change(bytes int64, mayFail bool) error {
+func (h *Reservation) change(bytes int64, mayFail bool) error {
 	if h == nil {
 		return nil
 	}
@@ -181,7 +181,7 @@ func (h *Held) change(bytes int64, mayFail bool) error {
 }
 
 // Limit returns the memory of one query, which is the most that it can Show.
-func (h *Held) Limit() int64 {
+func (h *Reservation) Limit() int64 {
 	if h == nil {
 		return math.MaxInt64
 	}
@@ -189,10 +189,10 @@ func (h *Held) Limit() int64 {
 }
 
 // Err returns why an Add failed, if one did.
-func (h *Held) Err() error { return h.Add(0) }
+func (h *Reservation) Err() error { return h.Add(0) }
 
 // Release ends the count.
-func (h *Held) Release() {
+func (h *Reservation) Release() {
 	if h == nil {
 		return
 	}

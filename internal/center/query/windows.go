@@ -37,10 +37,12 @@ type Region struct {
 	SumsFrom   time.Time `json:"sums_from,omitzero"`
 	ModelsFrom time.Time `json:"models_from,omitzero"`
 	// Conflicts is the windows that got a second model, whether or not it counts.
-	Conflicts []time.Time   `json:"conflicts,omitempty"`
-	Heartbeat *ledger.Pulse `json:"heartbeat"` // nil if there never was one
+	Conflicts []time.Time       `json:"conflicts,omitempty"`
+	Heartbeat *ledger.Heartbeat `json:"heartbeat"` // nil if there never was one
 	// Lengths is ledger.Region.Lengths. Window is only the newest.
 	Lengths func(from, to time.Time) []time.Duration `json:"-"`
+	// Align widens a range to whole windows.
+	Align func(from, to time.Time) (time.Time, time.Time) `json:"-"`
 }
 
 // Regions returns every region that is configured or has reported, by name.
@@ -49,7 +51,7 @@ func (e *Engine) Regions(ctx context.Context) ([]Region, error) {
 		regions := make([]Region, len(s.scopes))
 		for i, r := range s.scopes {
 			regions[i] = Region{
-				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: heartbeatOf(r.Region), Lengths: r.Lengths,
+				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: heartbeatOf(r.Region), Lengths: r.Lengths, Align: r.Align,
 				SumsFrom: r.Horizon.Sums, ModelsFrom: clock.Later(r.Horizon.Models, r.Horizon.Sums),
 			}
 			for _, c := range r.Conflicts {

@@ -85,9 +85,9 @@ func BenchmarkMinute(b *testing.B) {
 			return err
 		}
 		callers, err := m.Callers(anchors)
-		answers, encodeErr := sums.EncodeAnswers(callers, open[int64(len(open))-made.Decks:], nil)
+		answers, encodeErr := sums.EncodeAnswers(callers, open[int64(len(open))-made.Pools:], nil)
 		b.ReportMetric(float64(len(answers)+len(model.EncodeAnswered(anchors, nil)))/1e6, "MB")
-		b.ReportMetric(float64(made.Decks)/1e6, "MB-of-decks")
+		b.ReportMetric(float64(made.Pools)/1e6, "MB-of-decks")
 		b.ReportMetric(float64(len(anchors)), "anchors")
 		return errors.Join(err, encodeErr)
 	})

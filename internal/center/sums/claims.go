@@ -20,10 +20,10 @@ type Claims struct {
 }
 
 // Found takes the parents that one model holds, in the order of List. One that it lacks has no Row. encodedDecks is the model's File.Decks.
-func (cs *Claims) Found(parents []model.Cut, encodedDecks func() ([]byte, error)) error {
-	var ds decks
-	sides, same := map[model.Cut]*side{}, map[stitch.Claim]*end{}
-	endOf := func(c model.Cut, piece stitch.Claim) *end {
+func (cs *Claims) Found(parents []model.Boundary, encodedDecks func() ([]byte, error)) error {
+	var ds pools
+	sides, same := map[model.Boundary]*side{}, map[stitch.Claim]*end{}
+	endOf := func(c model.Boundary, piece stitch.Claim) *end {
 		piece.Node, piece.Foreign, c.Lead, c.Fits = uint32(c.Group), false, nil, nil
 		if sides[c] == nil {
 			sides[c] = new(new(graph).sideOf(c, ds))
@@ -31,11 +31,11 @@ func (cs *Claims) Found(parents []model.Cut, encodedDecks func() ([]byte, error)
 		id := xxh3.Hash(piece.Append(nil))
 		e := &end{side: sides[c], party: cs.party, group: id | 1<<63}
 		if e.Open {
-			e.bucket = ds[deckOf(c.End)].card(id>>32 + uint64(c.Place))
+			e.bucket = ds[poolOf(c.End)].duration(id>>32 + uint64(c.Place))
 		}
 		return e
 	}
-	withLead := func(c model.Cut, claim stitch.Claim) *end {
+	withLead := func(c model.Boundary, claim stitch.Claim) *end {
 		e := endOf(c, claim)
 		if c.Led {
 			e.lead = endOf(*c.Lead, claim)
@@ -51,10 +51,10 @@ func (cs *Claims) Found(parents []model.Cut, encodedDecks func() ([]byte, error)
 		if c.Fits != nil {
 			fits = *c.Fits
 		}
-		if ds == nil && slices.ContainsFunc(fits, func(c model.Cut) bool { return c.Open || c.Led && c.Lead.Open }) {
+		if ds == nil && slices.ContainsFunc(fits, func(c model.Boundary) bool { return c.Open || c.Led && c.Lead.Open }) {
 			b, err := encodedDecks()
 			if err == nil {
-				ds, err = readDecks(b)
+				ds, err = readPools(b)
 			}
 			if err != nil {
 				return err
@@ -91,7 +91,7 @@ func (cs *Claims) Encode() []byte {
 		written[parent] = true
 		for _, e := range append([]*end{parent}, parent.rivals...) {
 			for ; e != nil; e = e.lead {
-				w.add(&model.Cut{Claim: &cs.List[i], Group: e.group, Bucket: e.bucket}, w.number(*e.side))
+				w.add(&model.Boundary{Claim: &cs.List[i], Group: e.group, Bucket: e.bucket}, w.number(*e.side))
 			}
 		}
 	}

@@ -43,7 +43,7 @@ func (w *endWriter) number(s side) uint32 {
 	return n
 }
 
-func (w *endWriter) add(c *model.Cut, side uint32) {
+func (w *endWriter) add(c *model.Boundary, side uint32) {
 	appendEnd := func(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(c.Key.Append(dst), side), hist.Code(c.Bucket))
 		dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(dst, c.Group), uint32(c.Check))
@@ -64,7 +64,7 @@ func (w *endWriter) finish() []byte {
 }
 
 // encodeEnds returns a list of some cuts. Open calls are dealt their durations in the order in which they come.
-func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
+func (g *graph) encodeEnds(cuts []model.Boundary, ds pools) []byte {
 	type like struct {
 		model.End
 		model.Facts
@@ -72,10 +72,10 @@ func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
 	}
 	type kind struct {
 		side uint32
-		deck *deck
+		deck *pool
 	}
 	type entry struct {
-		*model.Cut
+		*model.Boundary
 		side uint32
 	}
 	w, kinds, dealt, entries := new(endWriter), map[like]kind{}, map[[2]uint64]uint16{}, make([]entry, 0, len(cuts))
@@ -85,7 +85,7 @@ func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
 		if !ok {
 			s := g.sideOf(*c, ds)
 			if s.Open {
-				k.deck = ds[deckOf(c.End)]
+				k.deck = ds[poolOf(c.End)]
 			}
 			k.side = w.number(s)
 			kinds[like{c.End, c.Facts, c.Caller}] = k
@@ -93,7 +93,7 @@ func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
 		if k.deck != nil {
 			id := [2]uint64{c.Group, uint64(c.Place)}
 			if _, ok = dealt[id]; !ok {
-				dealt[id] = k.deck.deal(c)
+				dealt[id] = k.deck.assign(c)
 			}
 			c.Bucket = dealt[id]
 		}
@@ -103,7 +103,7 @@ func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Group, b.Group), cmp.Compare(a.side, b.side))
 	})
 	for _, e := range entries {
-		w.add(e.Cut, e.side)
+		w.add(e.Boundary, e.side)
 	}
 	return w.finish()
 }
@@ -225,7 +225,7 @@ func (l *Ends) end(p packedEnds, i int) (*end, error) {
 }
 
 // ReadEnds decodes the two lists that end the sums of the model of the window at start. The first has so many bytes.
-func ReadEnds(b []byte, first int, start time.Time) (c Cuts, err error) {
+func ReadEnds(b []byte, first int, start time.Time) (c Boundaries, err error) {
 	first, c.Answers = min(first, len(b)), new(Ends)
 	if c.Callees, err = readEnds(b[:first], true, start); err == nil {
 		c.Callers, err = readEnds(b[first:], false, start)

@@ -22,7 +22,7 @@ func TestEndsAreFoundByKeyWhicheverListIsLonger(t *testing.T) {
 		w, keys := new(endWriter), slices.Compact(draw(sizes[1]))
 		var want []int
 		for i, key := range draw(sizes[0]) {
-			if w.add(&model.Cut{Key: key}, 0); slices.Contains(keys, key) {
+			if w.add(&model.Boundary{Key: key}, 0); slices.Contains(keys, key) {
 				want = append(want, i)
 			}
 		}

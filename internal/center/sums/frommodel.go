@@ -51,7 +51,7 @@ func begin(m *model.Model, region string, start time.Time, known Memory, joined 
 		places[s.Name] = placesOf(rows)
 	}
 	var open, callees, callers []byte
-	services, finishGuide := tally.Services, tally.Guide // the rest of the tally is let go once it is added up
+	services, finishGuide := tally.Services, tally.QueryIndex // the rest of the tally is let go once it is added up
 	steps := []func() error{func() error {
 		open, callees, callers = w.addTally(tally, places, oldPeers, region, known, joined)
 		tally = nil
@@ -75,7 +75,7 @@ func begin(m *model.Model, region string, start time.Time, known Memory, joined 
 			}
 		}
 		f := w.finish(open, callees, callers)
-		f.Decks, f.Callees, f.Callers = int64(len(open)), int64(len(callees)), int64(len(callers))
+		f.Pools, f.Callees, f.Callers = int64(len(open)), int64(len(callees)), int64(len(callers))
 		f.Spans, f.Errors = w.spans, w.failed
 		return f
 	}, guide, err
@@ -102,7 +102,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 	for _, t := range spanTables {
 		w.packed[t] = true
 	}
-	g, open := newGraph(), decks{}
+	g, open := newGraph(), pools{}
 	g.oldPeers, g.joined, g.pairs = oldPeers, joined, pairs
 	for _, a := range workers {
 		if a != nil {
@@ -140,7 +140,7 @@ type serviceAdder struct {
 	adder         model.Adder
 	base          time.Time
 	dimensions    map[string]bool // see Index
-	open          decks
+	open          pools
 	polls         map[serviceWindow]Value // see writer
 	spans, failed uint64
 
@@ -152,7 +152,7 @@ type serviceAdder struct {
 }
 
 func newServiceAdder(tally *model.Tally, base time.Time) *serviceAdder {
-	return &serviceAdder{graph: newGraph(), adder: model.Adder{Tally: tally}, base: base, dimensions: map[string]bool{}, open: decks{}, polls: map[serviceWindow]Value{}}
+	return &serviceAdder{graph: newGraph(), adder: model.Adder{Tally: tally}, base: base, dimensions: map[string]bool{}, open: pools{}, polls: map[serviceWindow]Value{}}
 }
 
 // add sets a service's blocks of the spanTables, and returns its calls.
@@ -186,7 +186,7 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 	}
 	polls := roots && a.onlyPolls(endOf(s))
 	if polls { // a join must know that; see side.idle
-		a.open[deckOf(endOf(s))] = &deck{durations: slices.Clone(s.Durations)}
+		a.open[poolOf(endOf(s))] = &pool{durations: slices.Clone(s.Durations)}
 	}
 	if polls && !s.Nested {
 		at := serviceWindow{s.Op.Service, s.Window.Sub(a.base)}
@@ -228,12 +228,14 @@ func spanKeys(row Key, sampling Dimensions, nested bool) [len(spanTables)]Key {
 // flush writes a table's group, and empties it.
 func (a *serviceAdder) flush(t Table) {
 	g := &a.groups[t]
-	slices.SortFunc(g.piles, func(x, y keyedPile) int { return cmp.Or(cmp.Compare(x.window, y.window), compareKeys(x.Key, y.Key)) })
-	for i := range g.piles {
-		a.write(t, g.piles[i].windowKey, g.piles[i].sum(&a.scratch))
-		delete(g.places, g.piles[i].windowKey) // clear would cost by the most that it ever had
+	slices.SortFunc(g.accumulators, func(x, y keyedAccumulator) int {
+		return cmp.Or(cmp.Compare(x.window, y.window), compareKeys(x.Key, y.Key))
+	})
+	for i := range g.accumulators {
+		a.write(t, g.accumulators[i].windowKey, g.accumulators[i].sum(&a.scratch))
+		delete(g.places, g.accumulators[i].windowKey) // clear would cost by the most that it ever had
 	}
-	g.piles = g.piles[:0]
+	g.accumulators = g.accumulators[:0]
 }
 
 func (a *serviceAdder) write(t Table, k windowKey, v *Value) {
@@ -258,8 +260,8 @@ func valueOf(sampling Dimensions, count uint64, failed bool) Value {
 
 // group adds up the values of one table and service.
 type group struct {
-	piles  []keyedPile
-	places map[windowKey]int
+	accumulators []keyedAccumulator
+	places       map[windowKey]int
 }
 
 type windowKey struct {
@@ -267,35 +269,35 @@ type windowKey struct {
 	Key
 }
 
-type keyedPile struct {
+type keyedAccumulator struct {
 	windowKey
-	pile
+	accumulator
 }
 
 func (g *group) add(k windowKey, v *Value, s *scratch) {
 	at, ok := g.places[k]
 	if !ok {
-		if at = len(g.piles); g.places == nil {
+		if at = len(g.accumulators); g.places == nil {
 			g.places = map[windowKey]int{}
 		}
-		g.places[k], g.piles = at, reuse.Resize(g.piles, at+1)
-		g.piles[at] = keyedPile{k, pile{parts: g.piles[at].parts[:0]}}
+		g.places[k], g.accumulators = at, reuse.Resize(g.accumulators, at+1)
+		g.accumulators[at] = keyedAccumulator{k, accumulator{parts: g.accumulators[at].parts[:0]}}
 	}
 	const mostParts = 1024
-	p := &g.piles[at]
+	p := &g.accumulators[at]
 	if p.add(v); len(p.parts) == mostParts {
 		p.parts = append(p.parts[:0], slices.Clone(p.sum(s).Durations))
 	}
 }
 
 // pile is some values. Their histograms wait, to be added up all at once.
-type pile struct {
+type accumulator struct {
 	value Value
 	parts []hist.Histogram
 }
 
 // add keeps v's histogram.
-func (p *pile) add(v *Value) {
+func (p *accumulator) add(v *Value) {
 	rest := *v
 	if rest.Durations = nil; len(v.Durations) > 0 {
 		p.parts = append(p.parts, v.Durations)
@@ -313,7 +315,7 @@ type scratch struct {
 }
 
 // sum returns the pile's sum, which is valid until s is used again.
-func (p *pile) sum(s *scratch) *Value {
+func (p *accumulator) sum(s *scratch) *Value {
 	if len(p.parts) == 1 {
 		p.value.Durations = p.parts[0]
 		return &p.value

@@ -10,9 +10,9 @@ import (
 )
 
 // Cuts is all the ends of one model.
-type Cuts struct{ Callees, Callers, Answers *Ends }
+type Boundaries struct{ Callees, Callers, Answers *Ends }
 
-func (c Cuts) lists() [3]*Ends { return [...]*Ends{c.Callees, c.Callers, c.Answers} }
+func (c Boundaries) lists() [3]*Ends { return [...]*Ends{c.Callees, c.Callers, c.Answers} }
 
 // Party is a model in a step of one region's joins.
 type Party struct {
@@ -24,7 +24,7 @@ type Party struct {
 	Reach time.Duration
 	// FirstNew is the first answer that no earlier step took in. The ends that came with the model count as answer 0.
 	FirstNew, LastAnswer uint32
-	Read                 func() (Cuts, error)
+	Read                 func() (Boundaries, error)
 
 	// Claimed finds the parents that some claims describe.
 	Claimed func(*Claims) error
@@ -201,7 +201,7 @@ func (g *gathering) descend(from *Party, keys []stitch.Key, theirs map[*Party][]
 }
 
 // relays returns the keys of a model's Loose anchors, by those of their fragments.
-func (c Cuts) relays() (map[stitch.Key][]stitch.Key, error) {
+func (c Boundaries) relays() (map[stitch.Key][]stitch.Key, error) {
 	byGroup, relays := map[uint64][]stitch.Key{}, map[stitch.Key][]stitch.Key{}
 	for _, l := range []*Ends{c.Callers, c.Answers} {
 		for i := range l.keyed.len() {
@@ -282,7 +282,7 @@ func (g *gathering) search(p *Party) error {
 				}
 				e.party, e.isNew = p, l.number(i) >= p.FirstNew
 				if p.own() && e.Role <= model.Lead && e.Open && e.varied && !e.mixed && !p.sampled[e.like()] {
-					p.sampled[e.like()], decks[e.like()] = true, deckSample
+					p.sampled[e.like()], decks[e.like()] = true, poolSample
 				}
 				if g.ends = append(g.ends, e); (p.own() || e.Loose) && !p.groups[e.group] {
 					groups[e.group] = true
@@ -300,10 +300,10 @@ func (g *gathering) search(p *Party) error {
 
 // deckSample is how many of a deck's earlier callers a step takes in again. Nearly all that came from a
 // reserve were joined, and one is enough: if their callees differed, an earlier step has flagged them.
-const deckSample = 16
+const poolSample = 16
 
 // sample wants so many earlier keys of each of some decks, so that the step sees whether their durations go to several services.
-func (g *gathering) sample(p *Party, cuts Cuts, decks map[likeCalls]int) error {
+func (g *gathering) sample(p *Party, cuts Boundaries, decks map[likeCalls]int) error {
 	for _, l := range []*Ends{cuts.Answers, cuts.Callers} {
 		for i := 0; i < l.keyed.len() && len(decks) > 0; i++ {
 			if l.number(i) >= p.FirstNew {
@@ -326,7 +326,7 @@ func (g *gathering) sample(p *Party, cuts Cuts, decks map[likeCalls]int) error {
 }
 
 // follow wants the keys of some of a model's groups, and gathers their ends that have claims.
-func (g *gathering) follow(p *Party, cuts Cuts, groups map[uint64]bool) error {
+func (g *gathering) follow(p *Party, cuts Boundaries, groups map[uint64]bool) error {
 	if len(groups) == 0 {
 		return nil
 	}

@@ -87,12 +87,12 @@ func (e edge) compare(other edge) int {
 }
 
 // calls is rows in the making.
-type calls map[edge]*pile
+type calls map[edge]*accumulator
 
 func (cs calls) add(c edge, v *Value) {
 	p := cs[c]
 	if p == nil {
-		p = new(pile)
+		p = new(accumulator)
 		cs[c] = p
 	}
 	p.add(v)
@@ -219,7 +219,7 @@ type callee struct {
 	*node
 	count     uint64
 	durations hist.Histogram // of the sender's spans, once they are shared out
-	dealt     bool           // some of those may be another callee's
+	assigned  bool           // some of those may be another callee's
 }
 
 func newGraph() *graph {

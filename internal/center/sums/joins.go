@@ -18,7 +18,7 @@ import (
 type Joins struct {
 	outcome
 	calls   calls
-	spans   map[spanRow]*pile
+	spans   map[spanRow]*accumulator
 	callees map[likeCalls]map[string]bool // of the open calls that the step has seen answered
 	orphans map[int64]Orphans
 	answers answers
@@ -66,7 +66,7 @@ func Join(parties []*Party) (*Joins, error) {
 }
 
 func newJoins(of outcome, callees map[likeCalls]map[string]bool) *Joins {
-	return &Joins{of, calls{}, map[spanRow]*pile{}, callees, map[int64]Orphans{}, answers{}}
+	return &Joins{of, calls{}, map[spanRow]*accumulator{}, callees, map[int64]Orphans{}, answers{}}
 }
 
 // file adds up what the new ends change.
@@ -136,7 +136,7 @@ func (j *Joins) add(c correction, undo Marks) {
 			j.answers.add(wayOf(e.node, &e.Span, e.operation), c.other.node)
 		}
 		moves := c.other == nil || e.target != c.other.node
-		dealt := c.other != nil && j.dealt(e, c.other)
+		dealt := c.other != nil && j.assigned(e, c.other)
 		if e.target.name != "" {
 			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, moves, dealt)
 		}
@@ -156,7 +156,7 @@ func (j *Joins) addCall(e *end, from node, more Dimensions, failed, coarsened bo
 }
 
 // dealt reports whether the duration that an open call was dealt may be that of a call to another service than its callee.
-func (j *Joins) dealt(open, callee *end) bool {
+func (j *Joins) assigned(open, callee *end) bool {
 	meant := open.target.kind != ToService || open.target.name == "" || open.target.name == callee.name
 	return open.mixed || open.varied && !meant || j.shared(open)
 }
@@ -175,7 +175,7 @@ func (j *Joins) addSpan(e *end, isNested bool, marks Marks, v *Value) {
 
 func (j *Joins) addRow(row spanRow, v *Value) {
 	if j.spans[row] == nil {
-		j.spans[row] = new(pile)
+		j.spans[row] = new(accumulator)
 	}
 	j.spans[row].add(v)
 }

@@ -41,7 +41,7 @@ func (t *translator) side(s side) uint32 {
 }
 
 // put gives an end a piece of its own, whose number no model has.
-func (t *translator) put(c model.Cut, side uint32) {
+func (t *translator) put(c model.Boundary, side uint32) {
 	if t.count++; t.callees {
 		c.Group = 1<<63 | t.count<<32
 	} else {
@@ -54,7 +54,7 @@ func (t *translator) put(c model.Cut, side uint32) {
 func (t *translator) version1(start time.Time) {
 	const failed, claims, flagBits = 1, 2, 2
 	for in := t.in; in.Len() > 0 && in.Err() == nil; {
-		c, service, s := model.Cut{Key: stitch.ReadKey(in)}, int(in.Uint32()), side{node: node{unknown: Unknown}}
+		c, service, s := model.Boundary{Key: stitch.ReadKey(in)}, int(in.Uint32()), side{node: node{unknown: Unknown}}
 		var flags uint64
 		if t.callees {
 			flags, s.window = in.Uvarint(), start.UnixMilli()+in.Varint()
@@ -79,7 +79,7 @@ func (t *translator) version2() {
 	claimed := codec.NewReader(t.in.Bytes())
 	for _, in := range []*codec.Reader{claimed, t.in} {
 		for in.Len() > 0 && t.in.Err() == nil {
-			c, n, code := model.Cut{Key: stitch.ReadKey(in)}, int(in.Uint32()), uint16(in.Byte())|uint16(in.Byte())<<8
+			c, n, code := model.Boundary{Key: stitch.ReadKey(in)}, int(in.Uint32()), uint16(in.Byte())|uint16(in.Byte())<<8
 			if in == claimed {
 				c.Claim = new(stitch.ReadClaim(in))
 			}

@@ -18,11 +18,11 @@ type Profile struct {
 }
 
 // ProfileSum adds up profiles by service, type and version.
-type ProfileSum map[profileKey]*profilePile
+type ProfileSum map[profileKey]*profileAccumulator
 
 type profileKey struct{ service, typ, version string }
 
-type profilePile struct {
+type profileAccumulator struct {
 	*stacks.Merger
 	from, to int64 // in Unix milliseconds
 }
@@ -32,7 +32,7 @@ func (sum ProfileSum) Add(p Profile) {
 	key, from, to := profileKey{p.Service, p.Type, p.Version}, p.From.UnixMilli(), p.To.UnixMilli()
 	pile := sum[key]
 	if pile == nil {
-		pile = &profilePile{stacks.NewMerger(), from, to}
+		pile = &profileAccumulator{stacks.NewMerger(), from, to}
 		sum[key] = pile
 	}
 	pile.Add(p.Service, p.Series)

@@ -21,7 +21,7 @@ type pairs struct {
 }
 
 func pairsOf(ends model.Ends) map[route]pairs {
-	all, fosters := map[route]pairs{}, map[stitch.Key]*model.Cut{}
+	all, fosters := map[route]pairs{}, map[stitch.Key]*model.Boundary{}
 	for i := range ends.Callers {
 		if c := &ends.Callers[i]; c.Role == model.Foster {
 			fosters[c.Key] = c
@@ -54,11 +54,11 @@ func ByChance(pairs, direct uint64) bool {
 }
 
 // weighPairs drops the pairs that came by chance. Where no direct call shows that, it keeps them as doubts.
-func (g *graph) weighPairs(callers []model.Cut) []model.Cut {
+func (g *graph) weighPairs(callers []model.Boundary) []model.Boundary {
 	for i := range callers {
 		if c := &callers[i]; c.Role == model.Foster && g.byChance(routeOf(c.Row)) {
 			c.Role = model.Doubtful
 		}
 	}
-	return slices.DeleteFunc(callers, func(c model.Cut) bool { return c.Role == model.Doubtful && g.routes[routeOf(c.Row)] > 0 })
+	return slices.DeleteFunc(callers, func(c model.Boundary) bool { return c.Role == model.Doubtful && g.routes[routeOf(c.Row)] > 0 })
 }

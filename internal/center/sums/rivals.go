@@ -40,7 +40,7 @@ func withFit(fits []*end, e *end) []*end {
 }
 
 // commonTo returns what is sure of a parent that is one of some rivals. That is at least its service, kind and status.
-func commonTo(c model.Cut, rivals []*end) model.Cut {
+func commonTo(c model.Boundary, rivals []*end) model.Boundary {
 	first := rivals[0]
 	if slices.ContainsFunc(rivals, func(e *end) bool { return e.node != first.node || e.Span != first.Span }) {
 		c.Row = &span.Row{Op: c.Row.Op, Unknown: true}

@@ -10,16 +10,16 @@ import (
 )
 
 // count adds the callers' spans, once all sums and edges are in. It adds to open a deck for each sender with open calls.
-func (g *graph) count(a *model.Adder, open decks) {
+func (g *graph) count(a *model.Adder, open pools) {
 	for i := range g.senders {
 		if d := g.countSender(a, &g.senders[i]); d != nil {
-			open[deckOf(endOf(&g.senders[i].Sum))] = d
+			open[poolOf(endOf(&g.senders[i].Sum))] = d
 		}
 	}
 }
 
 // countSender adds a row's calls as it saw them.
-func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
+func (g *graph) countSender(a *model.Adder, s *sender) (open *pool) {
 	own := g.node(s.Row)
 	c := edge{window: s.Window.UnixMilli(), from: own.node, more: own.sampling}
 	value := func(durations hist.Histogram, dealt bool) *Value {
@@ -50,15 +50,15 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
 	}
 	for _, to := range s.share(a, c.to) {
-		v := value(to.durations, to.dealt)
+		v := value(to.durations, to.assigned)
 		switch {
 		case v.Count == 0:
 		case to.name != "":
 			g.calls.add(edge{c.window, c.from, *to.node, c.more, CallerSide}, v)
 		default:
-			open = &deck{target: c.to, durations: slices.Clone(to.durations), mixed: to.dealt}
+			open = &pool{target: c.to, durations: slices.Clone(to.durations), mixed: to.assigned}
 			if c.to.name != "" {
-				g.calls.addOpen(c, *value(to.durations, false), true, to.dealt)
+				g.calls.addOpen(c, *value(to.durations, false), true, to.assigned)
 			}
 		}
 	}
@@ -100,12 +100,12 @@ func (s *sender) share(a *model.Adder, target node) []callee {
 			callees[i].durations, callees[i].count = p.Durations, callees[i].count-min(callees[i].count, p.Durations.Count())
 		}
 	}
-	deal(callees, rest, target)
+	assign(callees, rest, target)
 	return callees
 }
 
 // deal shares the durations that the model does not tie to a callee, in proportion to the calls that still lack theirs.
-func deal(callees []callee, rest hist.Histogram, target node) {
+func assign(callees []callee, rest hist.Histogram, target node) {
 	var open, answers uint64 // the latter is more than the spans if one has several children
 	var one *node
 	left, alike := rest.Count(), true
@@ -129,7 +129,7 @@ func deal(callees []callee, rest hist.Histogram, target node) {
 		}
 		if n > 0 {
 			share := evenShare(rest, n, left)
-			rest, left, to.dealt = without(rest, share), left-n, dealt
+			rest, left, to.assigned = without(rest, share), left-n, dealt
 			to.durations = share.Merge(to.durations)
 		}
 	}

@@ -41,7 +41,7 @@ const (
 )
 
 // sideOf returns a cut's side. It is an open call only if it was counted as one, and so has a deck.
-func (g *graph) sideOf(c model.Cut, ds decks) side {
+func (g *graph) sideOf(c model.Boundary, ds pools) side {
 	v := g.flag(new(Value), c.Row)
 	s := side{
 		node: nodeOf(c.Row), Facts: c.Facts, Span: call.Of(c.Row), window: c.Window.UnixMilli(), sampling: dimensionsOf(c.Row, span.DimSampling),
@@ -56,7 +56,7 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	if g.joined.withoutUnseen && (c.Role == model.Top || c.Role == model.Inner) {
 		s.Serving = 0
 	}
-	d := ds[deckOf(c.End)]
+	d := ds[poolOf(c.End)]
 	if s.Open = c.Open && d != nil; s.Open {
 		s.target, s.varied, s.mixed = d.target, len(d.durations) > 1, d.mixed
 	}

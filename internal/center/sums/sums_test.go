@@ -70,10 +70,10 @@ func FuzzFile(f *testing.F) {
 
 func FuzzEnds(f *testing.F) {
 	a, b := span.NewRow(span.NewOp("a", "call", span.KindClient), nil), span.NewRow(span.NewOp("b", "get", span.KindServer), nil)
-	caller, top := model.Cut{Key: 7, End: model.End{Row: a, Window: start}}, model.Facts{Role: model.Top}
+	caller, top := model.Boundary{Key: 7, End: model.End{Row: a, Window: start}}, model.Facts{Role: model.Top}
 	callee := model.End{Row: b, Window: start}
-	callees, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Cut{{Key: 7, End: callee, Facts: top, Group: 1 << 32}, {Claim: &stitch.Claim{}, End: callee, Facts: top}}, nil))
-	callers, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Cut{caller}, nil))
+	callees, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Boundary{{Key: 7, End: callee, Facts: top, Group: 1 << 32}, {Claim: &stitch.Claim{}, End: callee, Facts: top}}, nil))
+	callers, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Boundary{caller}, nil))
 	for age := range endsFormat.Version {
 		f.Add(callees, callers, age)
 	}
@@ -83,8 +83,8 @@ func FuzzEnds(f *testing.F) {
 		first := version.Wrap(nil, calleeBody)
 		joins, err := Join([]*Party{{
 			Keep:    start.Equal,
-			Read:    func() (Cuts, error) { return ReadEnds(version.Wrap(first, callerBody), len(first), start) },
-			Claimed: func(cs *Claims) error { return cs.Found(slices.Repeat([]model.Cut{caller}, len(cs.List)), nil) },
+			Read:    func() (Boundaries, error) { return ReadEnds(version.Wrap(first, callerBody), len(first), start) },
+			Claimed: func(cs *Claims) error { return cs.Found(slices.Repeat([]model.Boundary{caller}, len(cs.List)), nil) },
 		}})
 		if err != nil {
 			return

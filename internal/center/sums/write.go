@@ -22,7 +22,7 @@ type File struct {
 	IndexBytes int // how much of Data ReadIndex needs
 	// A model's sums end with the callees and then the callers of its cut calls, in so many bytes.
 	Callees, Callers int64
-	Decks            int64  // the bytes before those, which EncodeAnswers needs
+	Pools            int64  // the bytes before those, which EncodeAnswers needs
 	Spans, Errors    uint64 // in all, if it is from FromModel
 }
 
@@ -256,7 +256,7 @@ func (f File) parts(x *Index, t Table, service string) Parts {
 
 func (f File) index() (*Index, error) {
 	x, err := ReadIndex(f.Data[:min(f.IndexBytes, len(f.Data))])
-	if err == nil && int64(x.offsets[len(x.offsets)-1])+f.Decks+f.Callees+f.Callers != int64(len(f.Data)) {
+	if err == nil && int64(x.offsets[len(x.offsets)-1])+f.Pools+f.Callees+f.Callers != int64(len(f.Data)) {
 		err = fmt.Errorf("%w: a sums file's length does not match its index", codec.ErrCorrupt)
 	}
 	return x, err

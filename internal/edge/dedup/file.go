@@ -36,7 +36,7 @@ type File struct {
 }
 
 // Narrow reports whether the file is of a release up to 2416ff7, which stored only hashes, and no ticks.
-func (f *File) Narrow() bool { return len(f.Ends) == 0 }
+func (f *File) Legacy() bool { return len(f.Ends) == 0 }
 
 // mayHold goes by k's group and tick.
 func (f *File) mayHold(k Key) bool {
@@ -44,17 +44,17 @@ func (f *File) mayHold(k Key) bool {
 		return false
 	}
 	_, found := f.Ends.find(k.tick)
-	return found || f.Narrow()
+	return found || f.Legacy()
 }
 
 // profiles decodes f.Profiles.
 func (f *File) profiles() (l list) {
 	size := BytesEach
-	if f.Narrow() {
+	if f.Legacy() {
 		size = 8
 	}
 	for fp := range slices.Chunk(f.Profiles[:len(f.Profiles)/size*size], size) {
-		if l.hashes = append(l.hashes, binary.LittleEndian.Uint64(fp)); !f.Narrow() {
+		if l.hashes = append(l.hashes, binary.LittleEndian.Uint64(fp)); !f.Legacy() {
 			l.checks = append(l.checks, binary.LittleEndian.Uint16(fp[8:]))
 		}
 	}

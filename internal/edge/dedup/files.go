@@ -32,7 +32,7 @@ func (x *Index) SetFiles(next int64, files []File) {
 	for _, f := range x.files {
 		known[f.Name] = f
 	}
-	x.files, x.narrow, x.missing, x.tracesBytes = nil, nil, nil, 0
+	x.files, x.legacy, x.missing, x.tracesBytes = nil, nil, nil, 0
 	clear(x.holders[:])
 	x.filters.prune()
 	for _, loc := range files {
@@ -60,8 +60,8 @@ func (x *Index) SetFiles(next int64, files []File) {
 		if f.traces != nil {
 			x.tracesBytes += int64(len(f.traces.slots) * 16)
 		}
-		if x.files = append(x.files, f); f.Narrow() {
-			x.narrow = append(x.narrow, f)
+		if x.files = append(x.files, f); f.Legacy() {
+			x.legacy = append(x.legacy, f)
 		}
 	}
 }

@@ -41,7 +41,7 @@ type Index struct {
 	read        ReadFunc
 	sets        []*set  // of the windows that are not committed; the last is open
 	files       []*file // the oldest first
-	narrow      []*file // some of those
+	legacy      []*file // some of those
 	holders     [2 * timeGroups]holders
 	cache       *simplelru.LRU[*block, list]
 	filters     filters  // of blocks that have left the cache
@@ -131,9 +131,9 @@ func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.D
 
 // FindNarrow looks in the narrow files for a key that only the release that wrote them took. It passes
 // over those that have nothing that ends as late as end, and records nothing.
-func (x *Index) FindNarrow(k Key, end int64, arrival time.Duration) Verdict {
+func (x *Index) FindLegacy(k Key, end int64, arrival time.Duration) Verdict {
 	var files []*file
-	for _, f := range x.narrow {
+	for _, f := range x.legacy {
 		if end <= f.Latest && f.mayHold(k) {
 			files = append(files, f)
 		}
@@ -152,7 +152,7 @@ func (x *Index) Find(k Key, arrival time.Duration) Verdict {
 
 // MayFollowRelease reports whether data that an earlier release took may still be unread. That release's
 // narrow files are kept while it is, unless it left none.
-func (x *Index) MayFollowRelease() bool { return len(x.narrow) > 0 || len(x.files) == 0 }
+func (x *Index) MayFollowRelease() bool { return len(x.legacy) > 0 || len(x.files) == 0 }
 
 // holdersOf returns the files that may hold k.
 func (x *Index) holdersOf(k Key) []*file {
@@ -173,7 +173,7 @@ func (x *Index) inFiles(files []*file, trace uint64, k Key, arrival time.Duratio
 	old, skipped := 0, false
 	for i := 0; i < len(files); i++ {
 		f := files[i]
-		if arrival > f.Until && f.Narrow() || f.traces != nil && f.traces.find(trace) == nil {
+		if arrival > f.Until && f.Legacy() || f.traces != nil && f.traces.find(trace) == nil {
 			continue
 		}
 		if arrival > f.Until {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,7 +12,7 @@ import (
 
 const pushMethod = "/push.v1.PusherService/Push"
 
-// GRPC returns a server for OTLP traces and for push.v1.
+// GRPC returns a server for OTLP traces and profiles, and for push.v1.
 func (s *Server) GRPC() *unary.Server {
 	return &unary.Server{Open: s.openGRPC, ArriveWithin: requestTimeout, Rejected: failedHandshake}
 }
@@ -34,19 +33,19 @@ func (s *Server) openGRPC(in *unary.Call) (unary.Handler, *unary.Failure) {
 	return func() *unary.Failure {
 		defer c.release()
 		read := func() error { return c.readMessage(in) }
-		ticket := Ticket{From: in.From, Profiles: in.Method == pushMethod}
+		ticket := Ticket{From: in.From, Profiles: in.Method == pushMethod || in.Method == profilesMethod}
 		return failure(s.take(in.Context, c, body{ticket, in.Encoding, read, in.CutOff}, decode), in.From)
 	}, nil
 }
 
 func (s *Server) method(name string) (decoder, error) {
-	switch {
-	case name == "/opentelemetry.proto.collector.trace.v1.TraceService/Export":
+	switch name {
+	case "/opentelemetry.proto.collector.trace.v1.TraceService/Export":
 		return s.protobufTraces, nil
-	case name == pushMethod:
+	case pushMethod:
 		return pushedProfiles, nil
-	case strings.Contains(name, ".collector.profiles."):
-		return nil, errOTLPProfiles
+	case profilesMethod:
+		return protobufProfiles, nil
 	}
 	return nil, errOtherSignal
 }

@@ -30,10 +30,15 @@ func HTTP(routes http.Handler) *http1.Server {
 	return &http1.Server{Handler: routes, Rejected: failedHandshake}
 }
 
-// Handler serves POST /v1/traces, /ingest and /push.v1.PusherService/Push.
+// Handler serves POST /v1/traces, /v1development/profiles, /ingest and /push.v1.PusherService/Push.
 func (s *Server) Handler() http.Handler {
 	mux := http.NewServeMux()
-	for path, serve := range map[string]http.HandlerFunc{tracesPath: s.serveTraces, "/ingest": s.serveIngest, pushMethod: s.servePush} {
+	for path, serve := range map[string]http.HandlerFunc{
+		tracesPath:   s.serveOTLP(s.protobufTraces, s.jsonTraces),
+		profilesPath: s.serveOTLP(protobufProfiles, jsonProfiles),
+		"/ingest":    s.serveIngest,
+		pushMethod:   s.servePush,
+	} {
 		mux.HandleFunc("POST "+path, serve)
 		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Allow", http.MethodPost)
@@ -45,16 +50,10 @@ func (s *Server) Handler() http.Handler {
 			http.NotFound(w, r)
 			return
 		}
-		answerOTLP(w, r, unknownSignal.errorf("there is no route %.100q: send spans to %s, and profiles to /ingest or %s", r.URL.Path, tracesPath, pushMethod))
+		answerOTLP(w, r, unknownSignal.errorf("there is no route %.100q: send spans to %s, and profiles to %s, /ingest or %s", r.URL.Path, tracesPath, profilesPath, pushMethod))
 	})
-	refused := map[string]error{
-		"/v1development/profiles": errOTLPProfiles,
-		"/v1/profiles":            errOTLPProfiles,
-		"/v1/metrics":             errOtherSignal,
-		"/v1/logs":                errOtherSignal,
-	}
-	for path, err := range refused {
-		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) { answerOTLP(w, r, err) })
+	for _, path := range []string{"/v1/metrics", "/v1/logs"} {
+		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) { answerOTLP(w, r, errOtherSignal) })
 	}
 	return s.boundStreams(mux)
 }
@@ -171,18 +170,20 @@ func Unavailable(w http.ResponseWriter, r *http.Request, reason error) {
 	}
 }
 
-func (s *Server) serveTraces(w http.ResponseWriter, r *http.Request) {
-	_, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
-		switch t := mediaType(r); {
-		case isProtobuf(t):
-			return s.protobufTraces, nil
-		case t == typeJSON:
-			return s.jsonTraces, nil
-		default:
-			return nil, unsupported.errorf("Content-Type is %.60q: use %s or %s", t, typeProtobuf, typeJSON)
-		}
-	})
-	answerOTLP(w, r, err)
+func (s *Server) serveOTLP(fromProtobuf, fromJSON decoder) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
+			switch t := mediaType(r); {
+			case isProtobuf(t):
+				return fromProtobuf, nil
+			case t == typeJSON:
+				return fromJSON, nil
+			default:
+				return nil, unsupported.errorf("Content-Type is %.60q: use %s or %s", t, typeProtobuf, typeJSON)
+			}
+		})
+		answerOTLP(w, r, err)
+	}
 }
 
 // answerOTLP answers in the request's type if that is protobuf, and otherwise in JSON.

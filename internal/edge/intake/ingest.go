@@ -21,6 +21,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
 	"tracefold/internal/span/redact"
@@ -36,15 +37,13 @@ func ingestDecoder(r *http.Request) (decoder, error) {
 	_, params, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // only multipart bodies need a type
 	isForm := mediaType(r) == "multipart/form-data"
 	format := query.Get("format")
-	isPprof := format == "pprof" || format == "" && isForm
+	isPprof := format == "pprof" || format == "jfr" || format == "" && isForm
 	u, err := parseIngestQuery(query, isPprof)
 	switch {
-	case format == "jfr":
-		return nil, errJFR
 	case err != nil:
 		return nil, err
 	case isPprof:
-		u.compact = stacks.Compact
+		u.compact, u.isJFR = stacks.Compact, format == "jfr"
 	case format == "" || format == "folded" || format == "collapsed":
 		u.compact = stacks.ParseFolded
 	default:
@@ -53,7 +52,7 @@ func ingestDecoder(r *http.Request) (decoder, error) {
 	return func(c *call, body []byte) (_ *record.Batch, err error) {
 		u.data = body
 		if isForm {
-			u.data, u.meta.SampleTypes, err = c.formProfile(body, params["boundary"])
+			err = c.readForm(&u, body, params["boundary"])
 			u.other = onlyOtherTypes(u.meta.SampleTypes)
 		}
 		g := gathered{call: c}
@@ -186,36 +185,42 @@ func parseTime(query url.Values, field string) (int64, error) {
 	return int64(nanos), nil
 }
 
-// formProfile returns the part named "profile" of a multipart body, and what
-// the part "sample_type_config" says about its sample types.
-func (c *call) formProfile(body []byte, boundary string) (_ []byte, types stacks.SampleTypes, _ error) {
+// readForm gives an upload the parts of a multipart body: "profile" and "sample_type_config", or else "jfr" and "labels".
+func (c *call) readForm(u *upload, body []byte, boundary string) error {
 	buf, err := c.buffer(len(body))
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	var profile *bytes.Buffer
+	read := func(part io.Reader) ([]byte, error) {
+		n, err := codec.ReadInto(buf, part)
+		data := buf[:n]
+		buf = buf[n:]
+		return data, err
+	}
+	found := false
 	for form := multipart.NewReader(bytes.NewReader(body), boundary); ; {
 		part, err := form.NextPart()
 		switch {
-		case err == io.EOF && profile != nil: //nolint:errorlint // a wrapped EOF means that the form is cut short
-			return profile.Bytes(), types, nil
+		case err == io.EOF && found: //nolint:errorlint // a wrapped EOF means that the form is cut short
+			return nil
 		case err == io.EOF: //nolint:errorlint // as above
-			err = errors.New("it has no part named \"profile\"")
+			err = errors.New(`it has no part named "profile" or "jfr"`)
 		case err != nil:
-		case part.FormName() == "jfr":
-			return nil, nil, errJFR
 		case part.FormName() == "prev_profile":
-			return nil, nil, unsupported.errorf("prev_profile is not supported: send each profile for its own period alone")
+			return unsupported.errorf("prev_profile is not supported: send each profile for its own period alone")
 		case part.FormName() == "sample_type_config":
-			types, err = readSampleTypes(part)
-		case part.FormName() == "profile" && profile != nil:
-			err = errors.New("it has two parts named \"profile\"")
-		case part.FormName() == "profile":
-			profile = bytes.NewBuffer(buf[:0])
-			_, err = profile.ReadFrom(part)
+			u.meta.SampleTypes, err = readSampleTypes(part)
+		case part.FormName() == "labels":
+			u.jfrLabels, err = read(part)
+		case part.FormName() != "profile" && part.FormName() != "jfr":
+		case found:
+			err = errors.New(`it has two parts named "profile" or "jfr"`)
+		default:
+			found, u.isJFR = true, u.isJFR || part.FormName() == "jfr"
+			u.data, err = read(part)
 		}
 		if err != nil {
-			return nil, nil, malformed.errorf("the multipart body is not valid: %v", err)
+			return malformed.errorf("the multipart body is not valid: %v", err)
 		}
 	}
 }

@@ -239,12 +239,7 @@ func (c *call) decode(decode decoder) (*record.Batch, error) {
 }
 
 func (s *Server) protobufTraces(c *call, body []byte) (*record.Batch, error) {
-	b, err := s.parser.TracesCharged(body, c.charge)
-	if err == nil {
-		if err = s.sink.Encode(b); err != nil {
-			b.Release()
-		}
-	}
+	b, err := s.parser.Encoded(body, c.charge, s.sink.Encode)
 	switch {
 	case errors.Is(err, errBusy):
 		return nil, err

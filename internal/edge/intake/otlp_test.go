@@ -234,7 +234,7 @@ func TestBadRequestsGetAFinalAnswerAndHarmNothing(t *testing.T) {
 	}{
 		{exportMethod, good[:len(good)-1], codes.InvalidArgument, "cut short"},
 		{exportMethod, huge, codes.ResourceExhausted, "over 64 MiB"},
-		{"/opentelemetry.proto.collector.profiles.v1development.ProfilesService/Export", good, codes.Unimplemented, "OTLP profiles are not supported yet"},
+		{"/opentelemetry.proto.collector.profiles.v1development.ProfilesService/Export", good, codes.InvalidArgument, "not valid OTLP profiles"},
 		{"/opentelemetry.proto.collector.logs.v1.LogsService/Export", good, codes.Unimplemented, "traces and CPU profiles only"},
 	} {
 		for _, encoding := range []string{"identity", "zstd"} {
@@ -244,7 +244,7 @@ func TestBadRequestsGetAFinalAnswerAndHarmNothing(t *testing.T) {
 			}
 		}
 	}
-	if r := e.post("/v1development/profiles", typeProtobuf, good); r.code != http.StatusNotFound || !strings.Contains(r.body, "OTLP profiles are not supported yet") {
+	if r := e.post("/v1development/profiles", typeProtobuf, good); r.code != http.StatusBadRequest || !strings.Contains(r.body, "not valid OTLP profiles") {
 		t.Errorf("OTLP profiles: answered %+v", r)
 	}
 	must(0, e.export(t.Context(), good))

@@ -1,12 +1,12 @@
 package intake
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/edge/intake/topprof"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -14,18 +14,15 @@ import (
 
 // Limits on profiles.
 const (
-	MaxProfileBytes   = 16 << 20 // of one profile, decompressed
-	MaxPushedProfiles = 10_000   // in one request
+	MaxProfileBytes   = topprof.MaxBytes // of one profile, decompressed
+	MaxPushedProfiles = 10_000           // in one request
 	MaxLabels         = 256
 )
 
-var (
-	errJFR    = unsupported.errorf("JFR profiles are not supported yet: send pprof or folded stacks")
-	errNoTime = malformed.errorf("the profile has no time, so a resend could not be told from the next profile: " +
-		"give /ingest the parameter until, as a Unix time, or give the pprof a time or the push an ID")
-)
+var errNoTime = malformed.errorf("the profile has no time, so a resend could not be told from the next profile: " +
+	"give /ingest the parameter until, as a Unix time, or give the pprof a time or the push an ID")
 
-// A compactor is stacks.Compact or stacks.ParseFolded.
+// A compactor is stacks.Compact, stacks.ParseFolded or a jfrCompactor.
 type compactor func([]byte, stacks.Meta) (stacks.Compacted, error)
 
 // gathered is the profiles of one request.
@@ -51,6 +48,9 @@ type upload struct {
 	other bool
 	// until and from are the times that came with the profile, or 0.
 	until, from int64
+	// isJFR is set if the sender says so. jfrLabels may be gzipped.
+	isJFR     bool
+	jfrLabels []byte
 }
 
 // add compacts a profile. Its identity is its push id or else its content,
@@ -79,8 +79,14 @@ func (g *gathered) add(u upload) error {
 		return tooLarge.errorf("a profile is over %d MiB", MaxProfileBytes>>20)
 	case g.size > MaxRequestBytes:
 		return errTooLarge
-	case bytes.HasPrefix(data, []byte("FLR\x00")):
-		return errJFR
+	case u.isJFR || topprof.IsJFR(data):
+		if isGzip(u.jfrLabels) {
+			var err error
+			if u.jfrLabels, err = g.decompress(Gzip, u.jfrLabels, MaxProfileBytes); err != nil {
+				return err
+			}
+		}
+		u.compact = jfrCompactor(u.jfrLabels)
 	}
 	u.meta.Spent, g.spent.Stopped = &g.spent, g.turn.abandoned
 	c, err := u.compact(data, u.meta.Without(g.dropKeys))
@@ -89,10 +95,8 @@ func (g *gathered) add(u upload) error {
 		return g.turn.abandoned()
 	case errors.Is(err, stacks.ErrNotCPU):
 		return g.ignore()
-	case errors.Is(err, stacks.ErrTooLarge):
-		return tooLarge.errorf("%v", err)
 	case err != nil:
-		return malformed.errorf("%v", err)
+		return unreadable(err)
 	}
 	end, whole := cmp.Or(u.until, c.End, u.from), data
 	if len(u.id) > 0 {
@@ -115,6 +119,14 @@ func (g *gathered) add(u upload) error {
 	}
 	g.profiles = append(g.profiles, p)
 	return nil
+}
+
+// unreadable is the refusal of a profile that its reader has failed on.
+func unreadable(err error) error {
+	if errors.Is(err, stacks.ErrTooLarge) {
+		return tooLarge.errorf("%v", err)
+	}
+	return malformed.errorf("%v", err)
 }
 
 // takeTurns lets other requests go first once this one's turn is over. What it has gathered is charged while it waits.

@@ -184,9 +184,9 @@ func TestBadProfilesGetAFinalAnswer(t *testing.T) {
 		code                int
 		message             string
 	}{
-		{"/ingest?name=app&format=jfr", jfrType, jfrBody, 415, "JFR profiles are not supported yet"},
-		{"/ingest?name=app", jfrType, jfrBody, 415, "JFR"},
-		{"/ingest?name=app", "", compress(Gzip, []byte("FLR\x00...")), 415, "JFR"},
+		{"/ingest?name=app&format=jfr", jfrType, jfrBody, 400, "not a valid JFR recording: it is cut short"},
+		{"/ingest?name=app", jfrType, jfrBody, 400, "JFR"},
+		{"/ingest?name=app", "", compress(Gzip, []byte("FLR\x00...")), 400, "JFR"},
 		{"/ingest?name=app&format=trie", "", nil, 415, "format=trie"},
 		{"/ingest?name=app", previousType, previousBody, 415, "prev_profile"},
 		{"/ingest?name=app", emptyType, emptyBody, 400, `no part named "profile"`},

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/span/record"
 )
@@ -13,7 +13,7 @@ import (
 type worker struct {
 	node, session, addr string
 	cores               int
-	lanes               int     // how many tenures it wants, as each runs on one core
+	threads             int     // how many tenures it wants, as each runs on one core
 	busy                float64 // the part of their time that its shards need
 	restarts            int     // lately
 }
@@ -27,27 +27,27 @@ func members(s record.PartitionSet) (list []int) {
 	return list
 }
 
-func issue(st *cut.State, w worker, partitions []int) {
+func issue(st *position.State, w worker, partitions []int) {
 	if len(partitions) == 0 {
 		return
 	}
 	st.Issued++
-	t := cut.Tenure{ID: st.Issued, Node: w.node, Session: w.session}
+	t := position.Assignment{ID: st.Issued, Node: w.node, Session: w.session}
 	for _, p := range partitions {
 		t.Partitions.Add(p)
 	}
-	st.Tenures = append(st.Tenures, t)
+	st.Assignments = append(st.Assignments, t)
 }
 
 // adopt gives the partitions that have no live owner to some of workers, which is
 // not empty, as new tenures. Other tenures stay. It reports whether st changed.
-func adopt(st *cut.State, live func(session string) bool, workers []worker) bool {
+func adopt(st *position.State, live func(session string) bool, workers []worker) bool {
 	var orphans, ends []int // by the tenure that they had, and where each tenure's end
 	owned := map[string]int{}
-	if len(st.Tenures) == 0 {
+	if len(st.Assignments) == 0 {
 		orphans = members(record.AllPartitions())
 	}
-	st.Tenures = slices.DeleteFunc(slices.Clone(st.Tenures), func(t cut.Tenure) bool {
+	st.Assignments = slices.DeleteFunc(slices.Clone(st.Assignments), func(t position.Assignment) bool {
 		if live(t.Session) {
 			owned[t.Session] += t.Partitions.Len()
 			return false
@@ -59,7 +59,7 @@ func adopt(st *cut.State, live func(session string) bool, workers []worker) bool
 	// The commit waits for the longest replay. But each tenure learns all the dictionaries anew, so only two
 	// nodes replay for each that is gone: those with the fewest partitions, and the most time to spare.
 	n := len(orphans)
-	burden := func(w worker) float64 { return float64(owned[w.session]) * (w.busy + 0.1) / float64(w.lanes) }
+	burden := func(w worker) float64 { return float64(owned[w.session]) * (w.busy + 0.1) / float64(w.threads) }
 	gone := float64(n*len(workers)) / record.Partitions
 	workers = steady(workers)
 	slices.SortStableFunc(workers, func(a, b worker) int { return cmp.Compare(burden(a), burden(b)) })
@@ -86,13 +86,13 @@ func steady(workers []worker) []worker {
 }
 
 // reissue gives the chosen tenures new ids, so that their workers start again. It reports whether there were any.
-func reissue(st *cut.State, chosen func(cut.Tenure) bool) bool {
-	st.Tenures = slices.Clone(st.Tenures)
+func reissue(st *position.State, chosen func(position.Assignment) bool) bool {
+	st.Assignments = slices.Clone(st.Assignments)
 	issued := st.Issued
-	for i, t := range st.Tenures {
+	for i, t := range st.Assignments {
 		if chosen(t) {
 			st.Issued++
-			st.Tenures[i].ID = st.Issued
+			st.Assignments[i].ID = st.Issued
 		}
 	}
 	return st.Issued > issued
@@ -100,18 +100,18 @@ func reissue(st *cut.State, chosen func(cut.Tenure) bool) bool {
 
 // replaceFailed reissues the tenures whose workers have failed, with more services plain if their data was to blame.
 // It reports whether there were any.
-func replaceFailed(st *cut.State, failed []shard.Failure) bool {
-	ofDisks := reissue(st, func(t cut.Tenure) bool {
-		return slices.ContainsFunc(failed, func(f shard.Failure) bool { return f.Tenure == t.ID && f.Disk })
+func replaceFailed(st *position.State, failed []shard.Failure) bool {
+	ofDisks := reissue(st, func(t position.Assignment) bool {
+		return slices.ContainsFunc(failed, func(f shard.Failure) bool { return f.Assignment == t.ID && f.Disk })
 	})
-	p := *cmp.Or(st.Plain, new(cut.Plain))
+	p := *cmp.Or(st.CountsOnly, new(position.CountsOnly))
 	// Each round costs a replay. So a failure that names no service, or follows too many, makes all plain.
 	const mostRounds = 3
-	all := st.Plain != nil && len(p.Services) == 0 || p.Round >= mostRounds
-	replaced := reissue(st, func(t cut.Tenure) bool {
-		i := slices.IndexFunc(failed, func(f shard.Failure) bool { return f.Tenure == t.ID })
+	all := st.CountsOnly != nil && len(p.Services) == 0 || p.Round >= mostRounds
+	replaced := reissue(st, func(t position.Assignment) bool {
+		i := slices.IndexFunc(failed, func(f shard.Failure) bool { return f.Assignment == t.ID })
 		if i >= 0 {
-			f := failed[i].Plain
+			f := failed[i].CountsOnly
 			p.Whole = p.Whole && f.Window <= p.Window
 			p.Window, p.Services, all = max(p.Window, f.Window), slices.Concat(p.Services, f.Services), all || len(f.Services) == 0
 		}
@@ -121,7 +121,7 @@ func replaceFailed(st *cut.State, failed []shard.Failure) bool {
 		p.Services = nil
 	}
 	if p.Round++; replaced {
-		st.Plain = &p
+		st.CountsOnly = &p
 	}
 	return replaced || ofDisks
 }
@@ -129,10 +129,10 @@ func replaceFailed(st *cut.State, failed []shard.Failure) bool {
 // balance gives each lane of workers one tenure, of sizes that differ by one at
 // most. A new tenure costs a replay, so those that already fit are kept, and
 // partitions stay near their fingerprints where they can.
-func balance(st *cut.State, workers []worker) {
+func balance(st *position.State, workers []worker) {
 	var lanes []worker
 	for _, w := range workers {
-		lanes = append(lanes, slices.Repeat([]worker{w}, w.lanes)...)
+		lanes = append(lanes, slices.Repeat([]worker{w}, w.threads)...)
 	}
 	if len(lanes) == 0 {
 		return
@@ -140,13 +140,13 @@ func balance(st *cut.State, workers []worker) {
 	least, larger := record.Partitions/len(lanes), record.Partitions%len(lanes)
 	wanted := map[int]int{least: len(lanes) - larger, least + 1: larger} // tenures of each size
 
-	old, spare := st.Tenures, map[string][]int{}
-	st.Tenures = nil
+	old, spare := st.Assignments, map[string][]int{}
+	st.Assignments = nil
 	for _, t := range old {
 		lane := slices.IndexFunc(lanes, func(w worker) bool { return w.session == t.Session })
 		if n := t.Partitions.Len(); lane >= 0 && wanted[n] > 0 {
 			wanted[n]--
-			lanes, st.Tenures = slices.Delete(lanes, lane, lane+1), append(st.Tenures, t)
+			lanes, st.Assignments = slices.Delete(lanes, lane, lane+1), append(st.Assignments, t)
 		} else {
 			spare[t.Session] = append(spare[t.Session], members(t.Partitions)...)
 		}

@@ -6,14 +6,14 @@ import (
 	"slices"
 	"testing"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/span/record"
 )
 
-func checkCover(t *testing.T, st *cut.State, live func(string) bool) {
+func checkCover(t *testing.T, st *position.State, live func(string) bool) {
 	t.Helper()
 	var owners [record.Partitions]int
-	for _, tenure := range st.Tenures {
+	for _, tenure := range st.Assignments {
 		if !live(tenure.Session) {
 			t.Fatalf("tenure %d belongs to the dead session %s", tenure.ID, tenure.Session)
 		}
@@ -28,28 +28,28 @@ func checkCover(t *testing.T, st *cut.State, live func(string) bool) {
 
 func TestEveryPartitionHasOneLiveOwner(t *testing.T) {
 	rng := rand.New(rand.NewPCG(3, 4))
-	var st cut.State
+	var st position.State
 	var workers []worker
 	live := func(session string) bool {
 		return slices.ContainsFunc(workers, func(w worker) bool { return w.session == session })
 	}
-	byID := map[uint64]cut.Tenure{}
+	byID := map[uint64]position.Assignment{}
 	for step := range 300 {
 		workers = slices.DeleteFunc(workers, func(worker) bool { return rng.IntN(20) == 0 })
 		for i := range 1 + rng.IntN(1+step/10) {
-			workers = append(workers, worker{session: fmt.Sprint(step, "/", i), lanes: 1 + rng.IntN(2)})
+			workers = append(workers, worker{session: fmt.Sprint(step, "/", i), threads: 1 + rng.IntN(2)})
 		}
-		survivors := slices.DeleteFunc(slices.Clone(st.Tenures), func(t cut.Tenure) bool { return !live(t.Session) })
+		survivors := slices.DeleteFunc(slices.Clone(st.Assignments), func(t position.Assignment) bool { return !live(t.Session) })
 		adopt(&st, live, workers)
 		checkCover(t, &st, live)
-		if !slices.Equal(st.Tenures[:len(survivors)], survivors) {
+		if !slices.Equal(st.Assignments[:len(survivors)], survivors) {
 			t.Fatal("a death disturbed the tenure of a live node")
 		}
 		if rng.IntN(2) == 0 {
 			balance(&st, workers)
 			checkCover(t, &st, live)
-			bySize := func(a, b cut.Tenure) int { return a.Partitions.Len() - b.Partitions.Len() }
-			if bySize(slices.MaxFunc(st.Tenures, bySize), slices.MinFunc(st.Tenures, bySize)) > 1 {
+			bySize := func(a, b position.Assignment) int { return a.Partitions.Len() - b.Partitions.Len() }
+			if bySize(slices.MaxFunc(st.Assignments, bySize), slices.MinFunc(st.Assignments, bySize)) > 1 {
 				t.Fatal("tenures are uneven after balance")
 			}
 			issued := st.Issued
@@ -57,7 +57,7 @@ func TestEveryPartitionHasOneLiveOwner(t *testing.T) {
 				t.Fatal("a balanced region was changed again")
 			}
 		}
-		for _, tenure := range st.Tenures {
+		for _, tenure := range st.Assignments {
 			if old, ok := byID[tenure.ID]; ok && old != tenure {
 				t.Fatalf("tenure %d changed", tenure.ID)
 			}
@@ -94,15 +94,15 @@ func TestOneClockCannotMoveTheRegionsTime(t *testing.T) {
 func TestAnIdleNodeDoesNotReplayAlone(t *testing.T) {
 	var workers []worker
 	for i := range 6 {
-		workers = append(workers, worker{session: fmt.Sprint(i), lanes: 1})
+		workers = append(workers, worker{session: fmt.Sprint(i), threads: 1})
 	}
-	var st cut.State
+	var st position.State
 	adopt(&st, nil, workers[1:])
 	adopt(&st, func(session string) bool { return session != "5" }, workers[:5])
-	if added := st.Tenures[4:]; len(added) != 2 || !slices.ContainsFunc(added, func(t cut.Tenure) bool { return t.Session == "0" }) {
+	if added := st.Assignments[4:]; len(added) != 2 || !slices.ContainsFunc(added, func(t position.Assignment) bool { return t.Session == "0" }) {
 		t.Errorf("the idle node and one other must replay: %+v", added)
 	}
-	for _, tenure := range st.Tenures[4:] {
+	for _, tenure := range st.Assignments[4:] {
 		if n := tenure.Partitions.Len(); n > 26 {
 			t.Errorf("node %s replays %d of 51 partitions", tenure.Session, n)
 		}
@@ -112,12 +112,12 @@ func TestAnIdleNodeDoesNotReplayAlone(t *testing.T) {
 func TestTheFastestNodesReplay(t *testing.T) {
 	var workers []worker
 	for i, busy := range []float64{0.4, 0.7, 0.3, 0.6, 0.35, 0.5} {
-		workers = append(workers, worker{session: fmt.Sprint(i), lanes: 1, busy: busy})
+		workers = append(workers, worker{session: fmt.Sprint(i), threads: 1, busy: busy})
 	}
-	var st cut.State
+	var st position.State
 	adopt(&st, nil, workers)
 	adopt(&st, func(session string) bool { return session != "5" }, workers[:5])
-	if added := st.Tenures[5:]; len(added) != 2 || added[0].Session != "2" || added[1].Session != "4" {
+	if added := st.Assignments[5:]; len(added) != 2 || added[0].Session != "2" || added[1].Session != "4" {
 		t.Errorf("%+v", added)
 	}
 }
@@ -125,16 +125,16 @@ func TestTheFastestNodesReplay(t *testing.T) {
 func TestARestartKeepsEachTenuresPartitionsTogether(t *testing.T) {
 	workers := func(life string) (list []worker) {
 		for i := range 6 {
-			list = append(list, worker{session: fmt.Sprint(life, i), lanes: 1})
+			list = append(list, worker{session: fmt.Sprint(life, i), threads: 1})
 		}
 		return list
 	}
-	var st cut.State
+	var st position.State
 	adopt(&st, nil, workers("first")[:1])
 	balance(&st, workers("first"))
-	before := st.Tenures
+	before := st.Assignments
 	adopt(&st, func(string) bool { return false }, workers("second"))
-	if !slices.EqualFunc(before, st.Tenures, func(a, b cut.Tenure) bool { return a.Partitions == b.Partitions }) {
-		t.Errorf("%+v became %+v", before, st.Tenures)
+	if !slices.EqualFunc(before, st.Assignments, func(a, b position.Assignment) bool { return a.Partitions == b.Partitions }) {
+		t.Errorf("%+v became %+v", before, st.Assignments)
 	}
 }

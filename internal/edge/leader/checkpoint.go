@@ -6,30 +6,30 @@ import (
 	"log/slog"
 	"slices"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
 
 // standIn has their checkpoints stand in for the tenures whose nodes are gone. It reports whether st changed.
-func standIn(st *cut.State, snap *cut.Snapshot, live func(session string) bool) (changed bool) {
-	st.Tenures = slices.Clone(st.Tenures)
-	for i, t := range st.Tenures {
-		switch stored, stands := snap.Checkpoint(t.ID) != nil, t.Session == cut.FromCheckpoint; {
+func standIn(st *position.State, snap *position.Snapshot, live func(session string) bool) (changed bool) {
+	st.Assignments = slices.Clone(st.Assignments)
+	for i, t := range st.Assignments {
+		switch stored, stands := snap.Checkpoint(t.ID) != nil, t.Session == position.FromCheckpoint; {
 		case stands && !stored: // it was issued anew, or its window is committed
-			st.Tenures[i].Session, changed = "", true
+			st.Assignments[i].Session, changed = "", true
 		case !stands && stored && !live(t.Session):
-			st.Tenures[i].Session, changed = cut.FromCheckpoint, true
+			st.Assignments[i].Session, changed = position.FromCheckpoint, true
 		}
 	}
 	return changed
 }
 
 // giveUpCheckpoints has live nodes replay the partitions for which checkpoints stand in.
-func (l *leader) giveUpCheckpoints(ctx context.Context, snap *cut.Snapshot, cause error) error {
+func (l *leader) giveUpCheckpoints(ctx context.Context, snap *position.Snapshot, cause error) error {
 	slog.Warn("The work of nodes that are gone will be done again", "error", cause)
 	st := *snap.State
-	reissue(&st, func(t cut.Tenure) bool { return t.Session == cut.FromCheckpoint })
+	reissue(&st, func(t position.Assignment) bool { return t.Session == position.FromCheckpoint })
 	return errors.Join(errOutdated, l.write(ctx, snap, nil, []coord.Op{st.Put()}))
 }
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/link/spool"
@@ -20,48 +20,48 @@ import (
 
 // commit works out what committing the region's next window changes. It does no I/O, and reads no clock.
 type commit struct {
-	schedule cut.Schedule
-	snap     *cut.Snapshot
+	schedule position.Schedule
+	snap     *position.Snapshot
 	results  []shard.Result
 	unproven []coord.Stretch
 	window   int64
-	seal     *cut.Cut
-	replay   []*cut.Cut // those from the window's end on, which stay
+	seal     *position.Position
+	replay   []*position.Position // those from the window's end on, which stay
 
-	state       cut.State
-	added       cut.Fingerprints
+	state       position.State
+	added       position.Fingerprints
 	marks       spool.Marks
-	asideOps    []coord.Op
+	deferredOps []coord.Op
 	consumedOps []coord.Op
-	forget      []*cut.Fingerprints
+	forget      []*position.Fingerprints
 }
 
 // newCommit needs a snapshot whose next window is sealed, the result of each of its tenures
 // in their order, the windows that the model has data for, and what the voters cannot vouch for.
-func newCommit(schedule cut.Schedule, snap *cut.Snapshot, results []shard.Result, held []model.WindowSummary, unproven []coord.Stretch) *commit {
+func newCommit(schedule position.Schedule, snap *position.Snapshot, results []shard.Result, held []model.WindowSummary, unproven []coord.Stretch) *commit {
 	c := &commit{schedule: schedule, snap: snap, results: results, unproven: unproven, window: snap.State.Next, state: *snap.State}
 	end := schedule.End(c.window)
-	done := slices.IndexFunc(snap.Cuts, func(k *cut.Cut) bool { return k.Time >= end })
-	c.seal = snap.Cuts[slices.IndexFunc(snap.Cuts, func(k *cut.Cut) bool { return schedule.Seals(k.Time, c.window) })]
-	c.replay = snap.Cuts[done:]
+	done := slices.IndexFunc(snap.Positions, func(k *position.Position) bool { return k.Time >= end })
+	c.seal = snap.Positions[slices.IndexFunc(snap.Positions, func(k *position.Position) bool { return schedule.Seals(k.Time, c.window) })]
+	c.replay = snap.Positions[done:]
 	c.state.Next, c.state.Replay, c.state.Sealed, c.state.Base = end, c.replay[0].Seq, c.seal.Seq, snap.Offsets(done)
 	c.state.Interrupted, c.state.NoRoom, c.state.UnblankedUntil = false, false, snap.UnblankedUntil()
-	if c.state.Terms = cut.TermsAfter(c.state.Terms, snap.Cuts[:done]); c.state.Replayed.Before <= end {
-		c.state.Replayed = cut.Replayed{}
+	if c.state.Terms = position.TermsAfter(c.state.Terms, snap.Positions[:done]); c.state.Replayed.Before <= end {
+		c.state.Replayed = position.Replayed{}
 	}
 
-	c.added = cut.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Newest: c.window, Seal: c.seal.Point()}
+	c.added = position.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Newest: c.window, Seal: c.seal.Point()}
 	if len(held) > 0 {
 		c.added.Newest = held[len(held)-1].Start.UnixNano()
 	}
-	for _, since := range waited(snap.Cuts[:c.seal.Seq+1-snap.Cuts[0].Seq]) {
+	for _, since := range waited(snap.Positions[:c.seal.Seq+1-snap.Positions[0].Seq]) {
 		c.counted(since)
 	}
 	c.updateSkips()
 	c.consumedOps = c.updateConsumed()
-	lostAside := c.updateAside()
-	if p := c.state.Plain; p != nil && p.Window < end {
-		c.state.Plain = nil
+	lostAside := c.updateDeferred()
+	if p := c.state.CountsOnly; p != nil && p.Window < end {
+		c.state.CountsOnly = nil
 	}
 
 	c.markOutages()
@@ -76,8 +76,8 @@ func newCommit(schedule cut.Schedule, snap *cut.Snapshot, results []shard.Result
 }
 
 // waits returns the earliest arrival of each piece of data that a model lacks, given its seal and the State after it.
-func waits(st *cut.State, seal *cut.Cut, unproven []coord.Stretch) (since []int64) {
-	for _, u := range seal.Unsure {
+func waits(st *position.State, seal *position.Position, unproven []coord.Stretch) (since []int64) {
+	for _, u := range seal.UnknownLength {
 		if !u.Lost {
 			since = append(since, u.Since)
 		}
@@ -85,7 +85,7 @@ func waits(st *cut.State, seal *cut.Cut, unproven []coord.Stretch) (since []int6
 	for _, skip := range st.Skipped {
 		since = append(since, skip.Since)
 	}
-	for _, f := range st.Aside {
+	for _, f := range st.Deferred {
 		if !f.Partitions.Empty() {
 			since = append(since, f.Arrivals...)
 		}
@@ -99,7 +99,7 @@ func waits(st *cut.State, seal *cut.Cut, unproven []coord.Stretch) (since []int6
 }
 
 // waited returns the earliest arrival of each range that came before the cut that has it was begun.
-func waited(cuts []*cut.Cut) (since []int64) {
+func waited(cuts []*position.Position) (since []int64) {
 	for _, k := range cuts {
 		for _, r := range k.Ranges {
 			if r.Since != 0 {
@@ -118,26 +118,26 @@ func (c *commit) counted(since int64) {
 
 // updateSkips ends the skips that this model makes up for, and adds its own.
 func (c *commit) updateSkips() {
-	skips, offsets := map[segment.ID]cut.Skip{}, c.snap.Offsets(len(c.snap.Cuts))
+	skips, offsets := map[segment.ID]position.UnreadRange{}, c.snap.Offsets(len(c.snap.Positions))
 	for id, skip := range c.snap.State.Skipped {
-		if to, ok := cutAgain(c.snap, id, c.seal.Seq); !ok {
+		if to, ok := publishedAgain(c.snap, id, c.seal.Seq); !ok {
 			skips[id] = skip
-		} else if u, _ := unsure(c.seal, id); u.Lost && to < offsets[id] { // it is lost from there on, unless a holder returns
-			skips[id] = cut.Skip{From: to, Since: skip.Since}
+		} else if u, _ := unknownLength(c.seal, id); u.Lost && to < offsets[id] { // it is lost from there on, unless a holder returns
+			skips[id] = position.UnreadRange{From: to, Since: skip.Since}
 		}
 	}
 	for _, r := range c.results {
 		for _, s := range r.Skipped {
-			skipFrom(skips, s.Segment, cut.Skip{From: s.From, Since: s.Since})
+			skipFrom(skips, s.Segment, position.UnreadRange{From: s.From, Since: s.Since})
 		}
 	}
 	c.state.Skipped = skips
 }
 
 // skipFrom widens a segment's skip to take in s.
-func skipFrom(skips map[segment.ID]cut.Skip, id segment.ID, s cut.Skip) {
+func skipFrom(skips map[segment.ID]position.UnreadRange, id segment.ID, s position.UnreadRange) {
 	old := cmp.Or(skips[id], s)
-	skips[id] = cut.Skip{From: min(old.From, s.From), Since: min(old.Since, s.Since)}
+	skips[id] = position.UnreadRange{From: min(old.From, s.From), Since: min(old.Since, s.Since)}
 }
 
 // note marks windows for good. Notes of one reason become one, so there are only ever a few.
@@ -154,17 +154,17 @@ func (c *commit) note(from, to int64, reason string) {
 // markOutages marks the window unless evidence covers it.
 func (c *commit) markOutages() {
 	// Only a region's first window begins before its cuts do.
-	window := cut.Period{From: max(c.window, c.snap.Cuts[0].Since), To: c.state.Next}
+	window := position.Period{From: max(c.window, c.snap.Positions[0].Since), To: c.state.Next}
 	if last := c.snap.Last(); last.Proves() { // the grace may be too short for the next probe
 		window.To = min(window.To, last.Proven)
 	}
 	down := window.Overlap(window)
-	for _, k := range c.snap.Cuts {
+	for _, k := range c.snap.Positions {
 		for _, up := range k.Up {
 			down -= up.Overlap(window)
 		}
 	}
-	if down > cut.Every/10 {
+	if down > position.Every/10 {
 		c.note(c.window, c.state.Next, downFor(down))
 	}
 	if c.seal.Ahead > leastJump {
@@ -176,11 +176,11 @@ func (c *commit) markPushback() {
 	var refusing time.Duration
 	var refused int64
 	var why string
-	for _, k := range c.snap.Cuts {
-		answering := cut.Period{From: k.Since, To: min(k.Time, k.Since+int64(Silence))}
-		part, whole := answering.Overlap(cut.Period{From: c.window, To: c.state.Next}), answering.Overlap(answering)
+	for _, k := range c.snap.Positions {
+		answering := position.Period{From: k.Since, To: min(k.Time, k.Since+int64(Silence))}
+		part, whole := answering.Overlap(position.Period{From: c.window, To: c.state.Next}), answering.Overlap(answering)
 		// A cut comes just past each window's end, so a sliver of one does not count.
-		if (k.Pushback != "" || k.Refused > 0) && part > min(cut.Every, whole)/3 {
+		if (k.Pushback != "" || k.Refused > 0) && part > min(position.Every, whole)/3 {
 			refusing, why = refusing+part, cmp.Or(why, k.Refusal(), k.Cause)
 			refused += int64(math.Round(float64(k.Refused) * float64(part) / float64(whole)))
 		}
@@ -198,13 +198,13 @@ func (c *commit) markLosses(aside []int64) {
 	for _, since := range aside {
 		arrivedBetween(since, c.seal.Time, lost)
 	}
-	for _, u := range c.seal.Unsure {
+	for _, u := range c.seal.UnknownLength {
 		if u.Lost {
 			arrivedBetween(u.Since, c.seal.Time, lost)
 		}
 	}
-	offsets := c.snap.Offsets(len(c.snap.Cuts))
-	maps.DeleteFunc(c.state.Skipped, func(id segment.ID, skip cut.Skip) bool {
+	offsets := c.snap.Offsets(len(c.snap.Positions))
+	maps.DeleteFunc(c.state.Skipped, func(id segment.ID, skip position.UnreadRange) bool {
 		_, exists := offsets[id]
 		if !exists {
 			arrivedBetween(skip.Since, c.seal.Time, lost)
@@ -223,15 +223,15 @@ func (c *commit) markLosses(aside []int64) {
 
 // hasFiles reports whether the shards have staged any, so that the window needs a record and a receipt.
 func (c *commit) hasFiles() bool {
-	return slices.ContainsFunc(c.results, func(r shard.Result) bool { return r.Fingerprints != nil || r.Aside != nil })
+	return slices.ContainsFunc(c.results, func(r shard.Result) bool { return r.Fingerprints != nil || r.Deferred != nil })
 }
 
 // fingerprints returns the window's record, with the files that its shards have staged.
-func (c *commit) fingerprints() cut.Fingerprints {
+func (c *commit) fingerprints() position.Fingerprints {
 	added := c.added
 	for i, r := range c.results {
 		if r.Fingerprints != nil {
-			added.Files = append(added.Files, cut.FingerprintFile{File: *r.Fingerprints, Partitions: c.snap.State.Tenures[i].Partitions})
+			added.Files = append(added.Files, position.FingerprintFile{File: *r.Fingerprints, Partitions: c.snap.State.Assignments[i].Partitions})
 		}
 	}
 	return added
@@ -240,7 +240,7 @@ func (c *commit) fingerprints() cut.Fingerprints {
 // ops returns the writes of the commit, all but the spool's. Those that cannot wait are three for
 // each tenure at most. Fingerprints are deleted as far as there is room.
 func (c *commit) ops() []coord.Op {
-	ops := slices.Concat([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.asideOps, c.consumedOps)
+	ops := slices.Concat([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.deferredOps, c.consumedOps)
 	for _, r := range c.results {
 		if r.Fingerprints != nil {
 			ops = append(ops, r.Stored.Op())

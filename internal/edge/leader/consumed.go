@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/coord"
 )
@@ -13,9 +13,9 @@ import (
 const mostConsumed = 32
 
 // consumed returns the record of what the commit takes of the segments.
-func (c *commit) consumed() *cut.Consumed {
-	done := len(c.snap.Cuts) - len(c.replay)
-	all := &cut.Consumed{Window: c.window, Whole: byteRangesOf(c.snap.Cuts[:done]), Partly: byteRangesOf(c.replay[:c.seal.Seq+1-c.replay[0].Seq])}
+func (c *commit) consumed() *position.Consumed {
+	done := len(c.snap.Positions) - len(c.replay)
+	all := &position.Consumed{Window: c.window, Whole: byteRangesOf(c.snap.Positions[:done]), Partly: byteRangesOf(c.replay[:c.seal.Seq+1-c.replay[0].Seq])}
 	for _, r := range c.results {
 		all.Tenures = append(all.Tenures, r.Consumed)
 	}
@@ -31,7 +31,7 @@ func (c *commit) committed(id segment.ID) int64 {
 }
 
 // byteRangesOf returns the ranges of some cuts, with those that follow each other joined.
-func byteRangesOf(positions []*cut.Cut) (all []cut.ByteRange) {
+func byteRangesOf(positions []*position.Position) (all []position.ByteRange) {
 	latest := map[segment.ID]int{}
 	for _, k := range positions {
 		for _, r := range k.Ranges {
@@ -49,13 +49,13 @@ func byteRangesOf(positions []*cut.Cut) (all []cut.ByteRange) {
 func (c *commit) updateConsumed() (ops []coord.Op) {
 	again := byteRangesOf(c.replay)
 	for id, skip := range c.state.Skipped {
-		again = append(again, cut.ByteRange{Segment: id, From: skip.From, To: math.MaxInt64})
+		again = append(again, position.ByteRange{Segment: id, From: skip.From, To: math.MaxInt64})
 	}
-	var lost []cut.ByteRange // what is read if a holder returns after all
-	for _, u := range c.seal.Unsure {
+	var lost []position.ByteRange // what is read if a holder returns after all
+	for _, u := range c.seal.UnknownLength {
 		if u.Lost {
 			from, _ := unreadOf(c.snap, u.Segment)
-			lost = append(lost, cut.ByteRange{Segment: u.Segment, From: from, To: math.MaxInt64})
+			lost = append(lost, position.ByteRange{Segment: u.Segment, From: from, To: math.MaxInt64})
 		}
 	}
 	c.state.AwaitLost = nil
@@ -63,10 +63,10 @@ func (c *commit) updateConsumed() (ops []coord.Op) {
 	for _, r := range slices.Backward(append(slices.Clip(c.snap.Consumed), c.consumed())) {
 		awaits := slices.Contains(c.snap.State.AwaitLost, r.Window) || slices.ContainsFunc(lost, r.Overlaps)
 		// If the next model is withdrawn, the cuts that it began with are read again.
-		follows := func(h cut.Held) bool {
-			return h.Window >= r.Window && h.Window-r.Window <= (holdFor+1)*int64(c.schedule.Window)
+		follows := func(h position.Retained) bool {
+			return h.Window >= r.Window && h.Window-r.Window <= (retainFor+1)*int64(c.schedule.Window)
 		}
-		mayWithdraw := (follows(cut.Held{Window: c.window}) || slices.ContainsFunc(c.snap.State.Held, follows)) && len(r.Partly) > 0
+		mayWithdraw := (follows(position.Retained{Window: c.window}) || slices.ContainsFunc(c.snap.State.Retained, follows)) && len(r.Partly) > 0
 		keep := kept < mostConsumed && (awaits || mayWithdraw || slices.ContainsFunc(again, r.Overlaps))
 		switch {
 		case keep && r.Window == c.window:
@@ -85,7 +85,7 @@ func (c *commit) updateConsumed() (ops []coord.Op) {
 }
 
 // withdrawConsumed returns the removal of the records that take for granted that a window's model counts: its own, and all later ones.
-func withdrawConsumed(snap *cut.Snapshot, window int64) (ops []coord.Op) {
+func withdrawConsumed(snap *position.Snapshot, window int64) (ops []coord.Op) {
 	for _, r := range snap.Consumed {
 		if r.Window >= window {
 			ops = append(ops, r.Delete())

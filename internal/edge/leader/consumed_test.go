@@ -5,26 +5,26 @@ import (
 	"slices"
 	"testing"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/coord"
 )
 
 func TestARecordOfConsumedBytesStaysWhileTheyMayBeReadAgain(t *testing.T) {
-	of := func(window int, id segment.ID) *cut.Consumed {
-		return &cut.Consumed{Window: second(window), Partly: []cut.ByteRange{{Segment: id, From: 10, To: 20}}}
+	of := func(window int, id segment.ID) *position.Consumed {
+		return &position.Consumed{Window: second(window), Partly: []position.ByteRange{{Segment: id, From: 10, To: 20}}}
 	}
 	spent, skippedLater := of(20, "spent"), of(30, "skipped later")
-	snap := &cut.Snapshot{
-		State: &cut.State{
+	snap := &position.Snapshot{
+		State: &position.State{
 			Next: second(1000), AwaitLost: []int64{second(0)}, Base: map[segment.ID]int64{"skipped": 30, "skipped later": 30, "lost": 10},
-			Skipped: map[segment.ID]cut.Skip{"skipped": {From: 10}, "skipped later": {From: 20}},
+			Skipped: map[segment.ID]position.UnreadRange{"skipped": {From: 10}, "skipped later": {From: 20}},
 		},
-		Cuts: []*cut.Cut{{
+		Positions: []*position.Position{{
 			Seq: 1, Since: second(1000), Time: second(1016),
-			Ranges: []cut.Range{{Segment: "again", To: 30, Again: true}}, Unsure: []cut.Unsure{{Segment: "lost", Lost: true}},
+			Ranges: []position.Range{{Segment: "again", To: 30, Again: true}}, UnknownLength: []position.UnknownLength{{Segment: "lost", Lost: true}},
 		}},
-		Consumed: []*cut.Consumed{of(0, "lost long ago"), of(10, "skipped"), spent, skippedLater, of(40, "lost"), of(50, "again"), of(990, "recent")},
+		Consumed: []*position.Consumed{of(0, "lost long ago"), of(10, "skipped"), spent, skippedLater, of(40, "lost"), of(50, "again"), of(990, "recent")},
 	}
 	c := newCommit(schedule, snap, nil, nil, nil)
 	if want := []coord.Op{c.consumed().Put(), skippedLater.Delete(), spent.Delete()}; !reflect.DeepEqual(c.consumedOps, want) {
@@ -37,11 +37,11 @@ func TestARecordOfConsumedBytesStaysWhileTheyMayBeReadAgain(t *testing.T) {
 
 // The cuts had named 30 bytes, and the copy that is left has 20.
 func TestWhatALostSegmentLacksStaysUncommitted(t *testing.T) {
-	snap := &cut.Snapshot{
-		State: &cut.State{Next: second(1000), Base: map[segment.ID]int64{"lost": 30}, Skipped: map[segment.ID]cut.Skip{"lost": {From: 10, Since: second(900)}}},
-		Cuts: []*cut.Cut{{
+	snap := &position.Snapshot{
+		State: &position.State{Next: second(1000), Base: map[segment.ID]int64{"lost": 30}, Skipped: map[segment.ID]position.UnreadRange{"lost": {From: 10, Since: second(900)}}},
+		Positions: []*position.Position{{
 			Seq: 1, Since: second(1000), Time: second(1016),
-			Ranges: []cut.Range{{Segment: "lost", From: 10, To: 20, Since: second(900), Again: true}}, Unsure: []cut.Unsure{{Segment: "lost", Lost: true}},
+			Ranges: []position.Range{{Segment: "lost", From: 10, To: 20, Since: second(900), Again: true}}, UnknownLength: []position.UnknownLength{{Segment: "lost", Lost: true}},
 		}},
 	}
 	snap.State = &newCommit(schedule, snap, nil, nil, nil).state

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"tracefold/internal/base/background"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -23,7 +23,7 @@ func (l *leader) stageDigests(ctx context.Context, c *commit) ([]coord.Op, error
 	if lists == nil {
 		return nil, nil
 	}
-	d, name := &cut.Digests{Window: c.window, Accepting: c.seal.Accepting}, fmt.Sprintf("%s%d-%s", cut.DigestsDir, c.window/1e9, rand.Text()[:8])
+	d, name := &position.Digests{Window: c.window, Accepting: c.seal.Accepting}, fmt.Sprintf("%s%d-%s", position.DigestsDir, c.window/1e9, rand.Text()[:8])
 	var data []byte
 	if err := background.With(ctx, background.Due, func() { data, d.File = dedup.EncodeDigests(name, lists...) }); err != nil {
 		return nil, err
@@ -37,13 +37,13 @@ func (l *leader) stageDigests(ctx context.Context, c *commit) ([]coord.Op, error
 }
 
 // digestsOf returns the record of a nameless file of digests, without its Accepting, or nil for any other file.
-func digestsOf(o store.Orphan) *cut.Digests {
+func digestsOf(o store.Orphan) *position.Digests {
 	var seconds int64
 	file, err := dedup.FileOf(o.Name, o.DataSize(), o.Label)
-	if n, _ := fmt.Sscanf(o.Name, cut.DigestsDir+"%d-", &seconds); n == 0 || err != nil {
+	if n, _ := fmt.Sscanf(o.Name, position.DigestsDir+"%d-", &seconds); n == 0 || err != nil {
 		return nil
 	}
-	return &cut.Digests{Window: seconds * 1e9, File: file, LabelBytes: o.LabelSize}
+	return &position.Digests{Window: seconds * 1e9, File: file, LabelBytes: o.LabelSize}
 }
 
 // forgetDigests returns the removal of the digests that go with this commit. They stay for two days, however full the disks are,
@@ -56,7 +56,7 @@ func (c *commit) forgetDigests(room int64) (ops []coord.Op) {
 	}
 	all, bytes := c.snap.Digests, min(crowded, c.snap.DigestBytes()-room)
 	for i, d := range all[:min(len(all), mostAtOnce)] {
-		if bytes > 0 || len(all)-i > mostFiles || c.replay[0].Accepting-d.Accepting > cut.LongestMemory {
+		if bytes > 0 || len(all)-i > mostFiles || c.replay[0].Accepting-d.Accepting > position.LongestMemory {
 			ops, bytes = append(ops, d.Delete(), store.DeleteOp(d.File.Name)), bytes-d.Bytes()
 		}
 	}

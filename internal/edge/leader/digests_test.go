@@ -3,8 +3,8 @@ package leader
 import (
 	"testing"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 )
 
 func TestDigestsGoAfterTwoDaysOrPastTheirOwnRoom(t *testing.T) {
@@ -24,7 +24,7 @@ func TestDigestsGoAfterTwoDaysOrPastTheirOwnRoom(t *testing.T) {
 		snap := remembering(c.age, 1)
 		snap.Last().Crowded = c.crowded
 		for _, f := range snap.Fingerprints {
-			snap.Digests = append(snap.Digests, &cut.Digests{Window: f.Window, Accepting: f.Accepting, File: dedup.File{Size: 10}})
+			snap.Digests = append(snap.Digests, &position.Digests{Window: f.Window, Accepting: f.Accepting, File: dedup.File{Size: 10}})
 		}
 		if gone := len(newCommit(schedule, snap, nil, nil, nil).forgetDigests(c.room)) / 2; gone != c.gone {
 			t.Errorf("%s: the digests of %d windows go, not %d", name, gone, c.gone)

@@ -3,18 +3,18 @@ package leader
 import (
 	"slices"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 // droppedAtIntake returns the keys that intake dropped from all that the next model can hold: the cuts, and the records set aside.
-func droppedAtIntake(snap *cut.Snapshot) []string {
+func droppedAtIntake(snap *position.Snapshot) []string {
 	var lists [][]string
-	for _, c := range snap.Cuts {
+	for _, c := range snap.Positions {
 		if len(c.Ranges) > 0 {
 			lists = append(lists, c.Dropped)
 		}
 	}
-	for _, f := range snap.State.Aside {
+	for _, f := range snap.State.Deferred {
 		lists = append(lists, f.Dropped)
 	}
 	return common(lists)

@@ -4,23 +4,25 @@ import (
 	"slices"
 	"testing"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 func TestAModelLacksOnlyTheKeysThatAllItsSourcesLack(t *testing.T) {
-	with := func(keys ...string) *cut.Cut { return &cut.Cut{Ranges: []cut.Range{{}}, Dropped: keys} }
+	with := func(keys ...string) *position.Position {
+		return &position.Position{Ranges: []position.Range{{}}, Dropped: keys}
+	}
 	for i, c := range []struct {
-		cuts  []*cut.Cut
-		aside []cut.Aside
+		cuts  []*position.Position
+		aside []position.Deferred
 		want  []string
 	}{
-		{[]*cut.Cut{with("a", "b"), {}, with("b", "c")}, nil, []string{"b"}},
-		{[]*cut.Cut{with(), with("a")}, nil, nil},
-		{[]*cut.Cut{with("a")}, []cut.Aside{{}}, nil},
-		{[]*cut.Cut{{}}, []cut.Aside{{Dropped: []string{"a"}}}, []string{"a"}},
-		{[]*cut.Cut{{}}, nil, nil},
+		{[]*position.Position{with("a", "b"), {}, with("b", "c")}, nil, []string{"b"}},
+		{[]*position.Position{with(), with("a")}, nil, nil},
+		{[]*position.Position{with("a")}, []position.Deferred{{}}, nil},
+		{[]*position.Position{{}}, []position.Deferred{{Dropped: []string{"a"}}}, []string{"a"}},
+		{[]*position.Position{{}}, nil, nil},
 	} {
-		if got := droppedAtIntake(&cut.Snapshot{Cuts: c.cuts, State: &cut.State{Aside: c.aside}}); !slices.Equal(got, c.want) {
+		if got := droppedAtIntake(&position.Snapshot{Positions: c.cuts, State: &position.State{Deferred: c.aside}}); !slices.Equal(got, c.want) {
 			t.Errorf("case %d: %q", i, got)
 		}
 	}

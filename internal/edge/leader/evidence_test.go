@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 )
@@ -21,17 +21,17 @@ func (unwatched) Deadline() (time.Time, bool) { return time.Now(), true }
 // slowReports is a leader and one node, whose reports take some time on their way there and back.
 type slowReports struct {
 	*testing.T
-	*Witness
+	*AvailabilityLog
 	roster      *roster
 	there, back atomic.Int64
 	began       time.Time
-	cuts        []*cut.Cut
+	positions   []*position.Position
 }
 
 func withSlowReports(t *testing.T, scene func(*slowReports)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &slowReports{T: t, Witness: NewWitness(time.Now), began: time.Now()}
-		s.cuts = []*cut.Cut{{Proven: s.began.UnixNano()}}
+		s := &slowReports{T: t, AvailabilityLog: NewAvailabilityLog(time.Now), began: time.Now()}
+		s.positions = []*position.Position{{Proven: s.began.UnixNano()}}
 		s.roster = &roster{
 			peer: peer.New(peer.NewMem().Host("n"), nil), starts: map[string][]time.Time{},
 			cluster: coord.NewMem(1).Join(t.Context(), coord.Member{Name: "n", ID: "n", Addr: "n"}),
@@ -49,11 +49,11 @@ func withSlowReports(t *testing.T, scene func(*slowReports)) {
 	})
 }
 
-func (s *slowReports) cut(ctx context.Context) {
+func (s *slowReports) position(ctx context.Context) {
 	at := time.Now()
-	c := &cut.Cut{Time: at.UnixNano()}
-	recordEvidence(c, s.cuts[len(s.cuts)-1], s.roster.poll(ctx, at, 0).stored, neverJumped)
-	s.cuts = append(s.cuts, c)
+	c := &position.Position{Time: at.UnixNano()}
+	recordEvidence(c, s.positions[len(s.positions)-1], s.roster.poll(ctx, at, 0).stored, neverJumped)
+	s.positions = append(s.positions, c)
 }
 
 // run lets seconds pass, each of which ends with an append and a cut.
@@ -61,7 +61,7 @@ func (s *slowReports) run(seconds int) {
 	for range seconds {
 		time.Sleep(time.Second)
 		s.Stored()
-		s.cut(s.Context())
+		s.position(s.Context())
 	}
 }
 
@@ -73,9 +73,9 @@ func (s *slowReports) expectDown(want ...int) {
 	for n := range int(time.Since(s.began) / time.Second) {
 		from := s.began.Add(time.Duration(n) * time.Second)
 		var up time.Duration
-		for _, c := range s.cuts {
+		for _, c := range s.positions {
 			for _, p := range c.Up {
-				up += p.Overlap(cut.Period{From: from.UnixNano(), To: from.Add(time.Second).UnixNano()})
+				up += p.Overlap(position.Period{From: from.UnixNano(), To: from.Add(time.Second).UnixNano()})
 			}
 		}
 		if up < time.Second {
@@ -90,9 +90,9 @@ func (s *slowReports) expectDown(want ...int) {
 func TestAReportThatIsReadLateDoesNotVouchForTheWait(t *testing.T) {
 	withSlowReports(t, func(s *slowReports) {
 		s.back.Store(int64(6 * time.Second))
-		s.cut(unwatched{s.Context()})
+		s.position(unwatched{s.Context()})
 		s.there.Store(int64(time.Second)) // it misses a round, so the late report counts again
-		s.cut(s.Context())
+		s.position(s.Context())
 		time.Sleep(time.Second - reportTimeout)
 		s.Stored()
 		s.expectDown(10, 11, 12, 13, 14, 15, 16)
@@ -104,7 +104,7 @@ func TestAReportThatIsMadeLateDoesNotShortenAnOutage(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		time.AfterFunc(2*time.Second, s.Stored)
 		s.there.Store(int64(2*time.Second + time.Millisecond))
-		s.cut(unwatched{s.Context()})
+		s.position(unwatched{s.Context()})
 		s.expectDown(10, 11, 12, 13, 14)
 	})
 }
@@ -116,7 +116,7 @@ func TestLateReportsOfANodeThatKeepsStoringLeaveNoGap(t *testing.T) {
 				time.AfterFunc(time.Duration(n+1)*time.Second, s.Stored)
 			}
 			way.Store(int64(4 * time.Second))
-			s.cut(unwatched{s.Context()})
+			s.position(unwatched{s.Context()})
 		}
 		s.expectDown()
 	})

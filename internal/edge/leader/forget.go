@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
@@ -19,11 +19,11 @@ const mostFiles = 32 << 10
 // markForgotten tells the center which of the model's spans could not be checked for duplicates.
 func (c *commit) markForgotten() {
 	// A narrow file stops answering when it gets old, even if it is kept.
-	mute := slices.DeleteFunc(slices.Clone(c.snap.Fingerprints), func(f *cut.Fingerprints) bool { return !f.Narrow() || !f.Old(c.seal) })
+	mute := slices.DeleteFunc(slices.Clone(c.snap.Fingerprints), func(f *position.Fingerprints) bool { return !f.Legacy() || !f.Old(c.seal) })
 	for _, f := range append(mute, c.forget...) {
 		c.state.ForgottenFrom = min(cmp.Or(c.state.ForgottenGood().From, f.Window), f.Window-int64(f.Reach+span.MaxLate))
 		c.state.Forgotten = max(c.state.Forgotten, c.schedule.End(f.Newest))
-		c.state.ForgottenClocks = cut.JoinReadings(f.BadClocks, c.state.ForgottenClocks)
+		c.state.ForgottenClocks = position.JoinReadings(f.BadClocks, c.state.ForgottenClocks)
 	}
 	c.markBadClocks()
 	before := c.state.Forgotten
@@ -43,7 +43,7 @@ func (c *commit) markForgotten() {
 // markBadClocks marks the windows in which a bad clock may hide a resend: it has repeated a forgotten time, or one that could not be checked.
 func (c *commit) markBadClocks() {
 	for _, result := range c.results {
-		c.added.BadClocks = cut.JoinReadings(c.added.BadClocks, result.BadClocks)
+		c.added.BadClocks = position.JoinReadings(c.added.BadClocks, result.BadClocks)
 		if p := result.Repeated; p != nil {
 			c.note(p.From, p.To+1, spool.Unchecked)
 		}
@@ -61,7 +61,7 @@ func (c *commit) markBadClocks() {
 }
 
 // deletion returns the removal of a window's fingerprints, with their files.
-func deletion(f *cut.Fingerprints) []coord.Op {
+func deletion(f *position.Fingerprints) []coord.Op {
 	ops := []coord.Op{f.Delete()}
 	if f.Receipt != "" {
 		ops = append(ops, store.DeleteOp(f.Receipt))
@@ -73,12 +73,12 @@ func deletion(f *cut.Fingerprints) []coord.Op {
 }
 
 // expired returns the fingerprints within whose horizon no data can have arrived that is still to be read, or to be replayed.
-func (c *commit) expired() []*cut.Fingerprints {
+func (c *commit) expired() []*position.Fingerprints {
 	all := c.snap.Fingerprints
-	expired := slices.DeleteFunc(slices.Clone(all), func(f *cut.Fingerprints) bool { return !f.Old(c.replay[0]) })
-	near := cut.KeepFingerprints + 2*(c.schedule.Window+c.schedule.Grace)
+	expired := slices.DeleteFunc(slices.Clone(all), func(f *position.Fingerprints) bool { return !f.Old(c.replay[0]) })
+	near := position.KeepFingerprints + 2*(c.schedule.Window+c.schedule.Grace)
 	pending := slices.Concat(waits(&c.state, c.seal, c.unproven), waited(c.replay))
-	for _, h := range c.state.Held {
+	for _, h := range c.state.Retained {
 		for _, skip := range h.Segments {
 			pending = append(pending, skip.Since)
 		}
@@ -86,26 +86,28 @@ func (c *commit) expired() []*cut.Fingerprints {
 	for _, since := range pending {
 		// The fingerprints on each side of that time bound how long the region had accepted data by then.
 		least, most := time.Duration(0), c.seal.Accepting
-		i, _ := slices.BinarySearchFunc(all, since, func(f *cut.Fingerprints, t int64) int { return cmp.Compare(f.Window, t) })
+		i, _ := slices.BinarySearchFunc(all, since, func(f *position.Fingerprints, t int64) int { return cmp.Compare(f.Window, t) })
 		if i > 0 {
 			least = all[i-1].Accepting
 		}
 		if i < len(all) {
 			most = all[i].Accepting
 		}
-		expired = slices.DeleteFunc(expired, func(f *cut.Fingerprints) bool { return most > f.Accepting-f.Reach-near && least < f.Accepting+near })
+		expired = slices.DeleteFunc(expired, func(f *position.Fingerprints) bool {
+			return most > f.Accepting-f.Reach-near && least < f.Accepting+near
+		})
 	}
 	return expired
 }
 
 // surplus returns the expired fingerprints that go now.
-func (c *commit) surplus() (surplus []*cut.Fingerprints) {
+func (c *commit) surplus() (surplus []*position.Fingerprints) {
 	bytes, files := c.snap.Last().Crowded, -mostFiles
 	for _, f := range c.snap.Fingerprints {
 		files += len(f.Files)
 	}
 	for _, f := range c.expired() {
-		if bytes > 0 || files > 0 || f.Narrow() || c.replay[0].Accepting-f.Accepting > cut.LongestMemory {
+		if bytes > 0 || files > 0 || f.Legacy() || c.replay[0].Accepting-f.Accepting > position.LongestMemory {
 			surplus, bytes, files = append(surplus, f), bytes-f.Bytes(), files-len(f.Files)
 		}
 	}
@@ -113,17 +115,17 @@ func (c *commit) surplus() (surplus []*cut.Fingerprints) {
 }
 
 // slimmed returns the first old record that stays and repeats its profiles, without those. They would fill etcd.
-func (c *commit) slimmed() *cut.Fingerprints {
+func (c *commit) slimmed() *position.Fingerprints {
 	for _, f := range c.snap.Fingerprints {
-		repeats := slices.ContainsFunc(f.Files, func(file cut.FingerprintFile) bool { return len(file.Profiles) > 0 })
-		if repeats && f.Old(c.replay[0]) && !f.Narrow() && !slices.Contains(c.forget, f) {
+		repeats := slices.ContainsFunc(f.Files, func(file position.FingerprintFile) bool { return len(file.Profiles) > 0 })
+		if repeats && f.Old(c.replay[0]) && !f.Legacy() && !slices.Contains(c.forget, f) {
 			return new(withoutProfiles(*f))
 		}
 	}
 	return nil
 }
 
-func withoutProfiles(f cut.Fingerprints) cut.Fingerprints {
+func withoutProfiles(f position.Fingerprints) position.Fingerprints {
 	f.Files = slices.Clone(f.Files)
 	for i := range f.Files {
 		f.Files[i].Profiles = nil

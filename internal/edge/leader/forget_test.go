@@ -5,21 +5,21 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 )
 
 func minutes(n int) int64 { return int64(n) * int64(time.Minute) }
 
 // remembering returns a region that has so many files of 100 bytes for each minute so far.
-func remembering(age, files int) *cut.Snapshot {
+func remembering(age, files int) *position.Snapshot {
 	now := minutes(age + 1)
-	snap := &cut.Snapshot{State: &cut.State{Next: minutes(age)}, Cuts: []*cut.Cut{{Time: now, Accepting: time.Duration(now)}}}
+	snap := &position.Snapshot{State: &position.State{Next: minutes(age)}, Positions: []*position.Position{{Time: now, Accepting: time.Duration(now)}}}
 	for at := range age {
-		f := cut.FingerprintFile{File: dedup.File{Size: 100, Ends: dedup.Ticks{{1, 1}}, Profiles: make([]byte, dedup.BytesEach)}}
-		snap.Fingerprints = append(snap.Fingerprints, &cut.Fingerprints{
-			Window: minutes(at), Newest: minutes(at), Accepting: time.Duration(minutes(at + 1)), Files: slices.Repeat([]cut.FingerprintFile{f}, files)})
+		f := position.FingerprintFile{File: dedup.File{Size: 100, Ends: dedup.Ticks{{1, 1}}, Profiles: make([]byte, dedup.BytesEach)}}
+		snap.Fingerprints = append(snap.Fingerprints, &position.Fingerprints{
+			Window: minutes(at), Newest: minutes(at), Accepting: time.Duration(minutes(at + 1)), Files: slices.Repeat([]position.FingerprintFile{f}, files)})
 	}
 	return snap
 }
@@ -53,7 +53,7 @@ func TestOldFingerprintsGoOnlyAtABound(t *testing.T) {
 
 func TestFingerprintsThatDataWaitsForLeaveOthersToMakeRoom(t *testing.T) {
 	snap := remembering(100, 1)
-	snap.Last().Crowded, snap.Last().Unsure = 100, []cut.Unsure{{Since: minutes(1)}}
+	snap.Last().Crowded, snap.Last().UnknownLength = 100, []position.UnknownLength{{Since: minutes(1)}}
 	if gone := newCommit(schedule, snap, nil, nil, nil).forget; len(gone) != 1 || gone[0].Window < minutes(16) {
 		t.Errorf("%+v go", gone)
 	}
@@ -76,26 +76,26 @@ func TestThePaceBoundsFingerprintsAndEveryPause(t *testing.T) {
 	for _, offered := range []int64{50_000, 100_000, 1 << 20, 1 << 30} {
 		obs := observation{schedule: schedule, live: 3}
 		obs.disk = disk
-		last, paused := new(cut.Cut), 0
+		last, paused := new(position.Position), 0
 		var taken []int64
 		for range 3600 {
 			n := offered
-			if last.Pace.Share > 0 {
-				n = min(n, 3*(last.Pace.Share+request))
+			if last.DiskLimit.Share > 0 {
+				n = min(n, 3*(last.DiskLimit.Share+request))
 			}
-			if paused++; last.Pace.Paused || last.Pace.Share == 0 {
+			if paused++; last.DiskLimit.Paused || last.DiskLimit.Share == 0 {
 				n = 0
 			} else {
 				paused = 0
 			}
-			c := &cut.Cut{Accepting: last.Accepting + time.Second}
-			c.Pace = nextPace(obs, last, c, n)
+			c := &position.Position{Accepting: last.Accepting + time.Second}
+			c.DiskLimit = nextDiskLimit(obs, last, c, n)
 			last, taken = c, append(taken, n)
 			var young int64
-			for _, n := range taken[max(len(taken)-int(cut.KeepFingerprints/time.Second), 0):] {
+			for _, n := range taken[max(len(taken)-int(position.KeepFingerprints/time.Second), 0):] {
 				young += n * dedup.BytesEach
 			}
-			if young > disk*3/4 || paused > 125 || offered == 50_000 && c.Pace.Paused {
+			if young > disk*3/4 || paused > 125 || offered == 50_000 && c.DiskLimit.Paused {
 				t.Fatalf("offered %d a second, it holds %d bytes and has paused for %d s", offered, young, paused)
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/span"
 )
@@ -15,7 +15,7 @@ type heritage struct {
 	*remains
 	records [][]coord.Op // each names a window's files
 	whole   []*receipt   // those whose fingerprints are all there
-	state   cut.State
+	state   position.State
 	ops     []coord.Op // go with state
 	final   bool       // state vouches for more commits than before
 	// partial says that nodes may yet bring more fingerprints. So state neither vouches for the commits nor gives up on any,
@@ -30,9 +30,9 @@ func (m *remains) inherit(receipts []*receipt, patient bool) *heritage {
 	for _, f := range m.snap.Fingerprints {
 		named[f.Receipt] = true
 	}
-	absent := func(f cut.FingerprintFile) bool { return m.files[f.Name].Name == "" }
+	absent := func(f position.FingerprintFile) bool { return m.files[f.Name].Name == "" }
 	var other, missing unlisted
-	var records []cut.Fingerprints
+	var records []position.Fingerprints
 	sealers := map[string]int64{}
 	for _, r := range receipts {
 		other.join(r.Other)
@@ -65,19 +65,19 @@ func (m *remains) inherit(receipts []*receipt, patient bool) *heritage {
 	h.file(records, latest.Record.Window)
 	h.fileDigests(latest.Record.Window)
 	// To give up on fingerprints is to give up on the segments that come with them. That is worth it only for data which the others cover.
-	covered := len(latest.Aside) > 0 || slices.ContainsFunc(m.snap.Cuts, hasRecovered) && oldestUncommitted(m.snap, former) >= missing.Sealed
+	covered := len(latest.Aside) > 0 || slices.ContainsFunc(m.snap.Positions, hasRecovered) && oldestUncommitted(m.snap, former) >= missing.Sealed
 	if h.partial = patient && missing != (unlisted{}) && !covered; h.partial {
 		h.whole = nil
 		return h
 	}
 	if other.join(missing); other.Reach > st.Forgotten {
-		st.ForgottenFrom = cmp.Or(st.ForgottenGood().From, other.Reach-int64(cut.LongestMemory+span.MaxLate))
+		st.ForgottenFrom = cmp.Or(st.ForgottenGood().From, other.Reach-int64(position.LongestMemory+span.MaxLate))
 		st.Forgotten = other.Reach
 	}
-	st.Inherited, h.final = cut.Inherited{Since: max(st.Inherited.Since, other.Sealed), Sealers: sealers}, true
+	st.Inherited, h.final = position.Inherited{Since: max(st.Inherited.Since, other.Sealed), Sealers: sealers}, true
 	for _, f := range latest.Aside {
 		if o, there := m.files[f.Name]; there {
-			st.Aside, h.ops = append(slices.Clip(st.Aside), f), append(h.ops, o.Op())
+			st.Deferred, h.ops = append(slices.Clip(st.Deferred), f), append(h.ops, o.Op())
 		}
 	}
 	return h
@@ -85,9 +85,9 @@ func (m *remains) inherit(receipts []*receipt, patient bool) *heritage {
 
 // formerOf returns the later of the region's Former and a receipt's, or nil if that does not speak for some runs' models.
 // Those are then of two histories, and each may have read segments of the other.
-func formerOf(former *cut.Former, latest *receipt, sealers map[string]int64) *cut.Former {
-	if window := (cut.Period{From: latest.Record.Window, To: latest.end().UnixNano()}); latest.Progress != nil && (former == nil || former.Window.To < window.To) {
-		former = &cut.Former{Progress: *latest.Progress, Window: window, Sealers: latest.Sealers}
+func formerOf(former *position.Former, latest *receipt, sealers map[string]int64) *position.Former {
+	if window := (position.Period{From: latest.Record.Window, To: latest.end().UnixNano()}); latest.Progress != nil && (former == nil || former.Window.To < window.To) {
+		former = &position.Former{Progress: *latest.Progress, Window: window, Sealers: latest.Sealers}
 	}
 	if former == nil {
 		return nil
@@ -112,8 +112,8 @@ func joinSealers(all, more map[string]int64) {
 
 // file gives records of fingerprints places where no other can be. Those within the duplicate horizon of the latest window
 // go just before the next window's, and begin their horizon anew. The others go before all of the region's own, and stay old.
-func (h *heritage) file(records []cut.Fingerprints, latest int64) {
-	put := func(f cut.Fingerprints, window int64, accepting time.Duration) {
+func (h *heritage) file(records []position.Fingerprints, latest int64) {
+	put := func(f position.Fingerprints, window int64, accepting time.Duration) {
 		f.Original, f.ReceiptBytes = f.Window, h.files[f.Receipt].Size
 		f.Window, f.Accepting, f.Reach = window, accepting, f.Reach+time.Duration(max(window-f.Window, 0))
 		ops := []coord.Op{f.Put()}
@@ -122,22 +122,22 @@ func (h *heritage) file(records []cut.Fingerprints, latest int64) {
 		}
 		h.records = append(h.records, ops)
 	}
-	last := place{h.state.Next - int64(h.schedule.Window), h.snap.Cuts[0].Accepting}
+	last := place{h.state.Next - int64(h.schedule.Window), h.snap.Positions[0].Accepting}
 	first := h.pastHorizon()
 	if own := h.snap.Fingerprints; len(own) > 0 {
 		last = place{max(last.window, own[len(own)-1].Window), max(last.accepting, own[len(own)-1].Accepting)}
 		first = h.before(first, place{own[0].Window, own[0].Accepting})
 	}
-	age := func(f cut.Fingerprints) time.Duration { return time.Duration(latest - f.Window) }
+	age := func(f position.Fingerprints) time.Duration { return time.Duration(latest - f.Window) }
 	for _, f := range records {
-		if age(f) <= cut.KeepFingerprints {
+		if age(f) <= position.KeepFingerprints {
 			last.window++
 			put(f, last.window, last.accepting)
 		}
 	}
 	for _, f := range slices.Backward(records) {
-		if age(f) > cut.KeepFingerprints {
-			first = h.before(first, place{f.Window, h.snap.Cuts[0].Accepting - age(f)})
+		if age(f) > position.KeepFingerprints {
+			first = h.before(first, place{f.Window, h.snap.Positions[0].Accepting - age(f)})
 			put(f, first.window, first.accepting)
 		}
 	}
@@ -146,19 +146,19 @@ func (h *heritage) file(records []cut.Fingerprints, latest int64) {
 // fileDigests puts them before all of the region's own, where intake looks in them. It leaves out those of the
 // latest window, which has read some requests that only the next would have counted.
 func (h *heritage) fileDigests(latest int64) {
-	var records []*cut.Digests
+	var records []*position.Digests
 	for _, o := range h.files {
 		if d := digestsOf(o); d != nil && d.Window < latest {
 			records = append(records, d)
 		}
 	}
-	slices.SortFunc(records, func(a, b *cut.Digests) int { return cmp.Compare(b.Window, a.Window) })
+	slices.SortFunc(records, func(a, b *position.Digests) int { return cmp.Compare(b.Window, a.Window) })
 	first := h.pastHorizon()
 	if own := h.snap.Digests; len(own) > 0 {
 		first = h.before(first, place{own[0].Window, own[0].Accepting})
 	}
 	for _, d := range records {
-		first = h.before(first, place{d.Window, h.snap.Cuts[0].Accepting - time.Duration(latest-d.Window)})
+		first = h.before(first, place{d.Window, h.snap.Positions[0].Accepting - time.Duration(latest-d.Window)})
 		d.Window, d.Accepting, d.TakenOver = first.window, first.accepting, true
 		h.records = append(h.records, []coord.Op{d.Put(), h.files[d.File.Name].Op()})
 	}
@@ -172,7 +172,7 @@ type place struct {
 
 // pastHorizon returns the last place for an old record in a region that has none.
 func (h *heritage) pastHorizon() place {
-	return place{h.state.Next - int64(h.schedule.Window), h.snap.Cuts[0].Accepting - cut.KeepFingerprints}
+	return place{h.state.Next - int64(h.schedule.Window), h.snap.Positions[0].Accepting - position.KeepFingerprints}
 }
 
 // before returns a place just before two others. It is never a window's start, since those are for the region's own records.

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/merge"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -30,7 +30,7 @@ const Role = "leader"
 
 // Region is what a leader works with.
 type Region struct {
-	Schedule cut.Schedule
+	Schedule position.Schedule
 	// Budget returns the bytes that the next window's model may take.
 	Budget func() model.Budget
 	// Voters returns how many the region has now.
@@ -45,7 +45,7 @@ type Region struct {
 	Cluster  *coord.Cluster
 	Peer     *peer.Node
 	Paths    *Paths
-	View     *cut.View
+	View     *position.View
 	Segments *segment.Node
 	Merge    *merge.Node
 	Spool    *spool.Spool
@@ -55,19 +55,19 @@ type Region struct {
 // leader is one term of office.
 type leader struct {
 	Region
-	fence  coord.Cond
-	keeper *segment.Keeper
-	roster *roster
-	link   model.Link
-	began  time.Time
+	fence    coord.Cond
+	repairer *segment.Repairer
+	roster   *roster
+	link     model.Link
+	began    time.Time
 
-	cutting, committing chore
-	first               firstMerge
-	tookOver            uint64      // the last cut for which takeOver is done
-	found               atomic.Bool // takeOver has work to do
-	term                int64       // see cut.Cut
-	apart               atomic.Bool // see roster.setApart
-	finishing           atomic.Bool // see observation
+	publishing, committing chore
+	first                  firstMerge
+	tookOver               uint64      // the last cut for which takeOver is done
+	found                  atomic.Bool // takeOver has work to do
+	term                   int64       // see cut.Cut
+	quarantined            atomic.Bool // see roster.setApart
+	finishing              atomic.Bool // see observation
 }
 
 // Run stands for election, and leads whenever it wins, until ctx ends.
@@ -88,14 +88,14 @@ func Run(ctx context.Context, r Region) {
 		standing, resign := context.WithCancel(ctx)
 		r.Cluster.Lead(standing, Role, func(ctx context.Context, fence coord.Cond) {
 			defer resign()
-			l := &leader{Region: r, fence: fence, keeper: r.Segments.Keeper(fence), began: time.Now()}
+			l := &leader{Region: r, fence: fence, repairer: r.Segments.Repairer(fence), began: time.Now()}
 			l.roster = &roster{cluster: r.Cluster, peer: r.Peer, starts: map[string][]time.Time{}}
 			inOffice.Store(l)
 			defer inOffice.Store(nil)
 			l.run(ctx, &tasks)
 		})
 		resign()
-		clock.Sleep(ctx, cut.Every) // leaves the role to others
+		clock.Sleep(ctx, position.Every) // leaves the role to others
 	}
 }
 
@@ -109,12 +109,12 @@ func (l *leader) run(ctx context.Context, tasks *sync.WaitGroup) {
 	tasks.Go(func() { l.searchRemains(ctx) })
 	tasks.Go(func() {
 		for wait := time.Duration(0); clock.Sleep(ctx, wait) && l.Spool.StoreInline(ctx) != nil; {
-			wait = cut.Every
+			wait = position.Every
 		}
 	})
 	tasks.Go(func() {
 		defer stop()
-		l.makeCuts(ctx)
+		l.makePositions(ctx)
 	})
 	if err := l.watch(ctx); err != nil {
 		slog.Error("The leader is "+string(resigned), "error", err)
@@ -122,9 +122,9 @@ func (l *leader) run(ctx context.Context, tasks *sync.WaitGroup) {
 }
 
 // makeCuts observes, steps and acts, until ctx ends or the leader resigns.
-func (l *leader) makeCuts(ctx context.Context) {
-	for s, wait := (state{phase: cutting}), time.Duration(0); s.phase != resigned && clock.Sleep(ctx, wait); {
-		l.cutting.begin(stuckAfter)
+func (l *leader) makePositions(ctx context.Context) {
+	for s, wait := (state{phase: publishing}), time.Duration(0); s.phase != resigned && clock.Sleep(ctx, wait); {
+		l.publishing.begin(stuckAfter)
 		round, cancel := context.WithTimeout(ctx, resignAfter/2)
 		obs := l.observe(round)
 		next, act := step(s, obs)
@@ -132,12 +132,12 @@ func (l *leader) makeCuts(ctx context.Context) {
 			next, act = step(s, observation{at: obs.at, err: err})
 		}
 		cancel()
-		l.cutting.end()
-		if next.phase != s.phase && next.phase != cutting && !errors.Is(act.why, errOutdated) && ctx.Err() == nil {
+		l.publishing.end()
+		if next.phase != s.phase && next.phase != publishing && !errors.Is(act.why, errOutdated) && ctx.Err() == nil {
 			slog.Info("The leader is "+string(next.phase), "error", act.why)
 		}
-		if act.cut != nil && act.cut.Skew != 0 && obs.snap.Last().Skew == 0 {
-			slog.Error("The clocks of most voters have jumped. The region keeps its time until they come back, or the center's clock agrees with them", "by", act.cut.Skew)
+		if act.position != nil && act.position.Skew != 0 && obs.snap.Last().Skew == 0 {
+			slog.Error("The clocks of most voters have jumped. The region keeps its time until they come back, or the center's clock agrees with them", "by", act.position.Skew)
 		}
 		s, wait = next, act.next-time.Since(obs.at)
 	}
@@ -150,26 +150,26 @@ var (
 
 func (l *leader) observe(ctx context.Context) observation {
 	obs := observation{at: time.Now(), schedule: l.Schedule, voters: l.Voters()}
-	if obs.snap, obs.err = l.View.Await(ctx, func(*cut.Snapshot) bool { return true }); obs.err != nil {
+	if obs.snap, obs.err = l.View.Await(ctx, func(*position.Snapshot) bool { return true }); obs.err != nil {
 		return obs
 	}
 	// The segments are measured after this, so the cut has all that was acknowledged before its time.
 	obs.at = time.Now()
 	obs.leading = obs.at.Sub(l.began)
-	if obs.sinceCut = obs.leading; !obs.snap.Heard.IsZero() {
-		obs.sinceCut, obs.ownTime, obs.slept = obs.at.Sub(obs.snap.Heard), obs.snap.Now(), l.View.Slept(obs.snap)
+	if obs.sincePosition = obs.leading; !obs.snap.Heard.IsZero() {
+		obs.sincePosition, obs.ownTime, obs.slept = obs.at.Sub(obs.snap.Heard), obs.snap.Now(), l.View.Slept(obs.snap)
 	}
 	if st := obs.snap.State; st != nil {
 		snap := obs.snap
-		l.keeper.SetHorizon(st.Forgotten, snap.Former.Register())
-		l.keeper.SetUnread(func(id segment.ID) (from, since int64) { return unreadOf(snap, id) })
+		l.repairer.SetHorizon(st.Forgotten, snap.Former.Register())
+		l.repairer.SetUnread(func(id segment.ID) (from, since int64) { return unreadOf(snap, id) })
 	}
 	var wg sync.WaitGroup
-	wg.Go(func() { obs.segments, obs.err = l.keeper.Poll(ctx) })
+	wg.Go(func() { obs.segments, obs.err = l.repairer.Poll(ctx) })
 	obs.census = l.roster.poll(ctx, obs.at, obs.snap.Seq())
-	l.apart.Store(obs.apart)
+	l.quarantined.Store(obs.quarantined)
 	wg.Wait()
-	obs.unlisted = !l.keeper.HeardAll()
+	obs.unlisted = !l.repairer.HeardAll()
 	if snap := l.View.Current(); snap.Last() == obs.snap.Last() { // a window may have been committed meanwhile
 		obs.snap = snap
 	}
@@ -179,17 +179,17 @@ func (l *leader) observe(ctx context.Context) observation {
 	return obs
 }
 
-func (l *leader) act(ctx context.Context, snap *cut.Snapshot, act action) error {
+func (l *leader) act(ctx context.Context, snap *position.Snapshot, act action) error {
 	var conds []coord.Cond
 	var ops []coord.Op
 	if act.owners != nil {
-		slog.Info("Giving partitions to new owners", "tenures", len(act.owners.Tenures))
+		slog.Info("Giving partitions to new owners", "tenures", len(act.owners.Assignments))
 		ops = append(ops, act.owners.Put())
 	}
-	if act.cut != nil {
-		l.term = cmp.Or(l.term, act.cut.Time)
-		act.cut.Term = l.term
-		conds, ops = append(conds, act.cut.Absent()), append(ops, act.cut.Put())
+	if act.position != nil {
+		l.term = cmp.Or(l.term, act.position.Time)
+		act.position.Term = l.term
+		conds, ops = append(conds, act.position.Absent()), append(ops, act.position.Put())
 	}
 	if len(ops) == 0 {
 		return nil
@@ -197,7 +197,7 @@ func (l *leader) act(ctx context.Context, snap *cut.Snapshot, act action) error 
 	if err := l.write(ctx, snap, conds, ops); err != nil {
 		return err
 	}
-	if err := l.keeper.Drop(ctx, act.drop...); err != nil {
+	if err := l.repairer.Drop(ctx, act.drop...); err != nil {
 		slog.Warn("Committed segments could not be deleted yet", "error", err)
 	}
 	return nil
@@ -205,7 +205,7 @@ func (l *leader) act(ctx context.Context, snap *cut.Snapshot, act action) error 
 
 // write applies ops if the records are still those of snap, and returns once
 // the view has moved on.
-func (l *leader) write(ctx context.Context, snap *cut.Snapshot, conds []coord.Cond, ops []coord.Op) error {
+func (l *leader) write(ctx context.Context, snap *position.Snapshot, conds []coord.Cond, ops []coord.Op) error {
 	ok, err := l.Cluster.Txn(ctx, append(conds, l.fence, snap.Unchanged()), ops...)
 	if err != nil {
 		return err
@@ -213,6 +213,6 @@ func (l *leader) write(ctx context.Context, snap *cut.Snapshot, conds []coord.Co
 	if !ok {
 		return errOutdated
 	}
-	_, err = l.View.Await(ctx, func(s *cut.Snapshot) bool { return s != snap })
+	_, err = l.View.Await(ctx, func(s *position.Snapshot) bool { return s != snap })
 	return err
 }

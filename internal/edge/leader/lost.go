@@ -32,10 +32,10 @@ func (l *leader) declareLost(ctx context.Context) (lost Lost, err error) {
 			lost.Nodes = append(lost.Nodes, m.Name)
 		}
 	}
-	awaited := slices.Concat(l.View.Current().Awaited(), l.keeper.Waiting())
+	awaited := slices.Concat(l.View.Current().Awaited(), l.repairer.Waiting())
 	slices.Sort(awaited)
 	for _, id := range slices.Compact(awaited) {
-		if err := l.keeper.Abandon(ctx, id); err != nil {
+		if err := l.repairer.Abandon(ctx, id); err != nil {
 			return lost, err
 		}
 		lost.Segments = append(lost.Segments, id)

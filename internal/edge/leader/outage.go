@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -23,8 +23,8 @@ const (
 // idleWindows returns the next windows to commit, if they lie in a long outage. Their models are empty:
 // all cuts before them are committed, and later ones go into later models. It leaves out
 // the windows in which no span can ever count, so an outage of any length costs a day's at most.
-func idleWindows(schedule cut.Schedule, snap *cut.Snapshot) (windows []int64) {
-	back, next := snap.Cuts[0], snap.State.Next
+func idleWindows(schedule position.Schedule, snap *position.Snapshot) (windows []int64) {
+	back, next := snap.Positions[0], snap.State.Next
 	end := schedule.Of(back.Time - int64(schedule.Grace))
 	if end-next < longOutage*int64(schedule.Window) && !maySealAgain(back) {
 		return nil
@@ -41,19 +41,19 @@ func idleWindows(schedule cut.Schedule, snap *cut.Snapshot) (windows []int64) {
 
 // maySealAgain reports whether the center may have the windows between c and the cut before it: if c is the first, or has a segment that was
 // begun in between, by voters whose log was passed over. It applies no second model of a window, and with that would go the spans of later ones.
-func maySealAgain(c *cut.Cut) bool {
-	return c.Seq == 1 || slices.ContainsFunc(c.Ranges, func(r cut.Range) bool { return r.Since > c.Since })
+func maySealAgain(c *position.Position) bool {
+	return c.Seq == 1 || slices.ContainsFunc(c.Ranges, func(r position.Range) bool { return r.Since > c.Since })
 }
 
 // commitIdle commits empty models. Every tenure is issued anew, since its worker is still at the first window.
-func (l *leader) commitIdle(ctx context.Context, snap *cut.Snapshot, windows []int64) error {
+func (l *leader) commitIdle(ctx context.Context, snap *position.Snapshot, windows []int64) error {
 	empty, err := model.Finish(model.Config{Window: l.Schedule.Window}, l.Budget())
 	if err != nil {
 		return err
 	}
 	st := *snap.State
-	st.Next, st.Plain, st.Interrupted, st.NoRoom = l.Schedule.End(windows[len(windows)-1]), nil, false, false
-	if snap.Cuts[0].Seq == 1 {
+	st.Next, st.CountsOnly, st.Interrupted, st.NoRoom = l.Schedule.End(windows[len(windows)-1]), nil, false, false
+	if snap.Positions[0].Seq == 1 {
 		chain, err := l.Spool.Chain(ctx)
 		if err != nil {
 			return err
@@ -62,12 +62,12 @@ func (l *leader) commitIdle(ctx context.Context, snap *cut.Snapshot, windows []i
 			st.Next, windows = l.Schedule.End(l.Schedule.Of(spooled.UnixNano()-1)), nil
 		}
 	}
-	reissue(&st, func(cut.Tenure) bool { return true })
+	reissue(&st, func(position.Assignment) bool { return true })
 	unproven, err := coord.Unproven(ctx, l.Cluster)
 	if err != nil {
 		return err
 	}
-	back := snap.Cuts[0] // all that it holds is still unread
+	back := snap.Positions[0] // all that it holds is still unread
 	unread := time.Unix(0, slices.Min(append(waits(&st, back, unproven), back.Since)))
 	staged := idleEntries(l.Schedule, windows, empty, unread)
 	from, to := time.Unix(0, snap.State.Next).UTC(), time.Unix(0, st.Next).UTC()
@@ -84,7 +84,7 @@ func (l *leader) commitIdle(ctx context.Context, snap *cut.Snapshot, windows []i
 }
 
 // idleEntries gives each window its own mark. After a restore the center has the first few already, and drops them.
-func idleEntries(schedule cut.Schedule, windows []int64, empty []byte, unread time.Time) []spool.Window {
+func idleEntries(schedule position.Schedule, windows []int64, empty []byte, unread time.Time) []spool.Window {
 	staged := make([]spool.Window, len(windows))
 	for i, w := range windows {
 		down := spool.Note{Reason: downFor(schedule.Window), From: time.Unix(0, w).UTC(), To: time.Unix(0, schedule.End(w)).UTC()}

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/store"
 )
 
@@ -19,22 +19,22 @@ const (
 )
 
 // nextPace returns the Pace of c, given how many spans and profiles the nodes have taken since the cut before.
-func nextPace(obs observation, last, c *cut.Cut, taken int64) cut.Pace {
+func nextDiskLimit(obs observation, last, c *position.Position, taken int64) position.DiskLimit {
 	if obs.disk <= 0 { // the nodes refuse by themselves
-		return cut.Pace{Burst: last.Pace.Burst}
+		return position.DiskLimit{Burst: last.DiskLimit.Burst}
 	}
 	fit := float64(store.Capacity(obs.disk, obs.live)) / dedup.BytesEach
-	rate := steadyPart * fit / (cut.KeepFingerprints + 2*obs.schedule.Window + obs.schedule.Grace).Seconds()
+	rate := steadyPart * fit / (position.KeepFingerprints + 2*obs.schedule.Window + obs.schedule.Grace).Seconds()
 	most, step := burstPart*fit, rate*resumeWith.Seconds()
 
 	freed := c.Accepting - last.Accepting
 	if last.Limit > 0 { // the horizon waits for a quota only while there is room
-		freed = min(time.Duration(c.Time-c.Since), 2*cut.Every)
+		freed = min(time.Duration(c.Time-c.Since), 2*position.Every)
 	}
-	burst := min(max(float64(last.Pace.Burst+taken)-math.Ceil(rate*freed.Seconds()), 0), most+step)
+	burst := min(max(float64(last.DiskLimit.Burst+taken)-math.Ceil(rate*freed.Seconds()), 0), most+step)
 	left := most - burst
-	if left <= rate || last.Pace.Paused && left < step {
-		return cut.Pace{Burst: int64(burst), Paused: true}
+	if left <= rate || last.DiskLimit.Paused && left < step {
+		return position.DiskLimit{Burst: int64(burst), Paused: true}
 	}
-	return cut.Pace{Burst: int64(burst), Share: int64(left)/int64(max(obs.live, 1)) + 1, Spent: last.Pace.Share > 0 && taken >= last.Pace.Share}
+	return position.DiskLimit{Burst: int64(burst), Share: int64(left)/int64(max(obs.live, 1)) + 1, Spent: last.DiskLimit.Share > 0 && taken >= last.DiskLimit.Share}
 }

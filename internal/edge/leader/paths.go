@@ -25,7 +25,7 @@ const (
 	// newTries is how many paths without a failure a node tries at once.
 	newTries = 8
 	// apartAfter gives both ends of every bad path the time to report it.
-	apartAfter = 2 * tryEvery
+	quarantineAfter = 2 * tryEvery
 )
 
 // Paths is what one node knows of its paths to the others. It is safe for concurrent use.
@@ -114,7 +114,7 @@ func (p *Paths) leader() (coord.Member, bool) {
 
 // toSetApart returns few sessions that have an end of every bad path. bad has the last report of each node that has made one.
 // It returns none unless most of the live nodes have, and are left, as the fault is then not that of a few.
-func toSetApart(live []string, bad map[string][]string, leader string) (apart []string) {
+func toQuarantine(live []string, bad map[string][]string, leader string) (apart []string) {
 	ends := map[string]map[string]bool{}
 	for _, session := range live {
 		ends[session] = map[string]bool{}

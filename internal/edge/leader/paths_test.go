@@ -24,7 +24,7 @@ func TestFewNodesAreSetApart(t *testing.T) {
 		for report := range strings.FieldsSeq(c.reports) {
 			bad[report[:1]] = strings.Split(report[2:], "")
 		}
-		got := toSetApart(strings.Split(c.live, ""), bad, "a")
+		got := toQuarantine(strings.Split(c.live, ""), bad, "a")
 		if slices.Sort(got); strings.Join(got, "") != c.want {
 			t.Errorf("%s: %v are set apart", name, got)
 		}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 // A leader keeps its role by progress, not by its lease. One that is in the way gives the role up.
@@ -41,13 +41,13 @@ func (c *chore) overdue() bool {
 
 // watch returns once ctx ends, or else says why another node should lead. It waits for nothing that the chores wait for.
 func (l *leader) watch(ctx context.Context) error {
-	for clock.Sleep(ctx, cut.Every) {
+	for clock.Sleep(ctx, position.Every) {
 		switch {
-		case l.cutting.overdue():
+		case l.publishing.overdue():
 			return fmt.Errorf("a round of cutting has taken over %s", stuckAfter)
 		case l.committing.overdue():
 			return fmt.Errorf("it has failed to commit a sealed window for over %s", stuckAfter)
-		case l.apart.Load():
+		case l.quarantined.Load():
 			return errors.New("its paths to other nodes are bad, and theirs to each other are not")
 		}
 	}
@@ -56,7 +56,7 @@ func (l *leader) watch(ctx context.Context) error {
 
 // beginCommit starts the time for the leader's own part of committing the next window of snap: all but
 // the first wait for the shards and the merge, which have limits of their own.
-func (l *leader) beginCommit(snap *cut.Snapshot) {
+func (l *leader) beginCommit(snap *position.Snapshot) {
 	sealed := l.Schedule.SealAt(snap.State.Next)
 	earlier := time.Duration(snap.Last().Time-sealed) - time.Since(l.began) // how long the leaders before had
 	l.committing.begin(min(max(stuckAfter, earlier), mostPatience))
@@ -65,7 +65,7 @@ func (l *leader) beginCommit(snap *cut.Snapshot) {
 // depose ends the term of any leader that makes no cuts, if this node has a bad path to it and sound ones to
 // most. Such a leader may not get its resignation through to etcd, and yet keep its lease.
 func (r Region) depose(ctx context.Context) {
-	for clock.Sleep(ctx, cut.Every) {
+	for clock.Sleep(ctx, position.Every) {
 		holder, ok := r.Paths.leader()
 		bad := r.Paths.Bad()
 		if !ok || !slices.Contains(bad, holder.Session) || 2*len(bad) >= len(r.Cluster.Live()) || time.Since(r.View.Current().Heard) < deposeAfter {
@@ -80,8 +80,8 @@ func (r Region) depose(ctx context.Context) {
 
 // cutOff says why another node should lead, if data waits while live nodes do not answer this one.
 // It lets a window that is sealed be committed first, so that commits go on even if no node reaches all.
-func cutOff(obs observation, c *cut.Cut) error {
-	waits := slices.ContainsFunc(c.Unsure, func(u cut.Unsure) bool {
+func cutOff(obs observation, c *position.Position) error {
+	waits := slices.ContainsFunc(c.UnknownLength, func(u position.UnknownLength) bool {
 		age := time.Duration(c.Time - u.Since)
 		return !u.Lost && age >= outOfReach && obs.leading >= max(outOfReach, min(age/2, mostPatience))
 	})

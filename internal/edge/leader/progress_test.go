@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/span"
@@ -17,13 +17,13 @@ func TestALeaderThatCannotCommitGivesWayAndTheNextTriesLonger(t *testing.T) {
 	for late, want := range map[int]time.Duration{0: stuckAfter, 70: 70 * time.Second, 3600: mostPatience} {
 		synctest.Test(t, func(t *testing.T) {
 			l := &leader{Region: Region{Schedule: schedule}, began: time.Now()}
-			snap := &cut.Snapshot{State: &cut.State{Next: second(0)}, Cuts: []*cut.Cut{{Time: second(16 + late)}}}
+			snap := &position.Snapshot{State: &position.State{Next: second(0)}, Positions: []*position.Position{{Time: second(16 + late)}}}
 			l.beginCommit(snap)
 			time.Sleep(stuckAfter / 2)
 			l.beginCommit(snap) // another attempt is no progress
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
-			if err, took := l.watch(ctx), time.Since(l.began); err == nil || took != want+cut.Every {
+			if err, took := l.watch(ctx), time.Since(l.began); err == nil || took != want+position.Every {
 				t.Errorf("%d s late, it gave %v after %s", late, err, took)
 			}
 		})
@@ -31,9 +31,9 @@ func TestALeaderThatCannotCommitGivesWayAndTheNextTriesLonger(t *testing.T) {
 }
 
 func TestTheHorizonWaitsForTheQuotaOnlyWhileThereIsRoom(t *testing.T) {
-	kept := func(n int) (list []*cut.Fingerprints) {
+	kept := func(n int) (list []*position.Fingerprints) {
 		for range n {
-			list = append(list, &cut.Fingerprints{Files: []cut.FingerprintFile{{File: dedup.File{Size: 1 << 20}}}})
+			list = append(list, &position.Fingerprints{Files: []position.FingerprintFile{{File: dedup.File{Size: 1 << 20}}}})
 		}
 		return list
 	}
@@ -49,9 +49,9 @@ func TestTheHorizonWaitsForTheQuotaOnlyWhileThereIsRoom(t *testing.T) {
 		"commits that are overdue": {windows: 90, late: 600},
 	} {
 		now := second(c.late)
-		obs := observation{schedule: schedule, live: 3, snap: &cut.Snapshot{State: &cut.State{Next: second(0)}, Fingerprints: kept(c.windows)}}
+		obs := observation{schedule: schedule, live: 3, snap: &position.Snapshot{State: &position.State{Next: second(0)}, Fingerprints: kept(c.windows)}}
 		obs.room = c.room
-		if runs := horizonRuns(obs, &cut.Cut{Limit: c.limit}, &cut.Cut{Time: now, Proven: now, Refused: 1}); runs != c.runs {
+		if runs := horizonRuns(obs, &position.Position{Limit: c.limit}, &position.Position{Time: now, Proven: now, Refused: 1}); runs != c.runs {
 			t.Errorf("with %s, that the horizon runs is %v", name, runs)
 		}
 	}
@@ -63,7 +63,7 @@ func TestALossMarksTheWindowsOfEarlySpans(t *testing.T) {
 		"a segment": func(s *script) { s.result.Skipped = []shard.Skip{{Segment: "a", Since: second(3)}} },
 		"a profile": func(s *script) { s.result.Unreadable = 1 },
 		"aside file": func(s *script) {
-			s.snap.State.Aside, s.result.Lost = []cut.Aside{{Name: "a", Arrivals: []int64{second(3)}}}, []string{"a"}
+			s.snap.State.Deferred, s.result.Lost = []position.Deferred{{Name: "a", Arrivals: []int64{second(3)}}}, []string{"a"}
 		},
 	} {
 		play(t, name, func(s *script) {

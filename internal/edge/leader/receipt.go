@@ -11,7 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/store"
 )
 
@@ -22,9 +22,9 @@ import (
 var receiptFormat = codec.Format{Name: "fingerprint receipt", Magic: "TFFR", Version: 2, Oldest: 1}
 
 type receipt struct {
-	Record cut.Fingerprints // without its profiles
-	Length time.Duration    // of the window
-	Cut    uint64           `json:",omitempty"` // the last when the attempt began
+	Record position.Fingerprints // without its profiles
+	Length time.Duration         // of the window
+	Cut    uint64                `json:",omitempty"` // the last when the attempt began
 	Staged time.Time
 	// Sealer sealed the window. Sealers is what the spool's next entry has as Earlier.
 	Sealer  string
@@ -33,8 +33,8 @@ type receipt struct {
 	Previous []string
 	// Earlier describes all models before this one, and Other those of them that had no receipt left.
 	Earlier, Other unlisted
-	Aside          []cut.Aside   `json:",omitempty"` // all that are still to be counted
-	Progress       *cut.Progress `json:",omitempty"` // version 1 has none
+	Aside          []position.Deferred `json:",omitempty"` // all that are still to be counted
+	Progress       *position.Progress  `json:",omitempty"` // version 1 has none
 }
 
 // A receipt is compressed, as it would otherwise take a good part of a small region's room for fingerprints.
@@ -54,7 +54,7 @@ func (r *receipt) encode() []byte {
 }
 
 // readReceipt returns nil for a label that is no receipt.
-func readReceipt(schedule cut.Schedule, label []byte) *receipt {
+func readReceipt(schedule position.Schedule, label []byte) *receipt {
 	text, err := receiptFormat.Unwrap(label)
 	if err == nil {
 		text, err = receiptDecoder.DecodeAll(text, nil)
@@ -81,7 +81,7 @@ type unlisted struct {
 	Sealed int64 // by when their data had arrived
 }
 
-func unlistedOf(schedule cut.Schedule, f *cut.Fingerprints) unlisted {
+func unlistedOf(schedule position.Schedule, f *position.Fingerprints) unlisted {
 	return unlisted{schedule.End(f.Newest), schedule.End(f.Of()) + int64(schedule.Grace)}
 }
 
@@ -94,8 +94,8 @@ func (l *leader) makeReceipt(ctx context.Context, c *commit) ([]byte, error) {
 	if !c.hasFiles() {
 		return nil, nil
 	}
-	c.added.Receipt = fmt.Sprintf("%s%d-receipt-%s", cut.FingerprintsDir, c.window/1e9, rand.Text()[:8])
-	r := receipt{Record: withoutProfiles(c.fingerprints()), Length: c.schedule.Window, Cut: c.snap.Seq(), Staged: time.Now(), Aside: c.state.Aside}
+	c.added.Receipt = fmt.Sprintf("%s%d-receipt-%s", position.FingerprintsDir, c.window/1e9, rand.Text()[:8])
+	r := receipt{Record: withoutProfiles(c.fingerprints()), Length: c.schedule.Window, Cut: c.snap.Seq(), Staged: time.Now(), Aside: c.state.Deferred}
 	var err error
 	if r.Sealer, r.Sealers, err = l.Spool.Sealers(ctx, time.Unix(0, c.state.Next)); err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (l *leader) makeReceipt(ctx context.Context, c *commit) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Progress = cut.NewProgress(register, append(c.snap.AllConsumed(c.schedule), c.consumed()))
+	r.Progress = position.NewProgress(register, append(c.snap.AllConsumed(c.schedule), c.consumed()))
 	if forgotten := c.state.Forgotten; forgotten > 0 {
 		r.Other = unlisted{forgotten, forgotten + int64(c.schedule.Grace)}
 	}

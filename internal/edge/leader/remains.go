@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/store"
 )
@@ -18,14 +18,14 @@ import (
 // Such a file is of a commit that the region has forgotten, and must take over. Or it is of the region's own history,
 // which has counted its data: the model was confirmed, or the attempt failed and another took its place.
 type remains struct {
-	schedule cut.Schedule
-	snap     *cut.Snapshot
+	schedule position.Schedule
+	snap     *position.Snapshot
 	chain    spool.Chain
 	files    map[string]store.Orphan
 	receipts map[string]*receipt // by name, with those that only their models have
 	models   []storedModel
-	records  map[commitID]*cut.Fingerprints // of snap
-	winners  map[commitID]string            // the receipt of the attempt that counts
+	records  map[commitID]*position.Fingerprints // of snap
+	winners  map[commitID]string                 // the receipt of the attempt that counts
 }
 
 // storedModel is a nameless one. It has no receipt if it has no fingerprints, or is of a release up to c298602d.
@@ -37,14 +37,14 @@ type storedModel struct {
 // commitID is the same for all attempts at one commit.
 type commitID struct {
 	window int64
-	seal   cut.Point
+	seal   position.Point
 }
 
-func idOf(f *cut.Fingerprints) commitID { return commitID{f.Of(), f.Seal} }
+func idOf(f *position.Fingerprints) commitID { return commitID{f.Of(), f.Seal} }
 
 // search returns the remains that list finds, which is Store.Orphans or Store.OwnOrphans. They are nil if there are none.
-func (r Region) search(ctx context.Context, snap *cut.Snapshot, list func(context.Context, ...string) ([]store.Orphan, error)) (*remains, error) {
-	orphans, err := list(ctx, spool.FilePrefix, cut.FingerprintsDir, cut.DigestsDir, cut.AsideDir, spool.ReserveFilePrefix)
+func (r Region) search(ctx context.Context, snap *position.Snapshot, list func(context.Context, ...string) ([]store.Orphan, error)) (*remains, error) {
+	orphans, err := list(ctx, spool.FilePrefix, position.FingerprintsDir, position.DigestsDir, position.AsideDir, spool.ReserveFilePrefix)
 	if err != nil || len(orphans) == 0 {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (r Region) search(ctx context.Context, snap *cut.Snapshot, list func(contex
 
 // pickWinners prefers the attempt that the region has a record of, then one that a later commit followed, and then the last.
 func (m *remains) pickWinners() {
-	m.records, m.winners = map[commitID]*cut.Fingerprints{}, map[commitID]string{}
+	m.records, m.winners = map[commitID]*position.Fingerprints{}, map[commitID]string{}
 	all := slices.SortedFunc(maps.Values(m.receipts), compareReceipts)
 	for _, r := range all {
 		m.winners[idOf(&r.Record)] = r.Record.Receipt
@@ -91,7 +91,7 @@ func (m *remains) pickWinners() {
 func (m *remains) due(window int64) bool {
 	at := m.snap.Last()
 	if !m.chain.Begun() {
-		at = m.snap.Cuts[0]
+		at = m.snap.Positions[0]
 	}
 	return window < m.schedule.Of(at.Time-int64(m.schedule.Grace))
 }
@@ -162,7 +162,7 @@ func (m *remains) spent(settled bool) (list []store.Orphan) {
 		}
 	}
 	for name, o := range m.files {
-		if r := m.receipts[name]; r != nil && cmp.Or(m.records[idOf(&r.Record)], new(cut.Fingerprints)).Receipt == name {
+		if r := m.receipts[name]; r != nil && cmp.Or(m.records[idOf(&r.Record)], new(position.Fingerprints)).Receipt == name {
 			continue // its fingerprints were taken over, and it has yet to get its name
 		}
 		if settled && len(wanted) == 0 && !strings.HasPrefix(name, spool.FilePrefix) || m.chain.Released(o, m.schedule.Window) {

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
@@ -21,7 +21,7 @@ const (
 	// A node that holds its lease loses its partitions if for this long it has not answered, or has not heard of the last mostUnheard cuts.
 	unreachableAfter, mostUnheard = 8 * time.Second, 5
 	// A node that keeps a seal failing gets no partitions for this long.
-	shunFor = 5 * time.Minute
+	excludeFor = 5 * time.Minute
 	// So does one whose shard has been at one step for this long, which is more than a shard waits for any other node.
 	stalledAfter = 40 * time.Second
 	// noLimit is more than any disk has, and can still be multiplied.
@@ -32,15 +32,15 @@ const (
 type Report struct {
 	shard.Progress
 	Testimony
-	Heard   uint64   `json:"heard"` // the last cut that it knows of
-	Cores   int      `json:"cores"`
-	Refused int64    `json:"refused"`         // requests pushed back since it started
-	Uncut   int64    `json:"uncut"`           // the latest of those, which may be in no cut
-	Cause   string   `json:"cause,omitempty"` // of the last, unless that was its memory or its disk
-	Load    cut.Load `json:"load,omitzero"`
-	Room    int64    `json:"room"`  // the bytes that its disk takes before it pushes back
-	Disk    int64    `json:"disk"`  // those, and the bytes that it holds
-	Taken   int64    `json:"taken"` // spans and profiles since it started, but for known resends
+	Heard       uint64        `json:"heard"` // the last cut that it knows of
+	Cores       int           `json:"cores"`
+	Refused     int64         `json:"refused"`         // requests pushed back since it started
+	Unpublished int64         `json:"uncut"`           // the latest of those, which may be in no cut
+	Cause       string        `json:"cause,omitempty"` // of the last, unless that was its memory or its disk
+	Load        position.Load `json:"load,omitzero"`
+	Room        int64         `json:"room"`  // the bytes that its disk takes before it pushes back
+	Disk        int64         `json:"disk"`  // those, and the bytes that it holds
+	Taken       int64         `json:"taken"` // spans and profiles since it started, but for known resends
 	// Center is the center's clock, if the node has just heard it.
 	Center int64 `json:"center,omitempty"`
 	// BadPaths are the sessions that it cannot exchange data with.
@@ -73,7 +73,7 @@ type node struct {
 	inTouch  time.Time // when it last knew of the latest cuts, or was first seen
 	answered bool      // ever
 	stalls   int       // reports in a row that were past stalledAfter
-	shunned  time.Time
+	excluded time.Time
 	blamed   time.Time // since when it is to be set apart, if it is
 }
 
@@ -81,10 +81,10 @@ type node struct {
 type census struct {
 	voted          []Testimony      // of the voters that answered
 	center         int64            // its clock, or 0
-	stored         []Stretch        // of all nodes
+	stored         []Uptime         // of all nodes
 	limits         map[string]int64 // by name, of the nodes that have set one
 	lag            time.Duration    // the longest
-	load           cut.Load         // the highest
+	load           position.Load    // the highest
 	room           int64            // the least
 	lack           int64            // the most room that a node lacks, of a third of its disk
 	disk           int64            // the median
@@ -92,7 +92,7 @@ type census struct {
 	cause          string           // of the last refusal
 	usable         []string         // the sessions that may keep their partitions
 	silent         int              // how many live nodes have long not answered
-	apart          bool             // the leader itself is set apart
+	quarantined    bool             // the leader itself is set apart
 	workers        []worker
 	failed         []shard.Failure
 }
@@ -123,7 +123,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 				r.refused += max(report.Refused-n.report.Refused, 0)
 				r.taken += max(report.Taken-n.report.Taken, 0)
 			} else { // another leader has counted the rest
-				r.refused += report.Uncut
+				r.refused += report.Unpublished
 			}
 			if r.refused > before {
 				r.cause = report.Cause
@@ -138,10 +138,10 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 		})
 	}
 	wg.Wait()
-	r.shunStalled()
-	c.apart = r.setApart()
+	r.excludeStalled()
+	c.quarantined = r.quarantine()
 	if c.workers = r.workers(); len(c.workers) == 0 {
-		r.pardon()
+		r.endExclusions()
 		c.workers = r.workers()
 	}
 	r.mu.Lock()
@@ -150,7 +150,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	for session, n := range r.nodes { // an overloaded node may miss a round, so its last report counts
 		// It was made between question and answer, which a stall can put far apart. Only what holds either way is evidence.
 		for _, s := range n.report.Stored {
-			c.stored = append(c.stored, Stretch{s.First + at.Sub(n.since), s.Last + at.Sub(n.asked)})
+			c.stored = append(c.stored, Uptime{s.First + at.Sub(n.since), s.Last + at.Sub(n.asked)})
 		}
 		if time.Since(n.since) >= unreachableAfter {
 			c.silent++
@@ -192,7 +192,7 @@ func (r *roster) refresh() (list []*node) {
 			n = &node{since: time.Now(), inTouch: time.Now()}
 			r.starts[m.Name] = append(r.starts[m.Name], n.since)
 		}
-		for starts := r.starts; len(starts[m.Name]) > 1 && time.Since(starts[m.Name][1]) > shunFor; {
+		for starts := r.starts; len(starts[m.Name]) > 1 && time.Since(starts[m.Name][1]) > excludeFor; {
 			starts[m.Name] = starts[m.Name][1:]
 		}
 		n.Member, r.nodes[m.Session] = m, n
@@ -213,13 +213,15 @@ func (r *roster) owner(session string) (coord.Member, bool) {
 }
 
 func (n *node) usable() bool {
-	return time.Since(n.inTouch) < unreachableAfter && time.Since(n.shunned) > shunFor && !n.apart()
+	return time.Since(n.inTouch) < unreachableAfter && time.Since(n.excluded) > excludeFor && !n.quarantined()
 }
 
-func (n *node) apart() bool { return !n.blamed.IsZero() && time.Since(n.blamed) >= apartAfter }
+func (n *node) quarantined() bool {
+	return !n.blamed.IsZero() && time.Since(n.blamed) >= quarantineAfter
+}
 
 // setApart takes their work from the nodes that the bad paths have in common, and reports whether the leader is one.
-func (r *roster) setApart() bool {
+func (r *roster) quarantine() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	self, bad := r.cluster.Self().Session, map[string][]string{}
@@ -228,7 +230,7 @@ func (r *roster) setApart() bool {
 			bad[session] = n.report.BadPaths
 		}
 	}
-	blamed := toSetApart(slices.Collect(maps.Keys(r.nodes)), bad, self)
+	blamed := toQuarantine(slices.Collect(maps.Keys(r.nodes)), bad, self)
 	for session, n := range r.nodes {
 		if !slices.Contains(blamed, session) {
 			n.blamed = time.Time{}
@@ -237,7 +239,7 @@ func (r *roster) setApart() bool {
 			slog.Warn("A node has bad paths to others, and will get no work while that lasts", "node", n.Name)
 		}
 	}
-	return r.nodes[self] != nil && r.nodes[self].apart()
+	return r.nodes[self] != nil && r.nodes[self].quarantined()
 }
 
 // workers returns the nodes that can take new work, by name. Draining nodes
@@ -251,7 +253,7 @@ func (r *roster) workers() []worker {
 		if n == nil || !n.answered || !n.usable() {
 			continue
 		}
-		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1), n.report.Busy, max(len(r.starts[m.Name])-1, 0)}); m.Draining {
+		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Threads, 1), n.report.Busy, max(len(r.starts[m.Name])-1, 0)}); m.Draining {
 			draining = append(draining, w)
 		} else {
 			ready = append(ready, w)
@@ -264,7 +266,7 @@ func (r *roster) workers() []worker {
 }
 
 // shunStalled shuns the nodes that answer, but whose work is stuck, as on a hung disk.
-func (r *roster) shunStalled() {
+func (r *roster) excludeStalled() {
 	var stalled []coord.Member
 	r.mu.Lock()
 	for _, n := range r.nodes {
@@ -274,25 +276,25 @@ func (r *roster) shunStalled() {
 	}
 	r.mu.Unlock()
 	for _, m := range stalled {
-		r.shun(m, errors.New("its shard is stuck"))
+		r.exclude(m, errors.New("its shard is stuck"))
 	}
 }
 
 // shun takes a session's partitions away, for as long as others can have them.
-func (r *roster) shun(m coord.Member, why error) {
+func (r *roster) exclude(m coord.Member, why error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if n := r.nodes[m.Session]; n != nil {
-		slog.Warn("Taking a node's partitions away, if others can have them", "node", m.Name, "for", shunFor, "error", why)
-		n.shunned = time.Now()
+		slog.Warn("Taking a node's partitions away, if others can have them", "node", m.Name, "for", excludeFor, "error", why)
+		n.excluded = time.Now()
 	}
 }
 
 // pardon ends all shunning.
-func (r *roster) pardon() {
+func (r *roster) endExclusions() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, n := range r.nodes {
-		n.shunned, n.blamed = time.Time{}, time.Time{}
+		n.excluded, n.blamed = time.Time{}, time.Time{}
 	}
 }

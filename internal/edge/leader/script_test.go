@@ -9,14 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 )
 
-var schedule = cut.Schedule{Window: 10 * time.Second, Grace: 6 * time.Second}
+var schedule = position.Schedule{Window: 10 * time.Second, Grace: 6 * time.Second}
 
 // script is a region of three voters, whose leader is the real step and newCommit.
 // A test sets what is true of the region, and lets seconds pass. It begins just inside window 0.
@@ -32,13 +32,13 @@ type script struct {
 	unproven []coord.Stretch
 
 	state  state
-	snap   *cut.Snapshot
+	snap   *position.Snapshot
 	phases []phase       // each that was entered
 	marks  []spool.Marks // of each window
 }
 
 type actor struct {
-	*Witness
+	*AvailabilityLog
 	away, failing bool
 	skew          time.Duration
 }
@@ -46,7 +46,7 @@ type actor struct {
 func play(t *testing.T, name string, scene func(*script)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			s := &script{T: t, segments: map[segment.ID]*segment.State{}, snap: new(cut.Snapshot)}
+			s := &script{T: t, segments: map[segment.ID]*segment.State{}, snap: new(position.Snapshot)}
 			for i := range s.nodes {
 				s.restart(i)
 			}
@@ -59,7 +59,7 @@ func play(t *testing.T, name string, scene func(*script)) {
 
 func (s *script) restart(i int) {
 	s.nodes[i] = actor{}
-	s.nodes[i].Witness = NewWitness(func() time.Time { return time.Now().Add(s.nodes[i].skew) })
+	s.nodes[i].AvailabilityLog = NewAvailabilityLog(func() time.Time { return time.Now().Add(s.nodes[i].skew) })
 }
 
 func (s *script) each(change func(*actor)) {
@@ -88,23 +88,23 @@ func (s *script) pass(seconds int) {
 		if act.owners != nil {
 			s.snap.State = act.owners
 		}
-		if act.cut != nil {
-			s.snap.Cuts, s.snap.Heard, s.slept = append(s.snap.Cuts, act.cut), time.Now(), 0
+		if act.position != nil {
+			s.snap.Positions, s.snap.Heard, s.slept = append(s.snap.Positions, act.position), time.Now(), 0
 		}
 		for _, id := range act.drop {
 			delete(s.segments, id)
 		}
 		for !s.noQuorum && !s.noCommit && schedule.Seals(s.snap.Last().Time, s.snap.State.Next) {
 			c := newCommit(schedule, s.snap, []shard.Result{s.result}, nil, s.unproven)
-			s.snap.State, s.snap.Cuts, s.result, s.marks = &c.state, c.replay, shard.Result{}, append(s.marks, c.marks)
+			s.snap.State, s.snap.Positions, s.result, s.marks = &c.state, c.replay, shard.Result{}, append(s.marks, c.marks)
 		}
 		time.Sleep(time.Second)
 	}
 }
 
 func (s *script) observe() observation {
-	obs := observation{at: time.Now(), schedule: schedule, snap: s.snap, leading: time.Hour, sinceCut: time.Since(s.snap.Heard), slept: s.slept, size: 3, voters: 3}
-	obs.lag, obs.usable, obs.workers = s.lag, []string{"n"}, []worker{{session: "n", lanes: 1}}
+	obs := observation{at: time.Now(), schedule: schedule, snap: s.snap, leading: time.Hour, sincePosition: time.Since(s.snap.Heard), slept: s.slept, size: 3, voters: 3}
+	obs.lag, obs.usable, obs.workers = s.lag, []string{"n"}, []worker{{session: "n", threads: 1}}
 	for _, n := range s.nodes {
 		if !n.away && !n.failing {
 			n.Stored()
@@ -152,9 +152,9 @@ func (s *script) expectPhases(want ...phase) {
 }
 
 // ranges returns those of a segment in the cuts that are kept.
-func (s *script) ranges(id segment.ID) (list []cut.Range) {
-	for _, c := range s.snap.Cuts {
-		list = append(list, slices.DeleteFunc(slices.Clone(c.Ranges), func(r cut.Range) bool { return r.Segment != id })...)
+func (s *script) ranges(id segment.ID) (list []position.Range) {
+	for _, c := range s.snap.Positions {
+		list = append(list, slices.DeleteFunc(slices.Clone(c.Ranges), func(r position.Range) bool { return r.Segment != id })...)
 	}
 	return list
 }

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/merge"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -44,7 +44,7 @@ var commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 func (l *leader) commitWindows(ctx context.Context) {
 	merges := l.Merge.Merges(l.owners)
 	for {
-		snap, err := l.View.Await(ctx, func(s *cut.Snapshot) bool {
+		snap, err := l.View.Await(ctx, func(s *position.Snapshot) bool {
 			return s.State != nil && l.Schedule.Seals(s.Last().Time, s.State.Next)
 		})
 		if err != nil {
@@ -60,7 +60,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 			switch {
 			case errors.Is(err, merge.ErrBadWindow):
 				l.committing.end()
-				err = l.replayPlain(ctx, snap, err)
+				err = l.replayCountsOnly(ctx, snap, err)
 			case errors.Is(err, shard.ErrCheckpoint) && !errors.Is(err, errOutdated) && ctx.Err() == nil:
 				err = l.giveUpCheckpoints(ctx, snap, err)
 			case errors.Is(err, shard.ErrNoRoom) && !errors.Is(err, errOutdated) && !snap.State.NoRoom:
@@ -75,7 +75,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 				slog.Warn("A window could not be committed yet", "window", time.Unix(0, window).UTC(), "error", err)
 			}
 			// With new tenures it goes on at once: the next node may be about to stop.
-			pause, cancel := context.WithTimeout(ctx, cut.Every/2)
+			pause, cancel := context.WithTimeout(ctx, position.Every/2)
 			l.awaitChange(pause, snap)
 			if cancel(); ctx.Err() != nil {
 				return
@@ -87,7 +87,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 }
 
 // commitWindow makes one attempt, with the owners of snap.
-func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *merge.Merges) error {
+func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merges *merge.Merges) error {
 	if err := l.takeOver(ctx, snap); err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	l.finishing.Store(true)
 	defer l.finishing.Store(false)
 
-	w := spool.Window{Model: file, Reserve: reserve.Head, MoreReserve: reserve.Rest, Origin: origin(results)}
+	w := spool.Window{Model: file, SpanIndex: reserve.Head, MoreReserve: reserve.Rest, Origin: origin(results)}
 	for _, r := range results {
 		w.Taken.Add(r.Taken)
 	}
@@ -127,8 +127,8 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
 	}
-	if c.state.Held = held; holds {
-		c.state.Held = append(c.state.Held, c.held())
+	if c.state.Retained = held; holds {
+		c.state.Retained = append(c.state.Retained, c.retained())
 	}
 	if err := l.write(ctx, snap, nil, append(ops, c.ops()...)); err != nil {
 		return err
@@ -141,7 +141,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 
 // origin returns whose raw data the shards' results hold.
 func origin(results []shard.Result) spool.Origin {
-	var all cut.Writers
+	var all position.Writers
 	for _, r := range results {
 		all.Add(r.Writers)
 	}
@@ -152,7 +152,7 @@ func origin(results []shard.Result) spool.Origin {
 }
 
 // stageWindow stages a model in the spool and its requests' digests in the store, and returns its commit with the operations that name them.
-func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Window, results []shard.Result) (*commit, []coord.Op, error) {
+func (l *leader) stageWindow(ctx context.Context, snap *position.Snapshot, w spool.Window, results []shard.Result) (*commit, []coord.Op, error) {
 	unproven, err := coord.Unproven(ctx, l.Cluster)
 	if err != nil {
 		return nil, nil, err
@@ -163,7 +163,7 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 	}
 	c := newCommit(l.Schedule, snap, results, m.Summary().Windows, unproven)
 	if balance(&c.state, l.roster.workers()); c.state.Issued > snap.State.Issued {
-		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Tenures), "before", len(snap.State.Tenures))
+		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Assignments), "before", len(snap.State.Assignments))
 	}
 	w.Start, w.Marks, w.Dropped = time.Unix(0, c.window).UTC(), c.marks, droppedAtIntake(snap)
 	var staging errgroup.Group
@@ -171,7 +171,7 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 	staging.Go(func() (err error) { digests, err = l.stageDigests(ctx, c); return err })
 	ops, err := l.stageModel(ctx, c, w)
 	err = cmp.Or(err, staging.Wait())
-	return c, slices.Concat(ops, digests, c.forgetDigests(l.DigestRoom())), shard.BlameAside(err, results...)
+	return c, slices.Concat(ops, digests, c.forgetDigests(l.DigestRoom())), shard.BlameDeferred(err, results...)
 }
 
 // stageModel stages a commit's model and then its receipt, and returns the operations that name them.
@@ -191,31 +191,31 @@ func (l *leader) stageModel(ctx context.Context, c *commit, w spool.Window) (ops
 }
 
 // awaitChange returns once the region's State is no longer that of snap, or ctx ends.
-func (l *leader) awaitChange(ctx context.Context, snap *cut.Snapshot) {
-	_, _ = l.View.Await(ctx, func(s *cut.Snapshot) bool { return s.StateRev != snap.StateRev })
+func (l *leader) awaitChange(ctx context.Context, snap *position.Snapshot) {
+	_, _ = l.View.Await(ctx, func(s *position.Snapshot) bool { return s.StateRev != snap.StateRev })
 }
 
 // replayPlain has the shards make the next window again, with every service plain. If they already
 // have, the region keeps the raw data and waits, since no model can be shown to hold it.
-func (l *leader) replayPlain(ctx context.Context, snap *cut.Snapshot, cause error) error {
+func (l *leader) replayCountsOnly(ctx context.Context, snap *position.Snapshot, cause error) error {
 	st := *snap.State
-	if st.Plain != nil && st.Plain.Whole {
+	if st.CountsOnly != nil && st.CountsOnly.Whole {
 		clock.Sleep(ctx, retryBadWindow)
 		return cause
 	}
 	slog.Error("A window will keep only counts and percentiles", "window", time.Unix(0, st.Next).UTC(), "error", cause)
-	st.Plain = &cut.Plain{Window: max(st.Next, cmp.Or(st.Plain, new(cut.Plain)).Window), Whole: true}
-	reissue(&st, func(cut.Tenure) bool { return true })
+	st.CountsOnly = &position.CountsOnly{Window: max(st.Next, cmp.Or(st.CountsOnly, new(position.CountsOnly)).Window), Whole: true}
+	reissue(&st, func(position.Assignment) bool { return true })
 	return errors.Join(errOutdated, l.write(ctx, snap, nil, []coord.Op{st.Put()}))
 }
 
 // owners returns the nodes that can merge. The leader always can, and reaches all shards, which others may not.
-func (l *leader) owners() (list []merge.Owner) {
+func (l *leader) owners() (list []merge.Worker) {
 	for _, w := range l.roster.workers() {
-		list = append(list, merge.Owner{Addr: w.addr, Cores: w.cores})
+		list = append(list, merge.Worker{Addr: w.addr, Cores: w.cores})
 	}
-	if self := l.Cluster.Self().Addr; !slices.ContainsFunc(list, func(o merge.Owner) bool { return o.Addr == self }) {
-		list = append(list, merge.Owner{Addr: self})
+	if self := l.Cluster.Self().Addr; !slices.ContainsFunc(list, func(o merge.Worker) bool { return o.Addr == self }) {
+		list = append(list, merge.Worker{Addr: self})
 	}
 	return list
 }
@@ -224,14 +224,14 @@ func (l *leader) owners() (list []merge.Owner) {
 type progress struct{ sealed, stored, merged time.Duration }
 
 // gather returns the next window's model, its reserve, and the result of each tenure.
-func (l *leader) gather(ctx context.Context, snap *cut.Snapshot, merges *merge.Merges, steps *progress) (file []byte, reserve model.ReserveFile, results []shard.Result, err error) {
+func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *merge.Merges, steps *progress) (file []byte, reserve model.ReserveFile, results []shard.Result, err error) {
 	st, began := snap.State, time.Now()
 	note := func(step *time.Duration) { *step = time.Since(began).Round(time.Millisecond) }
-	manifest := shard.Manifest{Window: st.Next}
-	manifest.Shares, err = askTenures(ctx, l, snap, func(ref shard.Ref, ctx context.Context, p *peer.Node) (share shard.Share, err error) {
+	manifest := shard.ChunkList{Window: st.Next}
+	manifest.Shares, err = askAssignments(ctx, l, snap, func(ref shard.Ref, ctx context.Context, p *peer.Node) (share shard.Share, err error) {
 		unfit := errOtherGrace
 		if ref.FromCheckpoint {
-			share, unfit = shard.ShareOf(snap.Checkpoint(ref.Tenure)), fmt.Errorf("%w: %w", shard.ErrCheckpoint, unfit)
+			share, unfit = shard.ShareOf(snap.Checkpoint(ref.Assignment)), fmt.Errorf("%w: %w", shard.ErrCheckpoint, unfit)
 		} else if share, err = ref.AwaitShare(ctx, p); err != nil {
 			return share, err
 		}
@@ -250,7 +250,7 @@ func (l *leader) gather(ctx context.Context, snap *cut.Snapshot, merges *merge.M
 	g, both := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
 		defer note(&steps.stored)
-		results, err = askTenures(both, l, snap, shard.Ref.AwaitResult)
+		results, err = askAssignments(both, l, snap, shard.Ref.AwaitResult)
 		return err
 	})
 	g.Go(func() (err error) {
@@ -267,26 +267,26 @@ func (l *leader) gather(ctx context.Context, snap *cut.Snapshot, merges *merge.M
 
 // askTenures returns each tenure's answer about the next window. It shuns a node that keeps failing.
 // The leader's own node answers for checkpoints.
-func askTenures[T any](ctx context.Context, l *leader, snap *cut.Snapshot, ask func(shard.Ref, context.Context, *peer.Node) (T, error)) ([]T, error) {
+func askAssignments[T any](ctx context.Context, l *leader, snap *position.Snapshot, ask func(shard.Ref, context.Context, *peer.Node) (T, error)) ([]T, error) {
 	st := snap.State
-	answers := make([]T, len(st.Tenures))
+	answers := make([]T, len(st.Assignments))
 	g, ctx := errgroup.WithContext(ctx)
-	for i, t := range st.Tenures {
+	for i, t := range st.Assignments {
 		g.Go(func() (err error) {
 			m, ok := l.roster.owner(t.Session)
-			stored := t.Session == cut.FromCheckpoint && snap.Checkpoint(t.ID) != nil
+			stored := t.Session == position.FromCheckpoint && snap.Checkpoint(t.ID) != nil
 			if stored {
 				m = l.Cluster.Self()
 			} else if !ok {
 				return errWait
 			}
 			for failing := (time.Time{}); ; {
-				answers[i], err = ask(shard.Ref{Addr: m.Addr, Tenure: t.ID, Window: st.Next, FromCheckpoint: stored}, ctx, l.Peer)
-				if err == nil || stored || errors.Is(err, shard.ErrNoRoom) && !st.NoRoom || !clock.Sleep(ctx, cut.Every/4) {
+				answers[i], err = ask(shard.Ref{Addr: m.Addr, Assignment: t.ID, Window: st.Next, FromCheckpoint: stored}, ctx, l.Peer)
+				if err == nil || stored || errors.Is(err, shard.ErrNoRoom) && !st.NoRoom || !clock.Sleep(ctx, position.Every/4) {
 					return err
 				}
 				if failing = cmp.Or(failing, time.Now()); time.Since(failing) > failingOwner {
-					l.roster.shun(m, err)
+					l.roster.exclude(m, err)
 					return fmt.Errorf("%s: %w", t.Node, err)
 				}
 			}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 // The region's time is the median of its voters' clocks, but it does not jump with them. It goes on by the time that has passed, and
@@ -45,19 +45,19 @@ func (obs observation) readTime(voters int64, steady, agreed time.Duration) time
 	if r.vouched < r.now-int64(unbroken) {
 		r.vouched = 0
 	}
-	if center, jump := obs.center, apart(voters, r.now); center != 0 {
-		r.agrees = apart(center, voters) < min(jump/2, sameJump)
+	if center, jump := obs.center, quarantined(voters, r.now); center != 0 {
+		r.agrees = quarantined(center, voters) < min(jump/2, sameJump)
 		switch {
 		case r.agrees && agreed >= max(believeAfter, doubtOf(jump)):
 			r.now = voters
-		case apart(center, r.now) <= nearClocks || time.Duration(r.now-r.vouched) > vouchFor:
+		case quarantined(center, r.now) <= nearClocks || time.Duration(r.now-r.vouched) > vouchFor:
 			r.now = min(max(center, min(r.now, voters)), max(r.now, voters)) // the median of the three
 		}
-		if apart(center, r.now) <= nearClocks {
+		if quarantined(center, r.now) <= nearClocks {
 			r.vouched = r.now
 		}
 	}
-	if off := apart(voters, r.now); off <= leastJump || last.Skew == 0 && off <= nearClocks {
+	if off := quarantined(voters, r.now); off <= leastJump || last.Skew == 0 && off <= nearClocks {
 		return timeReading{now: voters}
 	}
 	if r.skew = time.Duration(voters - r.now); r.vouched == 0 { // all of the skew may be an outage or a sleep
@@ -67,12 +67,12 @@ func (obs observation) readTime(voters int64, steady, agreed time.Duration) time
 	return r
 }
 
-func apart(a, b int64) time.Duration { return time.Duration(a - b).Abs() }
+func quarantined(a, b int64) time.Duration { return time.Duration(a - b).Abs() }
 
 // carried returns the time of the last cut, plus all that this node knows to have passed since.
 func (obs observation) carried() int64 {
 	last := obs.snap.Last()
-	return max(last.Time+int64(obs.sinceCut), obs.ownTime) + int64(obs.slept-last.Ahead)
+	return max(last.Time+int64(obs.sincePosition), obs.ownTime) + int64(obs.slept-last.Ahead)
 }
 
 // withoutJump returns what the voters say, less the known skew and less any jump since the last cut.
@@ -109,7 +109,7 @@ func (obs observation) expected() int64 {
 // unbroken returns for how long some node has been storing data, with no restart, outage or jump of the clocks.
 func (obs observation) unbroken(steady time.Duration) (longest time.Duration) {
 	for _, s := range obs.stored {
-		if s.Last <= cut.Lapse {
+		if s.Last <= position.LongestPause {
 			longest = max(longest, min(s.First, steady))
 		}
 	}
@@ -117,9 +117,9 @@ func (obs observation) unbroken(steady time.Duration) (longest time.Duration) {
 }
 
 // record puts r in a cut, and takes from the cut's evidence the time in which the region may have been down.
-func (r timeReading) record(c *cut.Cut) {
+func (r timeReading) record(c *position.Position) {
 	c.Skew, c.Vouched, c.Resumed = r.skew, r.vouched, r.resumed
-	c.Up = slices.DeleteFunc(c.Up, func(p cut.Period) bool { return p.To <= r.upFrom })
+	c.Up = slices.DeleteFunc(c.Up, func(p position.Period) bool { return p.To <= r.upFrom })
 	if len(c.Up) > 0 {
 		c.Up[0].From = max(c.Up[0].From, r.upFrom)
 	}

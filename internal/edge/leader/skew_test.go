@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 func TestASecondOutageIsMarkedWhileTheFirstIsInDoubt(t *testing.T) {
@@ -16,7 +16,7 @@ func TestASecondOutageIsMarkedWhileTheFirstIsInDoubt(t *testing.T) {
 		last.Skew, s.snap.Heard = first, s.snap.Heard.Add(first)
 		s.pass(45)
 
-		second := cut.Period{From: time.Now().UnixNano()}
+		second := position.Period{From: time.Now().UnixNano()}
 		s.each(func(n *actor) { n.failing = true })
 		s.pass(8)
 		second.To = time.Now().UnixNano()

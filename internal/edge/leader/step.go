@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 )
 
@@ -31,12 +31,12 @@ const (
 type phase string
 
 const (
-	gathering phase = "gathering nodes for the first cut"
-	cutting   phase = "cutting"
-	holding   phase = "holding a seal until a segment is closed"
-	doubting  phase = "waiting to see whether a jump of the clocks lasts"
-	failing   phase = "failing to cut"
-	resigned  phase = "giving up the lead"
+	gathering  phase = "gathering nodes for the first cut"
+	publishing phase = "cutting"
+	holding    phase = "holding a seal until a segment is closed"
+	doubting   phase = "waiting to see whether a jump of the clocks lasts"
+	failing    phase = "failing to cut"
+	resigned   phase = "giving up the lead"
 )
 
 // state is all that a leader remembers between two steps. A successor needs none of it.
@@ -53,12 +53,12 @@ type observation struct {
 	at  time.Time // on the leader's clock, which only measures how long things take
 	err error     // why nothing else could be observed, or why the last action failed
 
-	schedule cut.Schedule
-	snap     *cut.Snapshot
-	leading  time.Duration // for how long
-	sinceCut time.Duration // since the last cut was heard of, or else leading
-	ownTime  int64         // the region's, as this node has carried it on; news of a cut can come late
-	slept    time.Duration // since then, which neither of those counts
+	schedule      position.Schedule
+	snap          *position.Snapshot
+	leading       time.Duration // for how long
+	sincePosition time.Duration // since the last cut was heard of, or else leading
+	ownTime       int64         // the region's, as this node has carried it on; news of a cut can come late
+	slept         time.Duration // since then, which neither of those counts
 
 	size, voters, live int // how many nodes
 	allLive            bool
@@ -73,11 +73,11 @@ type observation struct {
 
 // action is what the leader does next. It writes owners and cut in one transaction.
 type action struct {
-	owners *cut.State
-	cut    *cut.Cut
-	drop   []segment.ID
-	next   time.Duration // from the observation to the next
-	why    error         // of failing or resigning
+	owners   *position.State
+	position *position.Position
+	drop     []segment.ID
+	next     time.Duration // from the observation to the next
+	why      error         // of failing or resigning
 }
 
 // step makes every decision on cuts and owners. It does no I/O, and reads no clock.
@@ -89,7 +89,7 @@ func step(s state, obs observation) (state, action) {
 		}
 		return s
 	}
-	act := action{next: cut.Every / 4}
+	act := action{next: position.Every / 4}
 	voters, steady, err := obs.clocks()
 	if err != nil {
 		act.why = err
@@ -108,10 +108,10 @@ func step(s state, obs observation) (state, action) {
 		return enter(doubting), act
 	}
 
-	c := nextCut(obs, now, steady, obs.refused-s.refused)
+	c := nextPosition(obs, now, steady, obs.refused-s.refused)
 	reading.record(c)
 	c.Taken = obs.taken - s.taken
-	c.Pace = nextPace(obs, cmp.Or(obs.snap.Last(), new(cut.Cut)), c, c.Taken)
+	c.DiskLimit = nextDiskLimit(obs, cmp.Or(obs.snap.Last(), new(position.Position)), c, c.Taken)
 	if act.why = cutOff(obs, c); act.why != nil {
 		return enter(resigned), act
 	}
@@ -123,12 +123,12 @@ func step(s state, obs observation) (state, action) {
 		return enter(holding), act
 	}
 	// Windows end on whole seconds, so a cut just past one seals soonest.
-	act.next = cut.Every - time.Duration(now)%cut.Every + cut.Every/100
+	act.next = position.Every - time.Duration(now)%position.Every + position.Every/100
 	if act.owners != nil || !obs.allLive || obs.size <= manyNodes || !canWait(obs.snap.Last(), obs.schedule, c) {
-		act.cut, act.drop = c, spent(obs.snap, obs.segments, obs.confirmed)
+		act.position, act.drop = c, spent(obs.snap, obs.segments, obs.confirmed)
 		s.refused, s.taken = obs.refused, obs.taken
 	}
-	return enter(cutting), act
+	return enter(publishing), act
 }
 
 // clocks returns what the voters' clocks say, and for how long they have been steady.
@@ -150,7 +150,7 @@ func doubtFor(obs observation, now int64) time.Duration {
 	if last == nil {
 		return 0
 	}
-	return doubtOf(time.Duration(now-last.Time) - obs.sinceCut - obs.slept)
+	return doubtOf(time.Duration(now-last.Time) - obs.sincePosition - obs.slept)
 }
 
 func doubtOf(jump time.Duration) time.Duration { return min(jump/doubtShare, mostDoubt) }
@@ -159,14 +159,14 @@ var errFewClocks = errors.New("too few voters told the time")
 
 // owners returns the region's State with an owner for every partition, or nil if
 // there is nothing to change yet. If it has no State, c is its first cut.
-func owners(obs observation, c *cut.Cut) *cut.State {
-	st := *cmp.Or(obs.snap.State, &cut.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Since + 1), Replay: c.Seq})
+func owners(obs observation, c *position.Position) *position.State {
+	st := *cmp.Or(obs.snap.State, &position.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Since + 1), Replay: c.Seq})
 	keeps := func(session string) bool {
-		return session == cut.FromCheckpoint || slices.Contains(obs.usable, session)
+		return session == position.FromCheckpoint || slices.Contains(obs.usable, session)
 	}
 	// After a power loss the old leases live on for a while, so only an owner that answers shows that the region runs.
 	kept := slices.ContainsFunc(obs.workers, func(w worker) bool {
-		return slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.Session == w.session })
+		return slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.Session == w.session })
 	})
 	unheard := len(obs.workers) < obs.size || obs.snap.State == nil && obs.unlisted
 	if obs.finishing || len(obs.workers) == 0 || !kept && unheard && obs.leading < gatherFor {
@@ -182,7 +182,7 @@ func owners(obs observation, c *cut.Cut) *cut.State {
 }
 
 // holdsSeal reports whether c would seal a window without a segment that may be closed in a moment.
-func holdsSeal(obs observation, c *cut.Cut) bool {
+func holdsSeal(obs observation, c *position.Position) bool {
 	schedule, st := obs.schedule, obs.snap.State
 	window := schedule.Of(c.Time-int64(schedule.Grace)) - int64(schedule.Window) // the latest that c can seal
 	if st == nil || window < st.Next || schedule.Seals(c.Since, window) {
@@ -190,20 +190,20 @@ func holdsSeal(obs observation, c *cut.Cut) bool {
 	}
 	// Holding on until Silence would stop intake, unless that has stopped already.
 	stopped := !c.Proves()
-	if !stopped && time.Duration(c.Time-c.Since) >= Silence-3*cut.Every {
+	if !stopped && time.Duration(c.Time-c.Since) >= Silence-3*position.Every {
 		return false
 	}
-	return slices.ContainsFunc(c.Unsure, func(u cut.Unsure) bool {
+	return slices.ContainsFunc(c.UnknownLength, func(u position.UnknownLength) bool {
 		return !u.Lost && u.Since < schedule.Deadline(window) && (stopped || time.Duration(c.Time-u.Since) < Silence)
 	})
 }
 
 // canWait reports whether c may be left out, so that its data goes into the next cut.
 // Cuts at a window's end, deadline and seal are always made.
-func canWait(last *cut.Cut, schedule cut.Schedule, c *cut.Cut) bool {
+func canWait(last *position.Position, schedule position.Schedule, c *position.Position) bool {
 	passes := func(after time.Duration) bool {
 		return schedule.Of(c.Since-int64(after)) != schedule.Of(c.Time-int64(after))
 	}
-	return time.Duration(c.Time-c.Since) < cut.Every*3/2 && !passes(0) && !passes(schedule.Grace/2) && !passes(schedule.Grace) &&
+	return time.Duration(c.Time-c.Since) < position.Every*3/2 && !passes(0) && !passes(schedule.Grace/2) && !passes(schedule.Grace) &&
 		c.Pushback == last.Pushback && c.Limit == 0 && last.Limit == 0
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/node/coord"
@@ -84,7 +84,7 @@ func TestCounterexamplesOfTheMarksModel(t *testing.T) {
 		s.segment("a", closed)
 		s.pass(8)
 		s.expect(". .")
-		s.expectPhases(cutting, holding)
+		s.expectPhases(publishing, holding)
 	})
 	play(t, "SKIPS and AT_SEAL: a skipped range is unread until a committed model holds it", func(s *script) {
 		s.segment("a", segment.State{Closed: true, Current: true, Away: true})
@@ -148,7 +148,7 @@ func TestClocks(t *testing.T) {
 		s.nodes[0].skew = time.Hour
 		s.pass(26)
 		s.expect(". .")
-		s.expectPhases(cutting)
+		s.expectPhases(publishing)
 	})
 	play(t, "a brief jump is waited out", func(s *script) {
 		skewMost(s, 40*time.Minute)
@@ -156,7 +156,7 @@ func TestClocks(t *testing.T) {
 		skewMost(s, 0)
 		s.pass(18)
 		s.expect(". .")
-		s.expectPhases(cutting, doubting)
+		s.expectPhases(publishing, doubting)
 	})
 	play(t, "a lasting jump is not followed, but is marked, as the machines may have slept", func(s *script) {
 		s.pass(11)
@@ -189,9 +189,9 @@ func TestALeaderThatCannotCutResigns(t *testing.T) {
 	play(t, "without a quorum", func(s *script) {
 		s.noQuorum = true
 		s.pass(11)
-		s.expectPhases(cutting, failing)
+		s.expectPhases(publishing, failing)
 		s.pass(1)
-		s.expectPhases(cutting, failing, resigned)
+		s.expectPhases(publishing, failing, resigned)
 	})
 }
 
@@ -202,7 +202,7 @@ func TestTheHorizonRunsOnlyOnEvidence(t *testing.T) {
 		s.pass(100)
 		s.each(func(n *actor) { n.failing = false })
 		s.pass(11)
-		if ran := s.snap.Last().Accepting; ran < 30*time.Second || ran > 30*time.Second+cut.Lapse {
+		if ran := s.snap.Last().Accepting; ran < 30*time.Second || ran > 30*time.Second+position.LongestPause {
 			s.Errorf("the horizon ran for %s", ran)
 		}
 	})
@@ -228,12 +228,12 @@ func TestSkippedSegmentsAreCutAgainAsFastAsShardsRead(t *testing.T) {
 
 // A region of the first release could pile up more cuts than a transaction has operations.
 func TestACommitFitsOneTransaction(t *testing.T) {
-	snap := &cut.Snapshot{State: &cut.State{}}
+	snap := &position.Snapshot{State: &position.State{}}
 	for i := range 3 * coord.MaxOps {
-		snap.Cuts = append(snap.Cuts, &cut.Cut{Seq: uint64(i), Time: int64(i)})
-		snap.Fingerprints = append(snap.Fingerprints, &cut.Fingerprints{Window: int64(i), Files: make([]cut.FingerprintFile, 256)})
+		snap.Positions = append(snap.Positions, &position.Position{Seq: uint64(i), Time: int64(i)})
+		snap.Fingerprints = append(snap.Fingerprints, &position.Fingerprints{Window: int64(i), Files: make([]position.FingerprintFile, 256)})
 	}
-	snap.Cuts = append(snap.Cuts, &cut.Cut{Seq: 3 * coord.MaxOps, Time: int64(time.Hour), Accepting: time.Hour})
+	snap.Positions = append(snap.Positions, &position.Position{Seq: 3 * coord.MaxOps, Time: int64(time.Hour), Accepting: time.Hour})
 	if n := len(newCommit(schedule, snap, nil, nil, nil).ops()); n < coord.BatchOps || n > coord.MaxOps*3/4 {
 		t.Errorf("%d operations", n)
 	}
@@ -242,9 +242,9 @@ func TestACommitFitsOneTransaction(t *testing.T) {
 // Two segments of one time may hold the same span, and come back an hour apart.
 func TestFingerprintsAreKeptForDataThatWaits(t *testing.T) {
 	minute := func(n time.Duration) int64 { return int64(n * time.Minute) }
-	snap := &cut.Snapshot{State: &cut.State{Next: minute(200)}, Cuts: []*cut.Cut{{Time: minute(201), Accepting: 201 * time.Minute}}}
+	snap := &position.Snapshot{State: &position.State{Next: minute(200)}, Positions: []*position.Position{{Time: minute(201), Accepting: 201 * time.Minute}}}
 	for at := time.Duration(0); at < 200; at += 10 {
-		snap.Fingerprints = append(snap.Fingerprints, &cut.Fingerprints{Window: minute(at), Accepting: at * time.Minute})
+		snap.Fingerprints = append(snap.Fingerprints, &position.Fingerprints{Window: minute(at), Accepting: at * time.Minute})
 	}
 	snap.Fingerprints[12].Reach = 65 * time.Minute // it counted the first of the two
 	kept := func() (minutes []int64) {
@@ -260,27 +260,27 @@ func TestFingerprintsAreKeptForDataThatWaits(t *testing.T) {
 		t.Errorf("with nothing waiting: %v", got)
 	}
 	want := []int64{40, 50, 60, 70, 120, 190}
-	if snap.Cuts[0].Unsure = []cut.Unsure{{Since: minute(55)}}; !slices.Equal(kept(), want) {
+	if snap.Positions[0].UnknownLength = []position.UnknownLength{{Since: minute(55)}}; !slices.Equal(kept(), want) {
 		t.Errorf("while it is away: %v", kept())
 	}
-	if snap.Cuts[0].Unsure, snap.Cuts[0].Ranges = nil, []cut.Range{{Since: minute(55)}}; !slices.Equal(kept(), want) {
+	if snap.Positions[0].UnknownLength, snap.Positions[0].Ranges = nil, []position.Range{{Since: minute(55)}}; !slices.Equal(kept(), want) {
 		t.Errorf("while it may be replayed: %v", kept())
 	}
 }
 
 func TestLeavingOutCutsDelaysNoSeal(t *testing.T) {
-	schedule := cut.Schedule{Window: 15 * time.Second, Grace: 6 * time.Second}
+	schedule := position.Schedule{Window: 15 * time.Second, Grace: 6 * time.Second}
 	at := func(second int) int64 { return int64(time.Duration(second)*time.Second + 10*time.Millisecond) }
-	last, made := &cut.Cut{Time: at(150)}, []int{}
+	last, made := &position.Position{Time: at(150)}, []int{}
 	for second := 151; second <= 165; second++ {
-		if c := (&cut.Cut{Since: last.Time, Time: at(second)}); !canWait(last, schedule, c) {
+		if c := (&position.Position{Since: last.Time, Time: at(second)}); !canWait(last, schedule, c) {
 			last, made = c, append(made, second-150)
 		}
 	}
 	if want := []int{2, 3, 5, 6, 8, 10, 12, 14, 15}; !slices.Equal(made, want) {
 		t.Errorf("cuts at seconds %v of the window, want %v", made, want)
 	}
-	if canWait(last, schedule, &cut.Cut{Since: last.Time, Time: at(166), Pushback: "the spool is full"}) {
+	if canWait(last, schedule, &position.Position{Since: last.Time, Time: at(166), Pushback: "the spool is full"}) {
 		t.Error("push-back was put off")
 	}
 }

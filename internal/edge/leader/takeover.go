@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
@@ -31,20 +31,20 @@ const (
 
 // recovered returns the cuts of snap that have a segment from before etcd lost data.
 // The region's first cut counts as one, since a region that has lost all of etcd's data may have no segments.
-func recovered(snap *cut.Snapshot) []*cut.Cut {
-	return slices.DeleteFunc(slices.Clone(snap.Cuts), func(c *cut.Cut) bool { return c.Seq != 1 && !hasRecovered(c) })
+func recovered(snap *position.Snapshot) []*position.Position {
+	return slices.DeleteFunc(slices.Clone(snap.Positions), func(c *position.Position) bool { return c.Seq != 1 && !hasRecovered(c) })
 }
 
-func hasRecovered(c *cut.Cut) bool {
-	return slices.ContainsFunc(c.Ranges, func(r cut.Range) bool { return r.Recovered })
+func hasRecovered(c *position.Position) bool {
+	return slices.ContainsFunc(c.Ranges, func(r position.Range) bool { return r.Recovered })
 }
 
 // replayed returns the State's Replayed with the recovered segments of snap, and whether that is more than the shards know of.
 // Cuts from before a break cannot say that their segments are recovered, so current tells those of the present epoch.
-func replayed(schedule cut.Schedule, snap *cut.Snapshot, current func(segment.ID) bool) (all cut.Replayed, more bool) {
+func replayed(schedule position.Schedule, snap *position.Snapshot, current func(segment.ID) bool) (all position.Replayed, more bool) {
 	all = snap.State.Replayed
 	writers := slices.Clone(all.Writers)
-	for _, c := range snap.Cuts {
+	for _, c := range snap.Positions {
 		for _, r := range c.Ranges {
 			// A range goes into the first window that its cut leaves unsealed, at the latest, unless it was begun after that one.
 			if before := schedule.End(schedule.Of(max(c.Time-int64(schedule.Grace), cmp.Or(r.Since, c.Since)))); r.Recovered && before > snap.State.Next {
@@ -61,16 +61,16 @@ func replayed(schedule cut.Schedule, snap *cut.Snapshot, current func(segment.ID
 }
 
 // oldestUncommitted returns the earliest that any data arrived which later models may hold, and of which only fingerprints can tell whether a forgotten one does.
-func oldestUncommitted(snap *cut.Snapshot, former *cut.Former) int64 {
+func oldestUncommitted(snap *position.Snapshot, former *position.Former) int64 {
 	known, st, last := former.Register().Knows, *snap.State, *snap.Last()
 	st.Skipped = maps.Clone(st.Skipped)
-	maps.DeleteFunc(st.Skipped, func(id segment.ID, _ cut.Skip) bool { return known(id) })
-	last.Unsure = slices.DeleteFunc(slices.Clone(last.Unsure), func(u cut.Unsure) bool { return known(u.Segment) })
+	maps.DeleteFunc(st.Skipped, func(id segment.ID, _ position.UnreadRange) bool { return known(id) })
+	last.UnknownLength = slices.DeleteFunc(slices.Clone(last.UnknownLength), func(u position.UnknownLength) bool { return known(u.Segment) })
 	since := append(waits(&st, &last, nil), last.Time)
-	for i, whole := range snap.Cuts {
+	for i, whole := range snap.Positions {
 		c := *whole
-		c.Ranges = slices.DeleteFunc(slices.Clone(c.Ranges), func(r cut.Range) bool { return known(r.Segment) })
-		if since = append(since, waited([]*cut.Cut{&c})...); len(c.Ranges) > 0 && (i > 0 || c.Seq > snap.State.Sealed) { // the first was begun in the last window, whose model has it
+		c.Ranges = slices.DeleteFunc(slices.Clone(c.Ranges), func(r position.Range) bool { return known(r.Segment) })
+		if since = append(since, waited([]*position.Position{&c})...); len(c.Ranges) > 0 && (i > 0 || c.Seq > snap.State.Sealed) { // the first was begun in the last window, whose model has it
 			since = append(since, c.Since)
 		}
 	}
@@ -78,7 +78,7 @@ func oldestUncommitted(snap *cut.Snapshot, former *cut.Former) int64 {
 }
 
 // takeOver does what must precede a commit if the region has forgotten others. It returns errOutdated if that changes the State.
-func (l *leader) takeOver(ctx context.Context, snap *cut.Snapshot) error {
+func (l *leader) takeOver(ctx context.Context, snap *position.Snapshot) error {
 	own, err := l.search(ctx, snap, l.Store.OwnOrphans)
 	if err != nil {
 		return err
@@ -104,12 +104,12 @@ func (l *leader) takeOver(ctx context.Context, snap *cut.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	st.Inherited = cut.Inherited{}
+	st.Inherited = position.Inherited{}
 	return errors.Join(errOutdated, l.write(ctx, snap, nil, []coord.Op{remember, st.Put()}))
 }
 
 // adoptRemains takes over what all nodes have of forgotten commits, and reports whether the shards must then start again.
-func (l *leader) adoptRemains(ctx context.Context, snap *cut.Snapshot) (changed bool, _ error) {
+func (l *leader) adoptRemains(ctx context.Context, snap *position.Snapshot) (changed bool, _ error) {
 	m, err := l.search(ctx, snap, l.Store.Orphans)
 	if err != nil {
 		return false, err
@@ -121,7 +121,7 @@ func (l *leader) adoptRemains(ctx context.Context, snap *cut.Snapshot) (changed 
 		if err := l.completeCommits(ctx, m, receipts); err != nil {
 			return false, err
 		}
-		if h = m.inherit(receipts, time.Since(l.began) < awaitMissing || len(l.keeper.Waiting()) > 0); h.partial {
+		if h = m.inherit(receipts, time.Since(l.began) < awaitMissing || len(l.repairer.Waiting()) > 0); h.partial {
 			l.found.Store(true)
 		}
 		if ok, err := coord.Split(ctx, l.Cluster, conds, h.records); !ok {
@@ -134,7 +134,7 @@ func (l *leader) adoptRemains(ctx context.Context, snap *cut.Snapshot) (changed 
 	if h.state.Replayed, changed = replayed(l.Schedule, snap, l.Segments.OfThisEpoch); !changed && !h.final && len(h.ops)+len(h.records) == 0 {
 		return false, nil
 	}
-	reissue(&h.state, func(cut.Tenure) bool { return true })
+	reissue(&h.state, func(position.Assignment) bool { return true })
 	if err := l.write(ctx, snap, nil, append(h.ops, h.state.Put())); err != nil {
 		return false, err
 	}
@@ -169,7 +169,7 @@ func (l *leader) completeCommits(ctx context.Context, m *remains, receipts []*re
 // searchRemains tells takeOver when any node has files of a forgotten commit, until ctx ends. So no other commit waits for a node that hangs.
 func (l *leader) searchRemains(ctx context.Context) {
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = searchEvery {
-		snap, err := l.View.Await(ctx, func(s *cut.Snapshot) bool { return s.State != nil })
+		snap, err := l.View.Await(ctx, func(s *position.Snapshot) bool { return s.State != nil })
 		if err != nil {
 			return
 		}
@@ -183,7 +183,7 @@ func (l *leader) searchRemains(ctx context.Context) {
 func (r Region) tendOrphans(ctx context.Context) {
 	var offered int64 // the region's time when this node had run for takeOverTime
 	for began, wait := time.Now(), time.Duration(0); clock.Sleep(ctx, wait); wait = time.Minute {
-		snap, err := r.View.Await(ctx, func(s *cut.Snapshot) bool { return !s.Heard.IsZero() })
+		snap, err := r.View.Await(ctx, func(s *position.Snapshot) bool { return !s.Heard.IsZero() })
 		if err != nil {
 			return
 		}

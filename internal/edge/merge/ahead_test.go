@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"tracefold/internal/base/memory"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
 )
 
 func TestTheSealLeavesOnlyTheLastChunksToFetch(t *testing.T) {
 	run(t, func(r *region) {
-		share := r.tenure(1, 100, 200, 300)
+		share := r.assignment(1, 100, 200, 300)
 		r.want(600, share)
 
 		next := window + int64(time.Minute)
@@ -31,15 +31,15 @@ func TestTheSealLeavesOnlyTheLastChunksToFetch(t *testing.T) {
 			}
 			return more, nil
 		})
-		for _, n := range r.owners {
+		for _, n := range r.workers {
 			for ref, have := range n.expected(next) {
 				n.follow(r.t.Context(), ref, have)
 			}
-			n.release(&cut.State{Next: next, Tenures: []cut.Tenure{{ID: 1}}})
+			n.release(&position.State{Next: next, Assignments: []position.Assignment{{ID: 1}}})
 		}
 
 		clear(r.asked)
-		file, _, err := r.merges.Model(r.t.Context(), shard.Manifest{Window: next, Shares: []shard.Share{share}}, model.Budget{})
+		file, _, err := r.merges.Model(r.t.Context(), shard.ChunkList{Window: next, Shares: []shard.Share{share}}, model.Budget{})
 		if err != nil || model.Check(file, model.Totals{Spans: 600}, model.Whole) != nil {
 			r.t.Fatal("the model is wrong", err)
 		}
@@ -57,16 +57,16 @@ func TestTheSealLeavesOnlyTheLastChunksToFetch(t *testing.T) {
 
 func TestShardsThatHangWhileFollowedHoldUpNoMerge(t *testing.T) {
 	run(t, func(r *region) {
-		share, began := r.tenure(1, 100), time.Now()
+		share, began := r.assignment(1, 100), time.Now()
 		r.onChunk = func(id shard.ChunkID) {
-			if id.Tenure > 1 {
+			if id.Assignment > 1 {
 				time.Sleep(10 * time.Minute)
 			}
 		}
 		shard.ServeMore(r.shards, func(context.Context, shard.Ref, shard.Counts) (shard.Counts, error) { return shard.Counts{0: 1}, nil })
-		for _, n := range r.owners {
+		for _, n := range r.workers {
 			for tenure := range uint64(2 * mostFetches) {
-				go n.follow(r.t.Context(), shard.Ref{Addr: "shards", Tenure: 2 + tenure, Window: window}, shard.Counts{0: 0})
+				go n.follow(r.t.Context(), shard.Ref{Addr: "shards", Assignment: 2 + tenure, Window: window}, shard.Counts{0: 0})
 			}
 		}
 		time.Sleep(time.Second)
@@ -78,10 +78,10 @@ func TestShardsThatHangWhileFollowedHoldUpNoMerge(t *testing.T) {
 
 func TestAnOwnerWithoutMemoryHoldsNoChunkAndCanStillCoarsen(t *testing.T) {
 	run(t, func(r *region) {
-		for _, n := range r.owners {
+		for _, n := range r.workers {
 			n.memory = memory.NewBudget(0).Open(memory.Merge)
 		}
-		manifest, last := shard.Manifest{Window: window, Shares: []shard.Share{r.tenure(1, 500, 500)}}, 1<<30
+		manifest, last := shard.ChunkList{Window: window, Shares: []shard.Share{r.assignment(1, 500, 500)}}, 1<<30
 		for _, budget := range []model.Budget{{}, {Soft: 1, Hard: 1}} {
 			file, _, err := r.merges.Model(r.t.Context(), manifest, budget)
 			if err != nil || model.Check(file, model.Totals{Spans: 1000}, model.Whole) != nil || len(file) >= last {
@@ -91,7 +91,7 @@ func TestAnOwnerWithoutMemoryHoldsNoChunkAndCanStillCoarsen(t *testing.T) {
 				t.Errorf("%d chunks were fetched again for a plan that changes nothing", r.fetchedAgain(1))
 			}
 		}
-		for name, n := range r.owners {
+		for name, n := range r.workers {
 			if len(n.held) > 0 || n.memory.Room() != 0 {
 				t.Errorf("%s holds %d chunks, and has room for %d bytes", name, len(n.held), n.memory.Room())
 			}
@@ -101,8 +101,8 @@ func TestAnOwnerWithoutMemoryHoldsNoChunkAndCanStillCoarsen(t *testing.T) {
 
 func TestAnOwnerOverItsBudgetKeepsNoMergedSlot(t *testing.T) {
 	run(t, func(r *region) {
-		manifest := shard.Manifest{Window: window, Shares: []shard.Share{r.tenure(1, 500, 500)}}
-		for _, n := range r.owners {
+		manifest := shard.ChunkList{Window: window, Shares: []shard.Share{r.assignment(1, 500, 500)}}
+		for _, n := range r.workers {
 			budget := memory.NewBudget(0)
 			n.memory = budget.Open(memory.Merge)
 			budget.Measure(1)
@@ -117,13 +117,13 @@ func TestAnOwnerOverItsBudgetKeepsNoMergedSlot(t *testing.T) {
 // D14+: an overloaded node is over its budget until the commit, whatever it drops.
 func TestAnOwnerOverItsBudgetMergesSmallSlotsOnce(t *testing.T) {
 	run(t, func(r *region) {
-		for _, n := range r.owners {
+		for _, n := range r.workers {
 			budget := memory.NewBudget(1 << 30)
 			n.memory = budget.Open(memory.Merge)
 			n.memory.Set(n.memory.Allowed()) // so it holds no chunk, and a second merge would fetch them again
 			budget.Measure(2 << 30)
 		}
-		if r.want(1000, r.tenure(1, 500, 500)); r.fetchedAgain(1) > 0 {
+		if r.want(1000, r.assignment(1, 500, 500)); r.fetchedAgain(1) > 0 {
 			t.Errorf("%d chunks were fetched again", r.fetchedAgain(1))
 		}
 	})

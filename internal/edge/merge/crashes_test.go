@@ -16,10 +16,10 @@ func TestTwoOwnersThatLosePowerCostNoDetail(t *testing.T) {
 	run(t, func(r *region) {
 		share, slot := r.keyed()
 		var tries atomic.Int32
-		for _, n := range r.owners {
+		for _, n := range r.workers {
 			peer.HandleBytes(n.peer, offerPath, func(ctx context.Context, j job) ([]byte, error) {
 				if j.Slot == slot && tries.Add(1) <= 2 {
-					time.Sleep(2 * leastStrike)
+					time.Sleep(2 * shortestAttempt)
 					return nil, errors.New("connection reset by peer")
 				}
 				return n.serve(ctx, j, nil)

@@ -35,7 +35,7 @@ const (
 )
 
 // Owner is a node that can merge slots.
-type Owner struct {
+type Worker struct {
 	Addr  string
 	Cores int
 }
@@ -43,26 +43,26 @@ type Owner struct {
 // Merges makes a region's models, one at a time. A slot stays with its last owner, so that
 // a second attempt finds the first one's work, and the next window the chunks that were fetched ahead.
 type Merges struct {
-	node   *Node
-	owners func() []Owner
+	node    *Node
+	workers func() []Worker
 
 	window    int64
 	patience  time.Duration
 	inherited int           // see Inherit
 	bodies    *scratch.File // of the last model's slots
 
-	mu      sync.Mutex
-	placed  map[int]string // by slot: the last owner to be asked
-	strikes map[int]int    // by slot, in this window
+	mu             sync.Mutex
+	placed         map[int]string // by slot: the last owner to be asked
+	failedAttempts map[int]int    // by slot, in this window
 }
 
 // Merges returns a maker of models. owners lists the nodes that are up at the time of each call.
-func (n *Node) Merges(owners func() []Owner) *Merges {
-	return &Merges{node: n, owners: owners, placed: map[int]string{}}
+func (n *Node) Merges(owners func() []Worker) *Merges {
+	return &Merges{node: n, workers: owners, placed: map[int]string{}}
 }
 
 // Model returns the file of the chunks that a manifest names, and that of its model.Reserve, which can be read until the next call or Release.
-func (m *Merges) Model(ctx context.Context, manifest shard.Manifest, budget model.Budget) (file []byte, none model.ReserveFile, _ error) {
+func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget model.Budget) (file []byte, none model.ReserveFile, _ error) {
 	m.Release()
 	m.bodies = m.node.Scratch.NewFile()
 	m.turnTo(manifest.Window)
@@ -134,7 +134,7 @@ func (n *Node) compute(ctx context.Context, fn func() ([]byte, error)) ([]byte, 
 // lanes lists each owner once for each slot that it should work on at a time: one
 // a core, and one more to be fetched meanwhile, unless too few slots would be
 // left to even out the owners. Every owner comes before any comes again.
-func lanes(owners []Owner, slots int) (addrs []string) {
+func threads(owners []Worker, slots int) (addrs []string) {
 	const most = 4
 	for lane := range most {
 		ahead := len(addrs)+len(owners) <= slots/2

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/memory"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
@@ -32,7 +32,7 @@ const window = int64(1_800_000_000 * time.Second)
 type region struct {
 	t       *testing.T
 	network *peer.Mem
-	owners  map[string]*Node
+	workers map[string]*Node
 	merges  *Merges
 	shards  *peer.Node
 
@@ -48,7 +48,7 @@ func run(t *testing.T, test func(*region)) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Hour) // lets the last timers fire
 		defer stop()
-		r := &region{t: t, network: peer.NewMem(), owners: map[string]*Node{}, up: []string{"a", "b", "c"},
+		r := &region{t: t, network: peer.NewMem(), workers: map[string]*Node{}, up: []string{"a", "b", "c"},
 			chunks: map[shard.ChunkID][]byte{}, asked: map[shard.ChunkID]int{}, onChunk: func(shard.ChunkID) {}}
 		defer r.network.Heal()
 		start := func(name string) *peer.Node {
@@ -59,7 +59,7 @@ func run(t *testing.T, test func(*region)) {
 			return p
 		}
 		for _, name := range r.up {
-			r.owners[name] = New(model.Config{}, start(name), memory.NewBudget(1<<30))
+			r.workers[name] = New(model.Config{}, start(name), memory.NewBudget(1<<30))
 		}
 		r.shards = start("shards")
 		shard.ServeChunks(r.shards, func(_ context.Context, id shard.ChunkID) ([]byte, error) {
@@ -73,11 +73,11 @@ func run(t *testing.T, test func(*region)) {
 			}
 			return nil, errors.New("no such chunk")
 		})
-		r.merges = r.owners["a"].Merges(func() (owners []Owner) {
+		r.merges = r.workers["a"].Merges(func() (owners []Worker) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			for _, name := range r.up {
-				owners = append(owners, Owner{Addr: name, Cores: 1})
+				owners = append(owners, Worker{Addr: name, Cores: 1})
 			}
 			return owners
 		})
@@ -86,10 +86,10 @@ func run(t *testing.T, test func(*region)) {
 }
 
 // tenure fits some spans. It makes a chunk in every slot after each number of them.
-func (r *region) tenure(id uint64, spans ...int) shard.Share {
-	share, f := shard.Share{Addr: "shards", Tenure: id, Chunks: make([]int, model.Ranges)}, model.NewFitter(model.Config{})
+func (r *region) assignment(id uint64, spans ...int) shard.Share {
+	share, f := shard.Share{Addr: "shards", Assignment: id, Chunks: make([]int, model.Ranges)}, model.NewFitter(model.Config{})
 	keep := func(slot int, data []byte) {
-		r.chunks[shard.ChunkID{Tenure: id, Window: window, Slot: slot, Seq: share.Chunks[slot]}] = data
+		r.chunks[shard.ChunkID{Assignment: id, Window: window, Slot: slot, Seq: share.Chunks[slot]}] = data
 		share.Chunks[slot]++
 	}
 	for seq, n := range spans {
@@ -106,7 +106,7 @@ func (r *region) tenure(id uint64, spans ...int) shard.Share {
 }
 
 func (r *region) model(shares ...shard.Share) ([]byte, error) {
-	file, _, err := r.merges.Model(r.t.Context(), shard.Manifest{Window: window, Shares: shares}, model.Budget{})
+	file, _, err := r.merges.Model(r.t.Context(), shard.ChunkList{Window: window, Shares: shares}, model.Budget{})
 	return file, err
 }
 
@@ -124,7 +124,7 @@ func (r *region) want(spans uint64, shares ...shard.Share) {
 // fetchedAgain counts the chunks of a tenure that were fetched more than once.
 func (r *region) fetchedAgain(tenure uint64) (n int) {
 	for id, requests := range r.asked {
-		if id.Tenure == tenure && requests > 2 {
+		if id.Assignment == tenure && requests > 2 {
 			n++
 		}
 	}
@@ -134,7 +134,7 @@ func (r *region) fetchedAgain(tenure uint64) (n int) {
 // The names in capitals are the counterexamples of test/models/commit.pml.
 func TestOwnersEncodeExactlyTheManifest(t *testing.T) {
 	run(t, func(r *region) {
-		kept, zombie, successor := r.tenure(1, 100, 200), r.tenure(2, 1000), r.tenure(3, 400)
+		kept, zombie, successor := r.assignment(1, 100, 200), r.assignment(2, 1000), r.assignment(3, 400)
 		r.onChunk = func(id shard.ChunkID) { // COUNTS: a chunk that is delayed is waited for
 			if id.Seq == 1 && id.Slot%8 == 0 {
 				time.Sleep(time.Second)
@@ -145,16 +145,16 @@ func TestOwnersEncodeExactlyTheManifest(t *testing.T) {
 		// MANIFEST and AGAIN: owners still hold the zombie's chunks, and have encoded them.
 		// FETCH: one of them has not heard of the successor, and drops its chunks.
 		r.want(700, kept, successor)
-		r.owners["b"].release(&cut.State{Next: window, Tenures: []cut.Tenure{{ID: 1}, {ID: 2}}})
+		r.workers["b"].release(&position.State{Next: window, Assignments: []position.Assignment{{ID: 1}, {ID: 2}}})
 		r.want(700, kept, successor)
 	})
 }
 
 func TestANewTenureCostsOnlyItsOwnChunks(t *testing.T) {
 	run(t, func(r *region) {
-		kept := r.tenure(1, 100)
-		r.want(300, kept, r.tenure(2, 200))
-		r.want(500, kept, r.tenure(3, 400))
+		kept := r.assignment(1, 100)
+		r.want(300, kept, r.assignment(2, 200))
+		r.want(500, kept, r.assignment(3, 400))
 		if n := r.fetchedAgain(1); n > model.Ranges/16 { // an owner that is free may take another's slot
 			t.Errorf("%d chunks were fetched again", n)
 		}
@@ -169,12 +169,12 @@ func TestAnOwnerThatFailsLosesOnlyItsOwnSlots(t *testing.T) {
 	}{"its lease ends": {true, 2 * time.Second}, "it keeps its lease": {false, firstPatience + 2*time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(r *region) {
-				share, began, had := r.tenure(1, 500), time.Now(), 0
+				share, began, had := r.assignment(1, 500), time.Now(), 0
 				fail := sync.OnceFunc(func() {
 					r.network.Isolate("c")
-					r.owners["c"].mu.Lock()
-					had = len(r.owners["c"].merged)
-					r.owners["c"].mu.Unlock()
+					r.workers["c"].mu.Lock()
+					had = len(r.workers["c"].merged)
+					r.workers["c"].mu.Unlock()
 					r.mu.Lock()
 					defer r.mu.Unlock()
 					if c.noticed {
@@ -197,7 +197,7 @@ func TestAnOwnerThatFailsLosesOnlyItsOwnSlots(t *testing.T) {
 
 func TestAMergeMayTakeAnyTime(t *testing.T) {
 	run(t, func(r *region) {
-		share, began := r.tenure(1, 100), time.Now()
+		share, began := r.assignment(1, 100), time.Now()
 		r.onChunk = func(shard.ChunkID) { time.Sleep(90 * time.Second) }
 		for try := 0; ; try++ { // as the leader does
 			file, err := r.model(share)
@@ -213,7 +213,7 @@ func TestAMergeMayTakeAnyTime(t *testing.T) {
 
 func TestAMissingChunkIsNotABadWindow(t *testing.T) {
 	run(t, func(r *region) {
-		share, id := r.tenure(1, 100), shard.ChunkID{Tenure: 1, Window: window, Slot: 5}
+		share, id := r.assignment(1, 100), shard.ChunkID{Assignment: 1, Window: window, Slot: 5}
 		delete(r.chunks, id)
 		if _, err := r.model(share); err == nil || errors.Is(err, ErrBadWindow) {
 			t.Errorf("with a chunk missing: %v", err)
@@ -227,7 +227,7 @@ func TestAMissingChunkIsNotABadWindow(t *testing.T) {
 
 func TestAModelThatLacksASpanIsABadWindow(t *testing.T) {
 	run(t, func(r *region) {
-		file, err := r.model(r.tenure(1, 100))
+		file, err := r.model(r.assignment(1, 100))
 		if err != nil || !errors.Is(r.merges.Check(r.t.Context(), file, model.Totals{Spans: 101}, model.Whole), ErrBadWindow) {
 			t.Error("it passes", err)
 		}
@@ -236,10 +236,10 @@ func TestAModelThatLacksASpanIsABadWindow(t *testing.T) {
 
 func TestOwnersLetGoAtTheCommit(t *testing.T) {
 	run(t, func(r *region) {
-		r.want(100, r.tenure(1, 100))
-		n := r.owners["b"]
+		r.want(100, r.assignment(1, 100))
+		n := r.workers["b"]
 		held := len(n.held)
-		n.release(&cut.State{Next: window + int64(time.Minute), Tenures: []cut.Tenure{{ID: 1}}})
+		n.release(&position.State{Next: window + int64(time.Minute), Assignments: []position.Assignment{{ID: 1}}})
 		if held == 0 || len(n.held)+len(n.merged) > 0 || n.memory.Room() != n.memory.Allowed() {
 			t.Errorf("of %d chunks, %d are left, with %d slots and room for %d bytes", held, len(n.held), len(n.merged), n.memory.Room())
 		}

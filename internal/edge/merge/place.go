@@ -41,11 +41,11 @@ func (a *attempt) spread(ctx context.Context, first bool, call func(ctx context.
 
 	// A round leaves only the slots of owners that failed in it.
 	for len(a.todo) > 0 && ctx.Err() == nil {
-		owners := slices.DeleteFunc(a.owners(), func(o Owner) bool { return a.failed[o.Addr] })
+		owners := slices.DeleteFunc(a.workers(), func(o Worker) bool { return a.failed[o.Addr] })
 		if len(owners) == 0 {
 			return fmt.Errorf("no node can merge: %w", a.failure)
 		}
-		addrs := lanes(owners, len(a.load))
+		addrs := threads(owners, len(a.load))
 		var round sync.WaitGroup
 		for _, addr := range addrs {
 			// Here, and not in the goroutine, so that the largest slots go to different owners.
@@ -59,7 +59,7 @@ func (a *attempt) spread(ctx context.Context, first bool, call func(ctx context.
 					} else if err != nil {
 						err = cmp.Or(context.Cause(callCtx), err)
 					}
-					a.finish(slot, err, err != nil && ctx.Err() == nil && isStrike(err, time.Since(began)) && !a.starved(ctx, err, addr, slot))
+					a.finish(slot, err, err != nil && ctx.Err() == nil && isFailedAttempt(err, time.Since(began)) && !a.starved(ctx, err, addr, slot))
 				}
 			})
 		}
@@ -98,7 +98,7 @@ func (a *attempt) finish(slot int, err error, strike bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if strike {
-		a.strikes[slot]++
+		a.failedAttempts[slot]++
 	}
 	a.running[slot](nil)
 	delete(a.running, slot)
@@ -113,7 +113,7 @@ func (a *attempt) finish(slot int, err error, strike bool) {
 // watch ends the calls to owners that are gone, and all calls once patience is out.
 func (a *attempt) watch(ctx context.Context) {
 	for clock.Sleep(ctx, watchEvery) {
-		owners := a.owners()
+		owners := a.workers()
 		a.mu.Lock()
 		silent := time.Since(a.finished) > a.patience
 		if silent {
@@ -122,7 +122,7 @@ func (a *attempt) watch(ctx context.Context) {
 		for slot, cancel := range a.running {
 			if silent {
 				cancel(errSilent)
-			} else if !slices.ContainsFunc(owners, func(o Owner) bool { return o.Addr == a.placed[slot] }) {
+			} else if !slices.ContainsFunc(owners, func(o Worker) bool { return o.Addr == a.placed[slot] }) {
 				cancel(errGone)
 			}
 		}

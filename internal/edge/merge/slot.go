@@ -15,11 +15,11 @@ const mostTries = 40
 
 // slot is what has been made of one slot's chunks. It keeps none of those.
 type slot struct {
-	cfg      model.Config
-	id       slotID
-	merger   *model.Merger
-	plain    map[uint64]bool // the services that keep only counts and percentiles
-	allPlain bool
+	cfg           model.Config
+	id            slotID
+	merger        *model.Merger
+	countsOnly    map[uint64]bool // the services that keep only counts and percentiles
+	allCountsOnly bool
 }
 
 // again is answer for a slot that has been offered, and returns nil if it needs the chunks once more.
@@ -44,18 +44,18 @@ func (s *slot) answer(plan []byte, chunks [][][]byte) (out []byte, _ error) {
 		}
 		return err
 	}
-	chosen := func(service uint64) bool { return s.allPlain || s.plain[service] }
+	chosen := func(service uint64) bool { return s.allCountsOnly || s.countsOnly[service] }
 	cause := try(chosen)
 	if cause == nil {
 		return out, nil
 	}
 	var err error
-	s.plain, err = culprits(func(plain func(uint64) bool) error { s.merger = nil; return try(plain) })
+	s.countsOnly, err = culprits(func(plain func(uint64) bool) error { s.merger = nil; return try(plain) })
 	if err != nil {
 		return nil, err
 	}
 	slog.Error("Some services keep only counts and percentiles, as they cannot be encoded",
-		"window", time.Unix(0, s.id.Window).UTC(), "slot", s.id.Slot, "services", len(s.plain), "error", cause)
+		"window", time.Unix(0, s.id.Window).UTC(), "slot", s.id.Slot, "services", len(s.countsOnly), "error", cause)
 	s.merger = nil
 	err = try(chosen)
 	return out, err
@@ -64,7 +64,7 @@ func (s *slot) answer(plan []byte, chunks [][][]byte) (out []byte, _ error) {
 func (s *slot) encode(plan []byte, chunks [][][]byte, plain func(uint64) bool) ([]byte, error) {
 	if s.merger == nil {
 		s.merger = model.NewMerger(s.cfg)
-		s.merger.Plain = plain
+		s.merger.CountsOnly = plain
 		for _, ofTenure := range chunks {
 			if err := s.merger.Add(ofTenure...); err != nil {
 				return nil, err

@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/span"
+	"tracefold/internal/span/exact"
 	"tracefold/internal/span/record"
 )
 
@@ -63,6 +64,11 @@ func appendRecord(dst []byte, encoding byte, arrival int64, request []byte) []by
 
 // readRecord returns the body of the record at offset in size bytes of data, and where the next starts.
 func readRecord(data io.ReaderAt, offset, size int64) (body []byte, next int64, err error) {
+	return readWrapped(recordFormat, data, offset, size)
+}
+
+// readWrapped is readRecord for anything that is wrapped, and follows its length.
+func readWrapped(format codec.Format, data io.ReaderAt, offset, size int64) (body []byte, next int64, err error) {
 	var head [4]byte
 	if _, err := data.ReadAt(head[:], offset); err != nil {
 		return nil, 0, err
@@ -75,7 +81,7 @@ func readRecord(data io.ReaderAt, offset, size int64) (body []byte, next int64, 
 	if _, err := data.ReadAt(wrapped, offset+4); err != nil {
 		return nil, 0, err
 	}
-	body, err = recordFormat.Unwrap(wrapped)
+	body, err = format.Unwrap(wrapped)
 	return body, next, err
 }
 
@@ -99,22 +105,29 @@ func walkRecord(body []byte, p *record.Parser, fn func(b *record.Batch, size int
 	return walk(request)
 }
 
-// file is a run of records, with their index.
+// file is a run of records, with their two indexes: of traces, and of terms. It does not change once both are on disk.
 type file struct {
 	number      uint64
 	first, last int64 // times of arrival
 	size        int64 // of the whole records
 	counts      [buckets]uint32
 	entries     int64
+	terms       termIndex
 
 	data    vfs.File // nil once it is sealed
 	out     *vfs.Appender
-	buckets *[buckets][]byte // the index, until that is on disk
+	buckets *[buckets][]byte // the index of traces, until that is on disk
 }
 
 func (f *file) name(suffix string) string { return fmt.Sprintf("%s/%016x%s", dir, f.number, suffix) }
 
-func (f *file) bytes() int64 { return f.size + f.entries*entryBytes + indexOverhead }
+func (f *file) bytes() int64 { return f.size + f.indexBytes() + f.terms.bytes() }
+
+func (f *file) indexBytes() int64 { return f.entries*entryBytes + indexOverhead }
+
+func (f *file) unreadable() exact.Gap {
+	return exact.Gap{From: f.first, To: f.last, Why: "cannot read part of its ring"}
+}
 
 // listFiles returns the numbers of the files, in order, even those of which only the index is left.
 func listFiles(disk vfs.FS) (numbers []uint64) {
@@ -139,26 +152,31 @@ func createFile(disk vfs.FS, number uint64, now int64) (f *file, err error) {
 	return f, err
 }
 
-func (f *file) index(keys []uint64, offset int64) {
+// index adds the record at an offset to both indexes.
+func (f *file) index(keys []uint64, terms []record.Term, s summary, offset int64) {
+	s.offset = offset
+	f.terms.add(s, terms)
 	for _, key := range keys {
 		f.buckets[key>>56] = le.AppendUint64(f.buckets[key>>56], key<<32|uint64(offset))
 	}
 	f.entries += int64(len(keys))
 }
 
-// seal ends the file and writes its index. If that fails the index stays in memory.
+// seal ends the file and writes its indexes. If that fails, the one of traces stays in memory.
 func (f *file) seal(disk vfs.FS) {
 	if f.data != nil {
 		_ = f.data.Truncate(f.size) // only to free the padding
 		f.data.Close()
+		f.out.Release()
 		f.data, f.out = nil, nil
 	}
+	f.writeTerms(disk) // first, so that a crash in between has both made again
 	header := le.AppendUint64(le.AppendUint64(le.AppendUint64(nil, uint64(f.first)), uint64(f.last)), uint64(f.size))
 	for i, b := range f.buckets {
 		f.counts[i] = uint32(len(b) / entryBytes)
 		header = le.AppendUint32(header, f.counts[i])
 	}
-	out := indexFormat.Wrap(make([]byte, 0, f.bytes()-f.size), header)
+	out := indexFormat.Wrap(make([]byte, 0, f.indexBytes()), header)
 	for _, b := range f.buckets {
 		out = le.AppendUint32(append(out, b...), codec.Checksum(b))
 	}
@@ -185,7 +203,7 @@ func (f *file) readIndex(disk vfs.FS) error {
 			f.counts[i] = in.Uint32()
 			f.entries += int64(f.counts[i])
 		}
-		return errors.Join(err, atLeast(size, f.bytes()-f.size))
+		return errors.Join(err, atLeast(size, f.indexBytes()))
 	})
 	if err != nil {
 		return err
@@ -213,7 +231,10 @@ func (f *file) rebuild(ctx context.Context, disk vfs.FS, p *record.Parser, lastT
 		var body []byte
 		var next int64
 		if body, next, err = readRecord(data, f.size, size); err == nil {
-			err = walkRecord(body, p, func(b *record.Batch, _ int) { f.index(appendKeys(nil, b), f.size) })
+			err = walkRecord(body, p, func(b *record.Batch, _ int) {
+				b.Scrub()
+				f.index(appendKeys(nil, b), b.Contents().Terms, summarize(b.Contents(), arrivalOf(body)), f.size)
+			})
 		}
 		if err == nil {
 			f.last = arrivalOf(body)
@@ -231,7 +252,7 @@ func (f *file) rebuild(ctx context.Context, disk vfs.FS, p *record.Parser, lastT
 
 // remove deletes the file, data first.
 func (f *file) remove(disk vfs.FS) error {
-	for _, suffix := range []string{dataSuffix, indexSuffix} {
+	for _, suffix := range []string{dataSuffix, indexSuffix, termsSuffix} {
 		if err := disk.Remove(f.name(suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

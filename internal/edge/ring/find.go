@@ -3,11 +3,9 @@ package ring
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
+	"time"
 
-	"tracefold/internal/base/codec"
-	"tracefold/internal/base/reuse"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
@@ -20,8 +18,11 @@ const spanBytes = 1024
 // Search says what to find.
 type Search struct {
 	Traces []span.TraceID
-	// A trace is Cut once it has TraceBytes, and every further one once all have Bytes.
+	// A trace is Truncated once it has TraceBytes, and every further one once all have Bytes.
 	TraceBytes, Bytes int
+	// Each of these that is set narrows the search: to the files with requests that arrived from From to To, and to the Newest so many bytes.
+	From, To, Newest int64
+	Pace             Pace // may be nil
 }
 
 // Found is what a search found.
@@ -29,49 +30,57 @@ type Found struct {
 	Pieces []exact.Piece
 	Walked int // how many spans it had to read; large ones count for each spanBytes
 	Since  int64
-	Lapses []exact.Lapse // those of Reach, and what could not be searched
+	Gaps   []exact.Gap `json:"Lapses"` // those of Reach, and what could not be searched
 }
 
 // Find returns the spans of some traces in all that was added before the call. If
-// ctx ends it returns what it has, with a lapse.
+// ctx ends it returns what it has, with a gap.
 func (r *Ring) Find(ctx context.Context, s Search) Found {
-	select {
-	case <-r.loaded:
-	case <-ctx.Done():
+	files, loaded := r.current(ctx)
+	if !loaded {
 		since, _ := r.Reach()
-		return Found{Since: since, Lapses: []exact.Lapse{{From: 1, To: since, Why: "is still reading its ring after a restart"}}}
+		return Found{Since: since, Gaps: []exact.Gap{{From: 1, To: time.Now().UnixNano(), Why: "is still reading its ring after a restart"}}}
 	}
-	r.flush()
 	f := &finder{Ring: r, Search: s, taken: map[span.TraceID]int{}}
 	for _, id := range s.Traces {
 		key := keyOf(id)
 		f.taken[id] = 0
 		f.keys[key>>56] = append(f.keys[key>>56], uint32(key))
 	}
-	for _, file := range slices.Backward(r.snapshot()) {
-		switch err := f.file(ctx, &file); {
-		case ctx.Err() != nil:
-			f.found.Lapses = append(f.found.Lapses, exact.Lapse{From: 1, To: file.last, Why: "had no time to search its whole ring"})
-			return f.result()
-		case err != nil:
-			f.found.Lapses = append(f.found.Lapses, exact.Lapse{From: file.first, To: file.last, Why: "cannot read part of its ring"})
+	for _, file := range slices.Backward(f.within(files)) {
+		if f.file(ctx, file); ctx.Err() != nil {
+			f.found.Gaps = append(f.found.Gaps, exact.Gap{From: 1, To: file.last, Why: "had no time to search its whole ring"})
+			break
 		}
 	}
-	return f.result()
+	f.found.Since, f.found.Gaps = r.withReach(f.found.Gaps)
+	return f.found
 }
 
-// snapshot returns the files as they are now. Writes only append to what it shares.
-func (r *Ring) snapshot() (list []file) {
+// current returns the files with all that was added before the call, oldest first, unless ctx ends while the ring is being loaded.
+func (r *Ring) current(ctx context.Context) (files []*file, loaded bool) {
+	select {
+	case <-r.loaded:
+	case <-ctx.Done():
+		return nil, false
+	}
+	r.flush()
 	r.disk.Lock()
 	defer r.disk.Unlock()
-	for _, f := range r.files {
-		c := *f
-		if f.buckets != nil {
-			c.buckets = new(*f.buckets)
+	files = slices.Clone(r.files)
+	for i, f := range files {
+		if f.buckets != nil { // writes only append to what the copy shares
+			files[i] = new(*f)
+			files[i].buckets = new(*f.buckets)
 		}
-		list = append(list, c)
 	}
-	return list
+	return files, true
+}
+
+// withReach returns Reach, with more gaps. A file that has just left the ring is not missing.
+func (r *Ring) withReach(more []exact.Gap) (since int64, gaps []exact.Gap) {
+	since, gaps = r.Reach()
+	return since, append(slices.DeleteFunc(more, func(l exact.Gap) bool { return l.To <= since }), gaps...)
 }
 
 type finder struct {
@@ -83,32 +92,26 @@ type finder struct {
 	found Found
 }
 
-func (f *finder) result() Found {
-	since, lapses := f.Reach()
-	f.found.Since = since
-	// A file that has just left the ring is not missing.
-	f.found.Lapses = append(slices.DeleteFunc(f.found.Lapses, func(l exact.Lapse) bool { return l.To <= since }), lapses...)
-	return f.found
-}
-
-func (f *finder) file(ctx context.Context, file *file) error {
-	offsets, indexErr := f.offsets(file)
-	if len(offsets) == 0 {
-		return indexErr
+// within returns the files that are to be searched, and notes a gap for the others.
+func (f *finder) within(files []*file) []*file {
+	const why = "searched only part of its ring"
+	if i := slices.IndexFunc(files, func(x *file) bool { return x.first > f.To }); f.To != 0 && i >= 0 {
+		f.found.Gaps = append(f.found.Gaps, exact.Gap{From: files[i].first, To: files[len(files)-1].last, Why: why})
+		files = files[:i]
 	}
-	return errors.Join(indexErr, withFile(f.fs, file.name(dataSuffix), func(data vfs.File, size int64) (failed error) {
-		for i := 0; i < len(offsets) && len(f.taken) > 0 && ctx.Err() == nil; i++ {
-			if err := f.record(data, offsets[i], size); err != nil {
-				failed = err
-			}
+	var size int64
+	for i, x := range slices.Backward(files) {
+		if size += x.bytes(); x.last < f.From || f.Newest != 0 && size > f.Newest {
+			f.found.Gaps = append(f.found.Gaps, exact.Gap{From: 1, To: x.last, Why: why})
+			return files[i+1:]
 		}
-		return failed
-	}))
+	}
+	return files
 }
 
-// offsets returns the records that may hold a wanted trace, in order.
-func (f *finder) offsets(file *file) (offsets []int64, err error) {
-	scan := func(i int, bucket []byte) {
+func (f *finder) file(ctx context.Context, file *file) {
+	var offsets []int64 // of the records that may hold a wanted trace
+	damage := file.eachBucket(f.fs, func(i int) bool { return len(f.keys[i]) > 0 }, func(i int, bucket []byte) {
 		for _, key := range f.keys[i] {
 			for b := bucket; len(b) >= entryBytes; b = b[entryBytes:] {
 				if entry := le.Uint64(b); uint32(entry>>32) == key {
@@ -116,41 +119,45 @@ func (f *finder) offsets(file *file) (offsets []int64, err error) {
 				}
 			}
 		}
-	}
-	if file.buckets != nil {
-		for i, bucket := range file.buckets {
-			scan(i, bucket)
-		}
-	} else {
-		err = withFile(f.fs, file.name(indexSuffix), func(index vfs.File, _ int64) error { return f.readBuckets(file, index, scan) })
-	}
+	})
 	slices.Sort(offsets)
-	return slices.Compact(offsets), err
+	if _, err := f.eachRecord(ctx, file, slices.Compact(offsets), f.Pace, f.record); errors.Join(damage, err) != nil {
+		f.found.Gaps = append(f.found.Gaps, file.unreadable())
+	}
 }
 
-// readBuckets calls fn with each bucket that a wanted key is in, and that is whole.
-func (f *finder) readBuckets(file *file, index vfs.File, fn func(int, []byte)) (failed error) {
-	var buf []byte
-	at := int64(headerBytes)
-	for i, count := range file.counts {
-		n := int(count) * entryBytes
-		if len(f.keys[i]) > 0 && n > 0 {
-			buf = reuse.Resize(buf, n+4)
-			if _, err := index.ReadAt(buf, at); err != nil || le.Uint32(buf[n:]) != codec.Checksum(buf[:n]) {
-				failed = fmt.Errorf("%w: bucket %d of %s", codec.ErrCorrupt, i, file.name(indexSuffix))
-			} else {
-				fn(i, buf[:n])
+// eachBucket lends fn each bucket of the index of traces that is wanted, and that is whole.
+func (f *file) eachBucket(disk vfs.FS, wanted func(int) bool, fn func(int, []byte)) error {
+	if f.buckets != nil {
+		for i, bucket := range f.buckets {
+			if wanted(i) {
+				fn(i, bucket)
 			}
 		}
-		at += int64(n + 4)
+		return nil
 	}
-	return failed
+	return withFile(disk, f.name(indexSuffix), func(index vfs.File, _ int64) (failed error) {
+		var buf []byte
+		at := headerBytes
+		for i, count := range f.counts {
+			n := int(count) * entryBytes
+			if n > 0 && wanted(i) {
+				var err error
+				if buf, err = readChecked(buf, index, at, n); err != nil {
+					failed = err
+				} else {
+					fn(i, buf)
+				}
+			}
+			at += n + 4
+		}
+		return failed
+	})
 }
 
-func (f *finder) record(data vfs.File, offset, size int64) error {
-	body, _, err := readRecord(data, offset, size)
-	if err != nil {
-		return err
+func (f *finder) record(_ int64, body []byte) error {
+	if len(f.taken) == 0 {
+		return errEnough
 	}
 	return walkRecord(body, f.parser, func(b *record.Batch, inflated int) {
 		f.found.Walked += max(b.Spans(), inflated/spanBytes)
@@ -163,7 +170,7 @@ func (f *finder) record(data vfs.File, offset, size int64) error {
 func (f *finder) take(id span.TraceID, otlp []byte, arrived int64) {
 	p := exact.Piece{Trace: id, OTLP: otlp, Arrived: arrived}
 	if f.taken[id] += len(otlp); otlp == nil || f.taken[id] > f.TraceBytes || f.total+len(otlp) > f.Bytes {
-		p.OTLP, p.Marks = nil, exact.Cut
+		p.OTLP, p.Marks = nil, exact.Truncated
 		delete(f.taken, id)
 	}
 	f.total += len(p.OTLP)

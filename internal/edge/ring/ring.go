@@ -1,8 +1,14 @@
 // Package ring keeps the requests that a node acknowledged, as they came, in a
-// bounded ring of files on its own disk, and finds the spans of a trace in them.
+// bounded ring of files on its own disk. Each file has two indexes. By one, Find returns the spans
+// of a trace. By the other, Scan finds the spans that match a query.
 //
-// The ring is a convenience: it is not replicated, and it drops requests rather than wait for the disk.
-// It remembers when it did. Only indexes are synced, as to rebuild them would slow a recovery.
+// The ring is not replicated, and it leaves requests out rather than make an acknowledgement wait for the disk.
+// Every answer therefore names the times for which requests may be missing. An index only says which requests
+// to read: what is returned is always decided by the request itself, without the keys that are dropped now.
+//
+// A crash loses the requests that wait in memory, and a power cut also those that the disk had not written.
+// The next run indexes the open file again. Only the index of traces is synced, as to rebuild it would slow
+// a recovery. A file whose index of terms is missing or damaged is read whole.
 package ring
 
 import (
@@ -23,17 +29,17 @@ import (
 )
 
 const (
-	// MaxBytes is the largest ring, which keeps its open file's index small.
-	MaxBytes = 16 << 30
-	// files is how many a full ring has. One is deleted at a time.
-	files = 64
+	// A full ring has at least leastFiles, of which one is deleted at a time. maxFileBytes bounds the open file's indexes, which are in memory.
+	leastFiles, maxFileBytes = 64, 128 << 20
+	// maxFiles bounds the memory of the sealed files, at 5 kB each. They hold 2 TiB.
+	maxFiles = 1 << 14
 
 	// Requests wait in memory until there are flushBytes of them, or for flushAfter.
 	flushBytes = 1 << 20
 	flushAfter = 200 * time.Millisecond
 	// maxQueued is how far the disk may fall behind, besides one request.
 	maxQueued = 32 << 20
-	maxLapses = 8
+	maxGaps   = 8
 )
 
 var (
@@ -47,9 +53,14 @@ var (
 
 // Config sets up a Ring.
 type Config struct {
-	Bytes    int64    // the most that its files take
+	Bytes    int64    // the most that its files take, besides what Spare allows
 	KeepFree int64    // it shrinks, down to nothing, to leave this much of the disk free
 	DropKeys []string // are removed from what it finds, even if they were not when that came
+	// FileBytes, if set, lowers the size of a file, and with it the memory that the open one's indexes take.
+	FileBytes int64
+	// Spare, if set, returns how many more bytes of the node's disk budget nothing else needs now.
+	// The ring borrows them while a quarter of the disk stays free, and gives them back within a second.
+	Spare func() int64
 	// Promised, if set, returns how many bytes others are about to write. The ring leaves those free too.
 	Promised func() int64
 }
@@ -63,13 +74,15 @@ type Ring struct {
 	loaded chan struct{}
 	size   atomic.Int64 // of the files
 
-	mu     sync.Mutex // never held while the disk is used
-	queue  queue
-	since  int64 // nothing that came earlier is kept
-	lapses []exact.Lapse
+	mu    sync.Mutex // never held while the disk is used
+	queue queue
+	since int64 // nothing that came earlier is kept
+	gaps  []exact.Gap
 
 	disk  sync.Mutex // guards the rest
 	spare queue
+	limit int64   // the most that the files may take now
+	terms int     // how many the last full file had
 	files []*file // oldest first; only the last can be open
 	next  uint64  // the number of the next file
 }
@@ -78,21 +91,22 @@ type Ring struct {
 type queue struct {
 	records    []byte
 	keys       []uint64
+	terms      []record.Term
 	requests   []queued
 	overflowed bool // later requests were left out
 }
 
 // queued is where a request ends in its queue.
 type queued struct {
-	record, keys int
-	arrival      int64
+	record, keys, terms int
+	arrival             int64
+	summary             summary
 }
 
 var compressed = sync.Pool{New: func() any { return new([]byte) }}
 
 // New returns a ring that takes requests at once, and writes them once it is Run.
 func New(fs vfs.FS, cfg Config) *Ring {
-	cfg.Bytes = min(cfg.Bytes, MaxBytes)
 	return &Ring{
 		cfg: cfg, fs: fs, parser: record.NewParser(cfg.DropKeys), since: time.Now().UnixNano(),
 		wake: make(chan struct{}, 1), loaded: make(chan struct{}),
@@ -108,18 +122,20 @@ func (r *Ring) Add(req intake.Request, b *record.Batch) {
 		*buf = codec.AppendS2((*buf)[:0], body)
 		encoding, body = encodingS2, *buf
 	}
+	contents := b.Contents()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	q, now := &r.queue, time.Now().UnixNano()
 	before := len(q.records)
-	if before+8*len(q.keys) > maxQueued {
+	if before+entryBytes*len(q.keys)+termBytes*len(q.terms) > maxQueued {
 		r.skip(1, now, now, "its disk was too slow")
 		q.overflowed = true
 		return
 	}
 	q.records = appendRecord(q.records, encoding, now, body)
 	q.keys = appendKeys(q.keys, b)
-	q.requests = append(q.requests, queued{len(q.records), len(q.keys), now})
+	q.terms = append(q.terms, contents.Terms...)
+	q.requests = append(q.requests, queued{len(q.records), len(q.keys), len(q.terms), now, summarize(contents, now)})
 	if before == 0 || len(q.records) >= flushBytes {
 		select {
 		case r.wake <- struct{}{}:
@@ -135,23 +151,23 @@ func (r *Ring) skip(requests int, from, to int64, why string) {
 }
 
 func (r *Ring) note(from, to int64, why string) {
-	if n := len(r.lapses); n == maxLapses || n > 0 && from-r.lapses[n-1].To < int64(exact.Lag) {
-		last := &r.lapses[n-1]
+	if n := len(r.gaps); n == maxGaps || n > 0 && from-r.gaps[n-1].To < int64(exact.Lag) {
+		last := &r.gaps[n-1]
 		last.From = min(last.From, from)
 		last.To = max(last.To, to)
 		last.Why = why
 		return
 	}
-	r.lapses = append(r.lapses, exact.Lapse{From: from, To: to, Why: why})
+	r.gaps = append(r.gaps, exact.Gap{From: from, To: to, Why: why})
 }
 
 // Reach returns the time, in Unix nanoseconds, since which requests are kept, and
-// the lapses after it.
-func (r *Ring) Reach() (since int64, lapses []exact.Lapse) {
+// the gaps after it.
+func (r *Ring) Reach() (since int64, gaps []exact.Gap) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.lapses = slices.DeleteFunc(r.lapses, func(l exact.Lapse) bool { return l.To < r.since })
-	return r.since, slices.Clone(r.lapses)
+	r.gaps = slices.DeleteFunc(r.gaps, func(l exact.Gap) bool { return l.To < r.since })
+	return r.since, slices.Clone(r.gaps)
 }
 
 // Size returns the bytes of the ring's files. Whoever needs the disk may count them as free.

@@ -84,8 +84,8 @@ func (r *rig) check() int {
 		if j >= 0 && !bytes.Contains(found.Pieces[j].OTLP, payload) {
 			r.t.Fatalf("request %d came back changed", i)
 		}
-		if j < 0 && at > found.Since && !slices.ContainsFunc(found.Lapses, func(l exact.Lapse) bool { return l.From <= at && at <= l.To }) {
-			r.t.Fatalf("request %d at %d is missing, without a reason among %d, %v", i, at, found.Since, found.Lapses)
+		if j < 0 && at > found.Since && !slices.ContainsFunc(found.Gaps, func(l exact.Gap) bool { return l.From <= at && at <= l.To }) {
+			r.t.Fatalf("request %d at %d is missing, without a reason among %d, %v", i, at, found.Since, found.Gaps)
 		}
 	}
 	return len(found.Pieces)
@@ -211,7 +211,7 @@ func TestAStuckDiskDoesNotHoldUpAdd(t *testing.T) {
 		r.add(1, 10)
 		r.stop()
 		r.start(Config{Bytes: 1 << 30})
-		r.check() // the next run knows of the lapse too
+		r.check() // the next run knows of the gap too
 	})
 }
 

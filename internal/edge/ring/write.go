@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/span/exact"
+	"tracefold/internal/span/record"
 )
 
 var errNoRoom = errors.New("its disk was nearly full")
@@ -37,26 +39,27 @@ func (r *Ring) flush() {
 	if q.overflowed {
 		r.breakOff()
 	}
-	r.spare = queue{records: q.records[:0], keys: q.keys[:0], requests: q.requests[:0]}
+	r.spare = queue{records: q.records[:0], keys: q.keys[:0], terms: q.terms[:0], requests: q.requests[:0]}
 	if cap(q.records) > 8*flushBytes {
 		r.spare = queue{}
 	}
 	since, _ := r.Reach()
 	r.size.Store(r.bytes())
-	ringBytes.Set(float64(r.Size()))
+	ringBytes.Set(float64(r.size.Load()))
 	ringReach.Set(time.Since(time.Unix(0, since)).Seconds())
 }
 
 // write puts the first of requests, which starts at start, and as many more as
 // suit one write into the open file. It returns how many it dealt with.
 func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
-	fileBytes := r.cfg.Bytes / files
+	fileBytes := min(r.limit/leastFiles, maxFileBytes, cmp.Or(r.cfg.FileBytes, maxFileBytes))
 	for n = 1; n < len(requests) && int64(requests[n-1].record-start.record) < min(fileBytes, 2*flushBytes); {
 		n++
 	}
 	end := requests[n-1]
 	out, first, last := q.records[start.record:end.record], requests[0].arrival, end.arrival
-	f, err := r.writable(int64(len(out)+vfs.Block+entryBytes*(end.keys-start.keys)+indexOverhead), first)
+	terms := termIndex{requests: n, entries: end.terms - start.terms}
+	f, err := r.writable(int64(len(out)+vfs.Block+entryBytes*(end.keys-start.keys)+indexOverhead)+terms.bytes(), first)
 	if err == nil {
 		copy(f.out.Extend(len(out)), out)
 		err = f.out.Flush(nil)
@@ -70,12 +73,13 @@ func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
 	}
 	at := start
 	for _, next := range requests[:n] {
-		f.index(q.keys[at.keys:next.keys], f.size+int64(at.record-start.record))
+		f.index(q.keys[at.keys:next.keys], q.terms[at.terms:next.terms], next.summary, f.size+int64(at.record-start.record))
 		at = next
 	}
 	f.size += int64(len(out))
 	f.last = max(f.last, last)
-	if f.bytes() >= fileBytes {
+	if f.bytes() >= fileBytes || f.terms.entries >= maxFileTerms || f.terms.requests >= maxFileRequests {
+		r.terms = f.terms.entries
 		f.seal(r.fs)
 	}
 	return n
@@ -92,8 +96,8 @@ func (r *Ring) breakOff() {
 
 // writable returns the open file, once there is room for need more bytes.
 func (r *Ring) writable(need, now int64) (*file, error) {
-	if need > r.cfg.Bytes/2 {
-		return nil, fmt.Errorf("they were too large for its ring of %d bytes", r.cfg.Bytes)
+	if need > r.limit/2 {
+		return nil, fmt.Errorf("they were too large for its ring of %d bytes", r.limit)
 	}
 	if !r.makeRoom(need) {
 		return nil, errNoRoom
@@ -104,6 +108,7 @@ func (r *Ring) writable(need, now int64) (*file, error) {
 	f, err := createFile(r.fs, r.next, now)
 	r.next++
 	if err == nil {
+		f.terms.terms = make([]record.Term, 0, r.terms+r.terms/8) // growing would copy it several times
 		r.files = append(r.files, f)
 	}
 	return f, err
@@ -125,14 +130,19 @@ func (r *Ring) bytes() (n int64) {
 
 // makeRoom deletes the oldest files until need more bytes fit, and reports whether they do.
 func (r *Ring) makeRoom(need int64) bool {
-	excess := r.bytes() + need - r.cfg.Bytes
-	if free, _, err := r.fs.Space(); err == nil {
-		if r.cfg.Promised != nil {
-			free -= r.cfg.Promised()
-		}
+	used := r.bytes()
+	free, total, err := r.fs.Space()
+	if r.limit = r.cfg.Bytes; r.cfg.Spare != nil && err == nil {
+		r.limit = max(r.limit, min(r.limit+r.cfg.Spare(), used+free-total/4))
+	}
+	if r.cfg.Promised != nil {
+		free -= r.cfg.Promised()
+	}
+	excess := used + need - r.limit
+	if err == nil {
 		excess = max(excess, r.cfg.KeepFree+need-free)
 	}
-	for excess > 0 && len(r.files) > 0 {
+	for excess > 0 && len(r.files) > 0 || len(r.files) > maxFiles {
 		f := r.files[0]
 		size := f.bytes()
 		if err := f.remove(r.fs); err != nil {
@@ -151,11 +161,11 @@ func (r *Ring) makeRoom(need int64) bool {
 func (r *Ring) load(ctx context.Context) {
 	r.disk.Lock()
 	defer r.disk.Unlock()
-	var lapses []exact.Lapse
+	var gaps []exact.Gap
 	follows := uint64(math.MaxUint64) // the number that would leave no gap
 	gap := func(to int64) {
 		if n := len(r.files); n > 0 {
-			lapses = append(lapses, exact.Lapse{From: r.files[n-1].last, To: to})
+			gaps = append(gaps, exact.Gap{From: r.files[n-1].last, To: to})
 		}
 	}
 	for _, number := range listFiles(r.fs) {
@@ -175,6 +185,8 @@ func (r *Ring) load(ctx context.Context) {
 			continue
 		case !sealed:
 			f.seal(r.fs)
+		default:
+			f.readTerms(r.fs)
 		}
 		if number != follows {
 			gap(f.first)
@@ -191,7 +203,7 @@ func (r *Ring) load(ctx context.Context) {
 	if len(r.files) > 0 {
 		r.since = min(r.since, r.files[0].first-1)
 	}
-	for _, l := range lapses {
+	for _, l := range gaps {
 		r.note(l.From, l.To, "restarted, and may have lost some requests")
 	}
 }

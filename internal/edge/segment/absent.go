@@ -59,7 +59,7 @@ func (h *holder) hasDoubted() bool {
 }
 
 // witnesses returns how many nodes must answer before t is read or closed.
-func (k *Keeper) witnesses(t *tracked) int {
+func (k *Repairer) witnesses(t *tracked) int {
 	if t.Since == 0 || t.Closed || t.GivenUp || t.Abandoned {
 		return 0
 	}
@@ -67,7 +67,7 @@ func (k *Keeper) witnesses(t *tracked) int {
 }
 
 // formerSize returns how many members the region has, or had before it lost etcd's data.
-func (k *Keeper) formerSize() int {
+func (k *Repairer) formerSize() int {
 	size, gone := k.cluster.Size(), k.cluster.WrittenOff()
 	for _, n := range k.nodes {
 		if !k.silent(n) {
@@ -78,7 +78,7 @@ func (k *Keeper) formerSize() int {
 }
 
 // waits reports whether too few do.
-func (k *Keeper) waits(t *tracked) bool {
+func (k *Repairer) waits(t *tracked) bool {
 	lacking := k.witnesses(t)
 	if lacking <= 0 {
 		return false
@@ -92,7 +92,7 @@ func (k *Keeper) waits(t *tracked) bool {
 }
 
 // Waiting returns the recovered segments that stay unread until more nodes answer.
-func (k *Keeper) Waiting() (ids []ID) {
+func (k *Repairer) Waiting() (ids []ID) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for id, t := range k.segments {

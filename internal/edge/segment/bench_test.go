@@ -37,7 +37,7 @@ func BenchmarkPoll80(b *testing.B) {
 			n.writer.mu.Unlock()
 		}
 	}
-	k := nodes[0].Keeper(coord.Unchanged("leader", 0))
+	k := nodes[0].Repairer(coord.Unchanged("leader", 0))
 	for done := 0; done < size*segments; {
 		states, _ := k.Poll(ctx)
 		done = count(states, closed)

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -140,28 +141,20 @@ func (c *localCopy) grow(size int64) {
 	}
 }
 
-// mark writes and syncs the header. It opens the file anew, and so notices if that was deleted.
-func (c *localCopy) mark(synced int64) error {
-	f, err := c.h.fs.Append(c.path())
-	if err != nil {
-		return err
-	}
-	if _, err = f.WriteAt(appendMark(nil, fileFormat, synced), 0); err == nil {
-		err = f.Sync()
-	}
-	return errors.Join(err, f.Close())
-}
-
 // sync makes the copy intact up to end. The caller must just have written all
 // from state.Intact to there: after a failed sync the kernel may call pages
 // clean that never reached the disk, so only a new write can be trusted.
-func (c *localCopy) sync(f vfs.File, end int64) error {
+// It fails if the file was deleted meanwhile.
+func (c *localCopy) sync(f vfs.File, end int64, writeHeader func([]byte) error) error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
 	_, synced := c.snapshot()
 	synced = max(synced, end)
-	if err := c.mark(synced); err != nil {
+	if err := writeHeader(appendMark(nil, fileFormat, synced)); err != nil {
+		return err
+	}
+	if err := cmp.Or(f.Sync(), f.Named()); err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -180,13 +173,12 @@ func (c *localCopy) append(f vfs.File, out *vfs.Appender, frames []byte) error {
 	}
 	to := from + int64(len(frames))
 	end, run := trailer{from, to}.bytes(c.id), newRun(from, frames)
-	out.SetStart(appendMark(nil, fileFormat, from))
 	c.grow(out.Padded(len(end)))
 	if err := out.Flush(end); err != nil {
 		return err
 	}
 	syncs.Inc()
-	if err := c.sync(f, to); err != nil {
+	if err := c.sync(f, to, out.WriteStart); err != nil {
 		return err
 	}
 	c.remember(run)
@@ -205,6 +197,7 @@ func (c *localCopy) read(from, to int64) iter.Seq2[[]byte, error] {
 			return
 		}
 		defer f.Close()
+		f.Direct()
 		readRuns(f, c.id, from, to)(yield)
 	}
 }
@@ -238,5 +231,5 @@ func (c *localCopy) extend(from int64, runs iter.Seq2[[]byte, error]) error {
 	if end == from {
 		return failure
 	}
-	return errors.Join(failure, c.sync(f, end))
+	return errors.Join(failure, c.sync(f, end, func(header []byte) error { _, err := f.WriteAt(header, 0); return err }))
 }

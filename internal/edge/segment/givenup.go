@@ -17,14 +17,14 @@ import (
 const mostSpent = 1024
 
 // SetUnread gives the Keeper a function that describes what is not committed of a lost segment: its offset, and the earliest that it can have arrived.
-func (k *Keeper) SetUnread(unread func(ID) (from, since int64)) {
+func (k *Repairer) SetUnread(unread func(ID) (from, since int64)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.unread = unread
 }
 
 // dropping returns the writes that drop a closed segment.
-func (k *Keeper) dropping(t *tracked) []coord.Op {
+func (k *Repairer) dropping(t *tracked) []coord.Op {
 	key := recordKey(t.id)
 	if !t.Lost && !t.GivenUp && !k.former.Knows(t.id) { // no horizon keeps another copy of the last kind from being read
 		return []coord.Op{coord.Delete(key)}

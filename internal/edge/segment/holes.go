@@ -93,7 +93,7 @@ func (c *localCopy) hole(damaged, before int64) ([]byte, error) {
 }
 
 // hasEveryCopy reports whether no node that is away can have one of t. Any node may have held a segment that has lost its record.
-func (k *Keeper) hasEveryCopy(t *tracked, m *mend) bool {
+func (k *Repairer) hasEveryCopy(t *tracked, m *mend) bool {
 	inherited := t.Since != 0 || !k.OfThisEpoch(t.id)
 	return !t.Abandoned && len(m.present) == len(t.Holders) && (!inherited || len(m.present)+len(m.others) >= k.formerSize())
 }

@@ -44,7 +44,7 @@ type mend struct {
 }
 
 // tend starts to close or repair t, if that is due.
-func (k *Keeper) tend(t *tracked) {
+func (k *Repairer) tend(t *tracked) {
 	if t.busy || k.clock < t.retry || k.waits(t) {
 		return
 	}
@@ -59,7 +59,7 @@ func (k *Keeper) tend(t *tracked) {
 
 // orphaned reports whether t's writer has finished with it, restarted or fallen
 // silent. A mistake is safe: a fenced writer moves to another segment.
-func (k *Keeper) orphaned(t *tracked) bool {
+func (k *Repairer) orphaned(t *tracked) bool {
 	writer := k.node(t.Node)
 	_, writing := writer.Writing[t.id]
 	return t.Fenced || t.Abandoned || k.reachable(writer, t) && !writing ||
@@ -68,7 +68,7 @@ func (k *Keeper) orphaned(t *tracked) bool {
 
 // needsRepair reports whether a closed segment has a bad copy, is beyond help,
 // or is short of a copy that some node could take. A draining holder is about to go, so its copy is replaced.
-func (k *Keeper) needsRepair(t *tracked) bool {
+func (k *Repairer) needsRepair(t *tracked) bool {
 	good, leaving, awaited, briefly := 0, 0, 0, 0
 	for _, id := range t.Holders {
 		switch n := k.node(id); {
@@ -92,7 +92,7 @@ func (k *Keeper) needsRepair(t *tracked) bool {
 }
 
 // candidates returns the nodes that could take a new copy of t. One that is draining only helps to close it.
-func (k *Keeper) candidates(t *tracked) []coord.Member {
+func (k *Repairer) candidates(t *tracked) []coord.Member {
 	var members []coord.Member
 	for id, n := range k.nodes {
 		if k.reachable(n, t) && (!n.Draining || !t.Closed) && !slices.Contains(t.Holders, id) {
@@ -103,7 +103,7 @@ func (k *Keeper) candidates(t *tracked) []coord.Member {
 }
 
 // strays returns the nodes that have a copy of t and are not its holders, as after a change of identity.
-func (k *Keeper) strays(t *tracked) []coord.Member {
+func (k *Repairer) strays(t *tracked) []coord.Member {
 	var members []coord.Member
 	for id, n := range k.nodes {
 		if k.reachable(n, t) && n.Copies[t.id].Claim > 0 && !slices.Contains(t.Holders, id) {
@@ -113,7 +113,7 @@ func (k *Keeper) strays(t *tracked) []coord.Member {
 	return members
 }
 
-func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
+func (k *Repairer) start(t *tracked, work func(*mend, context.Context) error) {
 	m := &mend{
 		env: k.env, fence: k.fence, record: t.record, id: t.id, reported: t.length,
 		copies: map[string]copyState{}, others: k.candidates(t), strays: k.strays(t), least: min(t.quorum(), k.cluster.Size()),

@@ -25,7 +25,7 @@ type oracle struct {
 	opaque   bool            // the frames are not the oracle's own
 	flagged  []State         // every Stuck, Away or Lost state, once for each Poll
 	lost     map[string]bool // writers with a Lost segment
-	current  *Keeper
+	current  *Repairer
 	states   []State
 	polled   time.Time
 }
@@ -58,7 +58,7 @@ func locked[T any](o *oracle, get func() T) T {
 	return get()
 }
 
-func (o *oracle) keeper() *Keeper         { return locked(o, func() *Keeper { return o.current }) }
+func (o *oracle) repairer() *Repairer     { return locked(o, func() *Repairer { return o.current }) }
 func (o *oracle) latest() []State         { return locked(o, func() []State { return o.states }) }
 func (o *oracle) flags() []State          { return locked(o, func() []State { return o.flagged }) }
 func (o *oracle) allowLoss()              { locked(o, func() any { o.mayLose = true; return nil }) }
@@ -101,7 +101,7 @@ func (o *oracle) sendIn(ctx context.Context, p *process, padding int) error {
 	return err
 }
 
-func (o *oracle) lead(ctx context.Context, k *Keeper) {
+func (o *oracle) lead(ctx context.Context, k *Repairer) {
 	reported := map[ID]int64{}
 	k.SetUnread(func(id ID) (from, since int64) { return locked(o, func() int64 { return o.segments[id].read }), 0 })
 	for ok := true; ok; ok = clock.Sleep(ctx, time.Second) {
@@ -134,7 +134,7 @@ func (o *oracle) returns(s State) bool {
 }
 
 // observe checks one Poll, and returns the segments that may be dropped.
-func (o *oracle) observe(k *Keeper, began time.Time, states []State) (done []ID) {
+func (o *oracle) observe(k *Repairer, began time.Time, states []State) (done []ID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.current, o.states, o.polled = k, states, began

@@ -123,7 +123,7 @@ func TestAnOperatorCanGiveUpACopyThatNeverReads(t *testing.T) {
 		r.awaitState(5*time.Second, open, "stuck", func(s State) bool { return s.Stuck })
 		r.oracle.allowLoss()
 		for _, id := range []ID{s.ID, open} {
-			if err := r.oracle.keeper().Abandon(r.Context(), id); err != nil {
+			if err := r.oracle.repairer().Abandon(r.Context(), id); err != nil {
 				r.Fatal(err)
 			}
 			r.awaitState(10*time.Second, id, "lost", func(s State) bool { return s.Lost })
@@ -181,12 +181,12 @@ func TestFramesThatCameAfterTheLastPollOutliveBeingGivenUp(t *testing.T) {
 			m.kill()
 		}
 		r.oracle.allowLoss()
-		if err := r.oracle.keeper().Abandon(r.Context(), id); err != nil {
+		if err := r.oracle.repairer().Abandon(r.Context(), id); err != nil {
 			r.Fatal(err)
 		}
 		r.awaitState(10*time.Second, id, "lost", func(s State) bool { return s.Lost })
 		locked(r.oracle, func() any { c := r.oracle.segments[id]; c.dropped, c.givenUp = true, true; return nil })
-		if err := r.oracle.keeper().Drop(r.Context(), id); err != nil {
+		if err := r.oracle.repairer().Drop(r.Context(), id); err != nil {
 			r.Fatal(err)
 		}
 		time.Sleep(5 * time.Second)

@@ -86,7 +86,7 @@ func (n *Node) began(c *localCopy, size int64) int64 {
 
 // since returns when the first frame of n's doubted copy arrived. If that frame is damaged, it returns 0 and so leaves
 // the date to the other copies. If it is damaged in all, it goes by a later frame, as a segment takes frames for RollAfter.
-func (k *Keeper) since(n *watched, id ID) int64 {
+func (k *Repairer) since(n *watched, id ID) int64 {
 	resumed := n.Resumed[id]
 	if resumed == 0 {
 		return n.Doubted[id]
@@ -101,21 +101,21 @@ func (k *Keeper) since(n *watched, id ID) int64 {
 
 // SetHorizon says that duplicates which arrived before t would not be noticed. Copies that old are not
 // registered again, but moved to keptDirectory, unless former tells which part of them is new.
-func (k *Keeper) SetHorizon(t int64, former Register) {
+func (k *Repairer) SetHorizon(t int64, former Register) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.horizon, k.former = t, former
 }
 
 // HeardAll reports whether every live node has answered, so that the last Poll has all segments that they hold.
-func (k *Keeper) HeardAll() bool {
+func (k *Repairer) HeardAll() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.heardAll
 }
 
 // recoverable reports whether n has a copy of id that must be registered again.
-func (k *Keeper) recoverable(n *watched, id ID) bool {
+func (k *Repairer) recoverable(n *watched, id ID) bool {
 	horizon := k.horizon
 	length := n.Copies[id].Intact
 	if n.Resumed[id] != 0 {
@@ -128,7 +128,7 @@ func (k *Keeper) recoverable(n *watched, id ID) bool {
 }
 
 // unjudged reports whether n's copy may have what was never counted, and an I/O error leaves that open.
-func (k *Keeper) unjudged(n *watched, id ID) bool {
+func (k *Repairer) unjudged(n *watched, id ID) bool {
 	since, doubted := n.Doubted[id]
 	c := n.Copies[id]
 	return (doubted || k.spent[id].Spent) && (c.Unread || since == undated) && c.Claim > k.inherited[id]
@@ -137,16 +137,16 @@ func (k *Keeper) unjudged(n *watched, id ID) bool {
 // inherit notes that a segment with doubted copies is listed. Its record may be lost or old, and so may the other holders' disks.
 // It is then closed at the longest copy that is there, and a longer one may turn up later.
 // Only a record that a Poll has listed may be noted, since a later list that lacks the segment then shows it to be dropped.
-func (k *Keeper) inherit(t *tracked) { k.inherited[t.id] = max(k.inherited[t.id], t.Length) }
+func (k *Repairer) inherit(t *tracked) { k.inherited[t.id] = max(k.inherited[t.id], t.Length) }
 
 // hasRead reports whether a segment has been listed with all that n's doubted copy holds.
-func (k *Keeper) hasRead(n *watched, id ID) bool {
+func (k *Repairer) hasRead(n *watched, id ID) bool {
 	length, listed := k.inherited[id]
 	return listed && n.Copies[id].Intact <= length
 }
 
 // recover starts to register the segments that have lost their records, and returns their states meanwhile.
-func (k *Keeper) recover() (states []State) {
+func (k *Repairer) recover() (states []State) {
 	k.heardAll = !slices.ContainsFunc(k.cluster.Live(), func(m coord.Member) bool { return k.node(m.ID).round == 0 })
 	found := map[ID]record{}
 	for _, holder := range slices.Sorted(maps.Keys(k.nodes)) {

@@ -141,7 +141,7 @@ func (m *machine) start() {
 		}
 	})
 	p.exited.Go(func() {
-		cluster.Lead(ctx, "cuts", func(ctx context.Context, fence coord.Cond) { r.oracle.lead(ctx, p.Keeper(fence)) })
+		cluster.Lead(ctx, "cuts", func(ctx context.Context, fence coord.Cond) { r.oracle.lead(ctx, p.Repairer(fence)) })
 	})
 	m.set(func() { m.proc = p })
 }
@@ -218,7 +218,7 @@ func (r *region) machineOf(holder string) *machine {
 
 // leader returns the machine that runs the Keeper, and the others.
 func (r *region) leader() (leader *machine, others []*machine) {
-	leader = r.machineOf(r.oracle.keeper().cluster.Self().ID)
+	leader = r.machineOf(r.oracle.repairer().cluster.Self().ID)
 	for _, m := range r.machines {
 		if m != leader {
 			others = append(others, m)

@@ -16,7 +16,7 @@ import (
 
 func (r *region) records() []record {
 	r.Helper()
-	entries, err := r.oracle.keeper().cluster.List(r.Context(), keyPrefix)
+	entries, err := r.oracle.repairer().cluster.List(r.Context(), keyPrefix)
 	if err != nil {
 		r.Fatal(err)
 	}

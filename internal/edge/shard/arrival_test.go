@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
@@ -15,7 +15,7 @@ import (
 
 func TestBadClocksCountAtTheTimeInTheirFrame(t *testing.T) {
 	r := newRig(t)
-	r.a.begin(&cut.Cut{Time: epoch + 300*second}) // the first after an outage
+	r.a.begin(&position.Position{Time: epoch + 300*second}) // the first after an outage
 	r.a.since, r.arrived = epoch+3*second, epoch+4*second
 	r.feed([]sent{{1, 1, 0, 700}})
 	r.addProfile(1, 0, []byte("a"))
@@ -37,7 +37,7 @@ func TestBadClocksKeepTheirArrivalWhileSetAside(t *testing.T) {
 	r.a.index.SetFiles(epoch, []dedup.File{file})
 	r.at(31, sent{2, 1, 0, year})
 	r.at(50)
-	aside, _ := r.a.aside.take()
+	aside, _ := r.a.deferred.take()
 	r.at(55)
 	err = nil
 	r.a.index.SetFiles(epoch, []dedup.File{file})

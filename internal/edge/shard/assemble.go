@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -40,7 +40,7 @@ type sink interface {
 // Once a window is sealed, all that arrived before its end has been passed on.
 // Recovery depends on this: it replays only the later cuts.
 type assembler struct {
-	schedule cut.Schedule
+	schedule position.Schedule
 	budget   int // bytes of pending data; past it, data is passed on early
 	index    *dedup.Index
 	out      sink
@@ -64,10 +64,10 @@ type assembler struct {
 	profiles     []heldProfile
 	profileBytes int
 
-	aside    aside       // what the index could not judge
-	writers  cut.Writers // of the open window
-	resuming cut.Writers // of the file of records set aside that is being read
-	replayed cut.Replayed
+	deferred deferred         // what the index could not judge
+	writers  position.Writers // of the open window
+	resuming position.Writers // of the file of records set aside that is being read
+	replayed position.Replayed
 	noted    []origin // by source: the last one that writers has
 
 	taken   labels          // what the open window has taken since its end
@@ -127,7 +127,7 @@ func (a *assembler) forLater(arrival, end int64) bool {
 }
 
 // begin starts a cut.
-func (a *assembler) begin(c *cut.Cut) {
+func (a *assembler) begin(c *position.Position) {
 	a.now, a.accepting = c.Time, c.Accepting
 	a.active = append(a.active, arrivals{time: c.Time})
 }
@@ -217,15 +217,15 @@ func (a *assembler) passProfile(p heldProfile) {
 			a.out.profile(p.body, p.end)
 			return
 		}
-		a.setAside(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, Route: p.route, End: p.sent, Body: slices.Clone(p.body)})
+		a.deferRecord(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, Route: p.route, End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
 	}
 }
 
-func (a *assembler) setAside(from *Skip, since, arrived, stamp int64) *record.Loose {
-	a.aside.writers.Add(a.writersOf(from, since, stamp))
-	a.aside.cameFrom(from)
-	return a.aside.into(a.schedule.Of(arrived), since, arrived)
+func (a *assembler) deferRecord(from *Skip, since, arrived, stamp int64) *record.Loose {
+	a.deferred.writers.Add(a.writersOf(from, since, stamp))
+	a.deferred.cameFrom(from)
+	return a.deferred.into(a.schedule.Of(arrived), since, arrived)
 }
 
 // arrival returns the least that the region's Accepting can have been when data came,

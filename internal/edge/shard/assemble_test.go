@@ -10,8 +10,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
@@ -44,7 +44,7 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, encoder: record.NewEncoder()}
 	r.a = assembler{
-		schedule: cut.Schedule{Window: time.Minute, Grace: 20 * time.Second}, budget: 1 << 30,
+		schedule: position.Schedule{Window: time.Minute, Grace: 20 * time.Second}, budget: 1 << 30,
 		window: epoch, index: dedup.NewIndex(nil), pending: newPending(), batch: span.NewBatch(1 << 29), out: r,
 	}
 	return r
@@ -72,7 +72,7 @@ func (r *rig) profile(body []byte, end int64) {
 func (r *rig) at(s int64, spans ...sent) {
 	for r.now < s {
 		r.now++
-		r.a.begin(&cut.Cut{Time: epoch + r.now*second})
+		r.a.begin(&position.Position{Time: epoch + r.now*second})
 		r.a.since = r.a.now - second
 		if r.now == s && len(spans) > 0 {
 			r.feed(spans)

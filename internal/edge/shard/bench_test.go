@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/span/record"
 	"tracefold/internal/testenv"
@@ -82,7 +82,7 @@ func BenchmarkWindow(b *testing.B) {
 	defer runtime.UnlockOSThread()
 	for b.Loop() {
 		a := &newRig(nil).a
-		f := newFit(Config{Schedule: a.schedule, Model: model.Config{CrossRegion: true, Withhold: true, MemoryBytes: 1 << 30}}, &cut.State{Next: epoch}, benchWriters, func() {})
+		f := newFit(Config{Schedule: a.schedule, Model: model.Config{CrossRegion: true, Withhold: true, MemoryBytes: 1 << 30}}, &position.State{Next: epoch}, benchWriters, func() {})
 		a.out = f
 		decoders := [benchWriters]*record.Decoder{record.NewDecoder(), record.NewDecoder(), record.NewDecoder()}
 		spent, last := map[string]time.Duration{}, testenv.ThreadTime()
@@ -99,7 +99,7 @@ func BenchmarkWindow(b *testing.B) {
 					defer pprof.StopCPUProfile()
 				}
 			}
-			a.begin(&cut.Cut{Time: epoch + int64(i+1)*second})
+			a.begin(&position.Position{Time: epoch + int64(i+1)*second})
 			a.since = a.now - second
 			for w, slice := range arrived {
 				check(b, a.read(decoders[w], slice))

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 const (
@@ -53,11 +53,11 @@ func (c *ceiling) whenFull(overflows bool) int64 {
 }
 
 // limit returns the bytes a second that the region may take after the cuts of snap, or 0 if no burst has begun, or if it has ended and there is room for half of another.
-func (c *ceiling) limit(snap *cut.Snapshot) int64 {
+func (c *ceiling) limit(snap *position.Snapshot) int64 {
 	rate := c.rate()
 	most := rate * c.window.Seconds() / burstPart
 	for ; c.seen < snap.Last().Seq; c.seen++ {
-		if came := snap.Cut(c.seen + 1); came != nil {
+		if came := snap.Position(c.seen + 1); came != nil {
 			over := float64(came.Bytes()) - rate*time.Duration(came.Time-came.Since).Seconds()
 			c.excess, c.falling = min(max(c.excess+over, 0), most), over < 0 && came.Refused == 0
 		}
@@ -65,5 +65,5 @@ func (c *ceiling) limit(snap *cut.Snapshot) int64 {
 	if c.excess == 0 || c.falling && c.excess <= most/2 {
 		return 0
 	}
-	return int64(rate + (most-c.excess)/(2*cut.Every).Seconds())
+	return int64(rate + (most-c.excess)/(2*position.Every).Seconds())
 }

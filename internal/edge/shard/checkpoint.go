@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
@@ -30,7 +30,7 @@ var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 
 // keepCheckpoints stores each window that the leader wants a checkpoint of, until ctx ends.
 func (w *worker) keepCheckpoints(ctx context.Context) {
 	for tried := int64(0); ; {
-		snap, err := w.node.view.Await(ctx, func(s *cut.Snapshot) bool { return s.State.Interrupted && s.State.Next > tried })
+		snap, err := w.node.view.Await(ctx, func(s *position.Snapshot) bool { return s.State.Interrupted && s.State.Next > tried })
 		if err != nil {
 			return
 		}
@@ -38,10 +38,10 @@ func (w *worker) keepCheckpoints(ctx context.Context) {
 		wanted, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
-			_, _ = w.node.view.Await(wanted, func(s *cut.Snapshot) bool { return s.State.Next != snap.State.Next })
+			_, _ = w.node.view.Await(wanted, func(s *position.Snapshot) bool { return s.State.Next != snap.State.Next })
 		}()
 		if err := w.checkpoint(wanted, tried); err != nil && wanted.Err() == nil {
-			slog.Warn("A shard's work has no checkpoint, and will be done again if this node fails", "tenure", w.tenure.ID, "error", err)
+			slog.Warn("A shard's work has no checkpoint, and will be done again if this node fails", "tenure", w.assignment.ID, "error", err)
 		}
 		cancel()
 	}
@@ -54,7 +54,7 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 	if err != nil {
 		return err
 	}
-	c := &cut.Checkpoint{Tenure: w.tenure.ID, Window: window, SealAt: n.cfg.Schedule.SealAt(window), Name: "checkpoints/" + fileName(window, w.tenure.ID), Chunks: make([][]int64, len(s.chunks))}
+	c := &position.Checkpoint{Assignment: w.assignment.ID, Window: window, SealAt: n.cfg.Schedule.SealAt(window), Name: "checkpoints/" + fileName(window, w.assignment.ID), Chunks: make([][]int64, len(s.chunks))}
 	var pieces [][]byte
 	for slot, chunks := range s.chunks {
 		for _, chunk := range chunks {
@@ -70,7 +70,7 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 		return err
 	}
 	// Each node gets the copies of about three, and the commit must still fit, which takes less than those.
-	size := c.Size + int64(len(o.fingerprints)+len(o.aside))
+	size := c.Size + int64(len(o.fingerprints)+len(o.deferred))
 	if 6*size > n.cfg.DiskRoom() {
 		return fmt.Errorf("the disk has too little room for %d MiB", size>>20)
 	}
@@ -93,7 +93,7 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 func persist(ctx context.Context, try func() error) (err error) {
 	const tries = 5
 	for range tries {
-		if err = try(); err == nil || !clock.Sleep(ctx, 2*cut.Every) {
+		if err = try(); err == nil || !clock.Sleep(ctx, 2*position.Every) {
 			break
 		}
 	}
@@ -101,7 +101,7 @@ func persist(ctx context.Context, try func() error) (err error) {
 }
 
 // name records a checkpoint, unless its window is committed first. Its file is then of no use.
-func (n *Node) name(ctx context.Context, c *cut.Checkpoint, ref store.Ref) error {
+func (n *Node) name(ctx context.Context, c *position.Checkpoint, ref store.Ref) error {
 	unsure := false // a transaction that failed may have named the file
 	for snap := n.view.Current(); snap.State.Next == c.Window; {
 		var named bool
@@ -114,7 +114,7 @@ func (n *Node) name(ctx context.Context, c *cut.Checkpoint, ref store.Ref) error
 			return err
 		}
 		rev := snap.StateRev
-		if snap, err = n.view.Await(ctx, func(s *cut.Snapshot) bool { return s.StateRev != rev }); err != nil {
+		if snap, err = n.view.Await(ctx, func(s *position.Snapshot) bool { return s.StateRev != rev }); err != nil {
 			break
 		}
 	}
@@ -126,12 +126,12 @@ func (n *Node) name(ctx context.Context, c *cut.Checkpoint, ref store.Ref) error
 
 func (o outcome) encode() []byte {
 	result, _ := json.Marshal(o.result) // it is plain data
-	return checkpointFormat.Wrap(nil, codec.AppendBytes(codec.AppendBytes(nil, result), o.aside), o.fingerprints)
+	return checkpointFormat.Wrap(nil, codec.AppendBytes(codec.AppendBytes(nil, result), o.deferred), o.fingerprints)
 }
 
 // ShareOf returns the part of a Manifest that a checkpoint stands for. It has no address, as any node can read it.
-func ShareOf(c *cut.Checkpoint) Share {
-	share := Share{Tenure: c.Tenure, SealAt: c.SealAt}
+func ShareOf(c *position.Checkpoint) Share {
+	share := Share{Assignment: c.Assignment, SealAt: c.SealAt}
 	for _, sizes := range c.Chunks {
 		share.Chunks, share.Load = append(share.Chunks, len(sizes)), append(share.Load, int(sum(sizes)))
 	}
@@ -141,7 +141,7 @@ func ShareOf(c *cut.Checkpoint) Share {
 // StoredChunk returns a chunk from its tenure's checkpoint. If an earlier release stored that, the merge
 // must not get it: it would blame the window's data, and keep only its counts.
 func (n *Node) StoredChunk(ctx context.Context, id ChunkID) ([]byte, error) {
-	chunk, err := n.readCheckpoint(ctx, id.Tenure, id.Window, func(c *cut.Checkpoint) (offset, size int64) {
+	chunk, err := n.readCheckpoint(ctx, id.Assignment, id.Window, func(c *position.Checkpoint) (offset, size int64) {
 		return sum(c.Chunks[:id.Slot]...) + sum(c.Chunks[id.Slot][:id.Seq]), c.Chunks[id.Slot][id.Seq]
 	})
 	if err != nil {
@@ -154,7 +154,7 @@ func (n *Node) StoredChunk(ctx context.Context, id ChunkID) ([]byte, error) {
 }
 
 func (n *Node) storedOutcome(ctx context.Context, ref Ref) (o outcome, _ error) {
-	data, err := n.readCheckpoint(ctx, ref.Tenure, ref.Window, func(c *cut.Checkpoint) (offset, size int64) {
+	data, err := n.readCheckpoint(ctx, ref.Assignment, ref.Window, func(c *position.Checkpoint) (offset, size int64) {
 		return sum(c.Chunks...), c.Size - sum(c.Chunks...)
 	})
 	if err != nil {
@@ -163,7 +163,7 @@ func (n *Node) storedOutcome(ctx context.Context, ref Ref) (o outcome, _ error) 
 	if data, err = checkpointFormat.Unwrap(data); err == nil {
 		r := codec.NewReader(data)
 		err = json.Unmarshal(r.Bytes(), &o.result)
-		o.aside, o.fingerprints = r.Bytes(), r.Peek()
+		o.deferred, o.fingerprints = r.Bytes(), r.Peek()
 	}
 	if err != nil {
 		return o, fmt.Errorf("%w: %w", ErrCheckpoint, err)
@@ -172,10 +172,10 @@ func (n *Node) storedOutcome(ctx context.Context, ref Ref) (o outcome, _ error) 
 }
 
 // readCheckpoint returns a part of a checkpoint's file. It gives up sooner than a merge does on its owners.
-func (n *Node) readCheckpoint(ctx context.Context, tenure uint64, window int64, part func(*cut.Checkpoint) (offset, size int64)) (data []byte, _ error) {
+func (n *Node) readCheckpoint(ctx context.Context, tenure uint64, window int64, part func(*position.Checkpoint) (offset, size int64)) (data []byte, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	snap, err := n.view.Await(ctx, func(s *cut.Snapshot) bool { return s.Checkpoint(tenure) != nil && s.State.Next == window })
+	snap, err := n.view.Await(ctx, func(s *position.Snapshot) bool { return s.Checkpoint(tenure) != nil && s.State.Next == window })
 	if err == nil {
 		c := snap.Checkpoint(tenure)
 		offset, size := part(c)

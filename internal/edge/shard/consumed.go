@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/span/record"
 )
 
@@ -20,16 +20,16 @@ const (
 
 // unread is a stretch that a worker left out of a log cut.
 type unread struct {
-	cut.ByteRange
+	position.ByteRange
 	seq uint64
 }
 
 // consumedBy returns the tenure's part of the open window's record, once the assembler has finished that window.
-func (w *worker) consumedBy() cut.ConsumedBy {
-	by := cut.ConsumedBy{Partitions: w.tenure.Partitions, Choice: w.assembler.takeChoice()}
-	if size := by.Choice.Bytes(); size > int(mostChoiceBytes*w.tenure.Share())+spareChoiceBytes {
-		slog.Warn("Only the fingerprints will say which spans of the grace period a window took", "tenure", w.tenure.ID, "bytes", size)
-		by.Choice = cut.Choice{}
+func (w *worker) consumedBy() position.ConsumedBy {
+	by := position.ConsumedBy{Partitions: w.assignment.Partitions, Choice: w.assembler.takeChoice()}
+	if size := by.Choice.Bytes(); size > int(mostChoiceBytes*w.assignment.Share())+spareChoiceBytes {
+		slog.Warn("Only the fingerprints will say which spans of the grace period a window took", "tenure", w.assignment.ID, "bytes", size)
+		by.Choice = position.Choice{}
 	}
 	for _, u := range w.unread {
 		by.Unread = append(by.Unread, u.ByteRange)
@@ -38,7 +38,7 @@ func (w *worker) consumedBy() cut.ConsumedBy {
 }
 
 // leftOut notes that the worker has not dealt with a stretch of the cut that it is reading, or of an earlier one.
-func (w *worker) leftOut(s cut.ByteRange) {
+func (w *worker) leftOut(s position.ByteRange) {
 	for i := range w.unread {
 		if u := &w.unread[i]; u.Segment == s.Segment && u.From <= s.To && s.From <= u.To {
 			u.From, u.To, u.seq = min(u.From, s.From), max(u.To, s.To), w.next
@@ -55,7 +55,7 @@ type labels struct {
 }
 
 func (s *labels) add(l record.Label, windowEnd int64) {
-	traces := &s.traces[cut.SideOf(l.End, windowEnd)]
+	traces := &s.traces[position.SideOf(l.End, windowEnd)]
 	if n := len(*traces); n == 0 || (*traces)[n-1] != l.Trace {
 		*traces = append(*traces, l.Trace)
 	}
@@ -87,7 +87,7 @@ func (a *assembler) noteTakenProfile(p heldProfile) {
 
 // takeChoice returns which of the data that arrived after the open window's end went into that window, and which is still
 // pending. Call it after finish.
-func (a *assembler) takeChoice() (c cut.Choice) {
+func (a *assembler) takeChoice() (c position.Choice) {
 	end, taken, p := a.schedule.End(a.window), a.taken, a.pending
 	if a.taken = (labels{}); len(taken.own) == 0 {
 		return c
@@ -128,21 +128,21 @@ func (a *assembler) takeChoice() (c cut.Choice) {
 }
 
 // consumedOf returns the records that say what commits have taken of some ranges, in this history or in a former one.
-func (w *worker) consumedOf(ranges []cut.Range) []*cut.Consumed {
+func (w *worker) consumedOf(ranges []position.Range) []*position.Consumed {
 	if w.former == nil {
 		return w.consumed
 	}
-	before := &cut.Consumed{Tenures: []cut.ConsumedBy{{Partitions: record.AllPartitions()}}}
+	before := &position.Consumed{Tenures: []position.ConsumedBy{{Partitions: record.AllPartitions()}}}
 	for _, r := range ranges {
 		if offset, _ := w.former.Segments.Committed(r.Segment); offset > r.From {
-			before.Whole = append(before.Whole, cut.ByteRange{Segment: r.Segment, To: offset})
+			before.Whole = append(before.Whole, position.ByteRange{Segment: r.Segment, To: offset})
 		}
 	}
 	return append(slices.Clip(w.consumed), before)
 }
 
 // divide splits ranges at the bounds that the records name, so that each record treats each resulting range in one way.
-func divide(ranges []cut.Range, records []*cut.Consumed) (pieces []cut.Range) {
+func divide(ranges []position.Range, records []*position.Consumed) (pieces []position.Range) {
 	for _, r := range ranges {
 		borders := []int64{r.To}
 		for _, c := range records {
@@ -158,7 +158,7 @@ func divide(ranges []cut.Range, records []*cut.Consumed) (pieces []cut.Range) {
 }
 
 // consumedIn returns the record.Decoder.Omit for a piece that divide made.
-func consumedIn(s cut.ByteRange, records []*cut.Consumed, schedule cut.Schedule) func(int, record.Label) bool {
+func consumedIn(s position.ByteRange, records []*position.Consumed, schedule position.Schedule) func(int, record.Label) bool {
 	var tests []func(int, record.Label) bool
 	for _, c := range records {
 		if test := c.In(s, schedule); test != nil {

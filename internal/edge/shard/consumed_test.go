@@ -9,7 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
@@ -69,14 +69,14 @@ func TestOnlyWhatACommitReadIsPassedOver(t *testing.T) {
 	var first, second record.PartitionSet
 	first.Add(0)
 	second.Add(1)
-	records := []*cut.Consumed{{
-		Whole: []cut.ByteRange{{Segment: "a", From: 10, To: 50}}, Partly: []cut.ByteRange{{Segment: "a", From: 50, To: 60}},
-		Tenures: []cut.ConsumedBy{{Partitions: first}, {Partitions: second, Unread: []cut.ByteRange{{Segment: "a", From: 20, To: 30}}}},
+	records := []*position.Consumed{{
+		Whole: []position.ByteRange{{Segment: "a", From: 10, To: 50}}, Partly: []position.ByteRange{{Segment: "a", From: 50, To: 60}},
+		Tenures: []position.ConsumedBy{{Partitions: first}, {Partitions: second, Unread: []position.ByteRange{{Segment: "a", From: 20, To: 30}}}},
 	}}
 	var got []string
-	for _, piece := range divide([]cut.Range{{Segment: "a", To: 70}, {Segment: "b", To: 70}}, records) {
+	for _, piece := range divide([]position.Range{{Segment: "a", To: 70}, {Segment: "b", To: 70}}, records) {
 		text := fmt.Sprint(piece.Segment, piece.From, "-", piece.To)
-		if omit := consumedIn(piece.Stretch(), records, cut.Schedule{}); omit != nil {
+		if omit := consumedIn(piece.Stretch(), records, position.Schedule{}); omit != nil {
 			text += fmt.Sprint(" ", omit(0, record.Label{}), omit(1, record.Label{}), omit(2, record.Label{}))
 		}
 		got = append(got, text)

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/scratch"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
@@ -13,19 +13,19 @@ import (
 
 // fit is the sink that fills the open window's Fitter. It counts what goes in, for the commit's check.
 type fit struct {
-	cfg     Config
-	plain   *cut.Plain
-	breathe func() // called often in a long step
-	window  int64
-	fitter  *model.Fitter
-	result  Result
-	chunks  [][]*chunk    // by slot
-	scratch *scratch.File // has their data
-	load    []int         // by slot: the bytes of the last window's chunks
+	cfg        Config
+	countsOnly *position.CountsOnly
+	breathe    func() // called often in a long step
+	window     int64
+	fitter     *model.Fitter
+	result     Result
+	chunks     [][]*chunk    // by slot
+	scratch    *scratch.File // has their data
+	load       []int         // by slot: the bytes of the last window's chunks
 }
 
-func newFit(cfg Config, st *cut.State, slots int, breathe func()) *fit {
-	f := &fit{cfg: cfg, breathe: breathe, plain: st.Plain}
+func newFit(cfg Config, st *position.State, slots int, breathe func()) *fit {
+	f := &fit{cfg: cfg, breathe: breathe, countsOnly: st.CountsOnly}
 	fitter := model.NewFitter(cfg.Model)
 	fitter.Spread(slots)
 	f.begin(st.Next, fitter)
@@ -36,8 +36,8 @@ func newFit(cfg Config, st *cut.State, slots int, breathe func()) *fit {
 func (f *fit) begin(window int64, fitter *model.Fitter) {
 	f.window, f.fitter, f.result, f.chunks = window, fitter, Result{}, make([][]*chunk, fitter.Slots())
 	f.scratch = f.cfg.Scratch.NewFile()
-	if p := f.plain; p != nil && window <= p.Window {
-		fitter.Plain = func(service uint64) bool { return len(p.Services) == 0 || slices.Contains(p.Services, service) }
+	if p := f.countsOnly; p != nil && window <= p.Window {
+		fitter.CountsOnly = func(service uint64) bool { return len(p.Services) == 0 || slices.Contains(p.Services, service) }
 	}
 }
 
@@ -92,7 +92,7 @@ func (f *fit) traces(b *span.Batch) {
 			f.result.Taken.Errors++
 		}
 	}
-	f.fitter.Add(b, f.cfg.OnNotable)
+	f.fitter.Add(b, f.cfg.OnCandidate)
 }
 
 func (f *fit) doubt(id span.TraceID) { f.fitter.Doubt(id) }

@@ -16,7 +16,7 @@ func TestAFloodLeavesDataUnderThreeMinutesOld(t *testing.T) {
 		r, worst := newPacedRegion(0), 0
 		for range 600 {
 			r.run(1, 10*capacity, capacity)
-			worst = max(worst, r.backlog.cuts)
+			worst = max(worst, r.backlog.positions)
 		}
 		if worst > 100 {
 			t.Errorf("the shard fell %d s behind", worst)
@@ -42,7 +42,7 @@ func floodOneCore(offer func(second int) float64) (minutes []float64, worst int)
 	const idle, window, grace = 15, 60, 20
 	r := newPacedRegion(0)
 	bytesOf := func(seq uint64) float64 {
-		if c := r.snap.Cut(seq); c != nil {
+		if c := r.snap.Position(seq); c != nil {
 			return float64(c.Bytes())
 		}
 		return 0
@@ -53,18 +53,18 @@ func floodOneCore(offer func(second int) float64) (minutes []float64, worst int)
 		time.Sleep(time.Second)
 		offered := int64(min(offer(second)*capacity, 0.9/intakeCost))
 		taken := min(offered, cmp.Or(r.limit, offered))
-		r.cut(taken)
+		r.position(taken)
 		r.snap.Last().Limit, r.snap.Last().Refused = r.limit, offered-taken
 		core := 1 - intakeCost*float64(taken)
-		for credit += core; credit > 0 && (merge > 0 || r.snap.Cut(r.next) != nil); {
+		for credit += core; credit > 0 && (merge > 0 || r.snap.Position(r.next) != nil); {
 			if merged := min(merge, credit); merged > 0 {
 				merge, credit, worst = merge-merged, credit-merged, max(worst, second-sealed)
 				continue
 			}
 			read, fitted := bytesOf(r.next), bytesOf(r.next-idle)
 			cpu := read*readCost + fitted*fitCost
-			r.pace.cost.add(effort{cpu * (1 + mergePart), read, read / 100, fitted / 100}, time.Now())
-			r.pace.read, r.pace.worked, credit = r.pace.read+read, r.pace.worked+time.Duration(cpu/core*1e9), credit-cpu
+			r.control.cost.add(effort{cpu * (1 + mergePart), read, read / 100, fitted / 100}, time.Now())
+			r.control.read, r.control.worked, credit = r.control.read+read, r.control.worked+time.Duration(cpu/core*1e9), credit-cpu
 			if r.next%window == grace {
 				for i := range uint64(window) {
 					merge, sealed = merge+bytesOf(r.next-grace-i)*mergeCost, int(r.next)
@@ -75,7 +75,7 @@ func floodOneCore(offer func(second int) float64) (minutes []float64, worst int)
 		held := 1 - max(credit, 0)/core
 		credit, r.backlog = min(credit, 0), backlog{}
 		r.backlog.add(r.snap, r.next, 1)
-		r.limit, _ = r.pace.limit(r.backlog, background.Usage{Held: time.Duration(held * 1e9), OnCore: time.Duration(held * core * 1e9)}, time.Now())
+		r.limit, _ = r.control.limit(r.backlog, background.Usage{Held: time.Duration(held * 1e9), OnCore: time.Duration(held * core * 1e9)}, time.Now())
 		if minute += float64(taken) / capacity / window; second%window == window-1 {
 			minutes, minute = append(minutes, minute), 0
 		}

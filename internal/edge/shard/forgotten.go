@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/span/record"
 )
 
@@ -11,11 +11,11 @@ const mostDigests = 4 << 20
 
 // remembrance is what the open window leaves for the time when its fingerprints have gone, and what it makes of those that are gone already.
 type remembrance struct {
-	forgotten *cut.ForgottenTimes
+	forgotten *position.ForgottenTimes
 
 	digests   map[int64]dedup.Digests // by the window whose commit is sure to have all of the request
-	badClocks cut.Readings            // of what the window counts at its arrival
-	repeated  *cut.Period             // see Result.Repeated
+	badClocks position.Readings       // of what the window counts at its arrival
+	repeated  *position.Period        // see Result.Repeated
 }
 
 // addDigest notes a request. One that came after the open window's end may have spans for the next, and a resend must not pass for counted without those.
@@ -33,14 +33,14 @@ func (m *remembrance) noteClock(clock uint64, sent, counts int64, bad bool) {
 		return
 	}
 	if m.badClocks == nil {
-		m.badClocks = cut.Readings{}
+		m.badClocks = position.Readings{}
 	}
-	m.badClocks.Add(cut.Reading{Clock: clock, Ends: cut.Period{From: sent, To: sent}, Arrived: cut.Period{From: counts, To: counts}})
+	m.badClocks.Add(position.Reading{Clock: clock, Ends: position.Period{From: sent, To: sent}, Arrived: position.Period{From: counts, To: counts}})
 }
 
 // noteRepeat notes data whose clock has shown its end before, among what is forgotten.
 func (m *remembrance) noteRepeat(clock uint64, sent, counts int64, bad bool) {
-	if at := (cut.Period{From: counts, To: counts}); m.forgotten.MayHave(clock, sent, bad) {
+	if at := (position.Period{From: counts, To: counts}); m.forgotten.MayHave(clock, sent, bad) {
 		if m.repeated == nil {
 			m.repeated = new(at)
 		}

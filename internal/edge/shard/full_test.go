@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tracefold/internal/base/memory"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/span"
 )
 
@@ -14,7 +14,7 @@ import (
 func TestAFullWindowStopsIntakeOnlyUntilItsSeal(t *testing.T) {
 	r := newRig(t)
 	w := &worker{assembler: r.a, changed: make(chan struct{})}
-	w.fit = newFit(Config{Schedule: r.a.schedule}, &cut.State{Next: epoch}, 1, func() {})
+	w.fit = newFit(Config{Schedule: r.a.schedule}, &position.State{Next: epoch}, 1, func() {})
 	w.full.Store(true)
 	if w.seal(); w.full.Load() {
 		t.Error("intake stays stopped")
@@ -23,9 +23,9 @@ func TestAFullWindowStopsIntakeOnlyUntilItsSeal(t *testing.T) {
 
 func TestAWindowThatIsFullOfFingerprintsLeavesATrickleForLightSenders(t *testing.T) {
 	const room = 1 << 20
-	r, snap := newRig(t), &cut.Snapshot{Cuts: []*cut.Cut{{}}}
+	r, snap := newRig(t), &position.Snapshot{Positions: []*position.Position{{}}}
 	w := &worker{node: new(Node), assembler: r.a, accounts: accounts{windows: memory.Fixed(room)}, ceiling: ceiling{window: time.Minute}}
-	w.fit = newFit(Config{Schedule: r.a.schedule}, &cut.State{Next: epoch}, 1, func() {})
+	w.fit = newFit(Config{Schedule: r.a.schedule}, &position.State{Next: epoch}, 1, func() {})
 	w.ceiling.read(50_000, 1000, room)
 	limit := func() int64 {
 		full, _ := w.fitMemory()

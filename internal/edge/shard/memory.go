@@ -2,7 +2,7 @@ package shard
 
 import (
 	"tracefold/internal/base/memory"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/store"
 )
 
@@ -13,7 +13,7 @@ const loggedPercent = 65
 // accounts are a worker's part of its node's memory.
 type accounts struct{ traces, windows *memory.Account }
 
-func openAccounts(b *memory.Budget, t cut.Tenure) accounts {
+func openAccounts(b *memory.Budget, t position.Assignment) accounts {
 	weight := int64(max(t.Partitions.Len(), 1))
 	return accounts{b.OpenPart(memory.Traces, weight), b.OpenPart(memory.Windows, weight)}
 }
@@ -24,9 +24,9 @@ func (a accounts) close() {
 }
 
 // tableBytes returns what sizes a tenure's tables: its share, by partitions, of what all the node's tenures have for that.
-func tableBytes(all int64, t cut.Tenure, st *cut.State) int64 {
+func tableBytes(all int64, t position.Assignment, st *position.State) int64 {
 	partitions := 0
-	for _, other := range st.Tenures {
+	for _, other := range st.Assignments {
 		if other.Session == t.Session {
 			partitions += other.Partitions.Len()
 		}
@@ -39,7 +39,7 @@ func tableBytes(all int64, t cut.Tenure, st *cut.State) int64 {
 func (w *worker) fitMemory() (full, crowded bool) {
 	a, fitter := &w.assembler, w.fit.fitter
 	a.pending.shrink(max(a.budget/8, slabCells*cellBytes*2))
-	w.accounts.traces.Set(int64(a.pending.held() + a.profileBytes + a.aside.bytes))
+	w.accounts.traces.Set(int64(a.pending.held() + a.profileBytes + a.deferred.bytes))
 	a.budget = int(w.accounts.traces.Allowed())
 
 	a.index.Allow(w.node.cfg.Model.MemoryBytes / 3) // not by its partitions, as the files that it reads may be of a larger tenure
@@ -52,16 +52,16 @@ func (w *worker) fitMemory() (full, crowded bool) {
 	w.accounts.windows.Set(held)
 	fitter.Allow(allowed/100*loggedPercent - open)
 	most := allowed / 2 * 3
-	overflows := fitter.Bytes() > most || fitter.Full() || a.aside.bytes > min(a.budget/2, store.MaxSize/4)
+	overflows := fitter.Bytes() > most || fitter.Full() || a.deferred.bytes > min(a.budget/2, store.MaxSize/4)
 	w.overflows.Store(overflows)
 	return open > most || overflows, held > allowed && w.accounts.windows.Short()
 }
 
 // memoryLimit returns the bytes a second that the region may take, or 0 for any number. The caller holds w.mu.
-func (w *worker) memoryLimit(snap *cut.Snapshot) int64 {
+func (w *worker) memoryLimit(snap *position.Snapshot) int64 {
 	limit := w.ceiling.limit(snap)
 	if w.full.Load() {
-		return cut.Tighter(limit, w.ceiling.whenFull(w.overflows.Load()))
+		return position.Tighter(limit, w.ceiling.whenFull(w.overflows.Load()))
 	}
 	return limit
 }

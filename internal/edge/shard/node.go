@@ -19,8 +19,8 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/memory"
 	"tracefold/internal/base/scratch"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -38,11 +38,11 @@ var errNotOwner = errors.New("this node does not hold the tenure")
 
 // Config is what the workers of one node share.
 type Config struct {
-	Schedule  cut.Schedule
-	Model     model.Config
-	Memory    *memory.Budget // may be nil
-	Scratch   *scratch.Space // for chunks; it may be nil
-	MostLanes int            // workers that the node has cores and memory for
+	Schedule    position.Schedule
+	Model       model.Config
+	Memory      *memory.Budget // may be nil
+	Scratch     *scratch.Space // for chunks; it may be nil
+	MostThreads int            // workers that the node has cores and memory for
 	// DiskRoom returns the bytes that the node's disk can still take, even if intake pushes back.
 	DiskRoom func() int64
 	// Rate, if not 0, is the most bytes of cuts that a worker reads in a second.
@@ -51,7 +51,7 @@ type Config struct {
 	Detour func(holder coord.Member) string
 	// OnNotable, if set, hears of traces that would make good exemplars. It must
 	// not block, or keep spans.
-	OnNotable func(span.TraceID, []span.Skeleton, model.Notable)
+	OnCandidate func(span.TraceID, []span.Skeleton, model.Candidate)
 }
 
 // Node runs one node's workers, and serves its segments to all workers.
@@ -60,7 +60,7 @@ type Node struct {
 	cluster *coord.Cluster
 	peer    *peer.Node
 	store   *store.Store
-	view    *cut.View
+	view    *position.View
 	slicer  slicer
 	finder  *dedup.Finder
 	resends *lru.Cache[resendsKey, []byte] // never changed
@@ -68,13 +68,13 @@ type Node struct {
 	mu      sync.Mutex
 	workers map[uint64]*worker // by tenure
 	staged  map[Ref]*stagedResult
-	lanes   int
-	pace    pace
+	threads int
+	control controller
 }
 
 // New returns a node that serves its peers at once, and works once it is Run.
-func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *cut.View) *Node {
-	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, staged: map[Ref]*stagedResult{}, lanes: 1, pace: pace{at: time.Now(), updated: time.Now()}}
+func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *position.View) *Node {
+	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, staged: map[Ref]*stagedResult{}, threads: 1, control: controller{at: time.Now(), updated: time.Now()}}
 	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
 	n.finder = dedup.NewFinder()
 	n.resends, _ = lru.New[resendsKey, []byte](keptResends) // fails only for a size of zero
@@ -96,7 +96,7 @@ func (n *Node) Run(ctx context.Context) {
 		if st := snap.State; st != nil {
 			n.mu.Lock()
 			maps.DeleteFunc(n.workers, func(_ uint64, w *worker) bool {
-				ended := !slices.Contains(st.Tenures, w.tenure)
+				ended := !slices.Contains(st.Assignments, w.assignment)
 				if ended {
 					w.stop()
 				}
@@ -109,7 +109,7 @@ func (n *Node) Run(ctx context.Context) {
 				}
 				return void || ref.Window < st.Next
 			})
-			for _, t := range st.Tenures {
+			for _, t := range st.Assignments {
 				if n.workers[t.ID] == nil && t.Session == n.cluster.Self().Session {
 					ctx, stop := context.WithCancel(ctx)
 					w := newWorker(ctx, n, t, snap)
@@ -144,24 +144,24 @@ func (n *Node) note(did effort, worked time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	abreast := max(min(len(n.workers), background.Turns()), 1)
-	n.pace.worked, n.pace.read = n.pace.worked+worked/time.Duration(abreast), n.pace.read+did.bytes
+	n.control.worked, n.control.read = n.control.worked+worked/time.Duration(abreast), n.control.read+did.bytes
 	did.cpu *= 1/float64(abreast) + mergePart/float64(background.Turns())
-	n.pace.cost.add(did, time.Now())
+	n.control.cost.add(did, time.Now())
 }
 
 // Failure is a tenure whose worker has ended, as the model's code failed on its data, or its disk lost a chunk.
 type Failure struct {
-	Tenure uint64    `json:"tenure"`
-	Plain  cut.Plain `json:"plain"`          // what may get its successor through
-	Disk   bool      `json:"disk,omitempty"` // the data is not to blame, so nothing need be plain
+	Assignment uint64              `json:"tenure"`
+	CountsOnly position.CountsOnly `json:"plain"`          // what may get its successor through
+	Disk       bool                `json:"disk,omitempty"` // the data is not to blame, so nothing need be plain
 }
 
 // Progress is how a node's workers are doing.
 type Progress struct {
-	Lag   time.Duration `json:"lag,omitempty"`   // how far the slowest worker is behind the cuts
-	Limit int64         `json:"limit,omitempty"` // if not 0, the most bytes a second that the region should take
-	Busy  float64       `json:"busy,omitempty"`  // the part of their time that they need
-	Lanes int           `json:"lanes"`           // how many workers the node's load calls for
+	Lag     time.Duration `json:"lag,omitempty"`   // how far the slowest worker is behind the cuts
+	Limit   int64         `json:"limit,omitempty"` // if not 0, the most bytes a second that the region should take
+	Busy    float64       `json:"busy,omitempty"`  // the part of their time that they need
+	Threads int           `json:"lanes"`           // how many workers the node's load calls for
 	// Stalled is how long some worker has been at one step that should take moments.
 	Stalled time.Duration `json:"stalled,omitempty"`
 	Failed  []Failure     `json:"failed,omitempty"`
@@ -175,7 +175,7 @@ func (n *Node) Behind() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		return w.next+fewCuts <= last
+		return w.next+fewPositions <= last
 	})
 }
 
@@ -189,9 +189,9 @@ func (n *Node) Progress() Progress {
 	snap := n.view.Current()
 	for _, w := range n.workers {
 		w.mu.Lock()
-		b.add(snap, w.next, w.tenure.Share())
+		b.add(snap, w.next, w.assignment.Share())
 		b.awaits = b.awaits || w.awaited.Load() > 0
-		p.Limit = cut.Tighter(p.Limit, w.memoryLimit(snap))
+		p.Limit = position.Tighter(p.Limit, w.memoryLimit(snap))
 		if w.failure != nil {
 			p.Failed = append(p.Failed, *w.failure)
 		}
@@ -199,13 +199,13 @@ func (n *Node) Progress() Progress {
 		p.Stalled = max(p.Stalled, w.working.stalled(), w.staging.stalled())
 		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
 	}
-	limit, busy := n.pace.limit(b, background.Used(), time.Now())
-	p.Limit, p.Busy, p.Lag = cut.Tighter(p.Limit, limit), busy, b.lag
+	limit, busy := n.control.limit(b, background.Used(), time.Now())
+	p.Limit, p.Busy, p.Lag = position.Tighter(p.Limit, limit), busy, b.lag
 	measured := !slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool { return w.load.Load() == 0 })
 	// A change of lanes costs a replay, so the band in which they stay is wide.
-	if each := cores / float64(n.lanes); measured && (each > 0.7 || each < 0.2) {
-		n.lanes = min(max(int(math.Ceil(cores/0.5)), 1), n.cfg.MostLanes)
+	if each := cores / float64(n.threads); measured && (each > 0.7 || each < 0.2) {
+		n.threads = min(max(int(math.Ceil(cores/0.5)), 1), n.cfg.MostThreads)
 	}
-	p.Lanes = n.lanes
+	p.Threads = n.threads
 	return p
 }

@@ -59,7 +59,7 @@ func ServeMore(n *peer.Node, await func(context.Context, Ref, Counts) (Counts, e
 
 func (n *Node) awaitMore(ctx context.Context, ref Ref, have Counts) (Counts, error) {
 	for {
-		w, open, changed := n.opened(ref.Tenure)
+		w, open, changed := n.opened(ref.Assignment)
 		if w == nil {
 			return nil, errNotOwner
 		}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 const (
@@ -14,7 +14,7 @@ const (
 	// lately is the same for its share of a core.
 	lately = 8 * time.Second
 	// A worker that keeps up has at most fewCuts to read.
-	fewCuts = 2
+	fewPositions = 2
 	// A node sets a limit once its backlog is over mostCuts and keep, if it has worked for leastWork lately, so that its speed is known.
 	mostCuts, leastWork = 10, 15 * time.Second
 	// The limit steers the backlog to keep of work. It fills what is lacking within fill. It drains what is more within drain, but at
@@ -33,25 +33,25 @@ const (
 
 // backlog is what a node's workers have yet to read.
 type backlog struct {
-	cuts    int           // of the slowest
-	lag     time.Duration // the same
-	bytes   float64       // of their partitions
-	coming  float64       // those that have lately come in a second
-	share   float64       // of the region's partitions that they have
-	awaits  bool          // one waits for a silent node
-	pressed bool          // senders offer more than the region's limit
+	positions int           // of the slowest
+	lag       time.Duration // the same
+	bytes     float64       // of their partitions
+	coming    float64       // those that have lately come in a second
+	share     float64       // of the region's partitions that they have
+	awaits    bool          // one waits for a silent node
+	pressed   bool          // senders offer more than the region's limit
 }
 
 // add counts a worker, given its first unread cut.
-func (b *backlog) add(snap *cut.Snapshot, next uint64, share float64) {
-	b.share, b.pressed = b.share+share, snap.Last().Refusal() == cut.Behind
-	for c := snap.Cut(next); c != nil; c = snap.Cut(c.Seq + 1) {
-		b.cuts, b.lag = max(b.cuts, int(c.Seq+1-next)), max(b.lag, time.Duration(snap.Last().Time-c.Since))
+func (b *backlog) add(snap *position.Snapshot, next uint64, share float64) {
+	b.share, b.pressed = b.share+share, snap.Last().Refusal() == position.Behind
+	for c := snap.Position(next); c != nil; c = snap.Position(c.Seq + 1) {
+		b.positions, b.lag = max(b.positions, int(c.Seq+1-next)), max(b.lag, time.Duration(snap.Last().Time-c.Since))
 		b.bytes += float64(c.Bytes()) * share
 	}
 	var came average
-	for i := len(snap.Cuts) - 1; i >= 0 && came.seconds < lately.Seconds(); i-- {
-		c := snap.Cuts[i]
+	for i := len(snap.Positions) - 1; i >= 0 && came.seconds < lately.Seconds(); i-- {
+		c := snap.Positions[i]
 		came.add(float64(c.Bytes()), time.Duration(c.Time-c.Since), 0, lately)
 	}
 	b.coming += came.sum / max(came.seconds, lately.Seconds()) * share
@@ -69,7 +69,7 @@ func (a *average) value() float64 { return a.sum / a.seconds }
 
 // pace works out how much data a node can keep up with. It outlasts tenures, so a replay
 // is judged by the work that it is. It does no I/O, and reads no clock.
-type pace struct {
+type controller struct {
 	// Since speed was last updated: the bytes of the node's partitions that were read, the time at work, and the time behind.
 	read           float64
 	worked, behind time.Duration
@@ -85,8 +85,8 @@ type pace struct {
 }
 
 // limit returns the bytes a second that the region should take, or 0 for any number, and the part of its time that the node needs.
-func (p *pace) limit(b backlog, used background.Usage, now time.Time) (limit int64, load float64) {
-	behind, since := b.cuts > fewCuts, now.Sub(p.updated)
+func (p *controller) limit(b backlog, used background.Usage, now time.Time) (limit int64, load float64) {
+	behind, since := b.positions > fewPositions, now.Sub(p.updated)
 	if behind && !b.awaits {
 		p.behind += now.Sub(p.at) // whatever held it up: a merge, intake, or a commit elsewhere
 	}
@@ -98,7 +98,7 @@ func (p *pace) limit(b backlog, used background.Usage, now time.Time) (limit int
 		p.steps.add(p.read, p.worked, min(since, mostStuck), remember)
 		p.core.add(p.used.OnCore.Seconds(), p.used.Held, min(since, mostStuck), remember)
 		p.read, p.worked, p.behind, p.used, p.updated = 0, 0, 0, background.Usage{}, now
-	case since-p.used.Held > mostStuck && b.cuts > mostCuts:
+	case since-p.used.Held > mostStuck && b.positions > mostCuts:
 		p.behind = 0 // its speed is kept for when it moves again
 		return 1, 1
 	}
@@ -111,7 +111,7 @@ func (p *pace) limit(b backlog, used background.Usage, now time.Time) (limit int
 	lacking := speed*keep.Seconds() - b.bytes - min(owed, 2*b.bytes) // a worker that has nothing to read lacks work, whatever it owes
 	flooded := behind && p.steps.seconds >= leastSteps.Seconds() && b.bytes > p.steps.value()*flood.Seconds()
 	flooded = flooded || behind && b.coming > surge*affords && b.bytes+owed > affords*burst.Seconds()
-	behindForLong := b.cuts > mostCuts && p.speed.seconds >= leastWork.Seconds()
+	behindForLong := b.positions > mostCuts && p.speed.seconds >= leastWork.Seconds()
 	// A limit lasts while senders press on it. Lifted between two merges, it would let in all that they have queued.
 	if p.limiting = (flooded || behindForLong) && lacking <= 0 || p.limiting && b.pressed; !p.limiting {
 		return 0, min(p.speed.seconds/remember.Seconds(), 1)

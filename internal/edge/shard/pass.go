@@ -145,7 +145,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 				}
 				whole := a.batch.Expand(s)
 				whole.Content = a.batch.Content(i)
-				a.setAside(r.source.stretch, first, r.source.arrival(), r.source.stamp).AddSpan(t.ID, &whole, a.batch.Former[i]...)
+				a.deferRecord(r.source.stretch, first, r.source.arrival(), r.source.stamp).AddSpan(t.ID, &whole, a.batch.Former[i]...)
 			}
 		}
 		a.pending.unuse(r.source)

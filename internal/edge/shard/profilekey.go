@@ -22,7 +22,7 @@ func (a *assembler) judge(p heldProfile) dedup.Verdict {
 	for i, identity := range append([]uint64{p.identity}, p.former...) {
 		key := func(hash uint64) dedup.Key { return dedup.ProfileKey(p.sent, identity, hash) }
 		// Releases up to 2416ff7 took the identity alone for the fingerprint. A later profile may have the same.
-		if verdict := a.index.FindNarrow(key(identity), end, arrival); verdict != dedup.New {
+		if verdict := a.index.FindLegacy(key(identity), end, arrival); verdict != dedup.New {
 			return verdict
 		}
 		hash := stacks.Fingerprint(identity, p.sent, p.body)

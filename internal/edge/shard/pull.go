@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/span/record"
 )
@@ -52,13 +52,13 @@ type writer struct {
 
 // pull is one range being read.
 type pull struct {
-	cut.Range
-	cut     uint64
-	writer  *writer
-	slice   []byte
-	err     error
-	fetched chan struct{}
-	omit    func(int, record.Label) bool // what commits have taken of it
+	position.Range
+	position uint64
+	writer   *writer
+	slice    []byte
+	err      error
+	fetched  chan struct{}
+	omit     func(int, record.Label) bool // what commits have taken of it
 
 	// pick has the owner's records picked out of the range, from its own copy if
 	// it has one. Otherwise all owners ask the first holder, which splits it once.
@@ -66,7 +66,7 @@ type pull struct {
 }
 
 // ask begins to fetch the cut that is to be read next. Asking twice is harmless.
-func (p *puller) ask(ctx context.Context, c pacedCut) {
+func (p *puller) ask(ctx context.Context, c pacedPosition) {
 	if p.asked == c.Seq {
 		return
 	}
@@ -83,7 +83,7 @@ func (p *puller) ask(ctx context.Context, c pacedCut) {
 
 // read feeds the cut that was asked for to the assembler. It returns what it
 // had to leave out.
-func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) (skips []Skip) {
+func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (skips []Skip) {
 	for i, round := range p.rounds {
 		if i > 0 {
 			p.start(ctx, round, c.Seq, 0)
@@ -112,13 +112,13 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) (skips []Sk
 // start fetches ranges of different writers in the background. Each owner begins
 // with another writer.
 func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread time.Duration) {
-	first := p.tenure.ID % uint64(len(round))
+	first := p.assignment.ID % uint64(len(round))
 	copy(round, slices.Concat(round[first:], round[:first]))
 	turns := make(chan struct{}, mostPulls)
 	for i, r := range round {
 		w := p.writerOf(r.Range, seq)
-		r.pick = p.tenure.Partitions.Len() >= record.Partitions/4
-		r.cut, r.writer, r.slice, r.fetched = seq, w, w.buf, make(chan struct{})
+		r.pick = p.assignment.Partitions.Len() >= record.Partitions/4
+		r.position, r.writer, r.slice, r.fetched = seq, w, w.buf, make(chan struct{})
 		w.buf = nil // a read that hangs may yet write to it
 		go func() {
 			defer close(r.fetched)
@@ -134,7 +134,7 @@ func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread ti
 
 // rounds groups ranges so that each group has at most one of any writer, and
 // each writer's stay in order.
-func rounds(ranges []cut.Range) (groups [][]*pull) {
+func rounds(ranges []position.Range) (groups [][]*pull) {
 	seen := map[string]int{}
 	for _, r := range ranges {
 		i := seen[r.Writer]
@@ -147,7 +147,7 @@ func rounds(ranges []cut.Range) (groups [][]*pull) {
 	return groups
 }
 
-func (p *puller) writerOf(r cut.Range, seq uint64) *writer {
+func (p *puller) writerOf(r position.Range, seq uint64) *writer {
 	if r.Holed {
 		return &writer{decoder: record.NewGapDecoder()}
 	}
@@ -190,8 +190,8 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 	req := sliceRequest{
 		Range:       rangeKey{r.Segment, r.From, r.To},
-		Cut:         r.cut,
-		Partitions:  p.tenure.Partitions,
+		Position:    r.position,
+		Partitions:  p.assignment.Partitions,
 		Have:        r.writer.decoder.Have(),
 		Definitions: definitions,
 		Pick:        r.pick || r.Holed,

@@ -10,8 +10,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -74,11 +74,11 @@ func (a *absence) look(s *store.Store, now int64) {
 
 // began reports whether files are absent that intake may have relied on at a time. It notices within a few cuts, and then looks in the digests itself.
 func (a *absence) began(after int64) bool {
-	return a.lacks != [2]bool{} && after < a.noticed+int64(5*cut.Every)
+	return a.lacks != [2]bool{} && after < a.noticed+int64(5*position.Every)
 }
 
 // resendsIn returns those of a range that was acknowledged after since.
-func (p *puller) resendsIn(ctx context.Context, r cut.Range, since int64) *resends {
+func (p *puller) resendsIn(ctx context.Context, r position.Range, since int64) *resends {
 	return &resends{always: p.absence.began(since), ask: func() map[uint64]bool {
 		hashes, snap := map[uint64]bool{}, p.node.view.Current()
 		req := sliceRequest{Range: rangeKey{r.Segment, r.From, r.To}, CountedBy: wholeBefore(snap.State, since)}
@@ -94,12 +94,12 @@ func (p *puller) resendsIn(ctx context.Context, r cut.Range, since int64) *resen
 
 // wholeBefore returns a time, no later than since, before which all that arrived is in committed models.
 // The digests of the windows that end by then are of requests that were counted whole, and that came before since.
-func wholeBefore(st *cut.State, since int64) int64 {
+func wholeBefore(st *position.State, since int64) int64 {
 	times := []int64{since, st.Next}
 	for _, skip := range st.Skipped {
 		times = append(times, skip.Since)
 	}
-	for _, f := range st.Aside {
+	for _, f := range st.Deferred {
 		times = append(times, f.Arrivals...)
 	}
 	return slices.Min(times)
@@ -107,8 +107,8 @@ func wholeBefore(st *cut.State, since int64) int64 {
 
 // endsBy returns a test for the files that have only requests from before a time. That is not known of those from another
 // history, or of those without a label, as releases up to c298602d put the requests of a window's grace into its file.
-func endsBy(s cut.Schedule, t int64) func(*cut.Digests) bool {
-	return func(d *cut.Digests) bool { return s.End(d.Window) <= t && d.LabelBytes > 0 && !d.TakenOver }
+func endsBy(s position.Schedule, t int64) func(*position.Digests) bool {
+	return func(d *position.Digests) bool { return s.End(d.Window) <= t && d.LabelBytes > 0 && !d.TakenOver }
 }
 
 // askAny returns the first answer of some holders, or nil. The spans then wait for their fingerprints like any others.
@@ -147,12 +147,12 @@ func (n *Node) findResends(ctx context.Context, key resendsKey) (hashes []byte, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, findResendsWithin)
 	defer cancel()
-	snap, err := n.view.Await(ctx, func(s *cut.Snapshot) bool { return s.State != nil && s.State.Next >= key.countedBy })
+	snap, err := n.view.Await(ctx, func(s *position.Snapshot) bool { return s.State != nil && s.State.Next >= key.countedBy })
 	if err != nil {
 		return nil, err
 	}
-	earlier, byTick := endsBy(n.cfg.Schedule, key.countedBy), map[dedup.Tick][]*cut.Digests{}
-	files := func(end int64) []*cut.Digests {
+	earlier, byTick := endsBy(n.cfg.Schedule, key.countedBy), map[dedup.Tick][]*position.Digests{}
+	files := func(end int64) []*position.Digests {
 		list, known := byTick[dedup.TickOf(end)]
 		for i := 0; !known && i < len(snap.Digests) && len(list) < mostResendFiles; i++ {
 			if f := snap.Digests[i]; earlier(f) && f.File.MayHoldEnd(end) && !n.store.Away([]string{f.File.Name}) {
@@ -180,11 +180,11 @@ func (n *Node) findResends(ctx context.Context, key resendsKey) (hashes []byte, 
 }
 
 // counted reports whether one of some files has a digest. It passes over those that cannot be read.
-func (n *Node) counted(ctx context.Context, files []*cut.Digests, d record.Digest) bool {
+func (n *Node) counted(ctx context.Context, files []*position.Digests, d record.Digest) bool {
 	read := func(name string, offset int64, size int) ([]byte, error) {
 		return n.store.ReadAt(ctx, name, offset, int64(size))
 	}
-	return slices.ContainsFunc(files, func(f *cut.Digests) bool {
+	return slices.ContainsFunc(files, func(f *position.Digests) bool {
 		found, _ := n.finder.Has(read, &f.File, dedup.SpanKey(d.End, d.Fingerprint))
 		return found
 	})

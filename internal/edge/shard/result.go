@@ -10,20 +10,20 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tracefold/internal/base/background"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 )
 
 const (
-	fingerprintsDir = cut.FingerprintsDir
+	fingerprintsDir = position.FingerprintsDir
 	// restage is well inside the time for which the store keeps an unnamed file.
 	restage = 2 * time.Minute
 )
 
 // outcome is a Result whose files are not yet named or staged, and their contents.
 type outcome struct {
-	result              Result
-	fingerprints, aside []byte
+	result                 Result
+	fingerprints, deferred []byte
 }
 
 // stagedResult is a Result that a leader has asked for. Later attempts at the commit get the same.
@@ -41,7 +41,7 @@ func fileName(window int64, tenure uint64) string {
 }
 
 func (s *sealed) outcome(ctx context.Context) (outcome, error) {
-	o := &outcome{result: s.result, aside: s.aside} // which a call that outlives ctx may still write
+	o := &outcome{result: s.result, deferred: s.deferred} // which a call that outlives ctx may still write
 	if s.fingerprints.Len() > 0 {
 		err := background.With(ctx, background.Due, func() {
 			s.encoding.Lock()
@@ -77,21 +77,21 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 		return Result{}, err
 	}
 	defer staging.rest()
-	r, name := o.result, fileName(ref.Window, ref.Tenure)
+	r, name := o.result, fileName(ref.Window, ref.Assignment)
 	if r.Fingerprints != nil {
 		staging.begin()
 		r.Fingerprints.Name = fingerprintsDir + name
 		// Any label keeps the file if it loses its name. The leader's receipt says what it is.
 		if r.Stored, err = n.store.StageLabelled(ctx, r.Fingerprints.Name, o.fingerprints, []byte{}); err != nil {
-			return Result{}, BlameAside(err, r)
+			return Result{}, BlameDeferred(err, r)
 		}
 	}
-	if r.Aside != nil {
+	if r.Deferred != nil {
 		staging.begin()
-		r.Aside = new(*r.Aside)
-		r.Aside.Name = cut.AsideDir + name
-		if r.StoredAside, err = n.store.StageLabelled(ctx, r.Aside.Name, o.aside, []byte{}); err != nil {
-			return Result{}, BlameAside(err, r)
+		r.Deferred = new(*r.Deferred)
+		r.Deferred.Name = position.AsideDir + name
+		if r.StoredDeferred, err = n.store.StageLabelled(ctx, r.Deferred.Name, o.deferred, []byte{}); err != nil {
+			return Result{}, BlameDeferred(err, r)
 		}
 	}
 	staged.result, staged.at = r, time.Now()
@@ -104,7 +104,7 @@ func (n *Node) outcome(ctx context.Context, ref Ref) (outcome, *activity, error)
 		o, err := n.storedOutcome(ctx, ref)
 		return o, new(activity), err
 	}
-	w, s, err := n.sealed(ctx, ref.Tenure, ref.Window)
+	w, s, err := n.sealed(ctx, ref.Assignment, ref.Window)
 	if err != nil {
 		return outcome{}, nil, err
 	}
@@ -113,8 +113,8 @@ func (n *Node) outcome(ctx context.Context, ref Ref) (outcome, *activity, error)
 }
 
 // void reports whether st, which may be out of date, shows that no commit can ever take r's work: its tenure has ended first.
-func (r Ref) void(st *cut.State) bool {
-	return r.Window == st.Next && r.Tenure <= st.Issued && !slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.ID == r.Tenure })
+func (r Ref) void(st *position.State) bool {
+	return r.Window == st.Next && r.Assignment <= st.Issued && !slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.ID == r.Assignment })
 }
 
 // discard frees the room of what a void result set aside, which the next attempt at the commit may need.
@@ -123,7 +123,7 @@ func (n *Node) discard(ctx context.Context, staged *stagedResult) {
 		return
 	}
 	defer staged.turn.Release(1)
-	if r := staged.result; r.Aside != nil {
-		n.store.Discard(r.StoredAside)
+	if r := staged.result; r.Deferred != nil {
+		n.store.Discard(r.StoredDeferred)
 	}
 }

@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/span/record"
 )
 
 func TestRecordsAreResumedThoughEveryCutSealsAWindow(t *testing.T) {
 	s := newScript(t)
-	s.obs.schedule = cut.Schedule{Window: time.Second}
-	s.obs.snap.State.Aside = []cut.Aside{{Name: "x", Partitions: record.PartitionSet{1}}}
-	s.cuts(1).want("load, read 1, seal, open, resume x, wait")
+	s.obs.schedule = position.Schedule{Window: time.Second}
+	s.obs.snap.State.Deferred = []position.Deferred{{Name: "x", Partitions: record.PartitionSet{1}}}
+	s.positions(1).want("load, read 1, seal, open, resume x, wait")
 }

@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"tracefold/internal/base/scratch"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
@@ -28,7 +28,7 @@ type sealed struct {
 	scratch      *scratch.File // has their data
 	load         []int         // see Share
 	fingerprints *dedup.Sealed
-	aside        []byte // the file of what was set aside, if anything was
+	deferred     []byte // the file of what was set aside, if anything was
 	result       Result // without its files
 
 	encoding sync.Mutex // of fingerprints
@@ -47,10 +47,10 @@ func (c *chunk) set(data scratch.Piece) {
 
 // ChunkID names a chunk. No other has the name, since a shard that starts again is a new tenure.
 type ChunkID struct {
-	Tenure uint64 `json:"tenure"`
-	Window int64  `json:"window"`
-	Slot   int    `json:"slot"` // a share of the model's keys
-	Seq    int    `json:"seq"`
+	Assignment uint64 `json:"tenure"`
+	Window     int64  `json:"window"`
+	Slot       int    `json:"slot"` // a share of the model's keys
+	Seq        int    `json:"seq"`
 }
 
 // among returns the chunk from those of its tenure and window, or nil.
@@ -62,22 +62,22 @@ func (id ChunkID) among(chunks [][]*chunk) *chunk {
 }
 
 // Manifest names the chunks that make a window's model.
-type Manifest struct {
+type ChunkList struct {
 	Window int64
 	Shares []Share
 }
 
 // Share is one tenure's part of a Manifest.
 type Share struct {
-	Addr   string `json:"-"`
-	Tenure uint64 `json:"tenure"`
-	SealAt int64  `json:"seal_at"` // how far it has read. That depends on its node's grace, which can change
-	Chunks []int  `json:"chunks"`  // how many, by slot
-	Load   []int  `json:"load"`    // the bytes that each slot had in the window before, if the tenure made that
+	Addr       string `json:"-"`
+	Assignment uint64 `json:"tenure"`
+	SealAt     int64  `json:"seal_at"` // how far it has read. That depends on its node's grace, which can change
+	Chunks     []int  `json:"chunks"`  // how many, by slot
+	Load       []int  `json:"load"`    // the bytes that each slot had in the window before, if the tenure made that
 }
 
 // Load returns how much work to expect of each slot that the chunks are in.
-func (m Manifest) Load() (load []int) {
+func (m ChunkList) Load() (load []int) {
 	for _, s := range m.Shares {
 		load = append(load, make([]int, max(len(s.Chunks)-len(load), 0))...)
 		for slot, bytes := range s.Load[:min(len(s.Load), len(s.Chunks))] {
@@ -89,30 +89,30 @@ func (m Manifest) Load() (load []int) {
 
 // Ref names one tenure's work on one window.
 type Ref struct {
-	Addr   string `json:"addr"` // of the node that holds the tenure
-	Tenure uint64 `json:"tenure"`
-	Window int64  `json:"window"`
+	Addr       string `json:"addr"` // of the node that holds the tenure
+	Assignment uint64 `json:"tenure"`
+	Window     int64  `json:"window"`
 	// FromCheckpoint asks any node for the Result in the tenure's checkpoint.
 	FromCheckpoint bool `json:"from_checkpoint,omitempty"`
 }
 
 // Result is what must be committed along with a tenure's chunks.
 type Result struct {
-	Taken        model.Totals   `json:"taken"`        // what the chunks hold
-	Fingerprints *dedup.File    `json:"fingerprints"` // nil if there are none
-	Stored       store.Ref      `json:"stored"`       // that file, staged
-	Blind        bool           `json:"blind"`        // duplicates may have been counted
-	Unchecked    dedup.Ticks    `json:"unchecked"`    // likewise, among what ends at these times
-	BadClocks    []cut.Reading  `json:"bad_clocks"`
-	Digests      dedup.Digests  `json:"digests,omitempty"`  // of the requests that it read
-	Repeated     *cut.Period    `json:"repeated,omitempty"` // when data counts that a bad clock may hide as a resend; it includes its end
-	Writers      cut.Writers    `json:"writers"`
-	Skipped      []Skip         `json:"skipped"`
-	Consumed     cut.ConsumedBy `json:"consumed"`
-	Unreadable   int            `json:"unreadable"` // acknowledged profiles that are in no model
+	Taken        model.Totals        `json:"taken"`        // what the chunks hold
+	Fingerprints *dedup.File         `json:"fingerprints"` // nil if there are none
+	Stored       store.Ref           `json:"stored"`       // that file, staged
+	Blind        bool                `json:"blind"`        // duplicates may have been counted
+	Unchecked    dedup.Ticks         `json:"unchecked"`    // likewise, among what ends at these times
+	BadClocks    []position.Reading  `json:"bad_clocks"`
+	Digests      dedup.Digests       `json:"digests,omitempty"`  // of the requests that it read
+	Repeated     *position.Period    `json:"repeated,omitempty"` // when data counts that a bad clock may hide as a resend; it includes its end
+	Writers      position.Writers    `json:"writers"`
+	Skipped      []Skip              `json:"skipped"`
+	Consumed     position.ConsumedBy `json:"consumed"`
+	Unreadable   int                 `json:"unreadable"` // acknowledged profiles that are in no model
 
-	Aside       *cut.Aside `json:"aside"`        // nil if nothing was set aside
-	StoredAside store.Ref  `json:"stored_aside"` // that file, staged
+	Deferred       *position.Deferred `json:"aside"`        // nil if nothing was set aside
+	StoredDeferred store.Ref          `json:"stored_aside"` // that file, staged
 	// Resumed names the earlier Aside files that the tenure has read, and Lost those that are gone for good.
 	Resumed []string `json:"resumed"`
 	Lost    []string `json:"lost"`
@@ -159,10 +159,10 @@ func ServeChunks(n *peer.Node, get func(context.Context, ChunkID) ([]byte, error
 
 // Chunk returns a chunk of one of the node's tenures, once it exists. It must not be changed.
 func (n *Node) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
-	if w, open, _ := n.opened(id.Tenure); open.window == id.Window && id.among(open.bySlot) != nil {
+	if w, open, _ := n.opened(id.Assignment); open.window == id.Window && id.among(open.bySlot) != nil {
 		return w.readChunk(id.among(open.bySlot))
 	}
-	w, s, err := n.sealed(ctx, id.Tenure, id.Window)
+	w, s, err := n.sealed(ctx, id.Assignment, id.Window)
 	if err != nil {
 		return nil, err
 	}
@@ -188,20 +188,20 @@ func (w *worker) awaitChunk(ctx context.Context, c *chunk) ([]byte, error) {
 func (w *worker) readChunk(c *chunk) ([]byte, error) {
 	data, err := c.data.Bytes()
 	if errors.Is(err, scratch.ErrDamaged) {
-		slog.Error("A shard's chunk cannot be read, so the shard will be replaced", "tenure", w.tenure.ID, "error", err)
+		slog.Error("A shard's chunk cannot be read, so the shard will be replaced", "tenure", w.assignment.ID, "error", err)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.failure = &Failure{Tenure: w.tenure.ID, Disk: true}
+		w.failure = &Failure{Assignment: w.assignment.ID, Disk: true}
 	}
 	return data, err
 }
 
 func (n *Node) serveShare(ctx context.Context, ref Ref) (Share, error) {
-	_, s, err := n.sealed(ctx, ref.Tenure, ref.Window)
+	_, s, err := n.sealed(ctx, ref.Assignment, ref.Window)
 	if err != nil {
 		return Share{}, err
 	}
-	share := Share{Tenure: ref.Tenure, SealAt: n.cfg.Schedule.SealAt(ref.Window), Load: s.load}
+	share := Share{Assignment: ref.Assignment, SealAt: n.cfg.Schedule.SealAt(ref.Window), Load: s.load}
 	for _, chunks := range s.chunks {
 		share.Chunks = append(share.Chunks, len(chunks))
 	}

@@ -26,7 +26,7 @@ type rangeKey struct {
 // sliceRequest asks a holder for some partitions' records in one range.
 type sliceRequest struct {
 	Range      rangeKey            `json:"range"`
-	Cut        uint64              `json:"cut"` // that has the range
+	Position   uint64              `json:"cut"` // that has the range
 	Partitions record.PartitionSet `json:"partitions"`
 	Have       record.Have         `json:"have"`
 	// Definitions asks for those of the segment before the range too.
@@ -107,10 +107,10 @@ type splits struct {
 }
 
 type split struct {
-	get    func() (*record.Range, error)
-	cut    uint64
-	wanted record.PartitionSet // not asked for yet
-	expiry *time.Timer
+	get      func() (*record.Range, error)
+	position uint64
+	wanted   record.PartitionSet // not asked for yet
+	expiry   *time.Timer
 }
 
 // take returns the split of req's range, which build makes if it is new. It returns
@@ -121,10 +121,10 @@ func (s *splits) take(req sliceRequest, build func() (*record.Range, error)) *sp
 	key := req.Range
 	sp := s.kept[key]
 	if sp == nil {
-		if !s.makeRoom(key.To-key.From, req.Cut) {
+		if !s.makeRoom(key.To-key.From, req.Position) {
 			return nil
 		}
-		sp = &split{once(build), req.Cut, record.AllPartitions(), time.AfterFunc(keepSplit, func() { s.forget(key) })}
+		sp = &split{once(build), req.Position, record.AllPartitions(), time.AfterFunc(keepSplit, func() { s.forget(key) })}
 		s.kept[key] = sp
 		s.bytes += key.To - key.From
 	}
@@ -149,8 +149,8 @@ func (s *splits) makeRoom(size int64, cut uint64) bool {
 		var oldest rangeKey
 		least := cut
 		for key, sp := range s.kept {
-			if sp.cut < least {
-				oldest, least = key, sp.cut
+			if sp.position < least {
+				oldest, least = key, sp.position
 			}
 		}
 		if least == cut || size > mostSplitBytes {

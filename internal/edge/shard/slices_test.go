@@ -19,7 +19,7 @@ func TestRangeIsSplitOnceForOwnersThatDriftApart(t *testing.T) {
 			return s.bytes
 		}
 		ask := func(owner int, cut uint64) bool {
-			req := sliceRequest{Range: rangeKey{"s", int64(cut) * size, int64(cut+1) * size}, Cut: cut}
+			req := sliceRequest{Range: rangeKey{"s", int64(cut) * size, int64(cut+1) * size}, Position: cut}
 			for p := owner; p < record.Partitions; p += owners {
 				req.Partitions.Add(p)
 			}

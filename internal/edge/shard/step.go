@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 )
 
 // gentleCuts is how far a worker may be behind, as after a merge, and still spread its pulls.
-const gentleCuts = 12
+const gentlePositions = 12
 
 // phase is what a worker does next, once it may. docs/architecture.md has the diagram.
 type phase string
@@ -34,10 +34,10 @@ type state struct {
 
 // observation is what a worker sees of its region and of itself.
 type observation struct {
-	schedule cut.Schedule
-	tenure   cut.Tenure
-	snap     *cut.Snapshot
-	sinceCut time.Duration // since the last was heard of
+	schedule      position.Schedule
+	assignment    position.Assignment
+	snap          *position.Snapshot
+	sincePosition time.Duration // since the last was heard of
 
 	missing     []string // the fingerprint files that could not be read
 	holdersAway bool     // one of them has no holder with a lease
@@ -63,17 +63,19 @@ const (
 type action struct {
 	verb verb
 	// To read: the cut, and the one after it if that exists, which comes while this one is fitted.
-	cut, ahead pacedCut
-	aside      *cut.Aside // to resume
+	position, ahead pacedPosition
+	deferred        *position.Deferred // to resume
 }
 
 // pacedCut is a cut, and the time over which to pull its slices.
-type pacedCut struct {
-	*cut.Cut
+type pacedPosition struct {
+	*position.Position
 	spread time.Duration
 }
 
-func firstState(st *cut.State) state { return state{phase: reading, next: st.Replay, window: st.Next} }
+func firstState(st *position.State) state {
+	return state{phase: reading, next: st.Replay, window: st.Next}
+}
 
 // step makes every decision on when to read and seal. It does no I/O, and reads no clock.
 func step(s state, obs observation) (state, action) {
@@ -81,7 +83,7 @@ func step(s state, obs observation) (state, action) {
 	returned := s.away && !obs.holdersAway
 	s.away = obs.holdersAway
 	switch {
-	case !slices.Contains(st.Tenures, obs.tenure):
+	case !slices.Contains(st.Assignments, obs.assignment):
 		return s, action{verb: stop}
 	case s.loaded != st.Next || returned:
 		s.loaded, s.tried = st.Next, nil
@@ -107,25 +109,25 @@ func step(s state, obs observation) (state, action) {
 		s.phase = reading
 		if file := s.resumable(obs); file != nil {
 			s.tried = append(slices.Clip(s.tried), file.Name)
-			return s, action{verb: resume, aside: file}
+			return s, action{verb: resume, deferred: file}
 		}
 	case reading:
 	}
-	c := obs.snap.Cut(s.next)
+	c := obs.snap.Position(s.next)
 	if c == nil {
 		return s, action{verb: wait}
 	}
-	act := action{verb: read, cut: s.pace(obs, c), ahead: s.pace(obs, obs.snap.Cut(s.next+1))}
+	act := action{verb: read, position: s.pace(obs, c), ahead: s.pace(obs, obs.snap.Position(s.next+1))}
 	s.next, s.time = s.next+1, c.Time
 	s.phase = after(resuming)
 	return s, act
 }
 
 // resumable returns a file with records of the tenure's that can be checked for duplicates by now, or nil.
-func (s state) resumable(obs observation) *cut.Aside {
-	for _, file := range obs.snap.State.Aside {
+func (s state) resumable(obs observation) *position.Deferred {
+	for _, file := range obs.snap.State.Deferred {
 		waits := slices.ContainsFunc(file.Awaits, func(name string) bool { return slices.Contains(obs.missing, name) })
-		if !waits && !obs.full && file.Partitions.Overlaps(obs.tenure.Partitions) && !slices.Contains(s.tried, file.Name) && !slices.Contains(obs.passOver, file.Name) {
+		if !waits && !obs.full && file.Partitions.Overlaps(obs.assignment.Partitions) && !slices.Contains(s.tried, file.Name) && !slices.Contains(obs.passOver, file.Name) {
 			return &file
 		}
 	}
@@ -135,14 +137,14 @@ func (s state) resumable(obs observation) *cut.Aside {
 // pace spreads a cut's pulls, since all at once they hold up acknowledgements. A worker that
 // is a little behind catches up at three cuts in the time of one. One that is further behind, or
 // that a seal is waiting for, goes as fast as it can.
-func (s state) pace(obs observation, c *cut.Cut) pacedCut {
+func (s state) pace(obs observation, c *position.Position) pacedPosition {
 	last := obs.snap.Last()
-	if c == nil || last.Seq-c.Seq > gentleCuts || obs.schedule.Seals(last.Time, s.window) {
-		return pacedCut{Cut: c}
+	if c == nil || last.Seq-c.Seq > gentlePositions || obs.schedule.Seals(last.Time, s.window) {
+		return pacedPosition{Position: c}
 	}
-	length := min(time.Duration(c.Time-c.Since), 2*cut.Every)
+	length := min(time.Duration(c.Time-c.Since), 2*position.Every)
 	if c == last {
-		return pacedCut{c, length*7/10 - obs.sinceCut}
+		return pacedPosition{c, length*7/10 - obs.sincePosition}
 	}
-	return pacedCut{c, length / 3}
+	return pacedPosition{c, length / 3}
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/span/record"
 )
@@ -19,17 +19,17 @@ type script struct {
 }
 
 func newScript(t *testing.T) *script {
-	tenure := cut.Tenure{ID: 1, Partitions: record.PartitionSet{1}}
-	st := &cut.State{Next: epoch, Replay: 1, Tenures: []cut.Tenure{tenure}}
+	tenure := position.Assignment{ID: 1, Partitions: record.PartitionSet{1}}
+	st := &position.State{Next: epoch, Replay: 1, Assignments: []position.Assignment{tenure}}
 	return &script{t, firstState(st), observation{
-		schedule: cut.Schedule{Window: 20 * time.Second, Grace: 4 * time.Second}, tenure: tenure, snap: &cut.Snapshot{State: st},
+		schedule: position.Schedule{Window: 20 * time.Second, Grace: 4 * time.Second}, assignment: tenure, snap: &position.Snapshot{State: st},
 	}}
 }
 
 // cuts makes the cuts up to a number.
-func (s *script) cuts(last uint64) *script {
-	for seq := uint64(len(s.obs.snap.Cuts)) + 1; seq <= last; seq++ {
-		s.obs.snap.Cuts = append(s.obs.snap.Cuts, &cut.Cut{Seq: seq, Since: epoch + int64(seq-1)*second, Time: epoch + int64(seq)*second})
+func (s *script) positions(last uint64) *script {
+	for seq := uint64(len(s.obs.snap.Positions)) + 1; seq <= last; seq++ {
+		s.obs.snap.Positions = append(s.obs.snap.Positions, &position.Position{Seq: seq, Since: epoch + int64(seq-1)*second, Time: epoch + int64(seq)*second})
 	}
 	return s
 }
@@ -48,14 +48,14 @@ func (s *script) want(actions string) {
 		s.state, act = step(s.state, s.obs)
 		text := string(act.verb)
 		if act.verb == resume {
-			text += " " + act.aside.Name
+			text += " " + act.deferred.Name
 		}
 		if act.verb == read {
-			if text = fmt.Sprint("read ", act.cut.Seq); previous == read {
+			if text = fmt.Sprint("read ", act.position.Seq); previous == read {
 				got = got[:len(got)-1]
 			}
-			if act.cut.Seq != next {
-				s.t.Fatalf("it reads cut %d, where %d is next", act.cut.Seq, next)
+			if act.position.Seq != next {
+				s.t.Fatalf("it reads cut %d, where %d is next", act.position.Seq, next)
 			}
 		}
 		got = append(got, text)
@@ -67,29 +67,29 @@ func (s *script) want(actions string) {
 
 func TestAWorkerReadsOnWhileItsWindowIsMerged(t *testing.T) {
 	s := newScript(t)
-	s.cuts(23).want("load, read 23, wait")
-	s.cuts(24).want("read 24, seal, open, wait")
-	s.cuts(26).want("read 26, wait")
+	s.positions(23).want("load, read 23, wait")
+	s.positions(24).want("read 24, seal, open, wait")
+	s.positions(26).want("read 26, wait")
 	s.commit().want("load, wait")
 }
 
 func TestAWorkerWaitsForTheCommitWhoseMemoryItNeeds(t *testing.T) {
 	s := newScript(t)
 	s.obs.crowded = true
-	s.cuts(40).want("load, read 24, seal, block")
+	s.positions(40).want("load, read 24, seal, block")
 	s.commit().want("load, open, read 40, wait")
 }
 
 // KEEP in test/models/commit.pml: only a load lets go of chunks, and only a commit that is seen causes one.
 func TestAWorkerKeepsTwoWindowsUntilItSeesTheirCommits(t *testing.T) {
 	s := newScript(t)
-	s.cuts(100).want("load, read 24, seal, open, read 44, seal, block")
-	s.cuts(200).want("block")
+	s.positions(100).want("load, read 24, seal, open, read 44, seal, block")
+	s.positions(200).want("block")
 	s.commit().want("load, open, read 64, seal, block")
 }
 
 func TestOneCutAfterAnOutageSealsSeveralWindows(t *testing.T) {
-	s := newScript(t).cuts(2)
+	s := newScript(t).positions(2)
 	s.obs.snap.Last().Time = epoch + 65*second
 	s.want("load, read 2, seal, open, seal, block")
 	s.commit().want("load, open, seal, block")
@@ -99,26 +99,26 @@ func TestOneCutAfterAnOutageSealsSeveralWindows(t *testing.T) {
 // NEW_ID: a worker never carries on under another tenure, even with the same partitions on the same node.
 func TestAWorkerStopsWithItsTenure(t *testing.T) {
 	s := newScript(t)
-	s.cuts(24).want("load, read 24, seal, open, wait")
-	s.obs.snap.State.Tenures = []cut.Tenure{{ID: 2, Partitions: s.obs.tenure.Partitions}}
+	s.positions(24).want("load, read 24, seal, open, wait")
+	s.obs.snap.State.Assignments = []position.Assignment{{ID: 2, Partitions: s.obs.assignment.Partitions}}
 	s.commit().want("stop")
 }
 
 func TestRecordsAreResumedOnceTheirFingerprintsReturn(t *testing.T) {
 	s := newScript(t)
-	s.obs.snap.State.Aside = []cut.Aside{
+	s.obs.snap.State.Deferred = []position.Deferred{
 		{Name: "others", Partitions: record.PartitionSet{2}},
 		{Name: "x", Partitions: record.PartitionSet{3}, Awaits: []string{"f"}},
 		{Name: "y", Partitions: record.PartitionSet{1}, Awaits: []string{"g"}},
 	}
 	s.obs.missing, s.obs.holdersAway, s.obs.full = []string{"f"}, true, true
-	s.cuts(2).want("load, read 2, wait")
+	s.positions(2).want("load, read 2, wait")
 	s.obs.full = false
-	s.cuts(5).want("read 3, resume y, read 5, wait")
+	s.positions(5).want("read 3, resume y, read 5, wait")
 	s.obs.holdersAway = false
 	s.want("load, wait") // at once, and not at the next commit
 	s.obs.missing = nil
-	s.cuts(9).want("read 6, resume x, read 7, resume y, read 9, wait")
+	s.positions(9).want("read 6, resume x, read 7, resume y, read 9, wait")
 }
 
 func TestWhomToAskForARangeAndWhenToSkipIt(t *testing.T) {

@@ -27,7 +27,7 @@ func TestRecordsThatWaitedADayKeepTheirWindowWhenSetAside(t *testing.T) {
 	r.a.since = epoch + end*second // its frame has no time of arrival
 	r.feed([]sent{{1, 1, 0, end}})
 	r.at(30)
-	aside, _ := r.a.aside.take()
+	aside, _ := r.a.deferred.take()
 	away = false
 	r.a.index.SetFiles(epoch, []dedup.File{file})
 	if err := r.a.resume(aside, record.AllPartitions()); err != nil || len(r.spans) != 1 || r.spans[0].End != epoch+end*second {

@@ -15,8 +15,8 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span"
@@ -34,10 +34,10 @@ const (
 // worker does what step decides for one tenure. Its state is not replicated: another
 // tenure can recompute it from the cuts.
 type worker struct {
-	node   *Node
-	tenure cut.Tenure
-	stop   context.CancelFunc
-	ended  chan struct{} // closed when run returns
+	node       *Node
+	assignment position.Assignment
+	stop       context.CancelFunc
+	ended      chan struct{} // closed when run returns
 
 	// For the goroutine of run.
 	turn      background.Turn
@@ -46,16 +46,16 @@ type worker struct {
 	assembler assembler
 	fit       *fit
 	absence   absence
-	consumed  []*cut.Consumed // what commits have taken of the segments
-	former    *cut.Former     // likewise
-	unread    []unread        // of the cuts that a commit may still speak of
-	resumed   map[string]bool // the Aside files that it has read
-	noRoom    bool            // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
-	unheard   bool            // the holders of one did not answer, so the rest wait for the next load
-	asking    time.Duration   // for resends, in this window
-	waited    time.Duration   // in this step
-	busy      time.Duration   // in this window
-	worked    time.Duration   // on a core, up to the last seal
+	consumed  []*position.Consumed // what commits have taken of the segments
+	former    *position.Former     // likewise
+	unread    []unread             // of the cuts that a commit may still speak of
+	resumed   map[string]bool      // the Aside files that it has read
+	noRoom    bool                 // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
+	unheard   bool                 // the holders of one did not answer, so the rest wait for the next load
+	asking    time.Duration        // for resends, in this window
+	waited    time.Duration        // in this step
+	busy      time.Duration        // in this window
+	worked    time.Duration        // on a core, up to the last seal
 
 	load             atomic.Int64 // time busy in the last window
 	full             atomic.Bool  // the open window is, which leaves only a trickle of intake until the seal
@@ -92,9 +92,9 @@ func (a *activity) stalled() time.Duration {
 	return 0
 }
 
-func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *worker {
+func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *position.Snapshot) *worker {
 	w := &worker{
-		node: n, tenure: t, ended: make(chan struct{}), resumed: map[string]bool{}, noRoom: snap.State.NoRoom,
+		node: n, assignment: t, ended: make(chan struct{}), resumed: map[string]bool{}, noRoom: snap.State.NoRoom,
 		next: snap.State.Replay, ceiling: ceiling{window: n.cfg.Schedule.Window, seen: snap.Last().Seq}, changed: make(chan struct{}),
 	}
 	cfg := n.cfg
@@ -107,7 +107,7 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *
 		schedule: n.cfg.Schedule, window: snap.State.Next, replayed: snap.State.Replayed,
 		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
-	if slices.ContainsFunc(snap.Fingerprints, func(f *cut.Fingerprints) bool { return len(f.Files) > 0 }) {
+	if slices.ContainsFunc(snap.Fingerprints, func(f *position.Fingerprints) bool { return len(f.Files) > 0 }) {
 		w.assembler.resumed, w.assembler.omitted = snap.State.Next, map[uint64]bool{}
 	}
 	return w
@@ -130,10 +130,10 @@ func (w *worker) run(ctx context.Context, s state) {
 		return nil
 	})
 	if err != nil {
-		slog.Error("A shard failed, and will be replaced", "tenure", w.tenure.ID, "error", err)
+		slog.Error("A shard failed, and will be replaced", "tenure", w.assignment.ID, "error", err)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.failure = &Failure{Tenure: w.tenure.ID, Plain: cut.Plain{Window: w.assembler.window, Services: w.fit.fitter.Suspects()}}
+		w.failure = &Failure{Assignment: w.assignment.ID, CountsOnly: position.CountsOnly{Window: w.assembler.window, Services: w.fit.fitter.Suspects()}}
 	}
 }
 
@@ -171,18 +171,18 @@ func (w *worker) observe() observation {
 	full, crowded := w.fitMemory()
 	w.full.Store(full)
 	var passOver []string
-	for _, f := range snap.State.Aside {
+	for _, f := range snap.State.Deferred {
 		if w.noRoom || w.assembler.replaying() || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
 			passOver = append(passOver, f.Name)
 		}
 	}
 	return observation{
-		schedule: w.node.cfg.Schedule, tenure: w.tenure, snap: snap, sinceCut: time.Since(snap.Heard),
+		schedule: w.node.cfg.Schedule, assignment: w.assignment, snap: snap, sincePosition: time.Since(snap.Heard),
 		missing: missing, holdersAway: len(missing) > 0 && w.node.store.Away(missing), passOver: passOver, full: full, crowded: crowded,
 	}
 }
 
-func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
+func (w *worker) do(ctx context.Context, act action, snap *position.Snapshot) {
 	began := time.Now()
 	before, _ := background.Worked()
 	w.waited, w.assembler.arrived, w.assembler.passed = 0, 0, 0
@@ -200,7 +200,7 @@ func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
 	case read:
 		w.read(ctx, act)
 	case resume:
-		w.resume(ctx, act.aside)
+		w.resume(ctx, act.deferred)
 	case seal:
 		w.seal()
 	case open:
@@ -210,7 +210,7 @@ func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
 	after, _ := background.Worked()
 	did := effort{cpu: (after - before).Seconds(), arrived: float64(w.assembler.arrived), passed: float64(w.assembler.passed)}
 	if act.verb == read {
-		did.bytes = float64(act.cut.Bytes()) * w.tenure.Share()
+		did.bytes = float64(act.position.Bytes()) * w.assignment.Share()
 	}
 	w.node.note(did, worked)
 	if w.busy += worked; act.verb == seal {
@@ -224,7 +224,7 @@ func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
 }
 
 // loadFiles also lets go of the windows that are committed.
-func (w *worker) loadFiles(snap *cut.Snapshot) {
+func (w *worker) loadFiles(snap *position.Snapshot) {
 	w.mu.Lock()
 	for ; len(w.sealed) > 0 && w.sealed[0].window < snap.State.Next; w.sealed = slices.Delete(w.sealed, 0, 1) {
 		w.sealed[0].scratch.Close()
@@ -233,16 +233,16 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 	w.unheard, w.consumed, w.former = false, snap.AllConsumed(w.node.cfg.Schedule), snap.Former
 	w.unread = slices.DeleteFunc(w.unread, func(u unread) bool { return u.seq < snap.State.Replay })
 	maps.DeleteFunc(w.resumed, func(name string, _ bool) bool {
-		return !slices.ContainsFunc(snap.State.Aside, func(f cut.Aside) bool { return f.Name == name })
+		return !slices.ContainsFunc(snap.State.Deferred, func(f position.Deferred) bool { return f.Name == name })
 	})
 	var files []dedup.File
 	w.absence.young, w.absence.old = nil, nil
 	for _, window := range snap.Fingerprints {
 		latest := window.LatestEnd(w.node.cfg.Schedule)
 		for _, f := range window.Files {
-			if f.Partitions.Overlaps(w.tenure.Partitions) {
+			if f.Partitions.Overlaps(w.assignment.Partitions) {
 				f.Until, f.Old, f.Latest = window.Until(), window.Old(snap.Last()), latest
-				if strings.HasPrefix(f.Name, fingerprintsDir+filePrefix(window.Window, w.tenure.ID)) {
+				if strings.HasPrefix(f.Name, fingerprintsDir+filePrefix(window.Window, w.assignment.ID)) {
 					f.Own = &window.Window
 				}
 				if files = append(files, f.File); f.Old {
@@ -258,16 +258,16 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 }
 
 func (w *worker) read(ctx context.Context, act action) {
-	a, p, c, began := &w.assembler, w.puller, act.cut.Cut, time.Now()
+	a, p, c, began := &w.assembler, w.puller, act.position.Position, time.Now()
 	a.begin(c)
 	w.absence.look(w.node.store, w.node.view.Current().Now())
-	p.ask(ctx, act.cut)
+	p.ask(ctx, act.position)
 	skips := p.read(ctx, c, a)
 	if ctx.Err() != nil {
 		return
 	}
 	w.fit.result.Skipped = append(w.fit.result.Skipped, skips...)
-	if act.ahead.Cut != nil {
+	if act.ahead.Position != nil {
 		p.ask(ctx, act.ahead)
 	}
 	a.passIdle()
@@ -291,7 +291,7 @@ func (w *worker) read(ctx context.Context, act action) {
 }
 
 // resume reads the tenure's records in a file. If that fails for now, the file stays listed.
-func (w *worker) resume(ctx context.Context, file *cut.Aside) {
+func (w *worker) resume(ctx context.Context, file *position.Deferred) {
 	if w.unheard {
 		return
 	}
@@ -307,7 +307,7 @@ func (w *worker) resume(ctx context.Context, file *cut.Aside) {
 	if err == nil {
 		w.assembler.resuming = file.Writers
 		// Those of other partitions are counted already, and their fingerprints may be gone.
-		err = w.assembler.resume(data, file.Partitions.Without(file.Partitions.Without(w.tenure.Partitions)))
+		err = w.assembler.resume(data, file.Partitions.Without(file.Partitions.Without(w.assignment.Partitions)))
 	}
 	switch r := &w.fit.result; {
 	case errors.Is(err, store.ErrLost) || errors.Is(err, codec.ErrCorrupt):
@@ -330,18 +330,18 @@ func (w *worker) seal() {
 	a.batch.Prune(w.fit.fitter.Values())
 	const mostProfiles = 32 << 10 // whose fingerprints a region keeps in etcd for one window
 	s := &sealed{window: a.window, fingerprints: a.index.Seal(a.window), result: w.fit.result}
-	s.fingerprints.MostProfiles = mostProfiles * w.tenure.Partitions.Len() / record.Partitions
+	s.fingerprints.MostProfiles = mostProfiles * w.assignment.Partitions.Len() / record.Partitions
 	s.result.Blind, s.result.Unchecked = s.fingerprints.Failure != nil, s.fingerprints.Unchecked
 	s.result.Writers = a.takeWriters()
-	a.moveTo(&s.result, a.window, w.tenure.Share())
-	if writers := a.aside.writers; w.noRoom {
-		left := a.aside.leave()
+	a.moveTo(&s.result, a.window, w.assignment.Share())
+	if writers := a.deferred.writers; w.noRoom {
+		left := a.deferred.leave()
 		for _, skip := range left {
-			w.leftOut(cut.ByteRange{Segment: skip.Segment, From: skip.From, To: math.MaxInt64})
+			w.leftOut(position.ByteRange{Segment: skip.Segment, From: skip.From, To: math.MaxInt64})
 		}
 		s.result.Skipped, w.noRoom = append(s.result.Skipped, left...), false
-	} else if file, arrivals := a.aside.take(); file != nil {
-		s.aside, s.result.Aside = file, &cut.Aside{Partitions: w.tenure.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits, Writers: writers}
+	} else if file, arrivals := a.deferred.take(); file != nil {
+		s.deferred, s.result.Deferred = file, &position.Deferred{Partitions: w.assignment.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits, Writers: writers}
 	}
 	s.bytes, s.scratch = w.fit.fitter.Bytes(), w.fit.scratch
 	s.result.Consumed = w.consumedBy()

@@ -3,20 +3,20 @@ package shard
 import (
 	"slices"
 
-	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/link/spool"
 )
 
 // writersOf returns whose data a frame with some stamp is. It is from a stretch of a segment, or else from the file that is being resumed.
-func (a *assembler) writersOf(stretch *Skip, since, stamp int64) cut.Writers {
+func (a *assembler) writersOf(stretch *Skip, since, stamp int64) position.Writers {
 	switch second := stamp / 1e9; {
 	case stretch != nil:
-		return cut.Writers{Names: []string{stretch.Segment.Writer()}, Stamps: []spool.Stamps{{second, second}}, Arrived: since}
+		return position.Writers{Names: []string{stretch.Segment.Writer()}, Stamps: []spool.Stamps{{second, second}}, Arrived: since}
 	case len(a.resuming.Names) > 0:
 		return a.resuming
 	}
-	return cut.Writers{Names: []string{spool.AnyWriter}, Arrived: since}
+	return position.Writers{Names: []string{spool.AnyWriter}, Arrived: since}
 }
 
 // noteWriter adds a source's writer to the open window's, if any of some verdicts on its spans is New.
@@ -32,8 +32,8 @@ func (a *assembler) noteWriter(s *source, verdicts []dedup.Verdict) {
 }
 
 // takeWriters returns those of the open window, and begins the next.
-func (a *assembler) takeWriters() cut.Writers {
+func (a *assembler) takeWriters() position.Writers {
 	w := a.writers
-	a.writers, a.noted = cut.Writers{}, nil
+	a.writers, a.noted = position.Writers{}, nil
 	return w
 }

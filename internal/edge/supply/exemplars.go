@@ -12,7 +12,7 @@ import (
 
 // fetch returns, compressed, the region's spans of as many candidates as it can
 // afford, and of the exemplars that other regions chose.
-func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []exact.Piece) ([]byte, []exact.Lapse) {
+func (c *uploader) fetch(ctx context.Context, candidates []candidate, wanted []exact.Piece) ([]byte, []exact.Gap) {
 	affordable := min(c.walks.left/c.walksEach, c.exemplars.left/2/c.bytesEach, exemplarRate*min(c.period, longestPeriod).Seconds())
 	picks := c.ripe(c.chooser.choose(candidates, int(math.Ceil(affordable))))
 	for _, p := range picks {
@@ -22,11 +22,11 @@ func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []ex
 		return nil, nil
 	}
 	// Any part of a trace may be much older than the one that was notable, so the whole rings are searched.
-	found := c.find(ctx, wanted, search{TraceBytes: traceBytes})
+	found := c.find(ctx, wanted, lookup{TraceBytes: traceBytes, Newest: exemplarReach})
 	exact.SortPieces(found.pieces)
 	packed := exact.Compress(found.pieces)
 	for float64(len(packed)) > max(c.exemplars.left, 0) && len(found.pieces) > 0 {
-		found.pieces, found.lapses = dropLargest(found.pieces, found.lapses, c.last.UnixNano())
+		found.pieces, found.gaps = dropLargest(found.pieces, found.gaps, c.last.UnixNano())
 		packed = exact.Compress(found.pieces)
 	}
 	c.exemplars.left, c.walks.left = c.exemplars.left-float64(len(packed)), c.walks.left-float64(found.walked)
@@ -34,10 +34,10 @@ func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []ex
 		c.walksEach = (c.walksEach+float64(found.walked)/n)/2 + 1
 		c.bytesEach = (c.bytesEach+float64(len(packed))/n)/2 + 1
 	}
-	for i := range found.lapses {
-		found.lapses[i].Kinds = exact.Exemplar
+	for i := range found.gaps {
+		found.gaps[i].Kinds = exact.Exemplar
 	}
-	return packed, found.lapses
+	return packed, found.gaps
 }
 
 // pick is an exemplar that is not yet fetched.
@@ -47,7 +47,7 @@ type pick struct {
 }
 
 // ripe takes new picks, and returns those whose last spans have had time to come.
-func (c *courier) ripe(picks []candidate) (due []candidate) {
+func (c *uploader) ripe(picks []candidate) (due []candidate) {
 	for _, p := range picks {
 		c.picked = append(c.picked, pick{waiter{p, c.last}, c.walksEach})
 		c.walks.left -= c.walksEach
@@ -65,7 +65,7 @@ func (c *courier) ripe(picks []candidate) (due []candidate) {
 
 // dropLargest removes the traces that are at least of the mean size, and notes it
 // if another region's exemplar was among them.
-func dropLargest(pieces []exact.Piece, lapses []exact.Lapse, now int64) ([]exact.Piece, []exact.Lapse) {
+func dropLargest(pieces []exact.Piece, gaps []exact.Gap, now int64) ([]exact.Piece, []exact.Gap) {
 	sizes := map[span.TraceID]int{}
 	for i, p := range pieces {
 		sizes[p.Trace] += exact.Size(pieces[i : i+1])
@@ -76,7 +76,7 @@ func dropLargest(pieces []exact.Piece, lapses []exact.Lapse, now int64) ([]exact
 		return sizes[p.Trace] >= mean
 	})
 	if followed {
-		lapses = append(lapses, exact.Lapse{To: now, Why: "the link had no room for all exemplars"})
+		gaps = append(gaps, exact.Gap{To: now, Why: "the link had no room for all exemplars"})
 	}
-	return pieces, lapses
+	return pieces, gaps
 }

@@ -25,8 +25,30 @@ const laterBytes = 4 << 20
 // end marker, so its work may go on after the rings were searched for it.
 type following struct {
 	adding sync.Mutex
-	traces atomic.Pointer[map[span.TraceID]*followed] // replaced whole, as intake reads it for every trace
-	grown  chan struct{}                              // there are traces that the file lacks
+	traces atomic.Pointer[followedSet] // replaced whole, as intake reads it for every trace
+	grown  chan struct{}               // there are traces that the file lacks
+}
+
+// followedSet has a bit for each trace in front of its map. Nearly all traces are not followed, and the bits stay in the cache.
+type followedSet struct {
+	byID map[span.TraceID]*followed
+	bits [1 << 10]uint64
+}
+
+func bitOf(id span.TraceID) uint64 {
+	return (binary.LittleEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(id[8:])) * 0x9e3779b97f4a7c15 >> 48
+}
+
+func newFollowedSet(byID map[span.TraceID]*followed) *followedSet {
+	s := &followedSet{byID: byID}
+	for id := range byID {
+		s.bits[bitOf(id)/64] |= 1 << (bitOf(id) % 64)
+	}
+	return s
+}
+
+func (s *followedSet) mayHave(id span.TraceID) bool {
+	return s.bits[bitOf(id)/64]>>(bitOf(id)%64)&1 != 0
 }
 
 // followedFile keeps the followed traces over a restart.
@@ -53,7 +75,7 @@ func (f *following) load(fs vfs.FS) {
 		copy(id[:], in.Take(len(id)))
 		traces[id] = &followed{kinds: exact.Kinds(in.Byte()), until: time.Unix(0, int64(in.Uint64()))}
 	}
-	f.traces.Store(&traces)
+	f.traces.Store(newFollowedSet(traces))
 }
 
 // save writes the file whenever more traces are followed, until ctx ends. No search waits for it.
@@ -65,7 +87,7 @@ func (f *following) save(ctx context.Context, fs vfs.FS) {
 			return
 		}
 		var b []byte
-		for id, t := range *f.traces.Load() {
+		for id, t := range f.traces.Load().byID {
 			b = binary.LittleEndian.AppendUint64(append(append(b, id[:]...), byte(t.kinds)), uint64(t.until.UnixNano()))
 		}
 		if err := vfs.WriteAtomic(fs, followedFile, followedFormat.Wrap(nil, b)); err != nil {
@@ -86,13 +108,13 @@ func (f *following) add(ids []span.TraceID, kinds []byte) {
 	defer f.adding.Unlock()
 	next, now := map[span.TraceID]*followed{}, time.Now()
 	if old := f.traces.Load(); old != nil {
-		next = maps.Clone(*old)
+		next = maps.Clone(old.byID)
 	}
 	maps.DeleteFunc(next, func(_ span.TraceID, t *followed) bool { return now.After(t.until) })
 	for i, id := range ids {
 		next[id] = &followed{kinds: exact.Kinds(kinds[i]), until: now.Add(exact.FollowFor)}
 	}
-	f.traces.Store(&next)
+	f.traces.Store(newFollowedSet(next))
 	select {
 	case f.grown <- struct{}{}:
 	default:
@@ -101,8 +123,8 @@ func (f *following) add(ids []span.TraceID, kinds []byte) {
 
 // get returns a trace whose spans are still wanted, or nil.
 func (f *following) get(id span.TraceID) *followed {
-	if traces := f.traces.Load(); traces != nil {
-		if t := (*traces)[id]; t != nil && t.bytes.Load() <= traceBytes && time.Now().Before(t.until) {
+	if traces := f.traces.Load(); traces != nil && traces.mayHave(id) {
+		if t := traces.byID[id]; t != nil && t.bytes.Load() <= traceBytes && time.Now().Before(t.until) {
 			return t
 		}
 	}
@@ -115,7 +137,7 @@ func (f *following) has(id span.TraceID) bool { return f.get(id) != nil }
 func (t *followed) piece(p exact.Piece) exact.Piece {
 	p.Kinds, p.Marks = t.kinds, p.Marks|exact.Follows
 	if t.bytes.Add(int64(len(p.OTLP))) > traceBytes {
-		p.OTLP, p.Marks = nil, p.Marks|exact.Cut
+		p.OTLP, p.Marks = nil, p.Marks|exact.Truncated
 	}
 	return p
 }
@@ -132,10 +154,10 @@ func (l *laterSpans) add(limit int, pieces ...exact.Piece) {
 		if l.cut[p.Trace] {
 			continue
 		}
-		if size := exact.Size(pieces[i : i+1]); p.Marks&exact.Cut == 0 && l.bytes+size <= limit {
+		if size := exact.Size(pieces[i : i+1]); p.Marks&exact.Truncated == 0 && l.bytes+size <= limit {
 			l.bytes += size
 		} else {
-			if p.OTLP, p.Marks = nil, p.Marks|exact.Cut; l.cut == nil {
+			if p.OTLP, p.Marks = nil, p.Marks|exact.Truncated; l.cut == nil {
 				l.cut = map[span.TraceID]bool{}
 			}
 			l.cut[p.Trace] = true
@@ -145,7 +167,7 @@ func (l *laterSpans) add(limit int, pieces ...exact.Piece) {
 }
 
 // packLater returns later spans, compressed to at most half of what the exemplars have saved up. The smallest go first.
-func (c *courier) packLater(pieces []exact.Piece) []byte {
+func (c *uploader) packLater(pieces []exact.Piece) []byte {
 	slices.SortStableFunc(pieces, func(a, b exact.Piece) int { return len(a.OTLP) - len(b.OTLP) })
 	for limit := exact.Size(pieces); ; limit /= 2 {
 		var fitting laterSpans

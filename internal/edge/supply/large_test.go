@@ -32,7 +32,7 @@ func TestATraceThatIsNotCopiedIsMarkedAsCut(t *testing.T) {
 	n.OnStored(intake.Request{Body: otlp}, b)
 	cut := 0
 	for _, p := range n.open.pieces {
-		if p.Marks&exact.Cut != 0 {
+		if p.Marks&exact.Truncated != 0 {
 			cut++
 		}
 	}

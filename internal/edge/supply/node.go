@@ -1,6 +1,9 @@
 // Package supply is a region's end of real traces. Every node keeps a ring of
 // requests, takes the uniform sample and notes exemplars. The node that ships the
 // models gathers these, and answers the center's recalls, on the link's lane.
+//
+// Real traces are best effort, and never add to a count. They are not replicated, so a crash loses the sample and
+// exemplars that were not yet sent. Each message to the center lists the gaps in what it covers.
 package supply
 
 import (
@@ -29,8 +32,10 @@ const (
 	collectPath, findPath = "/real/collect", "/real/find"
 	// poolBytes bounds the sample that waits on one node: its own and its neighbour's.
 	poolBytes = 16 << 20
-	// searches is how many may run on one node at once.
-	searches = 2
+	// lookups is how many of those for recalls and exemplars may run on one node at once.
+	lookups = 2
+	// exemplarReach is how much of a ring is searched for exemplars. Each round reads up to a hundredth of that.
+	exemplarReach = 16 << 30
 )
 
 // Config is the same on all of a region's nodes, but for the sizes in Ring.
@@ -46,20 +51,21 @@ type Config struct {
 
 // Node is one edge node's part. It is safe for concurrent use.
 type Node struct {
-	cfg       Config
-	least     exact.Level
-	fs        vfs.FS
-	cluster   *coord.Cluster
-	peer      *peer.Node
-	ring      *ring.Ring
-	started   int64
-	searching chan struct{}
-	sampled   chan struct{} // fresh has a piece
-	notables  notables
-	following following
-	roll      roll
-	courier   *courier
-	parsing   sync.Mutex // one request at a time is inflated outside intake's budget
+	cfg        Config
+	least      exact.Level
+	fs         vfs.FS
+	cluster    *coord.Cluster
+	peer       *peer.Node
+	ring       *ring.Ring
+	started    int64
+	lookups    chan struct{}
+	pacer      pacer
+	sampled    chan struct{} // fresh has a piece
+	candidates candidates
+	following  following
+	roll       roll
+	uploader   *uploader
+	parsing    sync.Mutex // one request at a time is inflated outside intake's budget
 
 	level atomic.Uint32 // the open batch's, or a lower one
 	spans atomic.Int64  // since the last collection
@@ -82,15 +88,18 @@ type batch struct {
 func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 	n := &Node{
 		cfg: cfg, least: exact.LevelOf(cmp.Or(cfg.OneIn, DefaultOneIn)), fs: fs, cluster: cluster, peer: p, ring: ring.New(fs, cfg.Ring),
-		started: time.Now().UnixNano(), searching: make(chan struct{}, searches), sampled: make(chan struct{}, 1), fresh: newPool(0, poolBytes),
+		started: time.Now().UnixNano(), lookups: make(chan struct{}, lookups), pacer: newPacer(), sampled: make(chan struct{}, 1), fresh: newPool(0, poolBytes),
 	}
 	n.roll.cluster = cluster
 	n.following.load(fs)
-	n.courier = newCourier(n)
+	n.uploader = newUploader(n)
 	n.begin(n.least, n.started)
 	n.loadWaiting()
 	peer.HandleBytes(p, collectPath, n.serveCollect)
 	peer.HandleBytes(p, findPath, n.serveFind)
+	peer.HandleBytes(p, scanPath, n.serveScan)
+	peer.HandleBytes(p, siftPath, n.serveSift)
+	peer.HandleBytes(p, estimatePath, n.serveEstimate)
 	peer.HandleData(p, mirrorPath, n.serveMirror)
 	return n
 }
@@ -144,7 +153,7 @@ func (n *Node) cutFollowed(b *record.Batch) {
 	defer n.mu.Unlock()
 	for id := range b.Traces() {
 		if t := n.following.get(id); t != nil {
-			n.open.later.add(laterBytes, t.piece(exact.Piece{Trace: id, Marks: exact.Cut, Arrived: time.Now().UnixNano()}))
+			n.open.later.add(laterBytes, t.piece(exact.Piece{Trace: id, Marks: exact.Truncated, Arrived: time.Now().UnixNano()}))
 		}
 	}
 }
@@ -158,7 +167,7 @@ func (n *Node) take(b *record.Batch) {
 		defer n.mu.Unlock()
 		piece := exact.Piece{Trace: id, Kinds: exact.Sample, OTLP: otlp, Arrived: time.Now().UnixNano()}
 		if otlp == nil {
-			piece.Marks = exact.Cut
+			piece.Marks = exact.Truncated
 		}
 		if t := n.following.get(id); t != nil {
 			later := t.piece(piece)
@@ -227,43 +236,55 @@ func (n *Node) serveCollect(_ context.Context, c collection) ([]byte, error) {
 	since, _ := n.ring.Reach()
 	return exact.PackPlain(report{
 		From: out.from, Level: out.level, Token: out.token, First: out.from == n.started,
-		Spans: n.spans.Swap(0), RingSince: since, Candidates: n.notables.take(),
+		Spans: n.spans.Swap(0), RingSince: since, Candidates: n.candidates.take(),
 	}, slices.Concat(out.pieces, out.later.pieces)), nil
 }
 
-// search asks a node for what its ring has of some traces.
-type search struct {
+// lookup asks a node for what its ring has of some traces. See ring.Search.
+type lookup struct {
 	IDs               []byte // 16 bytes each
 	TraceBytes, Bytes int
 	Within            time.Duration
 	Follow            []byte // if the traces are exemplars, the exact.Kinds of each
+	From, To, Newest  int64
+	Paced             bool // it is part of a search
+
+	skip func(coord.Member) bool // if set, chooses nodes that are not to be asked
 }
 
-// finding heads the answer to a search.
+func splitIDs(joined []byte) (ids []span.TraceID) {
+	for id := range slices.Chunk(joined[:len(joined)&^15], 16) {
+		ids = append(ids, span.TraceID(id))
+	}
+	return ids
+}
+
+// finding heads the answer to a lookup.
 type finding struct {
 	Walked int
 	Since  int64
-	Lapses []exact.Lapse
+	Gaps   []exact.Gap `json:"Lapses"`
+	Late   bool        // the time ran out
 }
 
-func (n *Node) serveFind(ctx context.Context, s search) ([]byte, error) {
-	want := ring.Search{TraceBytes: s.TraceBytes, Bytes: s.Bytes}
-	for id := range slices.Chunk(s.IDs[:len(s.IDs)&^15], 16) {
-		want.Traces = append(want.Traces, span.TraceID(id))
-	}
+func (n *Node) serveFind(ctx context.Context, s lookup) ([]byte, error) {
+	want := ring.Search{Traces: splitIDs(s.IDs), TraceBytes: s.TraceBytes, Bytes: s.Bytes, From: s.From, To: s.To, Newest: s.Newest}
 	if len(s.Follow) == len(want.Traces) { // before the search, so that no span falls between the two
 		n.following.add(want.Traces, s.Follow)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Within)
 	defer cancel()
-	select {
-	case n.searching <- struct{}{}:
-		defer func() { <-n.searching }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if s.Paced {
+		want.Pace = n.pacer.run
+	} else {
+		leave, err := enter(ctx, n.lookups)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
 	}
 	found := n.ring.Find(ctx, want)
-	return exact.PackPlain(finding{found.Walked, found.Since, found.Lapses}, found.Pieces), nil
+	return exact.PackPlain(finding{found.Walked, found.Since, found.Gaps, ctx.Err() != nil}, found.Pieces), nil
 }
 
 // Status is how real traces are doing.
@@ -279,7 +300,7 @@ type Status struct {
 func (n *Node) Status() (s Status) {
 	since, _ := n.ring.Reach()
 	reach := time.Since(time.Unix(0, since))
-	if region := n.courier.reach.Load(); region > 0 {
+	if region := n.uploader.reach.Load(); region > 0 {
 		reach = min(reach, time.Duration(region))
 	}
 	s.RecallSeconds = int64(max(reach, 0).Seconds())

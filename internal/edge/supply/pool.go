@@ -35,7 +35,7 @@ func (p *pool) wants(id span.TraceID) bool {
 	return p.level.Keeps(id) && p.sizes[id] <= min(p.limit/4, traceBytes)
 }
 
-// add takes the pieces that it lacks. A trace is cut at traceBytes or a quarter of
+// add takes the pieces that it lacks. A trace is truncated at traceBytes or a quarter of
 // the limit, so that one giant does not cost all the others their place.
 func (p *pool) add(pieces ...exact.Piece) {
 	for _, piece := range pieces {
@@ -46,7 +46,7 @@ func (p *pool) add(pieces ...exact.Piece) {
 		p.has[key] = true
 		p.sizes[piece.Trace] += len(piece.OTLP)
 		if !p.wants(piece.Trace) {
-			piece.OTLP, piece.Marks = nil, exact.Cut
+			piece.OTLP, piece.Marks = nil, exact.Truncated
 		}
 		p.pieces = append(p.pieces, piece)
 		for p.bytes += exact.Size([]exact.Piece{piece}); p.bytes > p.limit; {

@@ -26,8 +26,8 @@ const (
 	// regionBytes bounds what all of a region's nodes give the shipper at once.
 	regionBytes = 48 << 20
 	// answers is how many recalls are under way at once. The lane has two more calls, for the rest.
-	answers   = 2
-	maxLapses = 32
+	answers = 2
+	maxGaps = 32
 )
 
 // Caller is a link.Lane.
@@ -36,22 +36,26 @@ type Caller interface {
 	Bulk(name string, body []byte) ([]byte, error)
 }
 
-// Ship sends the region's real traces, and answers recalls, until ctx ends. It is
+// Ship sends the region's real traces, and answers recalls and searches, until ctx ends. It is
 // for link.Config.Lane. Calls of it must not overlap.
 func (n *Node) Ship(ctx context.Context, lane Caller) {
 	var wg sync.WaitGroup
-	wg.Go(func() { n.courier.run(ctx, lane) })
+	wg.Go(func() { n.uploader.run(ctx, lane) })
 	var answering errgroup.Group
 	answering.SetLimit(answers)
+	tasks := newTasks(n, lane)
 	for ctx.Err() == nil {
 		var asks exact.Asks
 		wanted, err := call(lane, exact.RouteAsks, nil, &asks)
+		for _, job := range asks.Jobs {
+			wg.Go(func() { tasks.do(ctx, job) })
+		}
 		if err != nil {
 			clock.Sleep(ctx, time.Second)
 		} else if len(wanted) > 0 {
 			answering.Go(func() error {
-				found := n.find(ctx, wanted, search{TraceBytes: recallBytes})
-				_, err := lane.Call(exact.RouteAnswer, exact.Pack(exact.Answer{Numbers: asks.Numbers, Lapses: found.lapses}, found.pieces))
+				found := n.find(ctx, wanted, lookup{TraceBytes: recallBytes})
+				_, err := lane.Call(exact.RouteAnswer, exact.Pack(exact.Answer{Numbers: asks.Numbers, Gaps: found.gaps}, found.pieces))
 				return err
 			})
 		}
@@ -77,7 +81,7 @@ type reply[H any] struct {
 }
 
 // gather calls every node of the region, and waits for at most searchTime and
-// slack. request is given the node, and its share of regionBytes.
+// slack. request is given the node, and its share of regionBytes. If it returns nil, the node is not called, and counts as silent.
 func gather[H any](ctx context.Context, n *Node, path string, request func(m coord.Member, bytes int) any) []reply[H] {
 	ctx, cancel := context.WithTimeout(ctx, searchTime+slack)
 	defer cancel()
@@ -89,8 +93,11 @@ func gather[H any](ctx context.Context, n *Node, path string, request func(m coo
 		if !slices.ContainsFunc(live, func(l coord.Member) bool { return l.ID == m.ID }) {
 			continue
 		}
-		calls++
 		req := request(m, regionBytes/len(live))
+		if req == nil {
+			continue
+		}
+		calls++
 		go func() { // not waited for, since a call to this node itself may hang on its disk
 			r := reply[H]{member: m}
 			var body []byte
@@ -113,12 +120,26 @@ func gather[H any](ctx context.Context, n *Node, path string, request func(m coo
 // haul is what the region's rings have of some traces.
 type haul struct {
 	pieces []exact.Piece
-	lapses []exact.Lapse // the first is the time before the rings' reach
+	gaps   []exact.Gap // the first is the time before the rings' reach
 	walked int
+	late   bool // a node ran out of time
+	silent []coord.Member
+}
+
+// note takes in how far back a node's ring reaches, and its gaps.
+func (h *haul) note(node coord.Member, since int64, gaps []exact.Gap) {
+	if reach := &h.gaps[0]; since > reach.To {
+		reach.To, reach.Why = since, "recall reaches back to "+exact.Clock(since)
+	}
+	for _, l := range gaps {
+		if l.Why = fmt.Sprintf("node %s %s (until %s)", node.Name, l.Why, exact.Clock(l.To)); !slices.Contains(h.gaps, l) {
+			h.gaps = append(h.gaps, l)
+		}
+	}
 }
 
 // find searches every ring. The pieces that it finds get the kinds and marks of the wanted ones.
-func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul) {
+func (n *Node) find(ctx context.Context, wanted []exact.Piece, s lookup) (h haul) {
 	tags := byTrace(wanted)
 	for _, id := range slices.SortedFunc(maps.Keys(tags), func(a, b span.TraceID) int { return bytes.Compare(a[:], b[:]) }) {
 		s.IDs = append(s.IDs, id[:]...)
@@ -127,34 +148,34 @@ func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul
 		}
 	}
 	s.Within = searchTime
-	h.lapses = []exact.Lapse{{}}
+	h.gaps = []exact.Gap{{}}
 	taken := map[span.TraceID]int{}
-	for _, r := range gather[finding](ctx, n, findPath, func(_ coord.Member, bytes int) any { s.Bytes = bytes; return s }) {
+	request := func(m coord.Member, bytes int) any {
+		if s.Bytes = bytes; s.skip != nil && s.skip(m) {
+			return nil
+		}
+		return s
+	}
+	for _, r := range gather[finding](ctx, n, findPath, request) {
 		if r.err != nil {
-			h.lapses = append(h.lapses, n.roll.silent(r.member))
+			h.gaps, h.silent = append(h.gaps, n.roll.silent(r.member)), append(h.silent, r.member)
 			if now := time.Now().UnixNano(); len(s.Follow) > 0 {
-				h.lapses = append(h.lapses, exact.Lapse{From: now, To: now + int64(exact.FollowFor), Why: "node " + r.member.Name + " was not told to pass on later spans"})
+				h.gaps = append(h.gaps, exact.Gap{From: now, To: now + int64(exact.FollowFor), Why: "node " + r.member.Name + " was not told to pass on later spans"})
 			}
 			continue
 		}
 		h.walked += r.header.Walked
-		if reach := &h.lapses[0]; r.header.Since > reach.To {
-			reach.To = r.header.Since
-			reach.Why = fmt.Sprintf("recall reaches back to %s", exact.Clock(reach.To))
-		}
-		for _, l := range r.header.Lapses {
-			l.Why = fmt.Sprintf("node %s %s (until %s)", r.member.Name, l.Why, exact.Clock(l.To))
-			h.lapses = append(h.lapses, l)
-		}
+		h.late = h.late || r.header.Late
+		h.note(r.member, r.header.Since, r.header.Gaps)
 		for _, p := range n.withoutDropped(r.pieces) {
 			if taken[p.Trace] += len(p.OTLP); taken[p.Trace] > s.TraceBytes {
-				p.OTLP, p.Marks = nil, exact.Cut
+				p.OTLP, p.Marks = nil, exact.Truncated
 			}
 			p.Kinds, p.Marks = tags[p.Trace].Kinds, p.Marks|tags[p.Trace].Marks
 			h.pieces = append(h.pieces, p)
 		}
 	}
-	h.lapses = fewer(append(h.lapses, n.roll.departed(h.lapses[0].To)...))
+	h.gaps = fewer(append(h.gaps, n.roll.departed(h.gaps[0].To)...))
 	return h
 }
 
@@ -168,15 +189,15 @@ func byTrace(wanted []exact.Piece) map[span.TraceID]exact.Piece {
 	return tags
 }
 
-// fewer folds the lapses past maxLapses into one.
-func fewer(lapses []exact.Lapse) []exact.Lapse {
-	if len(lapses) <= maxLapses {
-		return lapses
+// fewer folds the gaps past maxGaps into one.
+func fewer(gaps []exact.Gap) []exact.Gap {
+	if len(gaps) <= maxGaps {
+		return gaps
 	}
-	rest := exact.Lapse{From: lapses[maxLapses-1].From, Why: "more nodes may lack requests"}
-	for _, l := range lapses[maxLapses-1:] {
+	rest := exact.Gap{From: gaps[maxGaps-1].From, Why: "more nodes may lack requests"}
+	for _, l := range gaps[maxGaps-1:] {
 		rest.From = min(rest.From, l.From)
 		rest.To = max(rest.To, l.To)
 	}
-	return append(lapses[:maxLapses-1], rest)
+	return append(gaps[:maxGaps-1], rest)
 }

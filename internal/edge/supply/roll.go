@@ -98,24 +98,24 @@ func (r *roll) update(ctx context.Context) (done bool, err error) {
 	return done, err
 }
 
-// silent returns the lapse of a member that does not answer.
-func (r *roll) silent(m coord.Member) exact.Lapse {
+// silent returns the gap of a member that does not answer.
+func (r *roll) silent(m coord.Member) exact.Gap {
 	var since int64
 	if s := r.stored.Load(); s != nil && m.Session == "" {
 		since = s.Away[m.ID]
 	}
-	return exact.Lapse{From: 1, To: lastTook(since), Why: "node " + m.Name + " did not answer"}
+	return exact.Gap{From: 1, To: lastTook(since), Why: "node " + m.Name + " did not answer"}
 }
 
-// departed returns the lapse of the former members, if they took requests after since.
-func (r *roll) departed(since int64) []exact.Lapse {
+// departed returns the gap of the former members, if they took requests after since.
+func (r *roll) departed(since int64) []exact.Gap {
 	s := r.stored.Load()
 	if s == nil {
-		return []exact.Lapse{{From: since, To: time.Now().UnixNano(), Why: "it does not know yet whether a node has left"}}
+		return []exact.Gap{{From: since, To: time.Now().UnixNano(), Why: "it does not know yet whether a node has left"}}
 	}
 	left := s.with(r.cluster.Known()).Left
 	if left <= since {
 		return nil
 	}
-	return []exact.Lapse{{From: since, To: left, Why: "a node left with what it had taken until " + exact.Clock(left)}}
+	return []exact.Gap{{From: since, To: left, Why: "a node left with what it had taken until " + exact.Clock(left)}}
 }

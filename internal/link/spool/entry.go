@@ -95,7 +95,7 @@ type Window struct {
 	Start time.Time
 	Model []byte // a whole model file, also for an idle window
 	// Reserve is the file of its model.Reserve, if any. MoreReserve continues that, and need not be in memory.
-	Reserve     []byte
+	SpanIndex   []byte `json:"Reserve"`
 	MoreReserve scratch.Content
 	Taken       model.Totals // by the shards
 	Dropped     []string     // see Item
@@ -160,7 +160,7 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 	}
 	e := Entry{
 		Start: w.Start.UTC(), Length: length, First: first.UTC(), Prev: prev,
-		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.Reserve != nil, Taken: w.Taken,
+		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.SpanIndex != nil, Taken: w.Taken,
 		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks, BadTimes: w.BadTimes, BadWindows: w.BadWindows}, Version: format.Version,
 		Origin: Origin{Writers: w.Writers, Stamps: w.Stamps, Arrived: w.Arrived.UTC()},
 	}

@@ -33,7 +33,7 @@ func (s *Spool) Run(ctx context.Context) (failure error) {
 	defer tasks.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	tasks.Go(func() { s.followReserves(ctx) })
+	tasks.Go(func() { s.followSpanIndexes(ctx) })
 	sealed, _ := s.head(ctx) // without it, the next confirmation tells
 	s.kv.Watch(ctx, entryPrefix, func(all bool, changed []coord.Entry) {
 		s.mu.Lock()

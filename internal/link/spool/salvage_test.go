@@ -78,13 +78,13 @@ func TestAModelIsTakenOverWithItsReserve(t *testing.T) {
 		disk := vfs.NewMem()
 		before, it := onEmptyEtcd(t, disk, "eu"), &Item{Entry: Entry{Start: time.Now().UTC(), Length: time.Minute, Withheld: true}, Inline: make([]byte, 2*inlineBytes)}
 		_, err := before.stage(t.Context(), nil, it, Window{})
-		_, reserveErr := before.stageReserve(t.Context(), it.Entry, Window{Reserve: []byte("keys")})
+		_, reserveErr := before.stageSpanIndex(t.Context(), it.Entry, Window{SpanIndex: []byte("keys")})
 		s := onEmptyEtcd(t, disk.Clone(), "eu")
 		files, listErr := s.files.Orphans(t.Context(), FilePrefix)
 		if err = cmp.Or(err, reserveErr, listErr, s.TakeOver(t.Context(), s.ReadOrphans(files), nil)); err != nil {
 			t.Fatal(err)
 		}
-		if kept, err := s.Reserves(t.Context()); len(kept) != 1 {
+		if kept, err := s.SpanIndexes(t.Context()); len(kept) != 1 {
 			t.Errorf("%d reserves were taken over: %v", len(kept), err)
 		}
 	})

@@ -105,8 +105,8 @@ type Spool struct {
 	started time.Time
 
 	mu        sync.Mutex
-	items     []*Item   // by Place
-	reserves  []Reserve // by Start
+	items     []*Item     // by Place
+	reserves  []SpanIndex // by Start
 	bytes     int64
 	keyBytes  int64
 	confirmed time.Time
@@ -173,7 +173,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		var reserving errgroup.Group
 		var reserveOps []coord.Op
 		if it.Withheld {
-			reserving.Go(func() (err error) { reserveOps, err = s.stageReserve(ctx, it.Entry, w); return err })
+			reserving.Go(func() (err error) { reserveOps, err = s.stageSpanIndex(ctx, it.Entry, w); return err })
 		}
 		ops, err = s.stage(ctx, ops, it, w)
 		if err = cmp.Or(err, reserving.Wait()); err != nil {

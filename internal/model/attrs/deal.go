@@ -17,13 +17,13 @@ type Target struct {
 
 // Dealer deals values to regenerated spans. It holds on to every Table that it
 // sees. It is not safe for concurrent use.
-type Dealer struct {
+type Assigner struct {
 	exact  bool
 	tables map[*Table]*tableState
 	rng    rng
 	groups uint64 // dealt so far
 
-	spans  []dealtSpan
+	spans  []assignedSpan
 	slots  []slot
 	attrs  []span.Attr
 	scarce []*slot // of the group at hand: those that may lack a value, each hand without stakes once
@@ -33,9 +33,11 @@ type Dealer struct {
 // dealt to each span of a model, each value came as often as it was counted. Any
 // other draws in proportion, so a trace's values depend on nothing but the trace
 // and its seed.
-func NewDealer(exact bool) *Dealer { return &Dealer{exact: exact, tables: map[*Table]*tableState{}} }
+func NewAssigner(exact bool) *Assigner {
+	return &Assigner{exact: exact, tables: map[*Table]*tableState{}}
+}
 
-type dealtSpan struct {
+type assignedSpan struct {
 	plan  *plan
 	slots int32 // the slot of its first step
 	cell  uint16
@@ -56,7 +58,7 @@ var noResource = span.NewResource(nil)
 
 // Deal deals to one trace. Attrs is valid until the next call; what it points
 // to, and Resource, may be kept. A placeholder is an Opaque pair.
-func (d *Dealer) Deal(trace []Target, seed uint64) {
+func (d *Assigner) Assign(trace []Target, seed uint64) {
 	d.rng, d.spans, d.slots = rng(mix(seed)), d.spans[:0], d.slots[:0]
 	size := 0
 	var table *tableState
@@ -65,7 +67,7 @@ func (d *Dealer) Deal(trace []Target, seed uint64) {
 			table = d.state(t.Table)
 		}
 		cell := cellOf(t.Span)
-		s := dealtSpan{table.plan(classID{t.Op, int32(cell & failedBit)}), int32(len(d.slots)), cell}
+		s := assignedSpan{table.plan(classID{t.Op, int32(cell & failedBit)}), int32(len(d.slots)), cell}
 		d.spans, d.slots = append(d.spans, s), slices.Grow(d.slots, len(s.plan.steps))
 		for j := range s.plan.steps {
 			d.addSlot(trace, i, &s.plan.steps[j])
@@ -95,7 +97,7 @@ func (d *Dealer) Deal(trace []Target, seed uint64) {
 
 var noTable = &Table{}
 
-func (d *Dealer) state(t *Table) *tableState {
+func (d *Assigner) state(t *Table) *tableState {
 	if t == nil {
 		t = noTable
 	}
@@ -108,7 +110,7 @@ func (d *Dealer) state(t *Table) *tableState {
 }
 
 // addSlot adds a slot for a step of span i, and joins it to the group of the ancestor that it follows.
-func (d *Dealer) addSlot(trace []Target, i int, st *step) {
+func (d *Assigner) addSlot(trace []Target, i int, st *step) {
 	at := int32(len(d.slots))
 	d.slots = d.slots[:at+1]
 	s := &d.slots[at] // set in place: to copy a slot just built stalls the CPU
@@ -151,14 +153,14 @@ func sameOwner(a, b *Target) bool {
 }
 
 // fill deals to a slot, whose span's slots start at first.
-func (d *Dealer) fill(at, first int32) uint32 {
+func (d *Assigner) fill(at, first int32) uint32 {
 	s := &d.slots[at]
-	h := s.step.hand
+	h := s.step.valueSet
 	if s.top == at && s.next != 0 && !s.wishes && !s.step.ruled {
 		d.chooseWish(s)
 	}
-	if len(h.pile) == 1 {
-		s.value = h.pile[0].value
+	if len(h.subset) == 1 {
+		s.value = h.subset[0].value
 		return s.value
 	}
 	var p pick
@@ -174,22 +176,22 @@ func (d *Dealer) fill(at, first int32) uint32 {
 	}
 	// Without quotas to meet, a group's value is left as its leader drew it.
 	if room == 0 {
-		p = h.peek(s.seat(), &d.rng)
+		p = h.peek(s.recipient(), &d.rng)
 	} else if len(h.stakes) > 0 && (d.exact || s.up < 0 && s.next == 0) {
-		p = h.review(p, s.seat(), &d.rng)
+		p = h.review(p, s.recipient(), &d.rng)
 	}
 	s.value = p.value
 	if d.exact {
-		h.take(p, s.seat())
+		h.take(p, s.recipient())
 	}
 	return s.value
 }
 
-func (s *slot) seat() seat { return seat{s.cell, &s.step.tilts} }
+func (s *slot) recipient() recipient { return recipient{s.cell, &s.step.tilts} }
 
 func (s *slot) hash() uint64 { return s.step.faces[s.value].hash }
 
-func (d *Dealer) byRule(s *slot, first int32) (p pick, room uint32) {
+func (d *Assigner) byRule(s *slot, first int32) (p pick, room uint32) {
 	from := s.step.from
 	if s.step.given >= 0 {
 		from = d.slots[first+s.step.given].value
@@ -210,14 +212,14 @@ const (
 
 // chooseWish chooses the value of a group. The span with the fewest cards left
 // draws it, because the others are the likelier to have the same value.
-func (d *Dealer) chooseWish(top *slot) {
+func (d *Assigner) chooseWish(top *slot) {
 	d.groups++
 	d.scarce = d.scarce[:0]
 	leader, least := top, ^uint32(0)
 	for s := top; ; s = &d.slots[s.next] {
-		h := s.step.hand
+		h := s.step.valueSet
 		if h.group != d.groups || len(h.stakes) > 0 {
-			if n := h.scarcity(s.seat()); n < least {
+			if n := h.scarcity(s.recipient()); n < least {
 				leader, least = s, n
 			}
 			if h.left < plenty || len(h.stakes) > 0 {
@@ -234,7 +236,7 @@ func (d *Dealer) chooseWish(top *slot) {
 	}
 	fewest := float32(math.MaxFloat32)
 	for try := 0; try < wishTries && fewest > 0; try++ {
-		wish := leader.step.faces[leader.step.peek(leader.seat(), &d.rng).value].hash
+		wish := leader.step.faces[leader.step.peek(leader.recipient(), &d.rng).value].hash
 		var n float32
 		if least < plenty {
 			n = d.unserved(wish, fewest)
@@ -246,9 +248,9 @@ func (d *Dealer) chooseWish(top *slot) {
 }
 
 // unserved is about how many spans of the group at hand cannot have a value. It stops counting at limit.
-func (d *Dealer) unserved(wish uint64, limit float32) (n float32) {
+func (d *Assigner) unserved(wish uint64, limit float32) (n float32) {
 	for i := 0; i < len(d.scarce) && n < limit; i++ {
-		h := d.scarce[i].step.hand
+		h := d.scarce[i].step.valueSet
 		_, room := h.seek(wish, d.scarce[i].cell)
 		if room >= h.needed {
 			continue

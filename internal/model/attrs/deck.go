@@ -15,7 +15,7 @@ func (r *rng) below(n uint32) uint32 { return uint32(r.next() >> 32 * uint64(n) 
 func (r *rng) float() float32 { return float32(r.next()>>40) / (1 << 24) }
 
 // draw returns a value of p in proportion to the counts, or absent if p is empty.
-func (p pile) draw(r *rng) uint32 {
+func (p subset) draw(r *rng) uint32 {
 	if len(p) == 1 {
 		return p[0].value
 	}
@@ -30,19 +30,19 @@ func (p pile) draw(r *rng) uint32 {
 }
 
 // deck is the cards that are left of a pile.
-type deck struct {
-	cards pile     // with counts of 0 too
-	sums  []uint32 // of each blockCards cards, if there are more
-	left  uint32
+type pool struct {
+	valueCounts subset   // with counts of 0 too
+	sums        []uint32 // of each blockCards cards, if there are more
+	left        uint32
 }
 
-const blockCards = 16
+const blockValueCounts = 16
 
 // newDeck takes cards over.
-func newDeck(cards pile) deck {
-	d := deck{cards: cards, left: cards.total()}
-	if len(cards) > blockCards {
-		for block := range slices.Chunk(cards, blockCards) {
+func newPool(cards subset) pool {
+	d := pool{valueCounts: cards, left: cards.total()}
+	if len(cards) > blockValueCounts {
+		for block := range slices.Chunk(cards, blockValueCounts) {
 			d.sums = append(d.sums, block.total())
 		}
 	}
@@ -50,25 +50,25 @@ func newDeck(cards pile) deck {
 }
 
 // peek returns the place of a card drawn at random. The deck must not be empty.
-func (d *deck) peek(r *rng) int {
+func (d *pool) peek(r *rng) int {
 	n, at := r.below(d.left), 0
 	for _, sum := range d.sums {
 		if n < sum {
 			break
 		}
 		n -= sum
-		at += blockCards
+		at += blockValueCounts
 	}
-	for ; n >= d.cards[at].n; at++ {
-		n -= d.cards[at].n
+	for ; n >= d.valueCounts[at].n; at++ {
+		n -= d.valueCounts[at].n
 	}
 	return at
 }
 
-func (d *deck) remove(at int) {
-	d.cards[at].n--
+func (d *pool) remove(at int) {
+	d.valueCounts[at].n--
 	d.left--
 	if d.sums != nil {
-		d.sums[at/blockCards]--
+		d.sums[at/blockValueCounts]--
 	}
 }

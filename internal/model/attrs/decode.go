@@ -41,7 +41,7 @@ func Decode(block []byte, words *values.Words, usage entropy.Usage) (*Table, err
 			key.domain = d.domain()
 			key.size = len(key.pairs)
 		}
-		d.piles(&key, k, &f)
+		d.subsets(&key, k, &f)
 		d.dependencies(&key, k)
 		d.t.keys = append(d.t.keys, key)
 	}
@@ -126,7 +126,7 @@ func (d *decoder) domain() domain {
 	return out
 }
 
-func (d *decoder) piles(key *key, k int, f *forms) {
+func (d *decoder) subsets(key *key, k int, f *forms) {
 	var shared [2]uint32
 	key.start = append(make([]int32, 0, len(d.t.classes)+1), 0)
 	f.walk(d.t, func(c int, col entropy.Column) uint64 {
@@ -143,26 +143,26 @@ func (d *decoder) piles(key *key, k int, f *forms) {
 		case formShared:
 			shared[class.status] += class.count
 		case formAbsent:
-			key.cards = append(key.cards, card{absent, class.count})
+			key.valueCounts = append(key.valueCounts, valueCount{absent, class.count})
 		case formOwn:
-			key.cards = d.pile(key.cards, class.count, key.size)
+			key.valueCounts = d.subset(key.valueCounts, class.count, key.size)
 		default:
-			key.cards = append(key.cards, card{f.fixed, class.count})
+			key.valueCounts = append(key.valueCounts, valueCount{f.fixed, class.count})
 		}
-		key.start = append(key.start, int32(len(key.cards)))
+		key.start = append(key.start, int32(len(key.valueCounts)))
 		return uint64(form)
 	})
 	for status, total := range shared {
 		if total > 0 {
-			key.shared[status] = d.pile(nil, total, key.size)
+			key.shared[status] = d.subset(nil, total, key.size)
 		}
 	}
 }
 
-func (d *decoder) pile(dst []card, total uint32, size int) []card {
+func (d *decoder) subset(dst []valueCount, total uint32, size int) []valueCount {
 	var next, previous uint32
 	for left := d.Below(colValues, size) + 1; left > 0 && d.Err() == nil; left-- {
-		c := card{next + uint32(d.Below(gapContext(size, next, left), size-int(next))), total}
+		c := valueCount{next + uint32(d.Below(gapContext(size, next, left), size-int(next))), total}
 		if left > 1 {
 			c.n = uint32(d.Below(countContext(previous, total, left), int(total)-1)) + 1
 		}
@@ -183,11 +183,11 @@ func (d *decoder) dependencies(key *key, k int) {
 		if d.Err() != nil {
 			return
 		}
-		key.rules = make([]pile, d.t.keys[key.given].size)
+		key.rules = make([]subset, d.t.keys[key.given].size)
 		for v := range key.rules {
 			var next uint32
 			for range d.Count(colRules) {
-				c := card{next + uint32(d.Below(colRules.In(1), key.size-int(next))), d.number(colRules.In(2), maxRows) + 1}
+				c := valueCount{next + uint32(d.Below(colRules.In(1), key.size-int(next))), d.number(colRules.In(2), maxRows) + 1}
 				key.rules[v] = append(key.rules[v], c)
 				next = c.value + 1
 			}
@@ -228,7 +228,7 @@ func (d *decoder) cause(key *key, k int) (c cause) {
 	}
 	c.tilts = make([]int8, len(d.t.classes))
 	for i, class := range d.t.classes {
-		if len(d.t.pile(key, i)) > 1 {
+		if len(d.t.subset(key, i)) > 1 {
 			c.tilts[i] = int8(min(max(d.Int(colOdds.In(1+int(class.status))), -maxTilt), maxTilt))
 		}
 	}

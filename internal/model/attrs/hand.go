@@ -8,9 +8,9 @@ import (
 )
 
 // hand is what is left of the pile of one class, or of a shared one.
-type hand struct {
-	deck        // without the cards that are dealt by quota
-	pile   pile // as in the table
+type valueSet struct {
+	pool          // without the cards that are dealt by quota
+	subset subset // as in the table
 	key    *keyState
 	stakes []stake
 	// needed is how many spans of the group with the serial number group draw from it.
@@ -29,7 +29,7 @@ type stake struct {
 
 // causeState is what is left of a cause, among the spans of one status.
 type causeState struct {
-	deck
+	pool
 	number int8
 	strong bool
 	share  float32      // of the service's spans that have the key
@@ -61,7 +61,7 @@ func (q *quotaState) chance(tilt float32) (plain, paced float32) {
 }
 
 // seat is where a span stands among the causes of a key.
-type seat struct {
+type recipient struct {
 	cell  uint16
 	tilts *[maxKeyCauses]float32
 }
@@ -79,10 +79,10 @@ type keyState struct {
 	*key
 	hash    uint64 // of its name; 0 for the resource
 	causeOf []int8
-	shared  [2]*hand
-	staked  map[int]*hand // by class: the own hands that have a stake
+	shared  [2]*valueSet
+	staked  map[int]*valueSet // by class: the own hands that have a stake
 	// lenders are hands whose cards go to those that quotas left short, by status. The last is asked first.
-	lenders [2][]*hand
+	lenders [2][]*valueSet
 }
 
 // valueOf returns the value with a hash, or -1.
@@ -104,27 +104,27 @@ func (k *keyState) entry(hash uint64) *uint32 {
 	}
 }
 
-func (k *keyState) newHand(p pile) *hand {
-	return &hand{deck: newDeck(slices.Clone(p)), pile: p, key: k}
+func (k *keyState) newValueSet(p subset) *valueSet {
+	return &valueSet{pool: newPool(slices.Clone(p)), subset: p, key: k}
 }
 
 // hand returns the hand of a class. It must be asked for once.
-func (k *keyState) hand(class int, status int32) *hand {
+func (k *keyState) valueSet(class int, status int32) *valueSet {
 	if h := k.staked[class]; h != nil {
 		return h
 	}
 	if p := k.own(class); len(p) > 0 {
-		return k.newHand(p)
+		return k.newValueSet(p)
 	}
 	if k.shared[status] == nil {
-		k.shared[status] = k.newHand(k.key.shared[status])
+		k.shared[status] = k.newValueSet(k.key.shared[status])
 	}
 	return k.shared[status]
 }
 
 // setCauses moves the causes' cards out of the hands, into decks that are dealt by quota.
 func (k *keyState) setCauses(t *Table, number int) {
-	k.causeOf, k.staked = t.causeOf(number), map[int]*hand{}
+	k.causeOf, k.staked = t.causeOf(number), map[int]*valueSet{}
 	var shares [maxKeyCauses]float32
 	var present float32
 	for v, n := range k.counts()[1:] {
@@ -143,7 +143,7 @@ func (k *keyState) setCauses(t *Table, number int) {
 		}
 		for i := range states {
 			s := &states[i]
-			s.deck, s.number, s.share = newDeck(settle(s.cards)), int8(i), shares[i]/present
+			s.pool, s.number, s.share = newPool(settle(s.valueCounts)), int8(i), shares[i]/present
 			s.strong = k.causes[i].strong()
 			for _, q := range k.causes[i].quotas {
 				if int32(q.cell&failedBit) != status {
@@ -160,8 +160,8 @@ func (k *keyState) setCauses(t *Table, number int) {
 }
 
 // stake returns the hand of a pile, and adds to causes the cards that it gives up.
-func (k *keyState) stake(p pile, causes []causeState, status int32) *hand {
-	h := &hand{pile: p, key: k}
+func (k *keyState) stake(p subset, causes []causeState, status int32) *valueSet {
+	h := &valueSet{subset: p, key: k}
 	var moved [maxKeyCauses]bool
 	for i := range causes {
 		if with, without := p.share(k.causeOf, i); with > 0 && without > 0 {
@@ -169,15 +169,15 @@ func (k *keyState) stake(p pile, causes []causeState, status int32) *hand {
 			h.stakes = append(h.stakes, stake{&causes[i], with})
 		}
 	}
-	var rest pile
+	var rest subset
 	for _, c := range p {
 		if i := k.causeOf[c.value]; i >= 0 && moved[i] {
-			causes[i].cards = append(causes[i].cards, c)
+			causes[i].valueCounts = append(causes[i].valueCounts, c)
 		} else {
 			rest = append(rest, c)
 		}
 	}
-	h.deck = newDeck(rest)
+	h.pool = newPool(rest)
 	if len(h.stakes) > 0 {
 		k.lenders[status] = append(k.lenders[status], h)
 	}
@@ -186,20 +186,20 @@ func (k *keyState) stake(p pile, causes []causeState, status int32) *hand {
 
 // pick is a card that a span can be dealt.
 type pick struct {
-	from  *deck // nil if all cards are gone, and the value is drawn from the table
+	from  *pool // nil if all cards are gone, and the value is drawn from the table
 	at    int
 	value uint32
 }
 
-func (d *deck) pick(at int) pick { return pick{d, at, d.cards[at].value} }
+func (d *pool) pick(at int) pick { return pick{d, at, d.valueCounts[at].value} }
 
 // peek draws a card for a span, and leaves it in its deck.
-func (h *hand) peek(at seat, r *rng) pick {
+func (h *valueSet) peek(at recipient, r *rng) pick {
 	if len(h.stakes) == 0 {
 		if h.left > 0 {
-			return h.pick(h.deck.peek(r))
+			return h.pick(h.pool.peek(r))
 		}
-		return pick{value: h.pile.draw(r)}
+		return pick{value: h.subset.draw(r)}
 	}
 	var earlier uint32 // spans of the cell that stronger causes will take
 	luck := r.float()
@@ -215,7 +215,7 @@ func (h *hand) peek(at seat, r *rng) pick {
 		earlier += q.n
 	}
 	if h.left > 0 {
-		return h.pick(h.deck.peek(r))
+		return h.pick(h.pool.peek(r))
 	}
 	return h.borrow(at.cell, r)
 }
@@ -223,7 +223,7 @@ func (h *hand) peek(at seat, r *rng) pick {
 // review may overrule a card that a span was to get from its trace or by a rule.
 // Left to those, a cause would go to the wrong spans, and what remained of its
 // quotas to whichever spans came last.
-func (h *hand) review(p pick, at seat, r *rng) pick {
+func (h *valueSet) review(p pick, at recipient, r *rng) pick {
 	luck := r.float()
 	for _, s := range h.stakes {
 		c, q := s.cause, s.cause.quota(at.cell)
@@ -236,7 +236,7 @@ func (h *hand) review(p pick, at seat, r *rng) pick {
 			lenience = 1
 			behind = max(behind, paced-c.share)
 		}
-		if p.from == &c.deck {
+		if p.from == &c.pool {
 			if r.float()*c.share > lenience*paced {
 				return h.peek(at, r)
 			}
@@ -250,10 +250,10 @@ func (h *hand) review(p pick, at seat, r *rng) pick {
 }
 
 // borrow finds a card for a span whose hand has only causes left, when its cell has none.
-func (h *hand) borrow(cell uint16, r *rng) pick {
+func (h *valueSet) borrow(cell uint16, r *rng) pick {
 	for lenders := &h.key.lenders[cell&failedBit]; len(*lenders) > 0; *lenders = (*lenders)[:len(*lenders)-1] {
 		if l := (*lenders)[len(*lenders)-1]; l.left > 0 {
-			return l.pick(l.deck.peek(r))
+			return l.pick(l.pool.peek(r))
 		}
 	}
 	for _, s := range h.stakes {
@@ -261,40 +261,40 @@ func (h *hand) borrow(cell uint16, r *rng) pick {
 			return s.cause.pick(s.cause.peek(r))
 		}
 	}
-	return pick{value: h.pile.draw(r)}
+	return pick{value: h.subset.draw(r)}
 }
 
 // locate finds the card of the value with a hash.
-func (h *hand) locate(hash uint64) {
+func (h *valueSet) locate(hash uint64) {
 	h.sought, h.found = hash, pick{}
 	value := h.key.valueOf(hash)
 	if value < 0 {
 		return
 	}
-	from := &h.deck
+	from := &h.pool
 	for _, s := range h.stakes {
 		if s.cause.number == h.key.causeOf[value] {
-			from = &s.cause.deck
+			from = &s.cause.pool
 		}
 	}
-	if at := from.cards.find(uint32(value)); at >= 0 {
+	if at := from.valueCounts.find(uint32(value)); at >= 0 {
 		h.found = from.pick(at)
 	}
 }
 
 // seek returns a card of the value with a hash for a span in a cell, and how many such spans can have one.
-func (h *hand) seek(hash uint64, cell uint16) (p pick, room uint32) {
+func (h *valueSet) seek(hash uint64, cell uint16) (p pick, room uint32) {
 	if h.sought != hash || hash == 0 {
 		h.locate(hash)
 	}
 	if p = h.found; p.from == nil {
 		return p, 0
 	}
-	room = p.from.cards[p.at].n
+	room = p.from.valueCounts[p.at].n
 	var earlier uint32
 	for _, s := range h.stakes {
 		c, q := s.cause, s.cause.quota(cell)
-		if p.from == &c.deck {
+		if p.from == &c.pool {
 			return p, min(room, q.n)
 		}
 		if q.n > 0 && c.left > 0 {
@@ -306,7 +306,7 @@ func (h *hand) seek(hash uint64, cell uint16) (p pick, room uint32) {
 }
 
 // take uses up a card for a span.
-func (h *hand) take(p pick, at seat) {
+func (h *valueSet) take(p pick, at recipient) {
 	if p.from != nil {
 		p.from.remove(p.at)
 	}
@@ -318,7 +318,7 @@ func (h *hand) take(p pick, at seat) {
 			q.of -= min(q.of, 1)
 			q.due -= plain
 		}
-		if p.from != &s.cause.deck {
+		if p.from != &s.cause.pool {
 			continue
 		}
 		q.n -= min(q.n, 1)
@@ -332,7 +332,7 @@ func (h *hand) take(p pick, at seat) {
 }
 
 // scarcity is small if a span has few others to trade values with, or is far likelier than others to have a cause.
-func (h *hand) scarcity(at seat) uint32 {
+func (h *valueSet) scarcity(at recipient) uint32 {
 	n, least := h.left, ^uint32(0)
 	for _, s := range h.stakes {
 		n += s.left

@@ -31,7 +31,7 @@ func (p *plan) step(key uint64) int {
 
 // step is how to deal one key to a class. It repeats what is needed of the key, to save cache misses.
 type step struct {
-	*hand
+	*valueSet
 	shown *shown
 	faces []face
 	hash  uint64 // of the key's name
@@ -97,7 +97,7 @@ func (s *tableState) newPlan(id classID) *plan {
 	if !found {
 		if len(s.keys) > 0 && len(s.classes) > 0 {
 			k := s.keys[resourceKey]
-			p.steps = []step{{hand: k.newHand(s.pile(k.key, 0)), shown: s.shown(k.key, 0), faces: k.faces}}
+			p.steps = []step{{valueSet: k.newValueSet(s.subset(k.key, 0)), shown: s.shown(k.key, 0), faces: k.faces}}
 		}
 		return p
 	}
@@ -107,18 +107,18 @@ func (s *tableState) newPlan(id classID) *plan {
 	fixedPairs, otherSteps := fixed[:0], steps[:0]
 	for number, k := range s.keys {
 		stepOf[number] = -1
-		pile := s.pile(k.key, c)
+		pile := s.subset(k.key, c)
 		switch {
 		case number != resourceKey && pile.lacksKey():
 		case number != resourceKey && len(pile) == 1 && !k.follows():
 			fixedPairs = append(fixedPairs, k.pairs[pile[0].value])
 		default:
-			st := step{hand: k.hand(c, id.status), shown: s.shown(k.key, c), hash: k.hash, given: -1, follow: k.follow, faces: k.faces, ruled: k.rules != nil}
+			st := step{valueSet: k.valueSet(c, id.status), shown: s.shown(k.key, c), hash: k.hash, given: -1, follow: k.follow, faces: k.faces, ruled: k.rules != nil}
 			for i := range k.causes {
 				st.tilts[i] = fromSteps(tiltSteps * int(k.causes[i].tilts[c]))
 			}
 			if k.rules != nil {
-				st.given, st.from = stepOf[k.given], s.pile(s.keys[k.given].key, c)[0].value
+				st.given, st.from = stepOf[k.given], s.subset(s.keys[k.given].key, c)[0].value
 			}
 			stepOf[number], otherSteps = int32(len(otherSteps)), append(otherSteps, st)
 		}

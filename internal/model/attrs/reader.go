@@ -26,7 +26,7 @@ func (c class) spanStatus() span.Status { return span.StatusError * span.Status(
 
 // each calls fn with each value of a key in a class. A shared pile is spread over its classes in proportion.
 func (t *Table) each(k, class int, fn func(p *span.Pair, spans float64)) {
-	pile := t.pile(&t.keys[k], class)
+	pile := t.subset(&t.keys[k], class)
 	share := float64(t.classes[class].count) / float64(pile.total())
 	for _, card := range pile {
 		if k != resourceKey && card.value != absent {

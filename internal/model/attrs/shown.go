@@ -9,7 +9,7 @@ import "tracefold/internal/span"
 // shows a value that its operation never had. The table's counts are not changed.
 type shown struct {
 	table  *Table
-	pile   pile
+	subset subset
 	others uint32 // the spans of other classes that the pile counts
 
 	placeholders map[span.Type]*span.Pair
@@ -18,8 +18,8 @@ type shown struct {
 }
 
 func (t *Table) shown(k *key, class int) *shown {
-	s := &shown{table: t, pile: t.pile(k, class)}
-	if total := s.pile.total(); len(k.own(class)) == 0 {
+	s := &shown{table: t, subset: t.subset(k, class)}
+	if total := s.subset.total(); len(k.own(class)) == 0 {
 		s.others = total - min(total, t.classes[class].count)
 	}
 	return s
@@ -27,7 +27,7 @@ func (t *Table) shown(k *key, class int) *shown {
 
 // pair returns p, which has that value, or a placeholder for it.
 func (s *shown) pair(value uint32, p *span.Pair) *span.Pair {
-	if at := s.pile.find(value); at >= 0 && s.pile[at].n > s.others {
+	if at := s.subset.find(value); at >= 0 && s.subset[at].n > s.others {
 		return p
 	}
 	if s.placeholders == nil {
@@ -43,7 +43,7 @@ func (s *shown) pair(value uint32, p *span.Pair) *span.Pair {
 func (s *shown) resource(value uint32) *span.Resource {
 	if s.resources == nil {
 		s.resources, s.members = map[uint32]*span.Resource{}, map[[2]uint32]uint32{}
-		for _, c := range s.pile {
+		for _, c := range s.subset {
 			for m, v := range s.table.resources[c.value] {
 				s.members[[2]uint32{uint32(m), v}] += c.n
 			}

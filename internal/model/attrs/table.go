@@ -41,12 +41,12 @@ type domain struct {
 }
 
 // card is a value and the number of spans that have it.
-type card struct{ value, n uint32 }
+type valueCount struct{ value, n uint32 }
 
 // pile is cards in the order of their values. None has a count of 0.
-type pile []card
+type subset []valueCount
 
-func (p pile) total() (n uint32) {
+func (p subset) total() (n uint32) {
 	for _, c := range p {
 		n += c.n
 	}
@@ -54,7 +54,7 @@ func (p pile) total() (n uint32) {
 }
 
 // find returns the place of a value, or -1.
-func (p pile) find(value uint32) int {
+func (p subset) find(value uint32) int {
 	if len(p) == 0 || value < p[0].value {
 		return -1
 	}
@@ -77,9 +77,9 @@ func (p pile) find(value uint32) int {
 }
 
 // settle sorts cards, and adds up those of one value, in place.
-func settle(cards []card) pile {
+func settle(cards []valueCount) subset {
 	if len(cards) > 1 {
-		slices.SortFunc(cards, func(a, b card) int { return cmp.Compare(a.value, b.value) })
+		slices.SortFunc(cards, func(a, b valueCount) int { return cmp.Compare(a.value, b.value) })
 	}
 	out := cards[:0]
 	for _, c := range cards {
@@ -98,21 +98,21 @@ type key struct {
 	size int // its number of values, absent included
 	// cards[start[c]:start[c+1]] is the own pile of class c. If that is empty,
 	// the class uses the shared pile of its status.
-	cards  []card
-	start  []int32
-	shared [2]pile
+	valueCounts []valueCount
+	start       []int32
+	shared      [2]subset
 
 	follow [2]uint8 // by the ancestor's place: in how many cases of `always` it takes that one's value
 	given  int      // the earlier key that rules lead from
-	rules  []pile   // by the value of given: how often each value came with it in the sample
+	rules  []subset // by the value of given: how often each value came with it in the sample
 	causes []cause  // the strongest first
 }
 
 const always = 16
 
-func (k *key) own(class int) pile { return k.cards[k.start[class]:k.start[class+1]] }
+func (k *key) own(class int) subset { return k.valueCounts[k.start[class]:k.start[class+1]] }
 
-func (t *Table) pile(k *key, class int) pile {
+func (t *Table) subset(k *key, class int) subset {
 	if p := k.own(class); len(p) > 0 {
 		return p
 	}
@@ -122,7 +122,7 @@ func (t *Table) pile(k *key, class int) pile {
 // counts returns the number of spans that have each value.
 func (k *key) counts() []uint32 {
 	n := make([]uint32, k.size)
-	for _, p := range []pile{k.cards, k.shared[0], k.shared[1]} {
+	for _, p := range []subset{k.valueCounts, k.shared[0], k.shared[1]} {
 		for _, c := range p {
 			n[c.value] += c.n
 		}
@@ -170,7 +170,7 @@ func (t *Table) causeOf(k int) []int8 {
 }
 
 // share returns how many spans of a pile have a cause, and how many do not.
-func (p pile) share(causeOf []int8, cause int) (with, without uint32) {
+func (p subset) share(causeOf []int8, cause int) (with, without uint32) {
 	for _, c := range p {
 		if int(causeOf[c.value]) == cause {
 			with += c.n
@@ -195,6 +195,6 @@ func fromSteps(steps int) float32 { return float32(math.Exp2(float64(steps) / od
 // strong reports whether a cause is slow, so that its spans' durations matter more than their traces' values.
 func (c *cause) strong() bool { return c.evidence >= 3 }
 
-func (p pile) lacksKey() bool { return len(p) == 1 && p[0].value == absent }
+func (p subset) lacksKey() bool { return len(p) == 1 && p[0].value == absent }
 
 func (k *key) follows() bool { return k.follow != [2]uint8{} }

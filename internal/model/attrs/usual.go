@@ -18,7 +18,7 @@ func (t *Table) Usual(op int, name string) (value string, has bool) {
 	shares := map[uint32]float64{}
 	c, _ := slices.BinarySearchFunc(t.classes, classID{op: int32(op)}, func(c class, id classID) int { return c.compare(id) })
 	for ; c < len(t.classes) && int(t.classes[c].op) == op; c++ {
-		p := t.pile(k, c)
+		p := t.subset(k, c)
 		spans += float64(t.classes[c].count)
 		each := float64(t.classes[c].count) / float64(p.total())
 		for _, card := range p {

@@ -35,7 +35,7 @@ var unknown = pace{own: float32(hist.Fine(1e6)), doubt: 40, spread: 20}
 // durations codes a cell's bins, once those of its children are coded. A span takes as long as they do, and some time of its own.
 func (c *Coder) durations(cell *Cell) {
 	const inherited, memory = 4, 16 // cells
-	state, habit, count := &c.states[cell.Path], &c.g.Habits[cell.Path], float32(cell.Count)
+	state, habit, count := &c.states[cell.Path], &c.g.UsualStarts[cell.Path], float32(cell.Count)
 	wait, p := (state.before+state.stage)/count, &state.pace
 	state.before, state.stage = 0, 0
 	ofOp, usual := &c.precedents[state.precedent].paces[boolInt(wait > 0)], &c.usual[boolInt(wait > 0)]

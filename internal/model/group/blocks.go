@@ -29,7 +29,7 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 	order := newRootOrder(g, b.members)
 	b.slots = reuse.Resize(b.slots, len(g.Paths))
 	for p := range b.slots {
-		b.slots[p] = slot{parallel: g.Habits[p].Parallel}
+		b.slots[p] = slot{parallel: g.UsualStarts[p].Parallel}
 	}
 	for rest := b.members; len(rest) > 0 && b.left >= 0; {
 		n := blockLength(rest, limit)
@@ -257,7 +257,7 @@ func (b *Builder) count(g *Group, members []member) Block {
 	for i, p := range b.touched {
 		s := &b.slots[p]
 		spans := b.spans[s.at-s.count : s.at]
-		bins := b.bin(room(&b.bins, min(len(spans), hist.FineBuckets)), spans, bucketShift+hist.FineScale-g.Habits[p].Scale)
+		bins := b.bin(room(&b.bins, min(len(spans), hist.FineBuckets)), spans, bucketShift+hist.FineScale-g.UsualStarts[p].Scale)
 		block.Cells[i] = Cell{Bins: take(&b.bins, len(bins)), Path: p, Count: s.count}
 		if members[0].timed {
 			*s = slot{parallel: s.parallel}
@@ -267,13 +267,13 @@ func (b *Builder) count(g *Group, members []member) Block {
 			block.Cells[i].Idle = levelOf(float64(s.idle / max(s.time, 1)))
 		}
 		*s = slot{parallel: s.parallel}
-		if g.Habits[p].Strays() {
+		if g.UsualStarts[p].Strays() {
 			block.Cells[i].Octaves = take(&b.octaves, len(b.countOctaves(room(&b.octaves, octaves), spans)))
 		}
-		if g.Habits[p].Hangs {
-			block.Cells[i].Past = b.countPast(&block.Cells[i], spans, bucketShift+hist.FineScale-g.Habits[p].Scale)
+		if g.UsualStarts[p].Hangs {
+			block.Cells[i].Past = b.countPast(&block.Cells[i], spans, bucketShift+hist.FineScale-g.UsualStarts[p].Scale)
 		}
-		if g.Habits[p].Queued {
+		if g.UsualStarts[p].Queued {
 			block.Cells[i].Waits = b.waits(spans)
 		}
 	}

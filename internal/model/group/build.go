@@ -46,7 +46,7 @@ type Builder struct {
 	buckets            [hist.FineBuckets/64 + 1]uint64
 	byOctave           [octaves]octaveSums
 	tally              [hist.FineBuckets]uint32
-	cuts               tree.Cuts
+	cuts               tree.Boundaries
 	anchors            []stitch.End // of all members
 	placeOf, lastChild []uint32
 	family             []child
@@ -55,7 +55,7 @@ type Builder struct {
 	positions          []float32
 	numbers            []uint32
 	pathList           []Path
-	habits             []Habit
+	usualStarts        []UsualStart
 	stages             []uint32
 	hashes             []uint64
 	shapes             []uint32
@@ -192,7 +192,7 @@ func (b *Builder) findShapes(g *Group) {
 		} else {
 			m.shape = b.intern(g, m)[0]
 		}
-		if m.IsCut() {
+		if m.IsSplit() {
 			b.findAnchors(m)
 		}
 	}

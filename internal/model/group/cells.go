@@ -32,7 +32,7 @@ func (c *Coder) cells(b *Block) {
 
 // timing codes all of a cell but its bins.
 func (c *Coder) timing(cell *Cell) {
-	state, habit := &c.states[cell.Path], &c.g.Habits[cell.Path]
+	state, habit := &c.states[cell.Path], &c.g.UsualStarts[cell.Path]
 	if habit.Strays() {
 		c.places(cell, &state.places)
 	}
@@ -50,7 +50,7 @@ func (c *Coder) timing(cell *Cell) {
 
 // places codes the places of a cell's spans, octave by octave. seen is about what the path has had lately.
 func (c *Coder) places(cell *Cell, seen *[tree.Places]uint32) {
-	habit := &c.g.Habits[cell.Path]
+	habit := &c.g.UsualStarts[cell.Path]
 	if c.reading() {
 		cell.Octaves = c.read.octaves.Take(min(len(cell.Bins), 64))[:0]
 	}

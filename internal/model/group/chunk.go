@@ -60,9 +60,9 @@ type decoded struct {
 
 // precedent is what an operation's last path in the chunk was like.
 type precedent struct {
-	paces [2]pace // without children, and with
-	habit Habit
-	known bool
+	paces      [2]pace // without children, and with
+	usualStart UsualStart
+	known      bool
 }
 
 type pathState struct {
@@ -109,7 +109,7 @@ func (c *Coder) Encode(g *Group) (timedBytes int) {
 // Decode reads the next group, which is valid until the next call.
 func (c *Coder) Decode(o *Outline) (*Group, error) {
 	g := &c.read.Group
-	*g = Group{Outline: o, Habits: reuse.Zeroed(g.Habits, len(o.Paths)), Shapes: g.Shapes[:0], Blocks: g.Blocks[:0], Old: c.old}
+	*g = Group{Outline: o, UsualStarts: reuse.Zeroed(g.UsualStarts, len(o.Paths)), Shapes: g.Shapes[:0], Blocks: g.Blocks[:0], Old: c.old}
 	c.read.junctions.Reset()
 	c.read.octaves.Reset()
 	c.read.ends.Reset()
@@ -128,7 +128,7 @@ func (c *Coder) group(g *Group) {
 			c.precedents = append(c.precedents, precedent{})
 		}
 		c.states = append(c.states, pathState{precedent: uint32(at - 1)})
-		c.habit(int32(p), &c.precedents[at-1])
+		c.usualStart(int32(p), &c.precedents[at-1])
 	}
 	if c.old {
 		c.oldOps, c.oldPaths = reuse.Extend(c.oldOps, len(c.precedents)), reuse.Zeroed(c.oldPaths, len(g.Paths))
@@ -171,9 +171,9 @@ func (c *Coder) chargeTimes(b *Block, bytes int) {
 	c.timedBytes, c.ExtraBytes = c.timedBytes+bytes-large, c.ExtraBytes+large-min(large*2/5, binBytes*bins)
 }
 
-func (c *Coder) habit(p int32, op *precedent) {
-	h, path := &c.g.Habits[p], &c.g.Paths[p]
-	coarser := c.below(colScale.In(boolInt(op.known && op.habit.Scale < hist.FineScale)), hist.FineScale-int(h.Scale), hist.FineScale+1)
+func (c *Coder) usualStart(p int32, op *precedent) {
+	h, path := &c.g.UsualStarts[p], &c.g.Paths[p]
+	coarser := c.below(colScale.In(boolInt(op.known && op.usualStart.Scale < hist.FineScale)), hist.FineScale-int(h.Scale), hist.FineScale+1)
 	h.Scale = uint8(hist.FineScale - coarser)
 	if path.Parent < 0 {
 		return
@@ -183,20 +183,20 @@ func (c *Coder) habit(p int32, op *precedent) {
 	c.junctions(h, p, parent.First, op)
 	gapContext, offsetContext := len(Shares)+family, 2*len(Shares)+4+family
 	if op.known {
-		gapContext, offsetContext = int(op.habit.Gap), len(Shares)+4+int(op.habit.Offset)
+		gapContext, offsetContext = int(op.usualStart.Gap), len(Shares)+4+int(op.usualStart.Offset)
 	}
 	h.Gap = uint8(c.below(colGap.In(gapContext), int(h.Gap), len(Shares)))
 	if len(h.With) > 0 {
-		c.g.Habits[path.Parent].Parallel = true
+		c.g.UsualStarts[path.Parent].Parallel = true
 		h.Offset = uint8(c.below(colGap.In(offsetContext), int(h.Offset), len(Shares)))
 	}
-	h.Loop = family > 0 && c.bool(colLoop.In(2*boolInt(op.habit.Loop)+boolInt(len(h.With) > 0)), h.Loop)
-	tieContext := 2*boolInt(len(h.With) > 0) + boolInt(p > parent.First && c.g.Habits[p-1].Tie > 0)
-	h.Tie = uint8(c.below(colTie.In(4*boolInt(op.habit.Tie > 0)+tieContext), int(h.Tie), 10))
-	strays := c.bool(colStrays.In(4*boolInt(op.known)+2*boolInt(op.habit.Strays())+boolInt(family > 0)), h.Strays())
-	h.Skewed = strays && c.bool(colSkewed.In(2*boolInt(op.habit.Strays())+boolInt(op.habit.Skewed)), h.Skewed)
+	h.Loop = family > 0 && c.bool(colLoop.In(2*boolInt(op.usualStart.Loop)+boolInt(len(h.With) > 0)), h.Loop)
+	tieContext := 2*boolInt(len(h.With) > 0) + boolInt(p > parent.First && c.g.UsualStarts[p-1].Tie > 0)
+	h.Tie = uint8(c.below(colTie.In(4*boolInt(op.usualStart.Tie > 0)+tieContext), int(h.Tie), 10))
+	strays := c.bool(colStrays.In(4*boolInt(op.known)+2*boolInt(op.usualStart.Strays())+boolInt(family > 0)), h.Strays())
+	h.Skewed = strays && c.bool(colSkewed.In(2*boolInt(op.usualStart.Strays())+boolInt(op.usualStart.Skewed)), h.Skewed)
 	for place := tree.Early; place < tree.Places && strays; place++ {
-		before, seen := op.habit.Distance[place], 0
+		before, seen := op.usualStart.Distance[place], 0
 		if op.known {
 			seen = 1 + boolInt(before > 0)
 		}
@@ -211,19 +211,19 @@ func (c *Coder) habit(p int32, op *precedent) {
 		}
 	}
 	if !c.old && h.Distance[tree.Async]+h.Distance[tree.Beyond] > 0 {
-		h.Queued = h.Distance[tree.Beyond] > 0 && c.bool(colOutlast.In(boolInt(op.habit.Queued)), h.Queued)
+		h.Queued = h.Distance[tree.Beyond] > 0 && c.bool(colOutlast.In(boolInt(op.usualStart.Queued)), h.Queued)
 		if !h.Queued && path.Parent > 0 {
-			h.Held = tree.Finish(c.below(colOutlast.In(2+int(op.habit.Held)), int(h.Held), int(tree.HeldFar)+1))
+			h.Awaited = tree.Finish(c.below(colOutlast.In(2+int(op.usualStart.Awaited)), int(h.Awaited), int(tree.AwaitedFar)+1))
 		}
 	}
 	h.Hangs = !c.old && c.g.hangs(p)
-	op.habit, op.known = *h, true
+	op.usualStart, op.known = *h, true
 }
 
-func (c *Coder) junctions(h *Habit, p, first int32, op *precedent) {
+func (c *Coder) junctions(h *UsualStart, p, first int32, op *precedent) {
 	context := boolInt(p > first)
 	if op.known {
-		context += 2 + 2*min(len(op.habit.With), 2)
+		context += 2 + 2*min(len(op.usualStart.With), 2)
 	}
 	n := c.count(colJunctions.In(context), len(h.With))
 	if c.reading() && n > 0 {

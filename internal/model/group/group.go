@@ -66,7 +66,7 @@ func After(path, before int32, last bool) int32 {
 }
 
 // Habit is where a path's spans usually start. See tree.Timing.
-type Habit struct {
+type UsualStart struct {
 	With []Junction // by After; those with no chance are left out
 	// Distance is 0 for a place outside the parent where it never is. Otherwise
 	// it is 1, or the usual bit length of the distance for Before and Beyond.
@@ -81,7 +81,7 @@ type Habit struct {
 	// Hangs means that its spans or their ancestors may end after their own parents, so that its cells have a Past.
 	Hangs bool
 	// Held says which ancestor, if any, usually waits for those of its spans that outlast their parents.
-	Held tree.Finish
+	Awaited tree.Finish
 	// Tie is 0 unless it usually ends together with its stage. Then it is 1 plus the eighths of the time that it is last.
 	Tie         uint8
 	Gap, Offset uint8 // indexes into Shares: when it opens a stage, and when it joins one
@@ -89,13 +89,13 @@ type Habit struct {
 }
 
 // Strays reports whether any span of the path is outside its parent.
-func (h *Habit) Strays() bool { return h.Distance != [tree.Places]uint8{} }
+func (h *UsualStart) Strays() bool { return h.Distance != [tree.Places]uint8{} }
 
 // An instant amid a sibling neither opens nor ends a stage, so its Gap and Tie are free to say what it is.
 const amidTie, amidGap = 1, uint8(len(Shares) - 1)
 
 // Amid reports whether the path's instants lie strictly within a sibling. Other instants overlap none.
-func (h *Habit) Amid() bool { return h.Tie == amidTie && h.Gap == amidGap }
+func (h *UsualStart) Amid() bool { return h.Tie == amidTie && h.Gap == amidGap }
 
 // Run is a shape, repeated.
 type Run struct{ Shape, Count uint32 }
@@ -180,12 +180,12 @@ type Block struct {
 	Ends  []uint32 // by piece: the step of the window in which its top span ended. It is nil in a group that has not kept them
 	// Fractions says where in its step each top span ended, so that the pieces of a cut tree can be fitted together.
 	// Only timed blocks and those of fragments have it.
-	Fractions []uint16
-	Times     []Time   // by Site, or nil. A block with them is timed, and its cells have only their bins
-	Grades    []uint16 // by Site, or nil; see gradeScale
-	Stands    []Stand  // likewise, with the grades
-	Pieces    uint32
-	Spans     uint32
+	Fractions       []uint16
+	Times           []Time   // by Site, or nil. A block with them is timed, and its cells have only their bins
+	CoarseDurations []uint16 // by Site, or nil; see gradeScale
+	Stands          []Stand  // likewise, with the grades
+	Pieces          uint32
+	Spans           uint32
 }
 
 // MaxSpans bounds one block, and so one piece.
@@ -194,16 +194,16 @@ const MaxSpans = 1 << 22
 // Group is the trees of one entry row, status and window, or some of them.
 type Group struct {
 	*Outline
-	Habits []Habit // by path
-	Shapes []Shape
-	Blocks []Block
+	UsualStarts []UsualStart // by path
+	Shapes      []Shape
+	Blocks      []Block
 	// Changes has those of each block, in order of Site. It is nil if the group has no traits, and when it comes from a guide.
 	Changes [][]trait.Change
 	Old     bool // it is from a model of version 2
 }
 
 // Grid returns what the buckets of a path's cells stand for.
-func (g *Group) Grid(path int32) hist.Grid { return hist.GridOf(int(g.Habits[path].Scale), g.Old) }
+func (g *Group) Grid(path int32) hist.Grid { return hist.GridOf(int(g.UsualStarts[path].Scale), g.Old) }
 
 // Census calls fn for each whole shape, with its number of trees and whether any of its spans failed.
 func (g *Group) Census(fn func(shape, trees uint32, failed bool)) {
@@ -255,9 +255,9 @@ func (g *Group) Origins(fn func(row uint32)) {
 }
 
 // HasIdle reports whether a cell keeps its Idle: if its spans have parallel calls, which durations alone do not add up.
-func (g *Group) HasIdle(c *Cell) bool { return c.Count > 1 && g.Habits[c.Path].Parallel }
+func (g *Group) HasIdle(c *Cell) bool { return c.Count > 1 && g.UsualStarts[c.Path].Parallel }
 
 // Repeats reports whether a span of a path starts when the sibling before it ends, by the path's Loop.
 func (g *Group) Repeats(path, before int32) bool {
-	return g.Habits[path].Loop && before >= 0 && g.Paths[path].Operation == g.Paths[before].Operation
+	return g.UsualStarts[path].Loop && before >= 0 && g.Paths[path].Operation == g.Paths[before].Operation
 }

@@ -63,7 +63,7 @@ func (c *Coder) oldCells(b *Block) {
 			parent = c.oldPaths[p].centre
 		}
 		expected, context := last.expect(parent, source, cell.Count)
-		now := c.oldBins(cell, c.g.Habits[cell.Path].Scale, expected, context, last.spread)
+		now := c.oldBins(cell, c.g.UsualStarts[cell.Path].Scale, expected, context, last.spread)
 		c.timing(cell)
 		now.belowParent = parent - now.centre
 		*own, *ofOp = now, now

@@ -19,9 +19,11 @@ var (
 
 // hangs works out Habit.Hangs, once the path and its ancestors have their distances.
 func (g *Group) hangs(path int32) bool {
-	trails := func(h *Habit) bool { return h.Distance[tree.Late]|h.Distance[tree.Async]|h.Distance[tree.Beyond] > 0 }
+	trails := func(h *UsualStart) bool {
+		return h.Distance[tree.Late]|h.Distance[tree.Async]|h.Distance[tree.Beyond] > 0
+	}
 	parent := g.Paths[path].Parent
-	return parent >= 0 && (g.Habits[parent].Hangs || trails(&g.Habits[parent]) || trails(&g.Habits[path]))
+	return parent >= 0 && (g.UsualStarts[parent].Hangs || trails(&g.UsualStarts[parent]) || trails(&g.UsualStarts[path]))
 }
 
 // tiers yields each tier's bins and its number of spans, from the slowest down. Each has at least an eighth as many as all above it.

@@ -223,8 +223,8 @@ func (b *Builder) findOrder() {
 // numberPaths numbers the drafts breadth first, and renumbers every span's path. It puts each family in their order.
 func (b *Builder) numberPaths(g *Group, scale func(row uint32) uint8) {
 	n := len(b.drafts)
-	b.numbers, b.pathList, b.habits = reuse.Zeroed(b.numbers, 4*n), reuse.Resize(b.pathList, n), reuse.Resize(b.habits, n)
-	g.Paths, g.Habits = b.pathList, b.habits
+	b.numbers, b.pathList, b.usualStarts = reuse.Zeroed(b.numbers, 4*n), reuse.Resize(b.pathList, n), reuse.Resize(b.usualStarts, n)
+	g.Paths, g.UsualStarts = b.pathList, b.usualStarts
 	// first is where each draft's children start in sorted, or 0.
 	sorted, first, number, queue := b.numbers[:n], b.numbers[n:2*n], b.numbers[2*n:3*n], b.numbers[3*n:3*n+1]
 	for d := 1; d < n; d++ {
@@ -253,8 +253,8 @@ func (b *Builder) numberPaths(g *Group, scale func(row uint32) uint8) {
 		for at := first[d]; at > 0 && int(at) < n && b.drafts[sorted[at]].parent == int32(d); at++ {
 			queue = append(queue, sorted[at])
 		}
-		path.End, g.Habits[p] = int32(len(queue)), b.drafts[d].habit(&b.outsides[b.drafts[d].outside], scale(path.Row))
-		g.Habits[p].Hangs = g.hangs(int32(p))
+		path.End, g.UsualStarts[p] = int32(len(queue)), b.drafts[d].usualStart(&b.outsides[b.drafts[d].outside], scale(path.Row))
+		g.UsualStarts[p].Hangs = g.hangs(int32(p))
 	}
 	for i, d := range b.paths {
 		b.paths[i] = number[d]
@@ -276,8 +276,8 @@ func (d *draft) path(f *tree.Forest, number []uint32) Path {
 	return p
 }
 
-func (d *draft) habit(out *outside, scale uint8) Habit {
-	h := Habit{Gap: level(d.gaps[0].or(d.gaps[1].or(64))), Offset: level(d.gaps[1].or(0)), Scale: scale, Skewed: out.skewed > 0}
+func (d *draft) usualStart(out *outside, scale uint8) UsualStart {
+	h := UsualStart{Gap: level(d.gaps[0].or(d.gaps[1].or(64))), Offset: level(d.gaps[1].or(0)), Scale: scale, Skewed: out.skewed > 0}
 	for place := 0; d.outside > 0 && place < tree.Places; place++ {
 		switch m := cmp.Or(out.distance[0][place], out.distance[1][place]); {
 		case m.n == 0:
@@ -293,10 +293,10 @@ func (d *draft) habit(out *outside, scale uint8) Habit {
 	switch o := &out.outlasts; {
 	case o[tree.Queued] > 0:
 		h.Queued = true
-	case o[tree.HeldNear] > 4*(o[tree.Alone]+o[tree.HeldFar]):
-		h.Held = tree.HeldNear
-	case o[tree.HeldNear]+o[tree.HeldFar] > 4*o[tree.Alone]:
-		h.Held = tree.HeldFar
+	case o[tree.AwaitedNear] > 4*(o[tree.Alone]+o[tree.AwaitedFar]):
+		h.Awaited = tree.AwaitedNear
+	case o[tree.AwaitedNear]+o[tree.AwaitedFar] > 4*o[tree.Alone]:
+		h.Awaited = tree.AwaitedFar
 	}
 	if d.first.Amid() {
 		h.Tie, h.Gap = amidTie, amidGap
@@ -342,7 +342,7 @@ func (b *Builder) findLoops(g *Group) {
 		}
 	}
 	for p, v := range votes {
-		g.Habits[p].Loop = v > 0 && g.Paths[g.Paths[p].Parent].End-g.Paths[g.Paths[p].Parent].First > 1
+		g.UsualStarts[p].Loop = v > 0 && g.Paths[g.Paths[p].Parent].End-g.Paths[g.Paths[p].Parent].First > 1
 	}
 }
 
@@ -413,13 +413,13 @@ func (b *Builder) findJunctions(g *Group) {
 			}
 			j.Chance[joined] = uint8(math.Round(Certain * float64(c[1]) / float64(c[0]+c[1])))
 		}
-		if h := &g.Habits[key>>32]; j.Chance != [2]uint8{} {
+		if h := &g.UsualStarts[key>>32]; j.Chance != [2]uint8{} {
 			h.With = append(h.With, j)
-			g.Habits[g.Paths[key>>32].Parent].Parallel = true
+			g.UsualStarts[g.Paths[key>>32].Parent].Parallel = true
 		}
 	}
-	for i := range g.Habits {
-		h := &g.Habits[i]
+	for i := range g.UsualStarts {
+		h := &g.UsualStarts[i]
 		slices.SortFunc(h.With, func(x, y Junction) int { return cmp.Compare(x.After, y.After) })
 		if len(h.With) == 0 {
 			h.Offset = 0

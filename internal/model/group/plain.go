@@ -127,8 +127,8 @@ func (p *plain) group(g *Group) {
 		p.from(path.First, &path.End)
 		last = *path
 	}
-	for i := range list(p, &g.Habits, nil) {
-		p.habit(&g.Habits[i], int32(i))
+	for i := range list(p, &g.UsualStarts, nil) {
+		p.usualStart(&g.UsualStarts[i], int32(i))
 	}
 	for i := range list(p, &g.Shapes, nil) {
 		s := &g.Shapes[i]
@@ -149,7 +149,7 @@ func (p *plain) group(g *Group) {
 	}
 }
 
-func (p *plain) habit(h *Habit, path int32) {
+func (p *plain) usualStart(h *UsualStart, path int32) {
 	for _, v := range [...]*uint8{&h.Scale, &h.Gap, &h.Offset, &h.Tie} {
 		number(p, v)
 	}
@@ -164,7 +164,7 @@ func (p *plain) habit(h *Habit, path int32) {
 	}
 	if !p.old && h.Strays() {
 		p.flag(&h.Queued)
-		number(p, &h.Held)
+		number(p, &h.Awaited)
 	}
 	for i := range list(p, &h.With, nil) {
 		j := &h.With[i]

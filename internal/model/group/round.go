@@ -41,7 +41,7 @@ func (b *Builder) roundTimes(g *Group, block *Block, members []member) {
 		r.logged = m.AppendExact(r.logged[:0])
 		for at, place := range b.places(m) {
 			r.real[top+place] = realSpan{Exact: r.logged[at]}
-			block.Times[top+place] = Time{Bucket: m.Nodes[at].Bucket >> (hist.FineScale - g.Habits[m.paths[at]].Scale)}
+			block.Times[top+place] = Time{Bucket: m.Nodes[at].Bucket >> (hist.FineScale - g.UsualStarts[m.paths[at]].Scale)}
 		}
 		top += uint32(len(m.Nodes))
 	}

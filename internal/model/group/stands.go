@@ -23,7 +23,7 @@ type Stand struct {
 	Rank uint16
 }
 
-func standOf(n *tree.Node, h *Habit) Stand {
+func standOf(n *tree.Node, h *UsualStart) Stand {
 	switch place := n.Place(); {
 	case place == tree.Beyond && h.Queued:
 		return Stand{Place: place, Detail: n.Gap}
@@ -95,10 +95,10 @@ func (c *Coder) stands(b *Block) {
 	}
 	t.elders = reuse.Resize(t.elders, len(t.sites))
 	for i, site := range t.sites {
-		if site.Up > 0 && c.g.Habits[t.sites[i-int(site.Up)].Path].Hangs {
+		if site.Up > 0 && c.g.UsualStarts[t.sites[i-int(site.Up)].Path].Hangs {
 			c.rank(b, i)
 		}
-		s, usual, h := &b.Stands[i], &t.usual[site.Path], &c.g.Habits[site.Path]
+		s, usual, h := &b.Stands[i], &t.usual[site.Path], &c.g.UsualStarts[site.Path]
 		if usual.sure < 3 {
 			context := (usual.sure*tree.Places+int(usual.place))*tree.Places + int(b.Stands[i-int(site.Up)].Place)
 			s.Place = tree.Place(c.below(colStand.In(context), int(s.Place), tree.Places))

@@ -43,7 +43,7 @@ func (g *Group) Thin(b *Block, pieces uint32, unit func() float64) *Block {
 		case b.Times != nil:
 			thin.Cells = append(thin.Cells, Cell{Path: c.Path, Count: spans[c.Path]})
 		default:
-			thin.Cells = append(thin.Cells, thinCell(c, spans[c.Path], g.Habits[c.Path].Scale, unit))
+			thin.Cells = append(thin.Cells, thinCell(c, spans[c.Path], g.UsualStarts[c.Path].Scale, unit))
 		}
 	}
 	if b.Times != nil {

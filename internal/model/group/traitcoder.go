@@ -86,7 +86,7 @@ func (c *Coder) lineage(path int32) *lineage {
 func (c *Coder) Traits() error {
 	g, t := c.g, &c.traits
 	if c.bool(colTraits, g.Changes != nil) {
-		graded := c.bool(colTraits.In(1), g.Blocks[0].Grades != nil)
+		graded := c.bool(colTraits.In(1), g.Blocks[0].CoarseDurations != nil)
 		if t.lineages = reuse.Extend(t.lineages, 2*len(c.precedents)); c.reading() {
 			g.Changes, t.changes = make([][]trait.Change, len(g.Blocks)), t.changes[:0]
 			t.grades.Reset()
@@ -204,7 +204,7 @@ func (c *Coder) changes(all *[]trait.Change) {
 func (c *Coder) grades(b *Block) {
 	t := &c.traits
 	if c.stackGrades(b); c.reading() {
-		b.Grades = t.grades.Take(len(t.sites))
+		b.CoarseDurations = t.grades.Take(len(t.sites))
 	}
 	t.leads = reuse.Zeroed(t.leads, len(t.sites))
 	top := 0
@@ -225,7 +225,7 @@ func (c *Coder) grades(b *Block) {
 		if n := len(deck.left); n > 1 {
 			miss, guesses := &c.lineage(site.Path).miss, [2]int{find(deck.median), find(deck.median + int(t.leads[above]))}
 			if !c.reading() {
-				at = find(int(b.Grades[i]))
+				at = find(int(b.CoarseDurations[i]))
 			}
 			better := boolInt(miss[1] < miss[0])
 			context := min(halfLog2(uint32(n))-2, 7)*gradeDoubts + min(halfLog2(uint32(miss[better])/2), gradeDoubts-1)
@@ -234,7 +234,7 @@ func (c *Coder) grades(b *Block) {
 				miss[k] += uint16(2*max(at-guess, guess-at)) - (miss[k]+7)/8
 			}
 		}
-		b.Grades[i], t.leads[i] = deck.left[at].grade, int16(int(deck.left[at].grade)-deck.median)
+		b.CoarseDurations[i], t.leads[i] = deck.left[at].grade, int16(int(deck.left[at].grade)-deck.median)
 		if deck.left[at].spans--; deck.left[at].spans == 0 {
 			deck.left = slices.Delete(deck.left, at, at+1)
 		}
@@ -244,12 +244,12 @@ func (c *Coder) grades(b *Block) {
 // deriveGrades gives a reader those of a timed block, whose Times say more than grades and stands do.
 func (c *Coder) deriveGrades(b *Block) {
 	if t := &c.traits; c.reading() && !c.failed() {
-		b.Grades, t.least = t.grades.Take(len(t.sites)), reuse.Resize(t.least, len(c.g.Paths))
+		b.CoarseDurations, t.least = t.grades.Take(len(t.sites)), reuse.Resize(t.least, len(c.g.Paths))
 		for _, cell := range b.Cells {
 			t.least[cell.Path] = cell.Bins[0].Bucket
 		}
 		for i, site := range t.sites {
-			b.Grades[i] = c.g.Grade(site.Path, b.Times[i].Bucket, t.least[site.Path])
+			b.CoarseDurations[i] = c.g.Grade(site.Path, b.Times[i].Bucket, t.least[site.Path])
 		}
 	}
 }

@@ -19,7 +19,7 @@ const gradeScale = 3
 
 // coarse returns a bucket of a path at the scale of its grades.
 func (g *Group) coarse(path int32, bucket uint16) uint16 {
-	return bucket >> (max(g.Habits[path].Scale, gradeScale) - gradeScale)
+	return bucket >> (max(g.UsualStarts[path].Scale, gradeScale) - gradeScale)
 }
 
 // Grade returns that of a bucket, in a cell of a path whose buckets begin with least.
@@ -29,7 +29,7 @@ func (g *Group) Grade(path int32, bucket, least uint16) uint16 {
 
 // Least returns the least duration of a grade of a cell.
 func (g *Group) Least(c *Cell, grade uint16) int64 {
-	lo, _ := hist.Round(min(int(g.Habits[c.Path].Scale), gradeScale)).Bounds(g.coarse(c.Path, c.Bins[0].Bucket) + grade)
+	lo, _ := hist.Round(min(int(g.UsualStarts[c.Path].Scale), gradeScale)).Bounds(g.coarse(c.Path, c.Bins[0].Bucket) + grade)
 	return lo
 }
 
@@ -59,14 +59,14 @@ func (g *Group) appendSites(dst []Site, runs []Run, parent int) []Site {
 // AppendGrades appends what AppendPlain leaves out and regeneration needs, which may be nothing.
 func (g *Group) AppendGrades(dst []byte) []byte {
 	p := plain{b: dst}
-	if g.Blocks[0].Grades != nil {
+	if g.Blocks[0].CoarseDurations != nil {
 		p.grades(g)
 	}
 	return p.b
 }
 
 // ReadGrades reads what AppendGrades wrote, up to the end of r.
-func (g *Group) ReadGrades(r *codec.Reader) {
+func (g *Group) ReadCoarseDurations(r *codec.Reader) {
 	if r.Len() > 0 {
 		(&plain{r: r}).grades(g)
 	}
@@ -74,8 +74,8 @@ func (g *Group) ReadGrades(r *codec.Reader) {
 
 func (p *plain) grades(g *Group) {
 	for i := range g.Blocks {
-		for j := range list(p, &g.Blocks[i].Grades, nil) {
-			number(p, &g.Blocks[i].Grades[j])
+		for j := range list(p, &g.Blocks[i].CoarseDurations, nil) {
+			number(p, &g.Blocks[i].CoarseDurations[j])
 		}
 		for j := range list(p, &g.Blocks[i].Stands, nil) {
 			s := &g.Blocks[i].Stands[j]
@@ -115,10 +115,10 @@ func (b *Builder) addTraits(g *Group, noExtras bool) {
 			places := b.places(m)
 			b.started = reuse.Zeroed(b.started, len(m.paths))
 			for at, path := range m.paths {
-				bucket := m.Nodes[at].Bucket >> (hist.FineScale - g.Habits[path].Scale)
+				bucket := m.Nodes[at].Bucket >> (hist.FineScale - g.UsualStarts[path].Scale)
 				grades[top+places[at]] = g.Grade(int32(path), bucket, b.least[path])
-				stands[top+places[at]] = standOf(&m.Nodes[at], &g.Habits[path])
-				if parent := at - int(m.Nodes[at].Up); at > 0 && g.Habits[m.paths[parent]].Hangs {
+				stands[top+places[at]] = standOf(&m.Nodes[at], &g.UsualStarts[path])
+				if parent := at - int(m.Nodes[at].Up); at > 0 && g.UsualStarts[m.paths[parent]].Hangs {
 					stands[top+places[at]].Rank, b.started[parent] = b.started[parent], min(b.started[parent], math.MaxUint16-1)+1
 				}
 			}
@@ -126,7 +126,7 @@ func (b *Builder) addTraits(g *Group, noExtras bool) {
 			own := b.changes[from:]
 			if noExtras {
 				own = slices.DeleteFunc(own, func(c trait.Change) bool { return c.Guessed })
-				b.LeftOut = b.LeftOut || from+len(own) < len(b.changes) && (len(m.Nodes) > 1 || m.IsCut())
+				b.LeftOut = b.LeftOut || from+len(own) < len(b.changes) && (len(m.Nodes) > 1 || m.IsSplit())
 				b.changes = b.changes[:from+len(own)]
 			}
 			alike = alike && b.likeOthers(m, own)
@@ -138,10 +138,10 @@ func (b *Builder) addTraits(g *Group, noExtras bool) {
 		}
 		g.Changes = append(g.Changes, b.changes[first:])
 		block.Stands, stands = stands[:top], stands[top:]
-		block.Grades, grades, members = grades[:top], grades[top:], members[block.Pieces:]
+		block.CoarseDurations, grades, members = grades[:top], grades[top:], members[block.Pieces:]
 	}
 	for i := 0; alike && i < len(g.Blocks); i++ {
-		g.Blocks[i].Grades, g.Blocks[i].Stands = nil, nil
+		g.Blocks[i].CoarseDurations, g.Blocks[i].Stands = nil, nil
 	}
 }
 

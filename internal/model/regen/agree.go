@@ -12,7 +12,7 @@ import (
 const mostAgreed = 1 << 16
 
 // agreement has the cards of each hand of such a model, by its block's first piece and its path.
-type agreement map[[2]uint32]values.Cards
+type agreement map[[2]uint32]values.Tuples
 
 // agreements are kept from call to call, by their sources' seeds. They take about 60 bytes a span.
 var agreements = struct {
@@ -26,7 +26,7 @@ func (s *source) agrees() bool {
 }
 
 // seat returns the seat of a span of a block.
-func (e *engine) seat(d *dealt, i int32) seat {
+func (e *engine) recipient(d *assigned, i int32) recipient {
 	if s := d.group.source; s.agreement == nil && s.agrees() {
 		agreements.Lock()
 		s.agreement, _ = agreements.Get(s.seed)
@@ -35,7 +35,7 @@ func (e *engine) seat(d *dealt, i int32) seat {
 			newEngine(e.ctx, nil, 0, false).agree(s) // so that a search goes the same way whether it was kept or not
 		}
 	}
-	return d.seat(i)
+	return d.recipient(i)
 }
 
 // agree deals all of a source's trees, and has their spans trade cards.
@@ -50,10 +50,10 @@ func (e *engine) agree(s *source) {
 					if view.ops[d.spans[i].path].table().Partial() {
 						continue
 					}
-					at := d.seat(i)
-					spans = append(spans, values.Sitter{Hand: at.hand, Band: at.band, Seat: at.seat, Tree: int32(first) + int32(k)})
-					if at.seat == 0 {
-						all[[2]uint32{first, uint32(d.spans[i].path)}] = at.hand.Cards()
+					at := d.recipient(i)
+					spans = append(spans, values.Sitter{ValueSet: at.valueSet, Band: at.band, Recipient: at.recipient, Tree: int32(first) + int32(k)})
+					if at.recipient == 0 {
+						all[[2]uint32{first, uint32(d.spans[i].path)}] = at.valueSet.Tuples()
 					}
 				}
 			}

@@ -22,12 +22,12 @@ type job struct {
 	block  int
 	values bool
 
-	dealt *dealt
-	done  chan struct{}
+	assigned *assigned
+	done     chan struct{}
 }
 
 // dealAhead yields the wanted blocks of whole trees in order, each when the engine has it.
-func (sc *scope) dealAhead() iter.Seq[stretch] {
+func (sc *scope) assignAhead() iter.Seq[stretch] {
 	return func(yield func(stretch) bool) {
 		jobs := make(chan *job, aheadBlocks)
 		var workers sync.WaitGroup
@@ -46,8 +46,8 @@ func (sc *scope) dealAhead() iter.Seq[stretch] {
 		next := func() bool {
 			j := waiting[0]
 			waiting[0], waiting, spans = nil, waiting[1:], spans-int(j.spans)
-			if <-j.done; j.dealt != nil {
-				sc.keep(j.dealt, j.shared, j.block)
+			if <-j.done; j.assigned != nil {
+				sc.keep(j.assigned, j.shared, j.block)
 			}
 			return yield(j.stretch)
 		}
@@ -88,30 +88,30 @@ func (sc *scope) jobs(group int) (all []*job) {
 }
 
 func work(jobs <-chan *job) {
-	var d dealer
+	var d assigner
 	var view groupView // it keeps its cursors from one block of a group to the next
 	for j := range jobs {
 		if view.Group != j.view.Group {
 			view = j.view
-			view.cursors, view.hands = nil, nil
+			view.cursors, view.valueSets = nil, nil
 		}
 		j.run(&d, &view)
 	}
 }
 
-func (j *job) run(d *dealer, view *groupView) {
+func (j *job) run(d *assigner, view *groupView) {
 	defer close(j.done)
 	defer func() {
 		if recover() != nil { // the search will deal the block itself, and fail where that can be handled
-			*d, *view = dealer{}, groupView{}
+			*d, *view = assigner{}, groupView{}
 		}
 	}()
-	out := view.deal(d, j.block)
+	out := view.assign(d, j.block)
 	if j.values && !slices.ContainsFunc(view.ops, func(op *opView) bool { return op.table() == nil }) {
-		out.seatAll()
-		for hand := range out.hands {
-			out.dealHand(int32(hand))
+		out.findRecipients()
+		for hand := range out.valueSets {
+			out.assignValueSet(int32(hand))
 		}
 	}
-	j.dealt = out
+	j.assigned = out
 }

@@ -29,7 +29,7 @@ type fact struct {
 	parent   int32
 	size     int32 // of its subtree within its piece
 	// Its block, or its flat cell and input, and its place among the spans of that.
-	dealt    *dealt
+	assigned *assigned
 	flat     *flatCell
 	input    uint32
 	place    uint64
@@ -41,7 +41,7 @@ func (e *engine) assemble(top piece) *Trace {
 	e.trace.Spans, e.facts, e.joints = e.trace.Spans[:0], e.facts[:0], e.joints[:0]
 	e.seed, e.attached = top.seed(), e.attached[:0]
 	if top.number >= flatPiece {
-		e.trace.Fragment = top.source.flatForest().deal(e, top)
+		e.trace.Fragment = top.source.flatForest().assign(e, top)
 	} else {
 		e.trace.Fragment = e.addPiece(joint{child: top}, -1)
 	}
@@ -109,7 +109,7 @@ func (e *engine) addPiece(j joint, parent int32) bool {
 				parent = e.facts[parent].parent
 			}
 		}
-		e.addSpan(p.source, fact{op: g.ops[s.path], from: g.windows[s.path], parent: parent, size: s.size, dealt: d, place: uint64(top) + uint64(i)},
+		e.addSpan(p.source, fact{op: g.ops[s.path], from: g.windows[s.path], parent: parent, size: s.size, assigned: d, place: uint64(top) + uint64(i)},
 			span.Span{ID: seed + uint64(i), Start: s.offset, End: s.duration, Status: g.Paths[s.path].Status})
 	}
 	next := len(e.joints)

@@ -187,7 +187,7 @@ func (e *engine) cancelSkews() {
 	for i := int32(1); int(i) < len(spans); i++ {
 		s, p := &spans[i], e.facts[i].parent
 		drift := e.drifts[p]
-		if f := &e.facts[i]; f.measured && f.dealt.group.Blocks[f.dealt.block].Times != nil {
+		if f := &e.facts[i]; f.measured && f.assigned.group.Blocks[f.assigned.block].Times != nil {
 			drift = 0 // it is where it was, and so is all of its piece
 		} else if adrift(s, &spans[p]) && remote(s, &spans[p]) {
 			own := s.Start - (spans[p].Duration()-s.Duration())/2
@@ -207,7 +207,7 @@ func (e *engine) cancelSkews() {
 // keptStart reports whether a span's place in its parent is the real one, as both are in one timed tree.
 func (e *engine) keptStart(i int32) bool {
 	f := &e.facts[i]
-	return f.dealt != nil && f.dealt.spans[f.place].path > 0 && f.dealt.group.Blocks[f.dealt.block].Times != nil
+	return f.assigned != nil && f.assigned.spans[f.place].path > 0 && f.assigned.group.Blocks[f.assigned.block].Times != nil
 }
 
 // callsNear returns where the group's calls between services lie, in the octave nearest to one. It is nil if there are none.
@@ -247,7 +247,7 @@ func (g *groupView) addTimedCalls(b *group.Block) {
 		if !g.isCall(site.Path) {
 			continue
 		}
-		octave, room := b.Times[i].Bucket>>g.Habits[site.Path].Scale, l.Durations[i-int(site.Up)]
+		octave, room := b.Times[i].Bucket>>g.UsualStarts[site.Path].Scale, l.Durations[i-int(site.Up)]
 		if g.calls[octave] == nil {
 			g.calls[octave] = new([tree.Places]uint32)
 		}
@@ -256,7 +256,7 @@ func (g *groupView) addTimedCalls(b *group.Block) {
 }
 
 func (g *groupView) addCalls(c *group.Cell) {
-	scale, at := g.Habits[c.Path].Scale, -1
+	scale, at := g.UsualStarts[c.Path].Scale, -1
 	for i, bin := range c.Bins {
 		octave := bin.Bucket >> scale
 		if g.calls[octave] == nil {

@@ -13,13 +13,13 @@ type Timed struct {
 
 // Blocks deals single blocks, for statistics on their timing. The zero value is ready.
 type Blocks struct {
-	dealer dealer
-	tree   []Timed
+	assigner assigner
+	tree     []Timed
 }
 
 // Deal calls fn with each tree of a block, in preorder. The tree is reused after fn returns.
-func (b *Blocks) Deal(g *group.Group, block *group.Block, seed uint64, fn func([]Timed)) {
-	d := b.dealer.deal(g, block, nil, seed)
+func (b *Blocks) Assign(g *group.Group, block *group.Block, seed uint64, fn func([]Timed)) {
+	d := b.assigner.assign(g, block, nil, seed)
 	for _, top := range d.tops {
 		t := b.tree[:0]
 		for i, s := range d.spans[top : top+d.spans[top].size] {

@@ -12,7 +12,7 @@ import (
 // Callers sets callers[i] to the span that claims[i] describes, if m holds it.
 // If rows have changed since the claim was made, that is the first of its Fits.
 // If it is not found, and may have been counted flat, it has no Row and is Coarsened.
-func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers []model.Cut) (err error) {
+func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers []model.Boundary) (err error) {
 	defer catch(&err)
 	e, wanted := newEngine(ctx, []Source{{Model: m}}, 0, false), map[entryKey][]int{}
 	for i, c := range claims {
@@ -20,7 +20,7 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 		wanted[key] = append(wanted[key], i)
 	}
 	for key, numbers := range wanted {
-		r, verdicts, known := e.newResolver(key), map[*groupView]model.Verdicts{}, map[stitch.Claim]*[]model.Cut{}
+		r, verdicts, known := e.newResolver(key), map[*groupView]model.Verdicts{}, map[stitch.Claim]*[]model.Boundary{}
 		for _, i := range numbers {
 			c := claims[i]
 			fitting, rough := r.fitting(c)
@@ -40,7 +40,7 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 			}
 		}
 	}
-	if !slices.ContainsFunc(callers, func(c model.Cut) bool { return c.Row == nil }) {
+	if !slices.ContainsFunc(callers, func(c model.Boundary) bool { return c.Row == nil }) {
 		return nil
 	}
 	flat := map[int64]bool{}
@@ -54,7 +54,7 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 }
 
 // fits returns the different spans that a claim's place may mean in some candidates.
-func (r *resolver) fits(fitting []*candidate, place uint32, rough bool, verdicts map[*groupView]model.Verdicts) (fits []model.Cut) {
+func (r *resolver) fits(fitting []*candidate, place uint32, rough bool, verdicts map[*groupView]model.Verdicts) (fits []model.Boundary) {
 	type likeness struct {
 		own, lead model.End
 		facts     model.Facts
@@ -79,8 +79,8 @@ func (r *resolver) fits(fitting []*candidate, place uint32, rough bool, verdicts
 	return fits
 }
 
-func (g *groupView) cut(path int32) model.Cut {
-	return model.Cut{End: model.End{Row: g.ops[path].row, Status: g.Paths[path].Status, Window: g.source.Model.Start(g.windows[path])}}
+func (g *groupView) cut(path int32) model.Boundary {
+	return model.Boundary{End: model.End{Row: g.ops[path].row, Status: g.Paths[path].Status, Window: g.source.Model.Start(g.windows[path])}}
 }
 
 func (g *groupView) judge() model.Verdicts {

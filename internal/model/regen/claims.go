@@ -363,7 +363,7 @@ func (r *resolver) choose(claim stitch.Claim, fitting []*candidate) (choice, boo
 
 // rank returns the share of the block's pieces that are shorter than a fine bucket, and whether any is in it.
 func (c *candidate) rank(fine uint16) (share float64, found bool) {
-	cell, bucket, shorter := &c.block.Cells[0], fine>>(hist.FineScale-c.g.Habits[0].Scale), uint32(0)
+	cell, bucket, shorter := &c.block.Cells[0], fine>>(hist.FineScale-c.g.UsualStarts[0].Scale), uint32(0)
 	for _, b := range cell.Bins {
 		if b.Bucket >= bucket {
 			return float64(shorter+b.Count/2) / float64(cell.Count), b.Bucket == bucket

@@ -18,21 +18,21 @@ import (
 
 // engine is the state of one call.
 type engine struct {
-	ctx       context.Context
-	steps     int
-	querySeed uint64
-	sources   []*source // those that the call began with
-	shelf     Shelf
-	met       map[sourceKey]*source
-	held      map[windowKey][]*source // see holders
-	claiming  map[windowKey][]*source // see claimers
+	ctx         context.Context
+	steps       int
+	querySeed   uint64
+	sources     []*source // those that the call began with
+	modelLookup ModelLookup
+	met         map[sourceKey]*source
+	held        map[windowKey][]*source // see holders
+	claiming    map[windowKey][]*source // see claimers
 
-	dealer dealer
-	old    *attrs.Dealer
+	assigner assigner
+	old      *attrs.Assigner
 
 	// Whole trees are mostly read in order, and fragments at random.
 	groups [2]*lru.Cache[groupKey, *groupView]
-	blocks [2]*lru.Cache[blockKey, *dealt]
+	blocks [2]*lru.Cache[blockKey, *assigned]
 	last   *groupView
 	spans  int // dealt so far
 
@@ -96,30 +96,30 @@ type blockKey struct {
 type groupView struct {
 	*group.Group
 	groupKey
-	links   stitch.Links // in order of piece
-	first   []uint32     // the number of each block's first piece, and of the piece after the last
-	ops     []*opView
-	windows []int64
-	slow    []uint16 // see slowBuckets
-	claims  *resolved
-	places  [][]model.Place
-	cursors []cursor                        // by path
-	hands   []int32                         // by path; scratch for seatAll
-	calls   map[uint16]*[tree.Places]uint32 // see callsNear
+	links     stitch.Links // in order of piece
+	first     []uint32     // the number of each block's first piece, and of the piece after the last
+	ops       []*opView
+	windows   []int64
+	slow      []uint16 // see slowBuckets
+	claims    *resolved
+	places    [][]model.Place
+	cursors   []cursor                        // by path
+	valueSets []int32                         // by path; scratch for seatAll
+	calls     map[uint16]*[tree.Places]uint32 // see callsNear
 }
 
 // The spans and bins that the caches hold, for whole trees and for fragments.
 var cacheLimits = [2]int{2 << 20, 12 << 20}
 
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
-	e := &engine{ctx: ctx, tops: map[piece]piece{}, querySeed: seed, old: attrs.NewDealer(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{}, claiming: map[windowKey][]*source{},
+	e := &engine{ctx: ctx, tops: map[piece]piece{}, querySeed: seed, old: attrs.NewAssigner(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{}, claiming: map[windowKey][]*source{},
 		anchorsOf: lru.New[anchorsKey, []sourceEnd](anchorsLimit), claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}}
 	for i, limit := range cacheLimits {
-		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *dealt](limit)
+		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *assigned](limit)
 	}
 	e.sources = e.meet(sources)
-	if e.shelf = given(e.sources); len(sources) > 0 && sources[0].Shelf != nil {
-		e.shelf = sources[0].Shelf
+	if e.modelLookup = given(e.sources); len(sources) > 0 && sources[0].ModelLookup != nil {
+		e.modelLookup = sources[0].ModelLookup
 	}
 	return e
 }
@@ -195,13 +195,13 @@ func (e *engine) groupOf(p piece) *groupView {
 }
 
 // block returns the dealt block of a piece, and the place of its top span there.
-func (e *engine) block(p piece) (*dealt, int32) {
+func (e *engine) block(p piece) (*assigned, int32) {
 	g := e.groupOf(p)
 	b := g.blockOf(p)
 	d, ok := e.blocks[bit(g.Fragment)].Get(blockKey{g.groupKey, b})
 	if !ok {
 		g.prepare()
-		d = g.deal(&e.dealer, b)
+		d = g.assign(&e.assigner, b)
 		e.keep(d, g, b)
 	}
 	return d, d.tops[p.number-g.first[b]]
@@ -218,14 +218,14 @@ func (g *groupView) prepare() {
 	}
 }
 
-func (g *groupView) deal(with *dealer, block int) *dealt {
-	d := with.deal(g.Group, &g.Blocks[block], g.slow, g.source.seed+uint64(g.first[block]))
+func (g *groupView) assign(with *assigner, block int) *assigned {
+	d := with.assign(g.Group, &g.Blocks[block], g.slow, g.source.seed+uint64(g.first[block]))
 	d.group, d.block = g, block
 	return d
 }
 
 // keep puts a dealt block in its cache.
-func (e *engine) keep(d *dealt, g *groupView, block int) {
+func (e *engine) keep(d *assigned, g *groupView, block int) {
 	check(e.ctx.Err())
 	d.group = g
 	e.blocks[bit(g.Fragment)].Add(blockKey{g.groupKey, block}, d, len(d.spans)+8)

@@ -26,11 +26,11 @@ type flatForest struct {
 
 type flatCell struct {
 	*flat.Cell
-	below   []uint64 // by bucket: the spans in it and in those before
-	inputs  []uint64 // for roots, fragments and each caller: the spans before its own; then all
-	outputs []flatCall
-	callers []uint32      // the row of each input past the first two
-	seats   [][]flatSeats // by input, once they are needed
+	below      []uint64 // by bucket: the spans in it and in those before
+	inputs     []uint64 // for roots, fragments and each caller: the spans before its own; then all
+	outputs    []flatCall
+	callers    []uint32           // the row of each input past the first two
+	recipients [][]flatRecipients // by input, once they are needed
 }
 
 type flatCall struct {
@@ -147,7 +147,7 @@ func (f *flatForest) trees() uint64 {
 }
 
 // deal adds a tree's spans to the engine's trace, and reports whether it is a fragment.
-func (f *flatForest) deal(e *engine, p piece) bool {
+func (f *flatForest) assign(e *engine, p piece) bool {
 	number := uint64(p.number - flatPiece)
 	top := f.tops[sort.Search(len(f.tops), func(i int) bool { return f.tops[i].end > number })]
 	cell := &f.cells[top.child]

@@ -13,7 +13,7 @@ type stage struct {
 
 // placeInstants starts those of a span's children that take no time, as short calls do by a coarse clock. Each
 // goes within the longest span of its stage, or else of the nearest one, if its path says so. Any other goes to the start of its stage.
-func (d *dealer) placeInstants(i int32, spans []dealtSpan) {
+func (d *assigner) placeInstants(i int32, spans []assignedSpan) {
 	var host int32
 	end := i + spans[i].size
 	for from := i + 1; from < end && host == 0; {
@@ -30,7 +30,7 @@ func (d *dealer) placeInstants(i int32, spans []dealtSpan) {
 				continue
 			}
 			offset := s.start
-			if h := &spans[host]; host > 0 && d.g.Habits[spans[c].path].Amid() {
+			if h := &spans[host]; host > 0 && d.g.UsualStarts[spans[c].path].Amid() {
 				offset = min(max(spans[c].offset, h.offset+1), h.offset+h.duration-1)
 			}
 			spans[c].offset = min(max(offset, 0), spans[i].duration)
@@ -39,7 +39,7 @@ func (d *dealer) placeInstants(i int32, spans []dealtSpan) {
 }
 
 // stageAt returns the stage that a span opens, among siblings that go on to end.
-func (d *dealer) stageAt(from, end int32, spans []dealtSpan) stage {
+func (d *assigner) stageAt(from, end int32, spans []assignedSpan) stage {
 	s, longest := stage{from: from, to: from, start: spans[from].offset}, int64(1)
 	for ; s.to < end && (s.to == from || d.nodes[s.to].link != opens); s.to += spans[s.to].size {
 		if c := &spans[s.to]; d.nodes[s.to].place.Awaited() {

@@ -65,7 +65,7 @@ func (e *engine) keyed(p piece) (joint, bool) {
 	for _, end := range slices.Backward(e.groupOf(p).links.Within(p.number, p.number+1).Fragments) {
 		j, ok := e.anchor(p, end, end.Key)
 		if !ok && end.Node != stitch.Twin {
-			j, ok = e.anchor(p, end, end.Key.Foster())
+			j, ok = e.anchor(p, end, end.Key.Fallback())
 		}
 		if ok {
 			return j, true
@@ -188,8 +188,8 @@ func (e *engine) top(p piece) (top piece) {
 func (e *engine) children(joints []joint, p piece, g *groupView) []joint {
 	for _, a := range g.links.Within(p.number, p.number+1).Anchors {
 		joints = e.rootsUnder(e.anchored(joints, p, a, a.Key), p, a)
-		if a.Node == 0 || a.Check&stitch.Fosters != 0 {
-			joints = e.anchored(joints, p, a, a.Key.Foster())
+		if a.Node == 0 || a.Check&stitch.Fallbacks != 0 {
+			joints = e.anchored(joints, p, a, a.Key.Fallback())
 		}
 	}
 	if g.claims == nil {

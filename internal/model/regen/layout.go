@@ -12,8 +12,8 @@ import (
 )
 
 // layout chooses each span's duration within its bucket, and its start within its parent.
-func (d *dealer) layout() []dealtSpan {
-	spans := make([]dealtSpan, len(d.nodes))
+func (d *assigner) layout() []assignedSpan {
+	spans := make([]assignedSpan, len(d.nodes))
 	d.least, d.gaps = reuse.Resize(d.least, len(d.nodes)), reuse.Resize(d.gaps, len(d.nodes))
 	for i := int32(len(spans)) - 1; i >= 0; i-- {
 		d.size(i, spans)
@@ -27,14 +27,14 @@ func (d *dealer) layout() []dealtSpan {
 }
 
 // size chooses a span's duration, once its children have theirs.
-func (d *dealer) size(i int32, spans []dealtSpan) {
+func (d *assigner) size(i int32, spans []assignedSpan) {
 	n := &d.nodes[i]
 	lo, hi := d.g.Grid(n.path).Bounds(n.bucket)
 	d.least[i] = lo
 	if n.size > 1 {
 		d.least[i] = min(max(lo, toInt(d.extent(i, 0, func(c int32) int64 { return d.least[c] }))+int64(n.size)), hi)
 	}
-	spans[i] = dealtSpan{spans[i].offset, max(d.least[i], min(lo+toInt(d.unit()*float64(hi-lo+1)), hi)), n.path, n.size}
+	spans[i] = assignedSpan{spans[i].offset, max(d.least[i], min(lo+toInt(d.unit()*float64(hi-lo+1)), hi)), n.path, n.size}
 }
 
 // toInt converts nanoseconds, which a sum of absurd durations can take out of range.
@@ -44,7 +44,7 @@ func toInt(ns float64) int64 { return int64(max(min(ns, math.MaxInt64/2), math.M
 var bucketWidth = 1 + hist.Width(hist.FineScale)
 
 // extent is how long a span waits for its children. stagger scales their offsets within stages.
-func (d *dealer) extent(i int32, stagger float64, duration func(int32) int64) float64 {
+func (d *assigner) extent(i int32, stagger float64, duration func(int32) int64) float64 {
 	s := schedule[float64]{stagger: stagger}
 	var held float64
 	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
@@ -54,7 +54,7 @@ func (d *dealer) extent(i int32, stagger float64, duration func(int32) int64) fl
 }
 
 // fit makes room for a span's children: it staggers them less, then takes the short end of their buckets.
-func (d *dealer) fit(i int32, spans []dealtSpan) (extent, stagger float64) {
+func (d *assigner) fit(i int32, spans []assignedSpan) (extent, stagger float64) {
 	room := float64(spans[i].duration - int64(spans[i].size))
 	duration := func(c int32) int64 { return spans[c].duration }
 	if extent = d.extent(i, 1, duration); extent <= room {
@@ -78,14 +78,14 @@ func (d *dealer) fit(i int32, spans []dealtSpan) (extent, stagger float64) {
 // stages. If they do not fit after all, one sticks out: an overlap would
 // mislead more, since it takes a whole sibling off the critical path. But with
 // stands the durations and places are true, so a large excess means that the stages were drawn wrongly, and they overlap.
-func (d *dealer) arrange(i int32, spans []dealtSpan) {
+func (d *assigner) arrange(i int32, spans []assignedSpan) {
 	extent, stagger := d.fit(i, spans)
 	room, end := spans[i].duration, i+spans[i].size
 	var weights float64
 	for c := i + 1; c < end; c += spans[c].size {
 		n := &d.nodes[c]
 		own := random(d.salt<<32 + uint64(c)) // the same whenever the family is arranged
-		d.gaps[c] = group.Shares[d.g.Habits[n.path].Gap] * (0.6 + 0.8*own.unit())
+		d.gaps[c] = group.Shares[d.g.UsualStarts[n.path].Gap] * (0.6 + 0.8*own.unit())
 		if n.link == opens && n.place.Awaited() {
 			weights += d.gaps[c]
 		}
@@ -124,13 +124,13 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	if instants {
 		d.placeInstants(i, spans)
 	}
-	if d.stands != nil && d.g.Habits[spans[i].path].Hangs {
+	if d.stands != nil && d.g.UsualStarts[spans[i].path].Hangs {
 		d.restoreOrder(i, spans)
 	}
 }
 
 // restoreOrder puts a span's children in the order of their ranks, if they run one after another within it. The gaps stay in theirs.
-func (d *dealer) restoreOrder(i int32, spans []dealtSpan) {
+func (d *assigner) restoreOrder(i int32, spans []assignedSpan) {
 	d.turns = d.turns[:0]
 	var frontier int64
 	for c := i + 1; c < i+spans[i].size; c += spans[c].size {
@@ -158,7 +158,7 @@ type turn struct {
 // headStart returns how long before a span its first child should start, if they do not all fit and that one alone would then
 // stick out. That reads as a clock that is a little off, while a last child that sticks out claims work after the answer.
 // With stands the other way out is an overlap, so any small excess is taken up here, whichever children then stick out.
-func (d *dealer) headStart(i int32, extent float64, spans []dealtSpan) float64 {
+func (d *assigner) headStart(i int32, extent float64, spans []assignedSpan) float64 {
 	over, second := extent+float64(spans[i].size-1)-float64(spans[i].duration), i+1+spans[i+1].size
 	most := float64(spans[i+1].duration)
 	if d.stands != nil {
@@ -176,13 +176,13 @@ func (d *dealer) headStart(i int32, extent float64, spans []dealtSpan) float64 {
 }
 
 // settle decides which of a stage's tied spans ends last, and returns the stage's new end.
-func (d *dealer) settle(from, to int32, frontier int64, spans []dealtSpan) int64 {
+func (d *assigner) settle(from, to int32, frontier int64, spans []assignedSpan) int64 {
 	if from == to || from+spans[from].size == to {
 		return frontier
 	}
 	winner, total := int32(-1), 0
 	for c := from; c < to; c += spans[c].size {
-		if h := &d.g.Habits[d.nodes[c].path]; d.nodes[c].place == tree.Inside && h.Tie > 0 && !h.Loop {
+		if h := &d.g.UsualStarts[d.nodes[c].path]; d.nodes[c].place == tree.Inside && h.Tie > 0 && !h.Loop {
 			chance := int(h.Tie - 1)
 			if total += chance; d.below(total) < chance {
 				winner = c
@@ -203,15 +203,15 @@ type stray struct {
 	own               bool // covered is the span's, and not a mean
 }
 
-func (d *dealer) stray(n *node) stray {
+func (d *assigner) stray(n *node) stray {
 	place := n.place
 	if place == tree.Late && d.g.Old { // it has no distance, but clocks that are behind show how far others are ahead
 		place = tree.Early
 	}
-	if d.stands != nil && place >= tree.Before && !d.g.Habits[n.path].Queued {
+	if d.stands != nil && place >= tree.Before && !d.g.UsualStarts[n.path].Queued {
 		return stray{place: place, distance: n.detail}
 	}
-	return stray{n.place, n.detail, d.g.Habits[n.path].Distance[place], d.stands != nil}
+	return stray{n.place, n.detail, d.g.UsualStarts[n.path].Distance[place], d.stands != nil}
 }
 
 // outside returns the start of a child that is not within its parent, given where its stage would start it.

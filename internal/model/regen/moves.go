@@ -12,7 +12,7 @@ import (
 // These are the ways to take a span across the end of its top, without changing any duration. See past.go.
 
 // carry tries to take a span across by moving it or an ancestor. It keeps the first move that helps the tiers on the whole.
-func (d *dealer) carry(i int32, move func(i, at int32, spans []dealtSpan) bool, spans []dealtSpan) bool {
+func (d *assigner) carry(i int32, move func(i, at int32, spans []assignedSpan) bool, spans []assignedSpan) bool {
 	for at, depth := i, 0; d.nodes[at].up > 0 && depth < maxDepth; at, depth = at-d.nodes[at].up, depth+1 {
 		if d.work++; move(i, at, spans) {
 			return true
@@ -23,24 +23,24 @@ func (d *dealer) carry(i int32, move func(i, at int32, spans []dealtSpan) bool, 
 
 // pinned reports whether a child's stand says how much of its parent it covers, as that of a server whose caller gave up does.
 // To move it blames the caller for time that was not its own.
-func (d *dealer) pinned(child int32) bool {
+func (d *assigner) pinned(child int32) bool {
 	return d.stands != nil && (d.nodes[child].place == tree.Async || d.nodes[child].place == tree.Ahead)
 }
 
 // slideLoose is slide for a child that is not pinned.
-func (d *dealer) slideLoose(i, child int32, spans []dealtSpan) bool {
+func (d *assigner) slideLoose(i, child int32, spans []assignedSpan) bool {
 	return !d.pinned(child) && d.slide(i, child, spans)
 }
 
 // slide looks for another wait or skew for a child, which takes span i across.
-func (d *dealer) slide(i, child int32, spans []dealtSpan) bool {
+func (d *assigner) slide(i, child int32, spans []assignedSpan) bool {
 	n := &d.nodes[child]
-	return d.movable(child) && (d.tradePositions(i, child, spans) || !n.place.Awaited() && !d.g.Habits[n.path].Queued && d.reskew(i, child, spans))
+	return d.movable(child) && (d.swapPositions(i, child, spans) || !n.place.Awaited() && !d.g.UsualStarts[n.path].Queued && d.reskew(i, child, spans))
 }
 
 // reorder looks for another turn for a child among its siblings, which takes span i across. A model has
 // the usual order of a parent's operations, but not where each call comes of one that is called several times.
-func (d *dealer) reorder(i, child int32, spans []dealtSpan) bool {
+func (d *assigner) reorder(i, child int32, spans []assignedSpan) bool {
 	parent := child - d.nodes[child].up
 	if d.nodes[child].place != tree.Inside {
 		return false
@@ -83,9 +83,9 @@ func (d *dealer) reorder(i, child int32, spans []dealtSpan) bool {
 
 // exchange moves a child from one end of a stretch of time to the other, and its siblings there make way.
 // It returns the cost. It does nothing, and reports false, unless the child runs alone and no sibling is partly in the stretch.
-func (d *dealer) exchange(family []int32, child int32, from, to, by int64, spans []dealtSpan) (cost float32, ok bool) {
+func (d *assigner) exchange(family []int32, child int32, from, to, by int64, spans []assignedSpan) (cost float32, ok bool) {
 	own := spans[child]
-	within := func(s dealtSpan, from, to int64) bool { return s.offset < to && s.offset+s.duration > from }
+	within := func(s assignedSpan, from, to int64) bool { return s.offset < to && s.offset+s.duration > from }
 	way := int64(math.MaxInt64) // the child's duration, and its gap from the others
 	for _, c := range family {
 		switch s := spans[c]; {
@@ -111,8 +111,8 @@ func (d *dealer) exchange(family []int32, child int32, from, to, by int64, spans
 }
 
 // movable reports whether a span's start concerns no sibling, and may be outside its parent: it waits in a queue, or is an only child.
-func (d *dealer) movable(i int32) bool {
-	n, h := &d.nodes[i], &d.g.Habits[d.nodes[i].path]
+func (d *assigner) movable(i int32) bool {
+	n, h := &d.nodes[i], &d.g.UsualStarts[d.nodes[i].path]
 	if h.Queued {
 		return n.place == tree.Beyond
 	}
@@ -120,18 +120,18 @@ func (d *dealer) movable(i int32) bool {
 }
 
 // tradePositions looks for another span of a child's cell whose wait or skew would take span i across.
-func (d *dealer) tradePositions(i, child int32, spans []dealtSpan) bool {
+func (d *assigner) swapPositions(i, child int32, spans []assignedSpan) bool {
 	n := &d.nodes[child]
-	h, scale := &d.hands[n.path], d.g.Habits[n.path].Scale
+	h, scale := &d.poolRanges[n.path], d.g.UsualStarts[n.path].Scale
 	from, to := h.from, h.to
-	if !d.g.Habits[n.path].Queued { // places are counted by octave
+	if !d.g.UsualStarts[n.path].Queued { // places are counted by octave
 		octave := func(k int32, of uint16) int { return cmp.Compare(d.nodes[k].bucket>>scale, of) }
-		first, _ := slices.BinarySearchFunc(d.deck[from:to], n.bucket>>scale, octave)
-		end, _ := slices.BinarySearchFunc(d.deck[from:to], n.bucket>>scale+1, octave)
+		first, _ := slices.BinarySearchFunc(d.pool[from:to], n.bucket>>scale, octave)
+		end, _ := slices.BinarySearchFunc(d.pool[from:to], n.bucket>>scale+1, octave)
 		from, to = from+int32(first), from+int32(end)
 	}
 	for range min(2*pastTries, 2*(to-from-1)) {
-		other := d.deck[from+int32(d.below(int(to-from)))]
+		other := d.pool[from+int32(d.below(int(to-from)))]
 		o := &d.nodes[other]
 		if d.work++; !d.movable(other) {
 			continue
@@ -154,7 +154,7 @@ func (d *dealer) tradePositions(i, child int32, spans []dealtSpan) bool {
 }
 
 // toLieLike returns the move that gives a span another's distance from its parent, and whether it then has the other's place too.
-func (d *dealer) toLieLike(i, other int32, spans []dealtSpan) (by int64, ok bool) {
+func (d *assigner) toLieLike(i, other int32, spans []assignedSpan) (by int64, ok bool) {
 	s, room, like, place := spans[i], spans[i-d.nodes[i].up].duration, spans[other], d.nodes[other].place
 	offset, more := like.offset, room-spans[other-d.nodes[other].up].duration
 	switch place {
@@ -170,7 +170,7 @@ func (d *dealer) toLieLike(i, other int32, spans []dealtSpan) (by int64, ok bool
 
 // reskew looks for another start for an only child that lies well outside its parent, as a skewed clock makes it.
 // A path keeps only the usual distance. The first guess is that its clock undoes the skew of its ancestors'.
-func (d *dealer) reskew(i, child int32, spans []dealtSpan) bool {
+func (d *assigner) reskew(i, child int32, spans []assignedSpan) bool {
 	s, room := &spans[child], spans[child-1].duration
 	for try := range pastTries {
 		by := toInt(float64(d.across(i)) * (1 + float64(try)*d.unit()/4))
@@ -178,7 +178,7 @@ func (d *dealer) reskew(i, child int32, spans []dealtSpan) bool {
 			by = (room-s.duration)/2 - d.drift(child-1, spans) - s.offset
 		}
 		place, was := tree.PlaceOf(s.offset+by, s.duration, room), d.nodes[child].place
-		if (place == was || min(place, was) >= tree.Before && d.g.Habits[s.path].Distance[place] > 0) && d.crosses(i, by) {
+		if (place == was || min(place, was) >= tree.Before && d.g.UsualStarts[s.path].Distance[place] > 0) && d.crosses(i, by) {
 			if d.move(child, by, spans) < 0 {
 				return true
 			}
@@ -189,12 +189,14 @@ func (d *dealer) reskew(i, child int32, spans []dealtSpan) bool {
 }
 
 // across returns the least move that takes a span across.
-func (d *dealer) across(i int32) int64 { return int64(bit(d.endings[i].past <= 0)) - d.endings[i].past }
+func (d *assigner) across(i int32) int64 {
+	return int64(bit(d.endings[i].past <= 0)) - d.endings[i].past
+}
 
 // drift returns how much later a span starts than it would if it and its ancestors, but for consumers, were within their parents.
-func (d *dealer) drift(i int32, spans []dealtSpan) (sum int64) {
+func (d *assigner) drift(i int32, spans []assignedSpan) (sum int64) {
 	for depth := 0; d.nodes[i].up > 0 && depth < maxDepth; i, depth = i-d.nodes[i].up, depth+1 {
-		if n := &d.nodes[i]; !n.place.Awaited() && !d.g.Habits[n.path].Queued {
+		if n := &d.nodes[i]; !n.place.Awaited() && !d.g.UsualStarts[n.path].Queued {
 			sum += spans[i].offset - (spans[i-n.up].duration-spans[i].duration)/2
 		}
 	}
@@ -202,9 +204,9 @@ func (d *dealer) drift(i int32, spans []dealtSpan) (sum int64) {
 }
 
 // cross moves spans of a cell, by as little as it can, while their tiers have any to spare. Each keeps its place and its stage.
-func (d *dealer) cross(c *group.Cell, spans []dealtSpan) {
+func (d *assigner) cross(c *group.Cell, spans []assignedSpan) {
 	d.queue = d.queue[:0]
-	for _, i := range d.deck[d.hands[c.Path].from:d.hands[c.Path].to] {
+	for _, i := range d.pool[d.poolRanges[c.Path].from:d.poolRanges[c.Path].to] {
 		if d.surplus(i) {
 			d.queue = append(d.queue, i)
 		}
@@ -228,7 +230,7 @@ func (d *dealer) cross(c *group.Cell, spans []dealtSpan) {
 }
 
 // leeway returns as much of a move as a span can make, and still lie as it does against its parent and its siblings.
-func (d *dealer) leeway(i int32, by int64, spans []dealtSpan) int64 {
+func (d *assigner) leeway(i int32, by int64, spans []assignedSpan) int64 {
 	n, s := &d.nodes[i], &spans[i]
 	parent := i - n.up
 	if !n.place.Awaited() || n.place == tree.Early || spans[parent].size > wideFamily {

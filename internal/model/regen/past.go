@@ -54,7 +54,7 @@ func slowBuckets(g *group.Group) []uint16 {
 	totals, from := map[uint32]float64{}, map[uint32]uint16{}
 	for _, b := range g.Blocks {
 		for _, c := range b.Cells {
-			if operation := g.Paths[c.Path].Operation; g.Habits[c.Path].Hangs {
+			if operation := g.Paths[c.Path].Operation; g.UsualStarts[c.Path].Hangs {
 				totals[operation] += float64(c.Count)
 				for _, bin := range c.Bins {
 					counts = append(counts, count{operation, group.Bin{Bucket: fine(g, c.Path, bin.Bucket), Count: bin.Count}})
@@ -82,11 +82,11 @@ func slowBuckets(g *group.Group) []uint16 {
 }
 
 func fine(g *group.Group, path int32, bucket uint16) uint16 {
-	return bucket << (hist.FineScale - g.Habits[path].Scale)
+	return bucket << (hist.FineScale - g.UsualStarts[path].Scale)
 }
 
 // meetPast first moves whole subtrees whose start the model leaves open, or trades their cards. Then it moves single spans within their parents.
-func (d *dealer) meetPast(b *group.Block, slow []uint16, spans []dealtSpan) {
+func (d *assigner) meetPast(b *group.Block, slow []uint16, spans []assignedSpan) {
 	if !d.findTiers(b, slow, spans) {
 		return
 	}
@@ -110,7 +110,7 @@ func (d *dealer) meetPast(b *group.Block, slow []uint16, spans []dealtSpan) {
 	for round, left := 0, true; round < pastRounds && left; round++ {
 		left = mend(1, 6, func(i int32) {
 			if !shove(i) && !d.carry(i, d.slideLoose, spans) {
-				d.redeal(i, pastHeat*max(1-float32(round+2)/pastRounds, 0), spans)
+				d.reassign(i, pastHeat*max(1-float32(round+2)/pastRounds, 0), spans)
 			}
 		})
 	}
@@ -128,8 +128,8 @@ func (d *dealer) meetPast(b *group.Block, slow []uint16, spans []dealtSpan) {
 }
 
 // findTiers fills in d.endings and d.tiers, and reports whether any tier is off.
-func (d *dealer) findTiers(b *group.Block, slow []uint16, spans []dealtSpan) bool {
-	if !slices.ContainsFunc(b.Cells, func(c group.Cell) bool { return d.g.Habits[c.Path].Hangs }) {
+func (d *assigner) findTiers(b *group.Block, slow []uint16, spans []assignedSpan) bool {
+	if !slices.ContainsFunc(b.Cells, func(c group.Cell) bool { return d.g.UsualStarts[c.Path].Hangs }) {
 		return false
 	}
 	d.endings, d.tierAt, d.tiers = reuse.Resize(d.endings, len(spans)), reuse.Zeroed(d.tierAt, len(spans)), append(d.tiers[:0], tier{})
@@ -138,14 +138,14 @@ func (d *dealer) findTiers(b *group.Block, slow []uint16, spans []dealtSpan) boo
 	}
 	sums, long := map[uint32]int32{}, float32(math.MaxFloat32)
 	// A busy entry's slow trees may have a group to themselves, so in a block of like trees the long spans count as slow too.
-	if d.cards[len(d.tops)-1] < 2*d.cards[0] {
-		long = d.cards[0] / 4
+	if d.draws[len(d.tops)-1] < 2*d.draws[0] {
+		long = d.draws[0] / 4
 	}
 	for _, c := range b.Cells {
-		if !d.g.Habits[c.Path].Hangs {
+		if !d.g.UsualStarts[c.Path].Hangs {
 			continue
 		}
-		at, counts := d.hands[c.Path].to-1, c.Past
+		at, counts := d.poolRanges[c.Path].to-1, c.Past
 		if counts == nil {
 			counts = []group.Bin{{}}
 		}
@@ -155,9 +155,9 @@ func (d *dealer) findTiers(b *group.Block, slow []uint16, spans []dealtSpan) boo
 		}
 		for _, bin := range counts {
 			t := tier{excess: -int32(bin.Count), weight: quickWeight}
-			for ; at >= d.hands[c.Path].from && d.nodes[d.deck[at]].bucket >= bin.Bucket; at-- {
-				d.tierAt[at], t.excess = int32(len(d.tiers)), t.excess+int32(bit(d.endings[d.deck[at]].past > 0))
-				if fine(d.g, c.Path, d.nodes[d.deck[at]].bucket) >= slow[c.Path] || d.cards[at] > long {
+			for ; at >= d.poolRanges[c.Path].from && d.nodes[d.pool[at]].bucket >= bin.Bucket; at-- {
+				d.tierAt[at], t.excess = int32(len(d.tiers)), t.excess+int32(bit(d.endings[d.pool[at]].past > 0))
+				if fine(d.g, c.Path, d.nodes[d.pool[at]].bucket) >= slow[c.Path] || d.draws[at] > long {
 					t.weight, t.sum = 1, sums[operation]
 				}
 			}
@@ -169,7 +169,7 @@ func (d *dealer) findTiers(b *group.Block, slow []uint16, spans []dealtSpan) boo
 }
 
 // ending works out a span's, once its parent has one.
-func (d *dealer) ending(i int32, spans []dealtSpan) ending {
+func (d *assigner) ending(i int32, spans []assignedSpan) ending {
 	e := ending{at: d.nodes[i].at}
 	if parent := i - d.nodes[i].up; parent < i {
 		e.past = d.endings[parent].past - spans[parent].duration + spans[i].offset + spans[i].duration
@@ -178,10 +178,10 @@ func (d *dealer) ending(i int32, spans []dealtSpan) ending {
 }
 
 // tierOf returns a span's tier. That of a path which does not hang has no weight.
-func (d *dealer) tierOf(i int32) *tier { return &d.tiers[d.tierAt[d.endings[i].at]] }
+func (d *assigner) tierOf(i int32) *tier { return &d.tiers[d.tierAt[d.endings[i].at]] }
 
 // setEnding returns what the change adds to the tiers' weighted squares.
-func (d *dealer) setEnding(i int32, now ending) (cost float32) {
+func (d *assigner) setEnding(i int32, now ending) (cost float32) {
 	count := func(step int32) {
 		if t := d.tierOf(i); d.endings[i].past > 0 {
 			cost += t.add(step) + d.tiers[t.sum].add(step)
@@ -198,18 +198,18 @@ func (d *dealer) setEnding(i int32, now ending) (cost float32) {
 }
 
 // surplus reports whether a span's tier has too many on the span's side of the top's end.
-func (d *dealer) surplus(i int32) bool {
+func (d *assigner) surplus(i int32) bool {
 	t := d.tierOf(i)
 	return t.weight > 0 && t.excess != 0 && t.excess > 0 == (d.endings[i].past > 0)
 }
 
 // crosses reports whether a move takes a span's end to the other side of its top's.
-func (d *dealer) crosses(i int32, by int64) bool {
+func (d *assigner) crosses(i int32, by int64) bool {
 	return d.endings[i].past > 0 != (d.endings[i].past+by > 0)
 }
 
 // move starts a subtree later, and returns the cost.
-func (d *dealer) move(i int32, by int64, spans []dealtSpan) (cost float32) {
+func (d *assigner) move(i int32, by int64, spans []assignedSpan) (cost float32) {
 	spans[i].offset += by
 	d.work += int(spans[i].size)
 	for k := i; k < i+spans[i].size; k++ {

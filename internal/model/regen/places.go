@@ -11,8 +11,8 @@ import (
 
 // dealPlaces says which spans lie outside their parents. Without stands, any of an octave may.
 // But under the top, those that end after it do so by their places, so each tier gets as many of those as it had.
-func (d *dealer) dealPlaces(c *group.Cell) {
-	holders, tiers := d.deck[d.hands[c.Path].from:d.hands[c.Path].to], c.Past
+func (d *assigner) assignPlaces(c *group.Cell) {
+	holders, tiers := d.pool[d.poolRanges[c.Path].from:d.poolRanges[c.Path].to], c.Past
 	if d.stands != nil {
 		for _, i := range holders {
 			d.nodes[i].place, d.nodes[i].detail = d.stands[i].Place, d.stands[i].Detail

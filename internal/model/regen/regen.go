@@ -27,7 +27,7 @@ type Source struct {
 	// Sealed is the window that the model was sealed for. The default is its busiest.
 	Sealed time.Time
 	// Shelf, which is the same for all sources of a call, finds the other pieces of cut trees. If it is nil, only the call's sources are joined.
-	Shelf Shelf
+	ModelLookup ModelLookup
 	// AsLarge deals the values of a small model without traits as a large one's are, which is quicker, but its spans then agree less
 	// on them. It changes the traces, so only tests set it. See journal/agreement.md.
 	AsLarge bool
@@ -129,7 +129,7 @@ func Lookup(ctx context.Context, sources []Source, id span.TraceID, seed uint64,
 			if above := e.top(top); above != top {
 				e.assemble(above)
 			}
-			e.dealValues()
+			e.assignValues()
 			e.adoptTwins()
 			e.trace.ID = id
 			return e.trace.Clone(), nil

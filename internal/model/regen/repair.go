@@ -16,7 +16,7 @@ import (
 const (
 	// As shares of the block's mean tree: the heat at the start, and the toll at the start and at the end.
 	// A low toll lets overruns spread until they find room, and a high one gathers what is left in a few spans.
-	firstHeat, firstToll, lastToll = 0.03, 0.01, 0.1
+	firstHeat, firstPenalty, lastPenalty = 0.03, 0.01, 0.1
 	// How many spans a repair may visit: for each misfit, for each span of the block, and in all.
 	misfitWork, spanWork, blockWork = 3000, 400, 30 << 20
 	// gradeTolls is the cost of a span that leaves its grade, and so may lose its traits.
@@ -30,10 +30,10 @@ const (
 
 // mender is the state of a repair.
 type mender struct {
-	toll   float32 // in nanoseconds
-	change float32 // of the cost, by the trade on trial
-	undo   []formerNode
-	twins  [][2]int32 // see trade
+	penalty float32 // in nanoseconds
+	change  float32 // of the cost, by the trade on trial
+	undo    []formerNode
+	twins   [][2]int32 // see trade
 }
 
 type formerNode struct {
@@ -42,7 +42,7 @@ type formerNode struct {
 }
 
 // repair trades cards until no misfit is left, or its allowance of work runs out.
-func (d *dealer) repair() {
+func (d *assigner) repair() {
 	d.queue = d.queue[:0]
 	for i := range int32(len(d.nodes)) {
 		d.enqueue(i)
@@ -53,64 +53,64 @@ func (d *dealer) repair() {
 		at := d.below(len(d.queue))
 		if i := d.queue[at]; d.misfit(i) != 0 {
 			done := float32(d.work) / float32(limit)
-			d.toll = mean * (firstToll + done*(lastToll-firstToll))
+			d.penalty = mean * (firstPenalty + done*(lastPenalty-firstPenalty))
 			d.try(i, d.allowance(mean*firstHeat*(1-done)))
 		} else {
 			d.queue[at], d.nodes[i].queued = d.queue[len(d.queue)-1], false
 			d.queue = d.queue[:len(d.queue)-1]
 		}
 	}
-	d.toll = mean * lastToll // for later trades
+	d.penalty = mean * lastPenalty // for later trades
 }
 
 // allowance draws how much a trade may cost at some heat.
 func (r *random) allowance(heat float32) float32 { return heat * float32(-math.Log(1-r.unit())) }
 
 // time returns the sum of a cell's cards.
-func (d *dealer) time(path int32) (sum float32) {
-	for _, lo := range d.cards[d.hands[path].from:d.hands[path].to] {
+func (d *assigner) time(path int32) (sum float32) {
+	for _, lo := range d.draws[d.poolRanges[path].from:d.poolRanges[path].to] {
 		sum += lo
 	}
 	return sum
 }
 
 // weigh finds the loads of a cell's spans, once they and their children have cards.
-func (d *dealer) weigh(c *group.Cell) {
-	h := &d.hands[c.Path]
+func (d *assigner) weigh(c *group.Cell) {
+	h := &d.poolRanges[c.Path]
 	if h.parallel = d.g.HasIdle(c); h.parallel {
 		h.usual = c.Idle.Share()
 		h.idle = -h.usual * d.time(c.Path)
 	}
-	for _, i := range d.deck[h.from:h.to] {
+	for _, i := range d.pool[h.from:h.to] {
 		d.refresh(i)
 	}
 }
 
 // misfit is how much too long a span's children take, or if negative, too short.
-func (d *dealer) misfit(i int32) float32 {
+func (d *assigner) misfit(i int32) float32 {
 	n := &d.nodes[i]
-	h := &d.hands[n.path]
+	h := &d.poolRanges[n.path]
 	if idle := n.idle - h.usual*n.lo; idle > n.lo/16 && idle < 2*h.idle { // its cell would be nearer to the truth without
 		return -idle
 	}
 	return n.overrun
 }
 
-func (d *dealer) enqueue(i int32) {
+func (d *assigner) enqueue(i int32) {
 	if n := &d.nodes[i]; !n.queued && n.overrun+n.idle > 0 && d.misfit(i) != 0 {
 		d.queue, n.queued = append(d.queue, i), true
 	}
 }
 
-func (d *dealer) cost(overrun float32) float32 {
+func (d *assigner) cost(overrun float32) float32 {
 	if overrun <= 0 {
 		return 0
 	}
-	return overrun + d.toll
+	return overrun + d.penalty
 }
 
 // try makes one trade for a misfit, and takes it back if it costs more than allowed.
-func (d *dealer) try(i int32, allowed float32) {
+func (d *assigner) try(i int32, allowed float32) {
 	if d.begin(); !d.propose(i, allowed) {
 		d.takeBack()
 		return
@@ -124,29 +124,29 @@ func (d *dealer) try(i int32, allowed float32) {
 	}
 	for k := range d.undo {
 		changed := d.undo[k].index
-		d.deck[d.nodes[changed].at] = changed
+		d.pool[d.nodes[changed].at] = changed
 		d.enqueue(changed)
 	}
 }
 
 // begin starts a trade on trial.
-func (d *dealer) begin() { d.undo, d.twins, d.change, d.work = d.undo[:0], d.twins[:0], 0, d.work+4 }
+func (d *assigner) begin() { d.undo, d.twins, d.change, d.work = d.undo[:0], d.twins[:0], 0, d.work+4 }
 
-func (d *dealer) takeBack() {
+func (d *assigner) takeBack() {
 	for k := len(d.undo) - 1; k >= 0; k-- {
 		former := &d.undo[k]
-		d.hands[former.path].idle += former.idle - d.nodes[former.index].idle
+		d.poolRanges[former.path].idle += former.idle - d.nodes[former.index].idle
 		d.nodes[former.index] = former.node
 	}
 }
 
 // propose gives a misfit or one of its children another card, and reports whether that costs less than allowed.
-func (d *dealer) propose(i int32, allowed float32) bool {
+func (d *assigner) propose(i int32, allowed float32) bool {
 	mover, by := i, d.misfit(i)
 	if d.unit() >= ownChance {
 		mover, by = d.pickChild(i), -by
-		if n := &d.nodes[mover]; by < 0 && d.hands[n.path].mixed && n.link == opens && n.up > 1 && d.below(3) == 0 {
-			return d.tradeLinks(mover) && d.change < allowed
+		if n := &d.nodes[mover]; by < 0 && d.poolRanges[n.path].mixed && n.link == opens && n.up > 1 && d.below(3) == 0 {
+			return d.swapLinks(mover) && d.change < allowed
 		}
 	}
 	long, short := d.pickPair(mover, by, mover == i)
@@ -154,16 +154,16 @@ func (d *dealer) propose(i int32, allowed float32) bool {
 		return false
 	}
 	if mover == i && d.unit() < aloneChance {
-		d.tradeCards(long, short)
+		d.swapDraws(long, short)
 	} else {
-		d.trade(long, short, d.unit() < allChance)
+		d.trySwap(long, short, d.unit() < allChance)
 	}
 	return d.settleAbove(long, short, allowed)
 }
 
 // settleAbove follows a trade up, and reports whether it costs less than allowed. While it does not,
 // and the longer card overruns its new parent, the parents trade too.
-func (d *dealer) settleAbove(long, short int32, allowed float32) bool {
+func (d *assigner) settleAbove(long, short int32, allowed float32) bool {
 	for d.refreshAbove(long, short); d.change >= allowed; d.refreshAbove(long, short) {
 		if d.nodes[long].up == 0 {
 			return false
@@ -172,13 +172,13 @@ func (d *dealer) settleAbove(long, short int32, allowed float32) bool {
 		if d.nodes[short].overrun == 0 || d.nodes[long].lo <= d.nodes[short].lo {
 			return false
 		}
-		d.tradeCards(long, short)
+		d.swapDraws(long, short)
 	}
 	return true
 }
 
 // pickChild draws one of a span's children, in proportion to how much it binds.
-func (d *dealer) pickChild(i int32) (child int32) {
+func (d *assigner) pickChild(i int32) (child int32) {
 	var total float32
 	end := i + d.nodes[i].size
 	for c := i + 1; c < end; c += d.nodes[c].size {
@@ -193,13 +193,13 @@ func (d *dealer) pickChild(i int32) (child int32) {
 
 // pickPair returns a span and a partner from its cell whose card differs by about so much, the one with the longer card first.
 // Of a few that are drawn, it is the most promising. If alone, the two will keep their children's cards.
-func (d *dealer) pickPair(i int32, by float32, alone bool) (long, short int32) {
+func (d *assigner) pickPair(i int32, by float32, alone bool) (long, short int32) {
 	n := &d.nodes[i]
-	from, to := d.hands[n.path].from, n.at
+	from, to := d.poolRanges[n.path].from, n.at
 	if by > 0 {
-		from, to = n.at+1, d.hands[n.path].to
+		from, to = n.at+1, d.poolRanges[n.path].to
 	}
-	cards, least := d.cards[from:to], float32(math.MaxFloat32)
+	cards, least := d.draws[from:to], float32(math.MaxFloat32)
 	const near = 2
 	first, _ := slices.BinarySearch(cards, n.lo+min(by/2, 2*by))
 	last, _ := slices.BinarySearch(cards, n.lo+max(by/2, 2*by))
@@ -209,7 +209,7 @@ func (d *dealer) pickPair(i int32, by float32, alone bool) (long, short int32) {
 		if d.unit() < anyChance {
 			at = d.below(len(cards))
 		}
-		x, y := i, d.deck[int(from)+at]
+		x, y := i, d.pool[int(from)+at]
 		if by > 0 {
 			x, y = y, x
 		}
@@ -233,22 +233,22 @@ func (d *dealer) pickPair(i int32, by float32, alone bool) (long, short int32) {
 }
 
 // edit returns a node that the trade on trial will change.
-func (d *dealer) edit(i int32) *node {
+func (d *assigner) edit(i int32) *node {
 	d.undo = append(d.undo, formerNode{d.nodes[i], i})
 	return &d.nodes[i]
 }
 
 // regrade returns the cost of a trade of two spans' cards, by how many more of them then lack their own grade.
-func (d *dealer) regrade(i, j int32) float32 {
+func (d *assigner) regrade(i, j int32) float32 {
 	if d.grades == nil {
 		return 0
 	}
 	path := d.nodes[i].path
-	a, b := d.g.Grade(path, d.nodes[i].bucket, d.hands[path].least), d.g.Grade(path, d.nodes[j].bucket, d.hands[path].least)
-	return gradeTolls * d.toll * float32(bit(b != d.grades[i])+bit(a != d.grades[j])-bit(a != d.grades[i])-bit(b != d.grades[j]))
+	a, b := d.g.Grade(path, d.nodes[i].bucket, d.poolRanges[path].least), d.g.Grade(path, d.nodes[j].bucket, d.poolRanges[path].least)
+	return gradeTolls * d.penalty * float32(bit(b != d.grades[i])+bit(a != d.grades[j])-bit(a != d.grades[i])-bit(b != d.grades[j]))
 }
 
-func (d *dealer) tradeCards(i, j int32) {
+func (d *assigner) swapDraws(i, j int32) {
 	d.change += d.regrade(i, j)
 	a, b := d.edit(i), d.edit(j)
 	a.card, b.card = b.card, a.card
@@ -258,7 +258,7 @@ func (d *dealer) tradeCards(i, j int32) {
 
 // trade swaps two spans' cards, and those of their matching descendants: all, or those that the first has no room for any more.
 // Twins, which have one shape, swap whole subtrees. That changes no cost within them, so it is put off until the trade is kept.
-func (d *dealer) trade(i, j int32, all bool) {
+func (d *assigner) trySwap(i, j int32, all bool) {
 	d.work += 2
 	a, b := &d.nodes[i], &d.nodes[j]
 	if a.shape == b.shape {
@@ -275,7 +275,7 @@ func (d *dealer) trade(i, j int32, all bool) {
 	for x, y := i+1, j+1; x < i+a.size && y < j+b.size && (all || overrun > 0); d.work++ {
 		p, q := &d.nodes[x], &d.nodes[y]
 		if gain := p.binding() - q.binding(); p.path == q.path && !p.follows && (all || 4*gain > overrun) {
-			d.trade(x, y, all)
+			d.trySwap(x, y, all)
 			overrun -= gain
 		}
 		if p.path <= q.path {
@@ -285,23 +285,23 @@ func (d *dealer) trade(i, j int32, all bool) {
 			y += q.size
 		}
 	}
-	d.tradeCards(i, j)
+	d.swapDraws(i, j)
 }
 
 // swapBelow swaps the descendants of two twins.
-func (d *dealer) swapBelow(i, j int32) {
+func (d *assigner) swapBelow(i, j int32) {
 	for k := int32(1); k < d.nodes[i].size; k++ {
 		x, y := &d.nodes[i+k], &d.nodes[j+k]
 		x.swap(y)
 		x.link, y.link, x.follows, y.follows = y.link, x.link, y.follows, x.follows
-		d.deck[x.at], d.deck[y.at] = i+k, j+k
+		d.pool[x.at], d.pool[y.at] = i+k, j+k
 	}
 }
 
 // tradeLinks lets a span join the stage before it, if another of its cell, drawn at random, can open one in return.
-func (d *dealer) tradeLinks(i int32) bool {
-	h := &d.hands[d.nodes[i].path]
-	partner := d.deck[h.from+int32(d.below(int(h.to-h.from)))]
+func (d *assigner) swapLinks(i int32) bool {
+	h := &d.poolRanges[d.nodes[i].path]
+	partner := d.pool[h.from+int32(d.below(int(h.to-h.from)))]
 	if d.nodes[partner].link != joins {
 		return false
 	}
@@ -311,7 +311,7 @@ func (d *dealer) tradeLinks(i int32) bool {
 }
 
 // refreshAbove refreshes the ancestors of two spans of one cell, as far up as anything changes.
-func (d *dealer) refreshAbove(i, j int32) {
+func (d *assigner) refreshAbove(i, j int32) {
 	for _, at := range [...]int32{i, j} {
 		for changed := true; changed && d.nodes[at].up > 0; changed = d.refresh(at) {
 			at -= d.nodes[at].up
@@ -321,7 +321,7 @@ func (d *dealer) refreshAbove(i, j int32) {
 }
 
 // refresh works out what follows from a span's card and its children, and adds to d.change. It reports whether that concerns its parent.
-func (d *dealer) refresh(i int32) bool {
+func (d *assigner) refresh(i int32) bool {
 	n := &d.nodes[i]
 	need, tail, overrun := n.need, n.tail, n.overrun
 	var s schedule[float32]
@@ -339,7 +339,7 @@ func (d *dealer) refresh(i int32) bool {
 	n.wait = max(s.frontier, held)
 	n.need, n.overrun = max(min(n.wait, n.hi), n.lo), max(n.wait-max(n.hi, n.lo), 0)
 	d.change += d.cost(n.overrun) - d.cost(overrun)
-	if h := &d.hands[n.path]; h.parallel {
+	if h := &d.poolRanges[n.path]; h.parallel {
 		idle := max(n.lo-n.wait, 0)
 		d.change += max(h.idle+idle-n.idle, 0) - max(h.idle, 0)
 		h.idle, n.idle = h.idle+idle-n.idle, idle

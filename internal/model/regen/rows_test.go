@@ -132,7 +132,7 @@ func TestFoldingBreaksNoJoin(t *testing.T) {
 				t.Errorf("%s in span %d: %d joined, with %v given up", name, folded, got[[2]uint64{a, late}], wild.GaveUp)
 			}
 			claimed, _ := sources[1].Model.Claims(epoch.Unix()/60, 0, 1<<24)
-			callers := make([]model.Cut, 1)
+			callers := make([]model.Boundary, 1)
 			if err := regen.Callers(t.Context(), sources[0].Model, []stitch.Claim{claimed[0].Claim}, callers); err != nil || callers[0].Row == nil || callers[0].Row.Hash != a {
 				t.Errorf("%s in span %d: the caller is %+v, %v", name, folded, callers[0], err)
 			}

@@ -28,7 +28,7 @@ func (s *schedule[T]) next(g *group.Group, n *node, duration T) (start T) {
 		start, s.joined = s.frontier, s.frontier
 	case joins:
 		if s.stagger > 0 {
-			s.joined += s.stagger * T(group.Shares[g.Habits[n.path].Offset]) * (s.frontier - s.joined)
+			s.joined += s.stagger * T(group.Shares[g.UsualStarts[n.path].Offset]) * (s.frontier - s.joined)
 		}
 		start = s.joined
 	case repeats:

@@ -135,10 +135,10 @@ func (s *search) wantsDuration(ns int64, grid hist.Grid) bool {
 
 // grid returns the buckets in which the model kept a span's duration.
 func (f *fact) grid() hist.Grid {
-	if f.dealt == nil {
+	if f.assigned == nil {
 		return f.flat.Grid
 	}
-	return f.dealt.group.Grid(f.dealt.spans[f.place].path)
+	return f.assigned.group.Grid(f.assigned.spans[f.place].path)
 }
 
 func (sc *scope) wantsBlock(g *groupView, b int) bool {
@@ -257,7 +257,7 @@ func (sc *scope) emitAll(tops []uint32) []uint32 {
 			}
 		}
 	}
-	emit(sc.dealAhead())
+	emit(sc.assignAhead())
 	emit(slices.Values(sc.flatTops()))
 	return tops
 }
@@ -346,7 +346,7 @@ func (s *search) mayPass(p piece) bool {
 	d, top := s.block(p)
 	for i := top; i < top+d.spans[top].size; i++ {
 		sp := &d.spans[i]
-		if s.wantsDuration(sp.duration, d.group.Grid(sp.path)) && s.passes(d.group.ops[sp.path], d.group.Paths[sp.path].Status, func() seat { return s.seat(d, i) }) {
+		if s.wantsDuration(sp.duration, d.group.Grid(sp.path)) && s.passes(d.group.ops[sp.path], d.group.Paths[sp.path].Status, func() recipient { return s.recipient(d, i) }) {
 			return true
 		}
 	}
@@ -369,7 +369,7 @@ func drawOrder[T any](r *random, items []T, weight func(T) float64) {
 	}
 }
 
-func (s *search) passes(op *opView, status span.Status, find func() seat) bool {
+func (s *search) passes(op *opView, status span.Status, find func() recipient) bool {
 	return (s.Service == "" || op.Service == s.Service) && (s.Operation == "" || op.Name == s.Operation) &&
 		s.wantsStatus(status) && (s.Rows == nil || s.Rows(op.row)) && s.hasTags(op, status, find)
 }
@@ -416,10 +416,10 @@ func (s *search) emit(top piece) {
 		sp := &t.Spans[i]
 		op := s.facts[i].op
 		wanted = (s.Clip || s.shows(sp)) && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
-			s.passes(op, sp.Status, func() seat { return s.seatOf(i) }) && (!s.Unnested || !s.nested(i) && !s.polls(sp, op))
+			s.passes(op, sp.Status, func() recipient { return s.recipientOf(i) }) && (!s.Unnested || !s.nested(i) && !s.polls(sp, op))
 		if wanted && len(s.Tags) > 0 && op.table() == nil {
 			if !dealt {
-				s.dealValues()
+				s.assignValues()
 			}
 			wanted, dealt = s.showsTags(op, sp), true
 		}
@@ -428,7 +428,7 @@ func (s *search) emit(top piece) {
 		return
 	}
 	if !s.Bare && !dealt {
-		s.dealValues()
+		s.assignValues()
 	}
 	if s.adoptTwins(); s.Match != nil && !s.Match(t) {
 		return

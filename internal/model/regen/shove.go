@@ -9,7 +9,7 @@ import (
 
 // shove takes span i across by moving a child within its parent's idle time, which a model places only on average.
 // Siblings that are in the way, or run beside it, go along, so the family keeps its order and its overlaps.
-func (d *dealer) shove(i, child int32, spans []dealtSpan) bool {
+func (d *assigner) shove(i, child int32, spans []assignedSpan) bool {
 	parent, by := child-d.nodes[child].up, d.across(i)
 	if d.nodes[child].place != tree.Inside {
 		return false

@@ -10,7 +10,7 @@ import (
 // shifted is a span whose start is being chosen. Times are from its parent's start.
 type shifted struct {
 	*node
-	*dealtSpan
+	*assignedSpan
 	view   tree.View // of its parent
 	room   int64     // its parent's duration
 	inside int64     // its start if the clocks agreed
@@ -21,10 +21,10 @@ type shifted struct {
 //
 // Places alone do not say that. A host whose clock is ahead looks late to its callers, and
 // its callees look early, so it matters which span takes which place.
-func (d *dealer) shift(c *group.Cell, spans []dealtSpan) {
-	skewed, holders := d.g.Habits[c.Path].Skewed, d.deck[d.hands[c.Path].from:]
+func (d *assigner) shift(c *group.Cell, spans []assignedSpan) {
+	skewed, holders := d.g.UsualStarts[c.Path].Skewed, d.pool[d.poolRanges[c.Path].from:]
 	if skewed {
-		d.dealPlaces(c)
+		d.assignPlaces(c)
 	}
 	for k := range c.Octaves {
 		o := &c.Octaves[k]
@@ -43,7 +43,7 @@ func (d *dealer) shift(c *group.Cell, spans []dealtSpan) {
 const wideFamily = 256
 
 // rejoin keeps a span that ends after its parent beside the siblings that it started with, by moving those later.
-func (d *dealer) rejoin(i int32, spans []dealtSpan) {
+func (d *assigner) rejoin(i int32, spans []assignedSpan) {
 	n := &d.nodes[i]
 	if n.link != joins || n.place != tree.Late && n.place != tree.Async || n.up > wideFamily {
 		return
@@ -65,16 +65,16 @@ func (d *dealer) rejoin(i int32, spans []dealtSpan) {
 }
 
 // gather puts an octave's spans in d.shifted, first those that are outside. It returns how many those are, and the sum of the hidden shares.
-func (d *dealer) gather(holders []int32, spans []dealtSpan, skewed bool) (strays int, hidden float32) {
+func (d *assigner) gather(holders []int32, spans []assignedSpan, skewed bool) (strays int, hidden float32) {
 	d.shifted = d.shifted[:0]
 	for _, i := range holders {
 		parent := i - d.nodes[i].up
 		s := shifted{
-			node:      &d.nodes[i],
-			dealtSpan: &spans[i],
-			view:      d.view(parent, spans),
-			room:      spans[parent].duration,
-			inside:    spans[i].offset,
+			node:         &d.nodes[i],
+			assignedSpan: &spans[i],
+			view:         d.view(parent, spans),
+			room:         spans[parent].duration,
+			inside:       spans[i].offset,
 		}
 		if skewed {
 			d.displace(&s)
@@ -92,7 +92,7 @@ func (d *dealer) gather(holders []int32, spans []dealtSpan, skewed bool) (strays
 const maxDepth = 64
 
 // view returns the view of a span, from its own start.
-func (d *dealer) view(i int32, spans []dealtSpan) tree.View {
+func (d *assigner) view(i int32, spans []assignedSpan) tree.View {
 	v, start := tree.View{To: spans[i].duration}, int64(0)
 	for depth := 0; d.nodes[i].up > 0 && depth < maxDepth && v.From < v.To; depth++ {
 		start -= spans[i].offset
@@ -107,7 +107,7 @@ func (s *shifted) hidden() float32 {
 }
 
 // displace starts a span of a skewed path according to its place.
-func (d *dealer) displace(s *shifted) {
+func (d *assigner) displace(s *shifted) {
 	s.offset = s.inside
 	if s.place != tree.Inside {
 		s.offset = d.outside(d.stray(s.node), s.inside, s.duration, s.room, float64(max(s.room-s.duration, 0)))
@@ -116,7 +116,7 @@ func (d *dealer) displace(s *shifted) {
 
 // hide makes random changes to d.shifted, and keeps those that bring the excess of hidden shares nearer
 // to 0. Spans of a skewed path first trade places. What is left is made up by moving spans within their places.
-func (d *dealer) hide(strays int, excess float32, skewed bool) {
+func (d *assigner) hide(strays int, excess float32, skewed bool) {
 	tries, enough := 12+6*strays, float64(len(d.shifted))/500
 	better := func(change float32) bool {
 		if math.Abs(float64(excess+change)) >= math.Abs(float64(excess)) {
@@ -126,7 +126,7 @@ func (d *dealer) hide(strays int, excess float32, skewed bool) {
 		return true
 	}
 	for try := 0; skewed && len(d.shifted) > 1 && try < tries && math.Abs(float64(excess)) > enough; try++ {
-		d.tradePlaces(&d.shifted[d.below(strays)], &d.shifted[d.below(len(d.shifted))], better)
+		d.swapPlaces(&d.shifted[d.below(strays)], &d.shifted[d.below(len(d.shifted))], better)
 	}
 	for try := 0; try < tries && math.Abs(float64(excess)) > enough; try++ {
 		d.nudge(&d.shifted[d.below(strays)], better)
@@ -134,7 +134,7 @@ func (d *dealer) hide(strays int, excess float32, skewed bool) {
 }
 
 // tradePlaces keeps the spans that are outside ahead of the others in d.shifted.
-func (d *dealer) tradePlaces(a, b *shifted, better func(float32) bool) {
+func (d *assigner) swapPlaces(a, b *shifted, better func(float32) bool) {
 	if a.place == b.place {
 		return
 	}
@@ -150,7 +150,7 @@ func (d *dealer) tradePlaces(a, b *shifted, better func(float32) bool) {
 }
 
 // nudge moves a span that is partly outside towards the most or the least that its place allows.
-func (d *dealer) nudge(s *shifted, better func(float32) bool) {
+func (d *assigner) nudge(s *shifted, better func(float32) bool) {
 	if s.place >= tree.Before {
 		return
 	}

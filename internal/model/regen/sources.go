@@ -14,7 +14,7 @@ import (
 
 // Shelf finds the models that a trace may go on in. Its answers do not depend on the
 // query, so a trace is the same wherever it is met. A model always comes with one pointer.
-type Shelf interface {
+type ModelLookup interface {
 	// Holding returns a region's models that have data for a window, given as a number of windows since 1970.
 	Holding(region string, window int64) ([]Source, error)
 	// Near returns the models whose pieces may join those of one, itself included. Each has that one in turn.
@@ -94,7 +94,7 @@ func compareSources(a, b *source) int {
 // near returns the sources whose pieces may join those of s, itself included.
 func (e *engine) near(s *source) []*source {
 	if s.near == nil {
-		s.near = e.meet(must(e.shelf.Near(s.Source)))
+		s.near = e.meet(must(e.modelLookup.Near(s.Source)))
 	}
 	return s.near
 }
@@ -103,7 +103,7 @@ func (e *engine) near(s *source) []*source {
 func (e *engine) holders(region string, window int64) []*source {
 	found, ok := e.held[windowKey{region, window}]
 	if !ok {
-		found = e.meet(must(e.shelf.Holding(region, window)))
+		found = e.meet(must(e.modelLookup.Holding(region, window)))
 		e.held[windowKey{region, window}] = found
 		for _, s := range found {
 			e.noteRenamed(s, window)

@@ -76,10 +76,10 @@ func (s *search) verdict(op *opView, class int) *values.Verdict {
 			s.searches[table] = table.Search(s.least, s.most)
 		}
 		v = s.searches[table].Judge(class, t.tags)
-		if v.Unknown == "" && s.Unknown != nil && !table.ByWindow() && v.Dealt() && s.mixesWindows(op) {
+		if v.Unknown == "" && s.Unknown != nil && !table.ByWindow() && v.Assigned() && s.mixesWindows(op) {
 			v.Unknown = UnknownWindow
 		}
-		if v.Dealt() && s.Dealt != nil {
+		if v.Assigned() && s.Dealt != nil {
 			s.Dealt(op.source.Region)
 		}
 	}
@@ -153,12 +153,12 @@ func (s *search) cellHasTags(g *groupView, block int, c *group.Cell) bool {
 
 // hasTags reports whether a span is a match that the model vouches for. In a
 // model of version 2 it may be one, and showsTags decides once it has its values.
-func (s *search) hasTags(op *opView, status span.Status, find func() seat) bool {
+func (s *search) hasTags(op *opView, status span.Status, find func() recipient) bool {
 	if len(s.Tags) == 0 || !s.mayHaveTags(op, status) || op.table() == nil {
 		return s.mayHaveTags(op, status)
 	}
 	at := find()
-	return s.verdict(op, at.class).Holds(at.hand, at.seat, at.band)
+	return s.verdict(op, at.class).Holds(at.valueSet, at.recipient, at.band)
 }
 
 func (s *search) showsTags(op *opView, sp *Span) bool {

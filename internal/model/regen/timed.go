@@ -5,12 +5,12 @@ import (
 )
 
 // layOut returns the trees of a timed block, which needs no dealing.
-func (d *dealer) layOut(g *group.Group, b *group.Block) *dealt {
+func (d *assigner) layOut(g *group.Group, b *group.Block) *assigned {
 	l := &d.timed
 	l.Set(g, b)
-	out := &dealt{spans: make([]dealtSpan, len(l.Sites)), tops: make([]int32, 0, b.Pieces)}
+	out := &assigned{spans: make([]assignedSpan, len(l.Sites)), tops: make([]int32, 0, b.Pieces)}
 	for i, site := range l.Sites {
-		out.spans[i] = dealtSpan{duration: l.Durations[i], path: site.Path, size: l.Sizes[i]}
+		out.spans[i] = assignedSpan{duration: l.Durations[i], path: site.Path, size: l.Sizes[i]}
 		if site.Up == 0 {
 			out.tops = append(out.tops, int32(i))
 		} else {

@@ -49,7 +49,7 @@ func TestABurstRegeneratesWhereItWas(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cfg, r, sent := model.Config{Window: c.window}, rand.New(rand.NewPCG(1, 2)), 0
 			f := model.NewFitter(cfg)
-			f.Plain = func(uint64) bool { return c.plain }
+			f.CountsOnly = func(uint64) bool { return c.plain }
 			for i := range 6000 {
 				at := time.Duration(i) * 10 * time.Millisecond
 				during := at >= begins && at < ends

@@ -13,33 +13,33 @@ import (
 )
 
 // seat is where a span has its values: a seat of a hand.
-type seat struct {
-	hand        *values.Hand
-	seat        int32
+type recipient struct {
+	valueSet    *values.ValueSet
+	recipient   int32
 	class, band int
 }
 
 // seating is the hands of a dealt block. Each path has one, which is made when it is first needed.
 type seating struct {
-	seats []seated   // by span
-	hands []pathHand // by cell
+	recipients []seated       // by span
+	valueSets  []pathValueSet // by cell
 }
 
-type seated struct{ hand, seat int32 }
+type seated struct{ valueSet, recipient int32 }
 
-type pathHand struct {
+type pathValueSet struct {
 	spans       []int32
-	seats       []values.Seat
+	recipients  []values.Recipient
 	class       int
 	path, above int32 // the hand of its parent, or -1
-	*values.Hand
+	*values.ValueSet
 }
 
 // table returns the values of a row's service, or nil if its model is of version 2.
 func (v *opView) table() *values.Table {
 	t := v.values.Load()
 	if t == nil {
-		t = must(v.service.Cards())
+		t = must(v.service.Tuples())
 		v.values.Store(t)
 	}
 	return t
@@ -87,58 +87,58 @@ func cellOf(cells []group.Cell, path int32) int {
 }
 
 // seat returns the seat of one of the block's spans.
-func (d *dealt) seat(i int32) seat {
-	if d.seats == nil {
-		d.seatAll()
+func (d *assigned) recipient(i int32) recipient {
+	if d.recipients == nil {
+		d.findRecipients()
 	}
-	at := d.seats[i]
-	h := &d.hands[at.hand]
-	if h.Hand == nil {
-		d.dealHand(at.hand)
+	at := d.recipients[i]
+	h := &d.valueSets[at.valueSet]
+	if h.ValueSet == nil {
+		d.assignValueSet(at.valueSet)
 	}
-	if t, s := d.group.ops[h.path].table(), h.seats[at.seat]; t.Partial() && h.class >= 0 && s.Ordinal >= t.Spans(h.class, s.Band) {
-		return seat{hand: t.Deal(-1, nil, nil, nil), class: -1}
+	if t, s := d.group.ops[h.path].table(), h.recipients[at.recipient]; t.Partial() && h.class >= 0 && s.Ordinal >= t.Spans(h.class, s.Band) {
+		return recipient{valueSet: t.Assign(-1, nil, nil, nil), class: -1}
 	}
-	return seat{h.Hand, at.seat, h.class, h.seats[at.seat].Band}
+	return recipient{h.ValueSet, at.recipient, h.class, h.recipients[at.recipient].Band}
 }
 
-func (d *dealt) seatAll() {
+func (d *assigned) findRecipients() {
 	g, cells := d.group, d.group.Blocks[d.block].Cells
-	d.seats, d.hands, g.hands = make([]seated, len(d.spans)), make([]pathHand, len(cells)), reuse.Extend(g.hands, len(g.Paths))
-	spans, seats := make([]int32, len(d.spans)), make([]values.Seat, len(d.spans))
+	d.recipients, d.valueSets, g.valueSets = make([]seated, len(d.spans)), make([]pathValueSet, len(cells)), reuse.Extend(g.valueSets, len(g.Paths))
+	spans, seats := make([]int32, len(d.spans)), make([]values.Recipient, len(d.spans))
 	for i := range cells {
-		c, h := &cells[i], &d.hands[i]
-		*h = pathHand{spans: spans[:0:c.Count], seats: seats[:0:c.Count], path: c.Path, above: -1}
-		if g.hands[c.Path], spans, seats = int32(i), spans[c.Count:], seats[c.Count:]; c.Path > 0 {
-			h.above = g.hands[g.Paths[c.Path].Parent]
+		c, h := &cells[i], &d.valueSets[i]
+		*h = pathValueSet{spans: spans[:0:c.Count], recipients: seats[:0:c.Count], path: c.Path, above: -1}
+		if g.valueSets[c.Path], spans, seats = int32(i), spans[c.Count:], seats[c.Count:]; c.Path > 0 {
+			h.above = g.valueSets[g.Paths[c.Path].Parent]
 		}
 	}
 	for i := range d.spans { // in preorder, so a span's parent has the last seat of its hand
-		at := g.hands[d.spans[i].path]
-		h, s := &d.hands[at], values.Seat{}
+		at := g.valueSets[d.spans[i].path]
+		h, s := &d.valueSets[at], values.Recipient{}
 		if h.above >= 0 {
-			s.Parent = int32(len(d.hands[h.above].spans) - 1)
+			s.Parent = int32(len(d.valueSets[h.above].spans) - 1)
 		}
-		d.seats[i] = seated{at, int32(len(h.spans))}
-		h.spans, h.seats = append(h.spans, int32(i)), append(h.seats, s)
+		d.recipients[i] = seated{at, int32(len(h.spans))}
+		h.spans, h.recipients = append(h.spans, int32(i)), append(h.recipients, s)
 	}
 }
 
 // dealHand deals a hand, after those of its ancestors.
-func (d *dealt) dealHand(hand int32) {
+func (d *assigned) assignValueSet(hand int32) {
 	g, todo, next := d.group, make([]int32, 0, 32), make([]uint32, 0, 32)
-	for ; hand >= 0 && d.hands[hand].Hand == nil; hand = d.hands[hand].above { // not by recursion, since a trace may be very deep
+	for ; hand >= 0 && d.valueSets[hand].ValueSet == nil; hand = d.valueSets[hand].above { // not by recursion, since a trace may be very deep
 		todo = append(todo, hand)
 	}
 	for _, hand := range slices.Backward(todo) {
-		h := &d.hands[hand]
+		h := &d.valueSets[hand]
 		p, t := h.path, g.ops[h.path].table()
 		var homes []values.Home
 		if h.class = g.class(p); t.Bands(h.class) > 0 {
 			next, grid := g.ordinals(next, p, h.class, d.block), g.Grid(p)
 			homes = d.homes(hand, next)
 			for j, i := range h.spans {
-				s := &h.seats[j]
+				s := &h.recipients[j]
 				if len(next) > 1 {
 					lo, _ := grid.Bounds(grid.Of(d.spans[i].duration))
 					s.Band = t.Band(h.class, lo)
@@ -148,27 +148,27 @@ func (d *dealt) dealHand(hand int32) {
 			}
 		}
 		if g.source.agreement != nil && !t.Partial() { // or cards would be traded to seats that show none
-			h.Hand = t.Hand(h.class, g.source.agreement[[2]uint32{g.first[d.block], uint32(p)}])
+			h.ValueSet = t.ValueSet(h.class, g.source.agreement[[2]uint32{g.first[d.block], uint32(p)}])
 			continue
 		}
-		var above *values.Hand
+		var above *values.ValueSet
 		if h.above >= 0 && !g.source.agrees() && !t.Partial() {
-			above = d.hands[h.above].Hand
+			above = d.valueSets[h.above].ValueSet
 		}
-		h.Hand = t.Deal(h.class, h.seats, homes, above)
+		h.ValueSet = t.Assign(h.class, h.recipients, homes, above)
 	}
 }
 
 // homes returns those of a hand's spans, given its first ordinal in each band, or nil if its block has no grades.
-func (d *dealt) homes(hand int32, first []uint32) []values.Home {
-	h, b := &d.hands[hand], &d.group.Blocks[d.block]
-	if b.Grades == nil {
+func (d *assigned) homes(hand int32, first []uint32) []values.Home {
+	h, b := &d.valueSets[hand], &d.group.Blocks[d.block]
+	if b.CoarseDurations == nil {
 		return nil
 	}
 	t, homes, next := d.group.ops[h.path].table(), make([]values.Home, len(h.spans)), append(make([]uint32, 0, 32), first...)
 	for j, i := range h.spans {
 		if len(next) > 1 {
-			homes[j].Band = t.Band(h.class, d.group.Least(&b.Cells[hand], b.Grades[i]))
+			homes[j].Band = t.Band(h.class, d.group.Least(&b.Cells[hand], b.CoarseDurations[i]))
 		}
 		homes[j].Ordinal = next[homes[j].Band]
 		next[homes[j].Band]++
@@ -177,38 +177,38 @@ func (d *dealt) homes(hand int32, first []uint32) []values.Home {
 }
 
 // flatSeats is some of an input's spans in a flat cell, which have consecutive ordinals.
-type flatSeats struct {
+type flatRecipients struct {
 	from, to uint64 // their places in the input
 	class    int
-	values.Seat
+	values.Recipient
 }
 
 // seatFlat gives the spans of a row and status in all flat cells the ordinals that the trees have left. A flat cell knows neither
 // which durations came under which caller, nor the callers that close a cycle. So a span takes an ordinal of its own class and band
 // while there are any, then of its class, and then any that its row has in its window. Each is then taken once. A span that is left has no values.
-func (f *flatForest) seatFlat(op *opView, key flat.Key) {
+func (f *flatForest) findFlatRecipients(op *opView, key flat.Key) {
 	t := op.table()
 	from, to := t.Classes(int(op.number), key.Status)
 	taken, granted := must(op.source.Model.Taken(op.service)), map[int]uint32{}
 	type wish struct {
-		flatSeats
-		seats  *[]flatSeats
+		flatRecipients
+		seats  *[]flatRecipients
 		window int64
 	}
 	var wishes []wish
 	for _, cell := range f.alike[key] {
-		cell.seats = make([][]flatSeats, len(cell.inputs)-1)
-		for input := range uint32(len(cell.seats)) {
+		cell.recipients = make([][]flatRecipients, len(cell.inputs)-1)
+		for input := range uint32(len(cell.recipients)) {
 			var caller values.Caller
 			if input >= 2 {
 				caller = op.source.op(cell.callers[input-2]).caller()
 			}
-			s := flatSeats{class: t.Class(int(op.number), cell.Status, cell.Window, caller)}
+			s := flatRecipients{class: t.Class(int(op.number), cell.Status, cell.Window, caller)}
 			for ; s.to < cell.count(input) && s.class >= 0; s.Band++ {
 				s.from, s.to = s.to, uint64(sort.Search(int(cell.count(input)), func(j int) bool {
 					return t.Band(s.class, cell.duration(cell.rank(input, uint64(j)))) > s.Band
 				}))
-				wishes = append(wishes, wish{s, &cell.seats[input], cell.Window})
+				wishes = append(wishes, wish{s, &cell.recipients[input], cell.Window})
 			}
 		}
 	}
@@ -219,7 +219,7 @@ func (f *flatForest) seatFlat(op *opView, key flat.Key) {
 			first += taken[at]
 		}
 		if n := min(w.to-w.from, uint64(t.Spans(class, band)-min(first, t.Spans(class, band)))); n > 0 {
-			*w.seats = append(*w.seats, flatSeats{w.from, w.from + n, class, values.Seat{Band: band, Ordinal: first}})
+			*w.seats = append(*w.seats, flatRecipients{w.from, w.from + n, class, values.Recipient{Band: band, Ordinal: first}})
 			w.from, granted[at] = w.from+n, granted[at]+uint32(n)
 		}
 	}
@@ -243,26 +243,26 @@ func (f *flatForest) seatFlat(op *opView, key flat.Key) {
 }
 
 // seatOf returns the seat of a span of the trace at hand.
-func (e *engine) seatOf(i int) seat {
+func (e *engine) recipientOf(i int) recipient {
 	f := &e.facts[i]
-	if f.dealt != nil {
-		return e.seat(f.dealt, int32(f.place))
+	if f.assigned != nil {
+		return e.recipient(f.assigned, int32(f.place))
 	}
-	if f.flat.seats == nil {
-		f.op.source.flat.seatFlat(f.op, f.flat.class())
+	if f.flat.recipients == nil {
+		f.op.source.flat.findFlatRecipients(f.op, f.flat.class())
 	}
-	at := flatSeats{class: -1}
-	for _, s := range f.flat.seats[f.input] {
+	at := flatRecipients{class: -1}
+	for _, s := range f.flat.recipients[f.input] {
 		if s.from <= f.place && f.place < s.to {
 			at = s
 			at.Ordinal += uint32(f.place - s.from)
 		}
 	}
-	return seat{f.op.table().Deal(at.class, []values.Seat{at.Seat}, nil, nil), 0, at.class, at.Band}
+	return recipient{f.op.table().Assign(at.class, []values.Recipient{at.Recipient}, nil, nil), 0, at.class, at.Band}
 }
 
 // dealValues gives the trace at hand its attributes and resources.
-func (e *engine) dealValues() {
+func (e *engine) assignValues() {
 	spans := e.trace.Spans
 	if slices.ContainsFunc(e.facts, func(f fact) bool { return f.op.table() == nil }) {
 		e.targets = reuse.Resize(e.targets, len(e.facts))
@@ -270,14 +270,14 @@ func (e *engine) dealValues() {
 			old, _ := must(f.op.service.Values()).(*attrs.Table)
 			e.targets[i] = attrs.Target{Span: &spans[i].Span, Table: old, Parent: f.parent, Op: f.op.number}
 		}
-		e.old.Deal(e.targets, e.seed)
+		e.old.Assign(e.targets, e.seed)
 	}
 	e.attrs = e.attrs[:0]
 	for i := range spans {
 		if e.facts[i].op.table() != nil {
-			s := e.seatOf(i)
-			e.attrs = s.hand.Fill(s.seat, &spans[i].Span, e.attrs)
-			spans[i].Unpaired = s.hand.Unpaired()
+			s := e.recipientOf(i)
+			e.attrs = s.valueSet.Fill(s.recipient, &spans[i].Span, e.attrs)
+			spans[i].Unpaired = s.valueSet.Unpaired()
 			showRow(&spans[i].Span)
 		}
 	}

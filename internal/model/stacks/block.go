@@ -29,17 +29,17 @@ var (
 	readers = sync.Pool{New: func() any { return entropy.NewReader(nil) }}
 )
 
-// Encode returns a service's profiles at a rung. region is the sum of every
+// Encode returns a service's profiles at a level. region is the sum of every
 // service's Cost.Weight.
-func (t *Table) Encode(service string, rung int, region Weight) Block {
+func (t *Table) Encode(service string, level int, region Weight) Block {
 	s := t.services[service]
 	if s == nil {
 		return Block{}
 	}
-	if s.finished != nil && rung == 0 && s.weight.heavyPart(rung, region) == 0 {
+	if s.finished != nil && level == 0 && s.weight.heavyPart(level, region) == 0 {
 		return s.finished.Block
 	}
-	return encode(pruneAll(s.weighed(), rung, s.weight, region), s.weight, region)
+	return encode(pruneAll(s.weighed(), level, s.weight, region), s.weight, region)
 }
 
 type weighedSeries struct {
@@ -62,10 +62,10 @@ func (s *service) weighed() (all []weighedSeries) {
 	return all
 }
 
-func pruneAll(whole []weighedSeries, rung int, own, region Weight) (all []*Series) {
+func pruneAll(whole []weighedSeries, level int, own, region Weight) (all []*Series) {
 	for _, w := range whole {
 		s := *w.Series
-		s.tree = w.weighed.prune(w.weighed.limits(ladder[rung][own.class(s.Key, rung, region)]))
+		s.tree = w.weighed.prune(w.weighed.limits(ladder[level][own.class(s.Key, level, region)]))
 		all = append(all, &s)
 	}
 	return all
@@ -116,18 +116,18 @@ func WithoutVersions(data []byte) ([]byte, error) {
 
 func report(all []*Series, own, region Weight) Report {
 	var r Report
-	var cut, total float64
+	var pruned, total float64
 	for _, s := range all {
 		if s.Part == SamplesOnly { // the gates are on time
 			continue
 		}
-		c, nanos := float64(s.cutTime()), float64(max(s.Nanos, 1))
-		cut += c
+		c, nanos := float64(s.prunedTime()), float64(max(s.Nanos, 1))
+		pruned += c
 		total += nanos
 		r.Error = max(r.Error, min(float64(s.slack)/nanos, 1))
 		r.Coarsened = r.Coarsened || s.Version == OtherVersions || own.isHeavy(s.Key, region) && c > overlapGate*nanos
 	}
-	r.Trimmed = cut / total
+	r.Trimmed = pruned / total
 	r.Coarsened = r.Coarsened || r.Error > functionGate
 	return r
 }
@@ -151,7 +151,7 @@ func readTotals(data []byte) (all []*Series, units []uint64, trees []byte, err e
 		if r.Err() != nil {
 			break
 		}
-		s.nodes = []node{{cut: s.Nanos}}
+		s.nodes = []node{{pruned: s.Nanos}}
 		all = append(all, s)
 		units = append(units, unit)
 	}

@@ -20,20 +20,25 @@ type builder struct {
 	folded    []times  // by name, as far as any has some
 	text      []byte   // holds the last names that were copied; never overwritten
 
-	byLink   reuse.Numbers // but for the root
+	first    []firstUse    // by name. Most names have one vertex, which so needs no look-up
+	byLink   reuse.Numbers // the other vertices, but for the root
 	vertices []vertex      // a parent comes before its children; the first is the root
 
 	// Scratch space.
 	order                []keyed
 	rank, a, b, c        []uint32
 	plain, packed, spare []byte
+	hashes               []uint64
 }
 
 type link struct{ parent, fn uint32 }
 
+// firstUse is the first vertex that has a name, or 0, and its parent.
+type firstUse struct{ vertex, parent uint32 }
+
 type vertex struct {
 	link
-	self, cut uint64
+	self, pruned uint64
 }
 
 var (
@@ -55,6 +60,7 @@ func newBuilder() *builder {
 func (b *builder) dropStacks(nodes int) {
 	b.profiles, b.samples, b.nanos, b.slack = 0, 0, 0, 0
 	b.byLink.Reset(nodes)
+	b.first = reuse.Zeroed(b.first, len(b.names))
 	b.vertices = append(b.vertices[:0], vertex{})
 }
 
@@ -72,7 +78,7 @@ func (b *builder) name(name string) uint32 {
 	for hash := maphash.String(nameSeed, name); ; hash++ {
 		fn := b.byName.Add(hash, uint32(len(b.names))+1) - 1
 		if int(fn) == len(b.names) {
-			b.names = append(b.names, name)
+			b.names, b.first = append(b.names, name), append(b.first, firstUse{})
 		}
 		if b.names[fn] == name {
 			return fn
@@ -110,8 +116,11 @@ func (b *builder) addStack(frames []uint32, samples, nanos uint64) error {
 		return nil
 	}
 	var at uint32
-	for _, fn := range slices.Backward(frames) {
-		if next := int(at) + 1; next < len(b.vertices) && b.vertices[next].link == (link{at, fn}) {
+	for i := len(frames) - 1; i >= 0; i-- {
+		fn := frames[i]
+		if first := b.first[fn]; first.parent == at && first.vertex != 0 {
+			at = first.vertex
+		} else if next := int(at) + 1; next < len(b.vertices) && b.vertices[next].link == (link{at, fn}) {
 			at++ // a stack's new nodes lie in a row, so a deep one is followed without a look-up for each
 		} else if at = b.child(at, fn); at == MaxStacks {
 			return errTooManyNodes
@@ -123,7 +132,14 @@ func (b *builder) addStack(frames []uint32, samples, nanos uint64) error {
 
 // child finds or makes a vertex.
 func (b *builder) child(parent, fn uint32) uint32 {
-	at := b.byLink.Add(uint64(fn)<<32|uint64(parent), uint32(len(b.vertices)))
+	first := &b.first[fn]
+	if first.vertex == 0 {
+		*first = firstUse{uint32(len(b.vertices)), parent}
+	}
+	at := first.vertex
+	if first.parent != parent {
+		at = b.byLink.Add(uint64(fn)<<32|uint64(parent), uint32(len(b.vertices)))
+	}
 	if int(at) == len(b.vertices) {
 		b.vertices = append(b.vertices, vertex{link: link{parent, fn}})
 	}
@@ -151,7 +167,7 @@ func (b *builder) add(s *Series) {
 		}
 		v := &b.vertices[open[n.depth]]
 		v.self += n.self
-		v.cut += n.cut
+		v.pruned += n.pruned
 	}
 }
 
@@ -179,7 +195,7 @@ func (s *Series) sorted() *Series {
 	b.names, b.folded, b.vertices = append(b.names, s.names...), append(b.folded, s.folded...), b.vertices[:0]
 	b.c = s.parents(b.c)
 	for i, n := range s.nodes {
-		b.vertices = append(b.vertices, vertex{link{b.c[i], n.fn}, n.self, n.cut})
+		b.vertices = append(b.vertices, vertex{link{b.c[i], n.fn}, n.self, n.pruned})
 	}
 	s.nodes = b.preorder(s.nodes, b.listNames(&s.tree, true))
 	return s
@@ -264,12 +280,12 @@ func (b *builder) preorder(nodes []node, before []uint32) []node {
 		size[i] = *left + 1 // now its distance from its parent
 	}
 	nodes = reuse.Resize(nodes, len(vertices))
-	nodes[0], place[0] = node{self: vertices[0].self, cut: vertices[0].cut}, 0
+	nodes[0], place[0] = node{self: vertices[0].self, pruned: vertices[0].pruned}, 0
 	for i := 1; i < len(vertices); i++ {
 		v := &vertices[i]
 		parent := place[v.parent]
 		place[i] = parent + size[i]
-		nodes[place[i]] = node{b.rank[v.fn], nodes[parent].depth + 1, v.self, v.cut}
+		nodes[place[i]] = node{b.rank[v.fn], nodes[parent].depth + 1, v.self, v.pruned}
 	}
 	return nodes
 }

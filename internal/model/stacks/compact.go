@@ -36,6 +36,9 @@ var (
 // UnknownService is the service of a profile whose labels name none.
 const UnknownService = "unknown_service"
 
+// DefaultPeriod is the time of a sample if neither the profile nor its sender says.
+const DefaultPeriod = 10 * time.Millisecond
+
 // Meta is what the sender said beside a profile.
 type Meta struct {
 	// Labels give the service (service_name or service.name) and the version
@@ -54,6 +57,8 @@ type Meta struct {
 	SampleTypes SampleTypes
 	// Spent is shared by the profiles of one request. It is nil for a profile on its own.
 	Spent *Spent
+
+	dropOperations bool
 }
 
 func (m Meta) service() string {
@@ -75,7 +80,7 @@ func (m Meta) spent() *Spent {
 
 func (m Meta) period() uint64 {
 	if m.Period <= 0 {
-		return uint64(10 * time.Millisecond)
+		return uint64(DefaultPeriod)
 	}
 	return uint64(m.Period)
 }

@@ -11,31 +11,31 @@ import (
 	"tracefold/internal/model/text"
 )
 
-// Cost is what a service's profiles would take at each rung.
+// Cost is what a service's profiles would take at each level.
 type Cost struct {
 	Weight         Weight
 	bytes, symbols sizes
 }
 
-// sizes has a number of bytes for each rung and class.
-type sizes [Rungs][2]uint64
+// sizes has a number of bytes for each level and class.
+type sizes [Levels][2]uint64
 
 // Bytes estimates the size of the service's Block, symbols included. region is
 // the sum of every service's Weight.
-func (c Cost) Bytes(rung int, region Weight) int { return c.mix(c.bytes[rung], rung, region) }
+func (c Cost) Bytes(level int, region Weight) int { return c.mix(c.bytes[level], level, region) }
 
 // Symbols is how many of Bytes are symbols, most of which cross the link only once.
-func (c Cost) Symbols(rung int, region Weight) int { return c.mix(c.symbols[rung], rung, region) }
+func (c Cost) Symbols(level int, region Weight) int { return c.mix(c.symbols[level], level, region) }
 
-func (c Cost) mix(byClass [2]uint64, rung int, region Weight) int {
-	part := math.Sqrt(c.Weight.heavyPart(rung, region)) // a series grows more slowly than its time
+func (c Cost) mix(byClass [2]uint64, level int, region Weight) int {
+	part := math.Sqrt(c.Weight.heavyPart(level, region)) // a series grows more slowly than its time
 	return int((1-part)*float64(byClass[0]) + part*float64(byClass[1]))
 }
 
 // Append appends c for ReadCost.
 func (c Cost) Append(dst []byte) []byte {
 	dst = c.Weight.Append(dst)
-	for i := range 2 * Rungs {
+	for i := range 2 * Levels {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, c.bytes[i/2][i%2]), c.symbols[i/2][i%2])
 	}
 	return dst
@@ -44,7 +44,7 @@ func (c Cost) Append(dst []byte) []byte {
 // ReadCost reads what Cost.Append wrote.
 func ReadCost(r *codec.Reader) Cost {
 	c := Cost{Weight: ReadWeight(r)}
-	for i := range 2 * Rungs {
+	for i := range 2 * Levels {
 		c.bytes[i/2][i%2], c.symbols[i/2][i%2] = r.Uvarint(), r.Uvarint()
 	}
 	return c
@@ -72,7 +72,7 @@ func (t *Table) Cost(service string) Cost {
 	return s.finished.cost
 }
 
-// finish encodes what rung 0 keeps of a light service, and corrects the estimates for all by how well that compresses.
+// finish encodes what level 0 keeps of a light service, and corrects the estimates for all by how well that compresses.
 func finish(all []weighedSeries, kept []*Series, weight Weight) *finished {
 	usual := &finished{Block: encode(kept, Weight{}, Weight{}), cost: Cost{Weight: weight}}
 	for _, s := range kept {
@@ -96,7 +96,7 @@ func finish(all []weighedSeries, kept []*Series, weight Weight) *finished {
 	c.addNames(names, used)
 	c.bytes.correct(len(usual.Data))
 	c.symbols.correct(len(usual.Symbols))
-	for i := range 2 * Rungs {
+	for i := range 2 * Levels {
 		c.bytes[i/2][i%2] += c.symbols[i/2][i%2]
 	}
 	c.Weight.bytes = c.bytes[0][1]
@@ -107,7 +107,7 @@ func finish(all []weighedSeries, kept []*Series, weight Weight) *finished {
 // ones are scaled less, as a shorter list compresses less well.
 func (s *sizes) correct(actual int) {
 	estimate := float64(max(s[0][0], 1))
-	for i := range 2 * Rungs {
+	for i := range 2 * Levels {
 		b := &s[i/2][i%2]
 		*b = uint64(float64(*b) * math.Pow(float64(max(actual, 1))/estimate, math.Sqrt(min(float64(*b)/estimate, 1))))
 	}
@@ -118,7 +118,7 @@ func (s *sizes) correct(actual int) {
 func (c *Cost) addTree(s weighedSeries) []uint16 {
 	w := s.weighed
 	var byNode, byFunction thresholds
-	for i := range 2 * Rungs {
+	for i := range 2 * Levels {
 		minNode, minFunction := w.limits(ladder[i/2][i%2])
 		byNode.set(i, minNode)
 		byFunction.set(i, max(minFunction, 1))
@@ -136,7 +136,7 @@ func (c *Cost) addTree(s weighedSeries) []uint16 {
 	}
 	// Times that are no multiple of a period take more bytes each.
 	noise := math.Log2(max(float64(s.Nanos/w.unit())/float64(max(s.Samples, 1)), 1)) / 8
-	for i := range 2 * Rungs {
+	for i := range 2 * Levels {
 		c.bytes[i/2][i%2] += seriesCost + uint64(len(s.Version)) + uint64(float64(nodes[i])*(nodeCost+noise/2)+float64(names[i])*(functionCost+noise))
 	}
 	return kept
@@ -162,7 +162,7 @@ func (t thresholds) reached(weight uint64) (levels uint16) {
 	return levels
 }
 
-type levelCounts [2 * Rungs]int
+type levelCounts [2 * Levels]int
 
 func (c *levelCounts) add(levels uint16) {
 	for ; levels != 0; levels &= levels - 1 {
@@ -171,8 +171,8 @@ func (c *levelCounts) add(levels uint16) {
 }
 
 func (c *Cost) addNames(names []string, used []uint16) {
-	var last [2 * Rungs]string
-	var cost [2 * Rungs]float64
+	var last [2 * Levels]string
+	var cost [2 * Levels]float64
 	for n, name := range names {
 		for levels := used[n]; levels != 0; levels &= levels - 1 {
 			i := bits.TrailingZeros16(levels)

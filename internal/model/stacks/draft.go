@@ -10,7 +10,7 @@ import (
 )
 
 // A draft is a series without its key, in the order in which a builder met its names and nodes.
-// Records and piles hold drafts, so that only the names that reach a model are ever sorted.
+// Records and accumulators hold drafts, so that only the names that reach a model are ever sorted.
 // Its nodes are in columns, so that no branch depends on a node's flags. journal/profile-drafts.md has the figures.
 
 // A node's four flags in a draft are hasSelf, hasCut and these.
@@ -27,7 +27,7 @@ func nonzero(v uint64) uint32 { return uint32((v | -v) >> 63) }
 
 // appendDraft appends the builder's sum, pruned if it is past the limits of a series. It returns the number of nodes too.
 func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
-	if len(b.vertices) > maxNodes || len(b.names) > maxNames {
+	if b.mayNeedPruning() {
 		if s := b.normalized(); len(s.nodes) > maxNodes || len(s.names) > maxNames || b.raw {
 			return appendDraftOf(dst, s.fit(maxNodes, maxNames))
 		}
@@ -35,7 +35,7 @@ func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
 	flags, references, used, timed := b.draftNodes()
 	unit, anyFolded := divisor(0), false
 	for _, i := range timed {
-		unit = unit.with(b.vertices[i].self).with(b.vertices[i].cut)
+		unit = unit.with(b.vertices[i].self).with(b.vertices[i].pruned)
 	}
 	for fn, f := range b.folded {
 		if f == (times{}) {
@@ -69,7 +69,7 @@ func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
 	b.plain, b.packed = text, codec.AppendS2(b.packed[:0], text)
 	dst = codec.AppendBytes(append(codec.AppendBytes(dst, b.packed), flags...), references)
 	for _, i := range timed {
-		for _, nanos := range [...]uint64{b.vertices[i].self, b.vertices[i].cut} {
+		for _, nanos := range [...]uint64{b.vertices[i].self, b.vertices[i].pruned} {
 			if nanos > 0 {
 				dst = binary.AppendUvarint(dst, nanos/uint64(unit))
 			}
@@ -77,6 +77,8 @@ func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
 	}
 	return dst, len(b.vertices)
 }
+
+func (b *builder) mayNeedPruning() bool { return len(b.vertices) > maxNodes || len(b.names) > maxNames }
 
 // normalized returns the sum with its names as they are counted, which pruning needs.
 func (b *builder) normalized() *Series {
@@ -97,7 +99,7 @@ func (b *builder) draftNodes() (flags, references []byte, used, timed []uint32) 
 	clear(flags)
 	var at, names, times uint32
 	for i, v := range b.vertices {
-		f := nonzero(v.self)*hasSelf | nonzero(v.cut)*hasCut
+		f := nonzero(v.self)*hasSelf | nonzero(v.pruned)*hasCut
 		timed[times] = uint32(i)
 		times += (f + 3) / 4
 		if i > 0 {
@@ -194,7 +196,7 @@ func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
 		numbers[i] = b.copyName(text[ends[i]:ends[i+1]])
 	}
 	end := len(b.names)
-	if !raw {
+	if !raw || b.raw {
 		return numbers
 	}
 	for fn := len(b.countedAs); fn < len(b.names); fn++ {
@@ -246,15 +248,15 @@ func (b *builder) addTimes(flags []byte, r *codec.Reader, unit uint64) (sum uint
 		n += (f + 3) / 4
 	}
 	for _, t := range timed[:n] {
-		var self, cut uint64
+		var self, pruned uint64
 		if t&hasSelf != 0 {
 			self = r.Uvarint() * unit
 		}
 		if t&hasCut != 0 {
-			cut = r.Uvarint() * unit
+			pruned = r.Uvarint() * unit
 		}
 		v := &b.vertices[t>>2]
-		v.self, v.cut, sum = v.self+self, v.cut+cut, sum+self+cut
+		v.self, v.pruned, sum = v.self+self, v.pruned+pruned, sum+self+pruned
 	}
 	return sum
 }

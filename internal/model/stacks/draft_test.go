@@ -41,11 +41,11 @@ func TestPruningAtTheShardKeepsWhatTheModelWould(t *testing.T) {
 	}
 	for service, tally := range want {
 		must(0, owner.Merge(service, shard.AppendPartial(nil, service)))
-		for rung := range Rungs {
-			got, direct := owner.Encode(service, rung, shard.all), shard.Encode(service, rung, shard.all)
+		for level := range Levels {
+			got, direct := owner.Encode(service, level, shard.all), shard.Encode(service, level, shard.all)
 			checkBlock(t, tally, got, service == "heavy")
 			if !sameBlock(got, direct) {
-				t.Errorf("%s at rung %d: %+v, and %+v without the shard's pruning", service, rung, got.Report, direct.Report)
+				t.Errorf("%s at rung %d: %+v, and %+v without the shard's pruning", service, level, got.Report, direct.Report)
 			}
 		}
 	}

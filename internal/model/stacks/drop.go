@@ -67,23 +67,23 @@ func withoutArguments(name string) string {
 	return name
 }
 
-// A cut says what a location does to a stack that has passed one that drops nothing.
-type cut uint8
+// A dropEffect says what a location does to a stack that has passed one that drops nothing.
+type dropEffect uint8
 
 const (
-	noCut    cut = iota
-	cutAfter     // a function that is inlined in it is dropped
-	cutHere      // its outermost function is dropped
+	dropNothing dropEffect = iota
+	dropAfter              // a function that is inlined in it is dropped
+	dropHere               // its outermost function is dropped
 )
 
 // undropped returns what is left of a stack's locations, which start at the leaf.
 func (p *parser) undropped(places []uint32) []uint32 {
 	begun := false
 	for i, place := range slices.Backward(places) {
-		switch c := p.cuts[place]; {
-		case c == noCut:
+		switch c := p.dropEffects[place]; {
+		case c == dropNothing:
 			begun = true
-		case begun && c == cutHere:
+		case begun && c == dropHere:
 			return places[i+1:]
 		case begun:
 			return places[i:]

@@ -43,10 +43,12 @@ func sumOf(key Key, draft []byte) uint64 {
 	sum := b.samples * (paths[0]>>1 | 1)
 	for i := 0; i < len(b.vertices) && key.Part != SamplesOnly; i++ {
 		v := &b.vertices[i]
-		if i > 0 {
+		if i > 0 && isOperation(b.names[v.fn]) {
+			paths = append(paths, paths[v.parent])
+		} else if i > 0 {
 			paths = append(paths, xxh3.HashStringSeed(startOf(sourceOf(b.names[v.fn]).name), paths[v.parent]))
 		}
-		sum += (v.self + v.cut) * (paths[i] | 1)
+		sum += (v.self + v.pruned) * (paths[i] | 1)
 	}
 	return sum
 }
@@ -77,6 +79,7 @@ func (m Meta) version() string {
 // Without returns m without the version labels that are among some dropped keys. The key of the
 // attribute, service.version, stands for all of them. No other label is stored, but for the service's name.
 func (m Meta) Without(dropped []string) Meta {
+	m.dropOperations = slices.ContainsFunc(dropped, func(key string) bool { return slices.Contains(OperationLabels, key) })
 	for _, label := range versionLabels {
 		if slices.Contains(dropped, label) || slices.Contains(dropped, "service.version") {
 			m.Labels = maps.Clone(m.Labels)

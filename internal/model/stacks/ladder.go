@@ -6,19 +6,19 @@ import (
 	"slices"
 )
 
-// The rungs of coarsening are 0 to Rungs-1. Rung 0 is the default. Those below
+// The levels of coarsening are 0 to Levels-1. Level 0 is the default. Those below
 // FirstFlagged keep every profile gate, and the last keeps only the totals.
 const (
-	Rungs        = 6
+	Levels       = 6
 	FirstFlagged = 2
 )
 
 // The gates, and the margins that pruning leaves to them.
 const (
-	functionGate = 0.001 // of a series' time: the most that a function may be off
-	functionCut  = 0.00095
-	overlapGate  = 0.05 // of a heavy service's time: the most in stacks that are not whole
-	overlapCut   = 0.04
+	functionGate   = 0.001 // of a series' time: the most that a function may be off
+	functionPruned = 0.00095
+	overlapGate    = 0.05 // of a heavy service's time: the most in stacks that are not whole
+	overlapPruned  = 0.04
 	// heavyShare is half the share of a window's CPU from which the overlap
 	// gate applies, so that a service near the line passes over many windows too.
 	heavyShare = 0.005
@@ -26,16 +26,16 @@ const (
 
 // level says what to keep, in shares of a series' time.
 type level struct {
-	node     float64 // lighter branches are folded...
-	maxCut   float64 // ...from the lightest up, until this much time is in them
-	function float64 // lighter functions are forgotten, if they have no node
+	node      float64 // lighter branches are folded...
+	maxPruned float64 // ...from the lightest up, until this much time is in them
+	function  float64 // lighter functions are forgotten, if they have no node
 }
 
-// ladder gives each rung's level for a light and for a heavy service.
-var ladder = [Rungs][2]level{
-	{{0.0025, 1, functionCut}, {}},
-	{{0.02, 1, functionCut}, {0.0025, overlapCut, functionCut}},
-	{{0.02, 1, 0.005}, {0.0025, 1, functionCut}},
+// ladder gives each level's level for a light and for a heavy service.
+var ladder = [Levels][2]level{
+	{{0.0025, 1, functionPruned}, {}},
+	{{0.02, 1, functionPruned}, {0.0025, overlapPruned, functionPruned}},
+	{{0.02, 1, 0.005}, {0.0025, 1, functionPruned}},
 	{{0.05, 1, 0.02}, {0.01, 1, 0.005}},
 	{{0.25, 1, 0.25}, {0.05, 1, 0.02}},
 	{{2, 1, 2}, {2, 1, 2}},
@@ -45,8 +45,8 @@ var ladder = [Rungs][2]level{
 func (w *weighed) limits(l level) (minNode, minFunction uint64) {
 	of := func(share float64) uint64 { return uint64(min(share*float64(w.total[0]), math.MaxInt64)) }
 	minNode, minFunction = of(l.node), of(l.function)
-	if l.maxCut < 1 && minNode > 0 {
-		minNode = w.heaviestCut(minNode, of(l.maxCut))
+	if l.maxPruned < 1 && minNode > 0 {
+		minNode = w.heaviestPruned(minNode, of(l.maxPruned))
 	}
 	if l.function < functionGate {
 		minFunction -= min(minFunction, w.slack) // what was forgotten before counts too
@@ -54,8 +54,8 @@ func (w *weighed) limits(l level) (minNode, minFunction uint64) {
 	return minNode, minFunction
 }
 
-// heaviestCut lowers minNode, in steps of about 1/256, until at most budget is in cut stacks.
-func (w *weighed) heaviestCut(minNode, budget uint64) uint64 {
+// heaviestPruned lowers minNode, in steps of about 1/256, until at most budget is in pruned stacks.
+func (w *weighed) heaviestPruned(minNode, budget uint64) uint64 {
 	var self [256]uint64 // by the step of the node's total
 	shift := max(bits.Len64(minNode)-8, 0)
 	for i, total := range w.total {
@@ -63,9 +63,9 @@ func (w *weighed) heaviestCut(minNode, budget uint64) uint64 {
 			self[total>>shift] += w.nodes[i].self
 		}
 	}
-	cut := w.cutTime()
+	pruned := w.prunedTime()
 	for step, nanos := range self {
-		if cut += nanos; cut > budget {
+		if pruned += nanos; pruned > budget {
 			return uint64(step) << shift
 		}
 	}

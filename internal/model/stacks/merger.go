@@ -112,7 +112,7 @@ func (m *Merger) Stacks(fn func(Stack)) { m.stacks(m.functions().title, fn) }
 func (m *Merger) stacks(title func(symbol string) string, fn func(Stack)) {
 	var frames, names []string
 	m.each(func(g group, s *Series) {
-		names = names[:0]
+		s, names = s.withoutOperations(), names[:0]
 		for _, symbol := range s.names {
 			names = append(names, title(symbol))
 		}
@@ -126,7 +126,7 @@ func (m *Merger) stacks(title func(symbol string) string, fn func(Stack)) {
 			fn(Stack{Service: g.service, Version: g.version, Frames: frames, Samples: upTo - samples, Nanos: n})
 			samples = upTo
 		}
-		pieces := s.deal()
+		pieces := s.assign()
 		slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Compare(a.node, b.node) })
 		for i, n := range s.nodes {
 			frames = frames[:max(n.depth, 1)-1]
@@ -171,7 +171,7 @@ func (m *Merger) Functions() []Function {
 		if s.Part == SamplesOnly {
 			return
 		}
-		s = s.renamed(func(symbol string) string {
+		s = s.withoutOperations().renamed(func(symbol string) string {
 			if isOverlap(symbol) {
 				return overlapMark
 			}

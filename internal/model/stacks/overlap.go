@@ -99,7 +99,7 @@ type namesakeSet struct {
 	total   uint64 // the folded time that has any of them, and is under no such node
 }
 
-func (d *dealer) findNamesakes() {
+func (d *assigner) findNamesakes() {
 	sets, overlaps := d.namesakeSets(), map[string]uint64{}
 	for fn, f := range d.folded {
 		if name, ok := strings.CutPrefix(d.names[fn], overlapMark); ok {
@@ -127,9 +127,9 @@ func (d *dealer) findNamesakes() {
 	}
 }
 
-// dealNamesakeLeaves places the self times of namesakes that cannot go just anywhere, and takes them from left.
+// assignNamesakeLeaves places the self times of namesakes that cannot go just anywhere, and takes them from left.
 // What passes the name's total must go under a node of that name. And at most the overlap may go under only a namesake.
-func (d *dealer) dealNamesakeLeaves(left []uint64) {
+func (d *assigner) assignNamesakeLeaves(left []uint64) {
 	for _, s := range d.sets {
 		var self uint64
 		for _, fn := range s.members {
@@ -150,7 +150,7 @@ func (d *dealer) dealNamesakeLeaves(left []uint64) {
 }
 
 // clearOfNamesakes returns the nodes that have a function on their path, or else none of its namesakes.
-func (d *dealer) clearOfNamesakes(fn uint32) []stretch {
+func (d *assigner) clearOfNamesakes(fn uint32) []stretch {
 	all, from := slices.Clone(d.under[fn]), int32(0)
 	for _, s := range d.setOf[fn].under {
 		if from < s.from {
@@ -163,8 +163,8 @@ func (d *dealer) clearOfNamesakes(fn uint32) []stretch {
 	return all
 }
 
-// dealNamesakeMiddles gives a set's functions to pieces without the name until that has its total, and the rest to pieces with it.
-func (d *dealer) dealNamesakeMiddles(s *namesakeSet, need []uint64) {
+// assignNamesakeMiddles gives a set's functions to pieces without the name until that has its total, and the rest to pieces with it.
+func (d *assigner) assignNamesakeMiddles(s *namesakeSet, need []uint64) {
 	has := func(p *piece) bool { // a set is dealt in one go, so its function is the last in a middle
 		return p.leaf >= 0 && d.setOf[p.leaf] == s || len(p.middle) > 0 && d.setOf[p.middle[len(p.middle)-1]] == s || within(s.under, p.node)
 	}
@@ -175,10 +175,10 @@ func (d *dealer) dealNamesakeMiddles(s *namesakeSet, need []uint64) {
 		}
 	}
 	for _, fn := range s.members {
-		n := d.dealMiddle(fn, min(need[fn], fresh), func(p *piece) bool { return !has(p) })
+		n := d.assignMiddle(fn, min(need[fn], fresh), func(p *piece) bool { return !has(p) })
 		fresh -= n
-		n += d.dealMiddle(fn, need[fn]-n, has)
-		d.dealMiddle(fn, need[fn]-n, anyPiece)
+		n += d.assignMiddle(fn, need[fn]-n, has)
+		d.assignMiddle(fn, need[fn]-n, anyPiece)
 		need[fn] = 0
 	}
 }

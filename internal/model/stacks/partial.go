@@ -9,7 +9,7 @@ import (
 )
 
 // A partial table is one service's profiles on their way from its shard to its owner. Most services are light,
-// and end up at rung 0. For those it is their finished Block, which the shard can make before the seal.
+// and end up at level 0. For those it is their finished Block, which the shard can make before the seal.
 // For the others it is drafts. journal/profile-blocks.md has the figures.
 
 var partialFormat = codec.Format{Name: "partial profile table", Magic: "TFpt", Version: 3}
@@ -20,7 +20,7 @@ const (
 	blockForm
 )
 
-// finished is a service's usual Block, which is that of a light service at rung 0, with its Cost.
+// finished is a service's usual Block, which is that of a light service at level 0, with its Cost.
 type finished struct {
 	Block
 	cost   Cost
@@ -30,14 +30,14 @@ type finished struct {
 // smallDrafts is smallRegion in bytes of drafts, which take about half as much again as whole trees in a model.
 const smallDrafts = smallRegion * 3 / 2
 
-// isLight reports whether no rung keeps more of a series than rung 0 does of a light one.
+// isLight reports whether no level keeps more of a series than level 0 does of a light one.
 // All of a service's profiles come to one table, so one that is light here is lighter in the region.
 func (t *Table) isLight(s *service, key Key) bool {
 	return t.all.bytes > smallDrafts && !s.weight.isHeavy(key, t.all)
 }
 
 func (t *Table) allLight(s *service) bool {
-	for key := range s.piles {
+	for key := range s.accumulators {
 		if !t.isLight(s, key) {
 			return false
 		}
@@ -51,7 +51,7 @@ func (t *Table) Prepare(service string) {
 	switch {
 	case s == nil:
 	case !t.allLight(s):
-		for _, p := range s.piles {
+		for _, p := range s.accumulators {
 			if len(p.parts) > 1 {
 				t.merge(p)
 			}
@@ -85,7 +85,7 @@ func (t *Table) workspace() *workspace {
 }
 
 // sum is pile.sum with the names in w, as far as they fit.
-func (w *workspace) sum(p *pile) *builder {
+func (w *workspace) sum(p *accumulator) *builder {
 	b := p.sum(w.text)
 	if cap(b.text) == cap(w.text) {
 		w.text = b.text
@@ -95,8 +95,8 @@ func (w *workspace) sum(p *pile) *builder {
 	return b
 }
 
-// pruned returns what rung 0 keeps of a light series, unsorted.
-func (w *workspace) pruned(key Key, p *pile) *Series {
+// pruned returns what level 0 keeps of a light series, unsorted.
+func (w *workspace) pruned(key Key, p *accumulator) *Series {
 	b := w.sum(p)
 	defer b.release()
 	s := *b.unsorted(&w.whole)
@@ -156,9 +156,9 @@ func (t *Table) Merge(name string, partial []byte) error {
 	return nil
 }
 
-// reopen turns a service that is only a Block into piles, which can be added to and pruned.
+// reopen turns a service that is only a Block into accumulators, which can be added to and pruned.
 func (t *Table) reopen(s *service) {
-	if s.finished == nil || len(s.piles) > 0 {
+	if s.finished == nil || len(s.accumulators) > 0 {
 		return
 	}
 	t.bytes -= s.finished.bytes()
@@ -168,7 +168,7 @@ func (t *Table) reopen(s *service) {
 	}
 }
 
-func (f *finished) bytes() int64 { return int64(pileOverhead + len(f.Symbols) + len(f.Data)) }
+func (f *finished) bytes() int64 { return int64(accumulatorOverhead + len(f.Symbols) + len(f.Data)) }
 
 func (f *finished) series() []*Series {
 	all, err := Decode(f.Symbols, f.Data, nil)

@@ -62,8 +62,8 @@ func TestFinishedBlocksAddUp(t *testing.T) {
 			if got := owner.Cost("s").Weight.nanos[Key{Type: CPU}]; got != uint64(want.nanos) {
 				t.Errorf("%d shards weigh %d ns of %d", shards, got, want.nanos)
 			}
-			for rung := range Rungs {
-				checkBlock(t, want, owner.Encode("s", rung, light), false)
+			for level := range Levels {
+				checkBlock(t, want, owner.Encode("s", level, light), false)
 			}
 		}
 	}
@@ -98,10 +98,10 @@ func TestFinishedBlocksOfAnyShapeDecode(t *testing.T) {
 	check := func(want *tally, body []byte) {
 		owner := NewTable(1 << 30)
 		must(0, owner.Merge("s", lightShard(t, body).AppendPartial(nil, "s")))
-		for rung := range Rungs {
-			got := owner.Encode("s", rung, light)
-			if checkBlock(t, want, got, false); !sameBlock(got, tableOf(t, 1<<30, body).Encode("s", rung, light)) {
-				t.Fatalf("at rung %d the shard's block differs from an owner's", rung)
+		for level := range Levels {
+			got := owner.Encode("s", level, light)
+			if checkBlock(t, want, got, false); !sameBlock(got, tableOf(t, 1<<30, body).Encode("s", level, light)) {
+				t.Fatalf("at rung %d the shard's block differs from an owner's", level)
 			}
 		}
 	}

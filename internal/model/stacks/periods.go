@@ -46,7 +46,7 @@ func (s *Series) apart() []*Series {
 		return before.samples - given
 	}
 	for i, n := range s.nodes {
-		samples.nodes[i].self, samples.nodes[i].cut = next(n.self), next(n.cut)
+		samples.nodes[i].self, samples.nodes[i].pruned = next(n.self), next(n.pruned)
 	}
 	for fn, f := range s.folded {
 		samples.folded[fn] = times{s.samplesIn(f.self), s.samplesIn(f.total)}
@@ -54,7 +54,7 @@ func (s *Series) apart() []*Series {
 	return []*Series{&time, &samples}
 }
 
-// putApart is put for a draft whose samples are not as long as those of its pile.
+// putApart is put for a draft whose samples are not as long as those of its accumulator.
 func (t *Table) putApart(s *service, key Key, draft []byte) {
 	b := newBuilder()
 	defer b.release()

@@ -20,6 +20,7 @@ func Compact(pprof []byte, meta Meta) (Compacted, error) {
 	p := parsers.Get()
 	p.buf, p.builder, p.spent = pprof, newBuilder(), meta.spent()
 	p.raw, p.mostText = true, min(p.spent.text+maxProfileText, maxRequestText)
+	p.keepOperations = !meta.dropOperations
 	defer p.release()
 	p.split()
 	c := p.columns(meta)
@@ -79,10 +80,11 @@ type parser struct {
 	mostText int // that spent may reach
 
 	// Only for a profile with drop_frames.
-	dropper *dropper
-	dropped []bool // by function
-	cuts    []cut  // by location
+	dropper     *dropper
+	dropped     []bool       // by function
+	dropEffects []dropEffect // by location
 
+	operations
 	reusable
 }
 
@@ -90,6 +92,8 @@ type parser struct {
 type reusable struct {
 	functionNames []uint32 // the builder's numbers, or unnamed
 	sources       []source // by function
+	symbols       []byte   // the text of those that have files
+	namesakes     reuse.Numbers
 	lines         []uint32 // of all locations: numbers of names, innermost first
 	ends          []uint32 // where each location's lines end, after a 0
 	// Of one sample.
@@ -105,7 +109,7 @@ const unnamed = math.MaxUint32
 func (p *parser) release() {
 	clear(p.sources)
 	p.builder.release()
-	if len(p.buf) > 2<<20 || cap(p.places)+cap(p.stack)+cap(p.record.body)/8 > maxPooled {
+	if len(p.buf) > 2<<20 || cap(p.places)+cap(p.stack)+(cap(p.record.body)+cap(p.symbols))/8 > maxPooled {
 		return // its buffers are too large to keep
 	}
 	for i := range p.tables {
@@ -194,7 +198,7 @@ func (p *parser) readPatterns() {
 	keep := p.text(p.numbers[fieldKeepFrames])
 	if p.err == nil {
 		p.dropper, p.err = p.spent.dropperFor(drop, keep)
-		p.dropped, p.cuts = make([]bool, len(p.tables[fieldFunction])), make([]cut, len(p.tables[fieldLocation]))
+		p.dropped, p.dropEffects = make([]bool, len(p.tables[fieldFunction])), make([]dropEffect, len(p.tables[fieldLocation]))
 	}
 }
 
@@ -204,7 +208,7 @@ func (p *parser) readFunctions() {
 	p.functionNames, p.sources = reuse.Resize(p.functionNames, len(functions)), reuse.Zeroed(p.sources, len(functions))
 	for i := 0; i < len(functions) && p.err == nil; i++ {
 		var fields [6]uint64 // id, name, system name, file and first line, from 1
-		for at := functions[i].from; at < functions[i].to; {
+		for at := p.shortFields(functions[i], &fields); at < functions[i].to; {
 			tag, value, next := p.field(at, functions[i].to)
 			if at = next; tag&7 == 0 && tag>>3 < uint64(len(fields)) {
 				fields[tag>>3] = value
@@ -229,17 +233,18 @@ func (p *parser) readFunctions() {
 		}
 		p.sources[i] = s
 	}
-	if noteNamesakes(p.sources, p.useText); p.err != nil {
+	if noteNamesakes(p.sources, &p.namesakes, p.useText); p.err != nil {
 		return
 	}
 	p.byName.Grow(len(functions))
+	p.symbols = p.symbols[:0]
 	room := 32 * len(p.buf) // for symbols with files, as many functions may share two long strings
 	for i, s := range p.sources {
 		if room -= len(s.name) + len(s.file); room < 0 {
 			s = source{name: s.name}
 		}
 		if p.functionNames[i] = unnamed; s.name != "" {
-			p.functionNames[i] = p.name(s.symbol())
+			p.functionNames[i] = p.name(s.symbolIn(&p.symbols))
 		}
 	}
 }
@@ -305,7 +310,7 @@ func (p *parser) readUsualLocations(i int) int {
 func (p *parser) readLocation(place int) {
 	var fields [4]uint64 // id, mapping and address, from 1
 	message, from := p.tables[fieldLocation][place], len(p.lines)
-	c, kept := noCut, from // kept follows the outermost line that is dropped
+	c, kept := dropNothing, from // kept follows the outermost line that is dropped
 	for at := message.from; at < message.to; {
 		tag, value, next := p.field(at, message.to)
 		at = next
@@ -319,16 +324,16 @@ func (p *parser) readLocation(place int) {
 			} else if !ok && function != 0 {
 				p.malformed("a location names a function that is missing")
 			}
-			if c = min(c, cutAfter); ok && p.dropper != nil && p.dropped[i] {
-				c, kept = cutHere, len(p.lines)
+			if c = min(c, dropAfter); ok && p.dropper != nil && p.dropped[i] {
+				c, kept = dropHere, len(p.lines)
 			}
 		}
 	}
 	p.addID(&p.locations, fields[1])
-	if c != noCut {
-		p.cuts[place] = c
+	if c != dropNothing {
+		p.dropEffects[place] = c
 	}
-	if c == cutAfter {
+	if c == dropAfter {
 		p.lines = slices.Delete(p.lines, from, kept)
 	}
 	if len(p.lines) == from {

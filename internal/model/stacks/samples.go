@@ -22,7 +22,7 @@ func (p *parser) readSamples(c *columns, typ int) {
 
 // readStacks fills the builder, and reports whether the samples of all stacks are of about one length.
 func (p *parser) readStacks(c *columns, typ int, part Part) (even bool) {
-	p.dropStacks(len(p.lines))
+	p.dropStacks(len(p.lines) / 2)
 	framesLeft, shortest, longest := MaxFrames, math.Inf(1), 0.0
 	for _, message := range p.tables[fieldSample] {
 		ok := p.readSample(message)
@@ -41,7 +41,9 @@ func (p *parser) readStacks(c *columns, typ int, part Part) (even bool) {
 			nanos = samples
 		}
 		if p.readFrames(framesLeft) {
-			framesLeft -= len(p.stack)
+			if framesLeft -= len(p.stack); p.operation != unnamed {
+				p.stack = append(p.stack, p.operation)
+			}
 			p.fail(p.addStack(p.stack, samples, nanos))
 		}
 	}
@@ -56,25 +58,36 @@ func (p *parser) readFrames(most int) bool {
 	if p.dropper != nil {
 		places = p.undropped(places)
 	}
-	p.stack = p.stack[:0]
+	stack, lines, ends := p.stack[:0], p.lines[:cap(p.lines)], p.ends
 	for _, place := range places {
-		if p.stack = append(p.stack, p.lines[p.ends[place]:p.ends[place+1]]...); len(p.stack) > most {
+		const few = 4 // so many lines are copied at once, and those too many are overwritten
+		from, to, n := int(ends[place]), int(ends[place+1]), len(stack)
+		if to-from <= few && from+few <= len(lines) && n+few <= cap(stack) {
+			*(*[few]uint32)(stack[n : n+few]) = [few]uint32(lines[from:])
+			stack = stack[:n+to-from]
+		} else {
+			stack = append(stack, lines[from:to]...)
+		}
+		if len(stack) > most {
 			p.fail(errTooManyFrames)
 			break
 		}
 	}
+	p.stack = stack
 	return p.err == nil
 }
 
-// readSample sets p.places and p.values, and reports whether all its locations exist.
+// readSample sets p.places, p.values and p.operation, and reports whether all its locations exist.
 func (p *parser) readSample(message extent) (ok bool) {
-	p.places, p.values, ok = p.places[:0], p.values[:0], true
+	p.places, p.values, p.operation, ok = p.places[:0], p.values[:0], unnamed, true
 	for at := message.from; at < message.to; {
 		tag, value, next := p.field(at, message.to)
 		at = next
 		switch {
 		case tag>>3 == 2:
 			p.values = p.appendNumbers(p.values, tag, value, next)
+		case tag == 3<<3|sized && p.keepOperations && p.operation == unnamed:
+			p.readLabel(extent{next - uint32(value), next})
 		case tag>>3 != 1:
 		case tag&7 == sized:
 			ok = ok && p.addCallers(p.buf[next-uint32(value):next])
@@ -92,7 +105,7 @@ func (p *parser) readSample(message extent) (ok bool) {
 
 // addCallers is addCaller for packed ids.
 func (p *parser) addCallers(ids []byte) bool {
-	for len(ids) > 0 {
+	for ids = p.addUsualCallers(ids); len(ids) > 0; {
 		id, size := binary.Uvarint(ids)
 		if size <= 0 {
 			p.malformed("a sample cannot be read")
@@ -103,6 +116,25 @@ func (p *parser) addCallers(ids []byte) bool {
 		ids = ids[size:]
 	}
 	return true
+}
+
+// addUsualCallers takes ids of one or two bytes that are also their locations' numbers, with no branch on their size. It returns the rest.
+func (p *parser) addUsualCallers(ids []byte) []byte {
+	if len(p.places)+len(ids) > MaxFrames {
+		return ids
+	}
+	places, locations, at := p.places, uint32(p.locations.inOrder), 0
+	for at+1 < len(ids) {
+		low, more := uint32(ids[at]), uint32(ids[at]>>7)
+		high := uint32(ids[at+1]) & -more
+		place := low&0x7f | high<<7 - 1
+		if high >= 0x80 || place >= locations {
+			break
+		}
+		places, at = append(places, place), at+1+int(more)
+	}
+	p.places = places
+	return ids[at:]
 }
 
 // addCaller adds a location to p.places, and reports whether it could.

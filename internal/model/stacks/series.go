@@ -6,7 +6,7 @@
 //	Compact, ParseFolded  ->  Table.Add, Prepare  ->  AppendPartial, Merge  ->  Encode  ->  Decode  ->  Merger
 //	       intake                   shard                   the seal             model file        center
 //
-// docs/formats/stacks.md describes the bytes.
+// docs/internals/formats/stacks.md describes the bytes.
 package stacks
 
 import (
@@ -150,7 +150,7 @@ func appendTree(dst []byte, s *Series) []byte {
 	dst = append(dst, make([]byte, width*len(s.nodes)+headPadding)...)
 	for _, n := range s.nodes {
 		up := next - n.depth
-		head := uint64(n.fn)<<headFunction | uint64(min(up, farUp))<<headUp | min(n.self, 1)*hasSelf | min(n.cut, 1)*hasCut
+		head := uint64(n.fn)<<headFunction | uint64(min(up, farUp))<<headUp | min(n.self, 1)*hasSelf | min(n.pruned, 1)*hasCut
 		binary.LittleEndian.PutUint64(dst[heads:], head)
 		if up >= farUp {
 			dst = binary.AppendUvarint(dst, uint64(up))
@@ -158,8 +158,8 @@ func appendTree(dst []byte, s *Series) []byte {
 		if n.self > 0 {
 			dst = binary.AppendUvarint(dst, n.self/unit)
 		}
-		if n.cut > 0 {
-			dst = binary.AppendUvarint(dst, n.cut/unit)
+		if n.pruned > 0 {
+			dst = binary.AppendUvarint(dst, n.pruned/unit)
 		}
 		next = n.depth + 1
 		heads += width
@@ -209,7 +209,7 @@ func readNodes(r *codec.Reader, t *tree, unit uint64) {
 			n.self = r.Uvarint() * unit
 		}
 		if head&hasCut != 0 {
-			n.cut = r.Uvarint() * unit
+			n.pruned = r.Uvarint() * unit
 		}
 		n.depth = next - up
 		t.nodes[i], next = n, n.depth+1

@@ -8,7 +8,7 @@ import (
 )
 
 // lightNodes is what is left of a light service's tree when memory is short.
-// That is still more than rung 0 keeps.
+// That is still more than level 0 keeps.
 const lightNodes = 1500
 
 // shrink frees a fifth of the table, by the least harmful means that is enough.
@@ -17,9 +17,9 @@ func (t *Table) shrink() {
 	for _, s := range t.services {
 		t.reopen(s)
 	}
-	t.mergePiles(goal, false)
+	t.mergeAccumulators(goal, false)
 	if t.bytes > goal {
-		t.mergePiles(goal, true)
+		t.mergeAccumulators(goal, true)
 	}
 	if t.bytes > goal {
 		t.pruneLargest(goal)
@@ -30,53 +30,53 @@ func (t *Table) shrink() {
 	}
 }
 
-// mergePiles merges those with the most to merge first, since a merge costs about
+// mergeAccumulators merges those with the most to merge first, since a merge costs about
 // the same however little it frees. That loses nothing.
 //
-// If merged piles crowd the table, each profile would cause a merge. Then, or if
+// If merged accumulators crowd the table, each profile would cause a merge. Then, or if
 // asked, it also folds thin branches of the services that have little of this table's
 // time in a window, and so less of the region's. It forgets no function.
-func (t *Table) mergePiles(goal int64, prune bool) {
+func (t *Table) mergeAccumulators(goal int64, prune bool) {
 	type candidate struct {
-		*pile
+		*accumulator
 		isLight bool
 	}
-	var piles []candidate
+	var accumulators []candidate
 	merged := t.bytes
 	for _, s := range t.services {
-		for key, p := range s.piles {
-			piles, merged = append(piles, candidate{p, !s.weight.isHeavy(key, t.all)}), merged-p.unmerged()
+		for key, p := range s.accumulators {
+			accumulators, merged = append(accumulators, candidate{p, !s.weight.isHeavy(key, t.all)}), merged-p.unmerged()
 		}
 	}
 	prune = prune || merged > t.limit*5/8
-	slices.SortFunc(piles, func(a, b candidate) int { return cmp.Compare(b.unmerged(), a.unmerged()) })
-	for _, p := range piles {
+	slices.SortFunc(accumulators, func(a, b candidate) int { return cmp.Compare(b.unmerged(), a.unmerged()) })
+	for _, p := range accumulators {
 		switch {
 		case t.bytes <= goal:
 			return
 		case prune && p.isLight && (len(p.parts) > 1 || p.nodes > lightNodes):
-			t.replace(p.pile, p.unsorted().fit(lightNodes, maxNames))
+			t.replace(p.accumulator, p.unsorted().fit(lightNodes, maxNames))
 		case len(p.parts) > 1:
-			t.merge(p.pile)
+			t.merge(p.accumulator)
 		}
 	}
 }
 
-func (p *pile) unmerged() int64 { return p.bytes - int64(len(p.parts[0])) }
+func (p *accumulator) unmerged() int64 { return p.bytes - int64(len(p.parts[0])) }
 
 // pruneLargest shares the table fairly: only services above a common level are touched.
 func (t *Table) pruneLargest(goal int64) {
 	sizes := map[*service]int64{}
 	for _, s := range t.services {
-		for _, p := range s.piles {
-			sizes[s] += p.bytes + pileOverhead
+		for _, p := range s.accumulators {
+			sizes[s] += p.bytes + accumulatorOverhead
 		}
 	}
 	level := fairLevel(slices.Collect(maps.Values(sizes)), goal)
 	for s, size := range sizes {
-		share := level/int64(len(s.piles)) - pileOverhead
-		for _, p := range s.piles {
-			if size <= level || p.bytes <= max(share, pileOverhead) {
+		share := level/int64(len(s.accumulators)) - accumulatorOverhead
+		for _, p := range s.accumulators {
+			if size <= level || p.bytes <= max(share, accumulatorOverhead) {
 				continue
 			}
 			for series := p.unsorted(); p.bytes > share && len(series.names) > 0; t.replace(p, series) {

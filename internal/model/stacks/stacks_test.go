@@ -168,20 +168,20 @@ func TestRealProfilesMeetTheGatesOrAreFlagged(t *testing.T) {
 		raw, want := realProfiles(t, runtime)
 		table := tableOf(t, 1<<30, compactAll(raw)...)
 		cost := table.Cost("s")
-		for rung := range Rungs {
+		for level := range Levels {
 			for isHeavy, region := range map[bool]Weight{false: light, true: heavy} {
-				t.Run(fmt.Sprintf("%s/rung%d/heavy=%v", runtime, rung, isHeavy), func(t *testing.T) {
-					b := table.Encode("s", rung, region)
+				t.Run(fmt.Sprintf("%s/rung%d/heavy=%v", runtime, level, isHeavy), func(t *testing.T) {
+					b := table.Encode("s", level, region)
 					checkBlock(t, want, b, isHeavy)
-					if rung < FirstFlagged && b.Report.Coarsened {
+					if level < FirstFlagged && b.Report.Coarsened {
 						t.Errorf("flagged: %+v", b.Report)
 					}
-					size, estimate := len(b.Symbols)+len(b.Data), cost.Bytes(rung, region)
+					size, estimate := len(b.Symbols)+len(b.Data), cost.Bytes(level, region)
 					t.Logf("%d bytes of symbols, %d of data; estimate %d; %+v", len(b.Symbols), len(b.Data), estimate, b.Report)
 					if size > estimate*13/10+100 || estimate > size*18/10+100 {
 						t.Errorf("%d bytes, estimated as %d", size, estimate)
 					}
-					if n := cost.Symbols(rung, region); len(b.Symbols) > n*14/10+100 || n > len(b.Symbols)*18/10+100 {
+					if n := cost.Symbols(level, region); len(b.Symbols) > n*14/10+100 || n > len(b.Symbols)*18/10+100 {
 						t.Errorf("%d bytes of symbols, estimated as %d", len(b.Symbols), n)
 					}
 				})
@@ -214,7 +214,7 @@ func TestPruningKeepsFunctionTimesUnderRecursion(t *testing.T) {
 			bodies = append(bodies, randomFolded(r, functions, 1+r.IntN(200), want))
 		}
 		memory := []int64{1 << 30, 3000}[seed%2]
-		checkBlock(t, want, tableOf(t, memory, bodies...).Encode("s", r.IntN(Rungs), light), false)
+		checkBlock(t, want, tableOf(t, memory, bodies...).Encode("s", r.IntN(Levels), light), false)
 		if t.Failed() {
 			t.Fatalf("seed %d", seed)
 		}

@@ -1,9 +1,13 @@
 package stacks
 
 import (
+	"hash/maphash"
 	"path"
 	"slices"
 	"strings"
+	"unsafe"
+
+	"tracefold/internal/base/reuse"
 )
 
 // A symbol is what a series knows a function by: its name and, each after a zero byte, its file and its depth if it has them.
@@ -29,14 +33,31 @@ func sourceOf(symbol string) source {
 	return source{name, file, min(int(depth[0]), maxDepth)}
 }
 
-func (s source) symbol() string {
-	switch {
-	case s.depth > 0:
-		return s.name + fileMark + s.file + fileMark + string(rune(s.depth))
-	case s.file != "":
-		return s.name + fileMark + s.file
+// nameOf is the name of sourceOf, and quicker.
+func nameOf(symbol string) string {
+	if end := strings.IndexByte(symbol, fileMark[0]); end >= 0 { //nolint:modernize // strings.Cut takes two calls more
+		return symbol[:end]
 	}
-	return s.name
+	return symbol
+}
+
+func (s source) symbol() string {
+	var text []byte
+	return s.symbolIn(&text)
+}
+
+// symbolIn returns the symbol. Unless that is just the name, it is appended to text, which must not be overwritten while it is in use.
+func (s source) symbolIn(text *[]byte) string {
+	if s.depth == 0 && s.file == "" {
+		return s.name
+	}
+	start := len(*text)
+	b := append(append(append(slices.Grow(*text, len(s.name)+len(s.file)+3), s.name...), fileMark...), s.file...)
+	if s.depth > 0 {
+		b = append(append(b, fileMark...), byte(s.depth))
+	}
+	*text = b
+	return unsafe.String(&b[start], len(b)-start)
 }
 
 // needsFile reports whether another function may have the same name. Those of Go, Java and .NET mostly say which package they are from,
@@ -68,17 +89,26 @@ func tail(path string, n int) string {
 }
 
 // noteNamesakes sets the depths of a profile's functions. One process runs one build, so its namesakes are different functions.
-// It asks use before each look at a function's text, and gives up if that refuses.
-func noteNamesakes(all []source, use func(bytes int) bool) {
+// It asks use before each look at a function's text, and gives up if that refuses. byName is scratch space.
+func noteNamesakes(all []source, byName *reuse.Numbers, use func(bytes int) bool) {
 	if !slices.ContainsFunc(all, func(s source) bool { return s.file != "" }) {
 		return
 	}
 	var open []*source // those that may have namesakes at this depth
+	shared := make([]bool, len(all))
+	byName.Reset(len(all))
 	for i := range all {
 		if s := &all[i]; s.file != "" {
-			open = append(open, s)
+			if first := int(byName.Add(maphash.String(nameSeed, s.name), uint32(i+1)) - 1); first != i {
+				shared[first], shared[i] = true, true
+			}
 		} else if s.name != "" && s.needsFile() {
 			s.depth = 1
+		}
+	}
+	for i := range all {
+		if shared[i] {
+			open = append(open, &all[i])
 		}
 	}
 	for depth := 1; depth < maxDepth && len(open) > 0; depth++ {
@@ -112,15 +142,23 @@ func (o onlyOne[K]) add(key K, text string) {
 	}
 }
 
-// namesakes adds up the total times of each name, as pprof does. It is nil if no symbol has a file.
-func (t *tree) namesakes(of []times) (byName map[string]uint64) {
-	if !slices.ContainsFunc(t.names, func(symbol string) bool { return strings.Contains(symbol, fileMark) }) {
+// withNamesakes returns each function's total time added to that of the others of its name, as pprof counts them. It is nil if no symbol has a file.
+func (w *weighed) withNamesakes(of []times) []uint64 {
+	if !slices.ContainsFunc(w.names, func(symbol string) bool { return strings.Contains(symbol, fileMark) }) {
 		return nil
 	}
-	byName = map[string]uint64{}
-	for fn, symbol := range t.names {
-		name := sourceOf(symbol).name
-		byName[name] = Plus(byName[name], of[fn].total)
+	b := newBuilder()
+	defer b.release()
+	b.byName.Grow(len(w.names))
+	b.rank, b.hashes = reuse.Resize(b.rank, len(w.names)), reuse.Zeroed(b.hashes, len(w.names))
+	names, byName := b.rank, b.hashes
+	for fn, symbol := range w.names {
+		names[fn] = b.name(nameOf(strings.TrimPrefix(symbol, overlapMark)))
+		byName[names[fn]] = Plus(byName[names[fn]], of[fn].total)
 	}
-	return byName
+	w.named = reuse.Resize(w.named, len(names))
+	for fn, name := range names {
+		w.named[fn] = byName[name]
+	}
+	return w.named
 }

@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"testing"
@@ -73,5 +74,9 @@ func TestARecordOfVersion2AndItsResendHaveOneFingerprint(t *testing.T) {
 	other := must(Compact(leaves(map[string][]int64{"(idle)": {886, 0}, "work": {341, 341e7}}, "(idle)", "work"), Meta{})).Body
 	if Fingerprint(1, 2, old) != Fingerprint(1, 2, now) || Fingerprint(1, 2, now) == Fingerprint(1, 2, other) {
 		t.Errorf("the fingerprints are %x, %x and %x", Fingerprint(1, 2, old), Fingerprint(1, 2, now), Fingerprint(1, 2, other))
+	}
+	// Fingerprints are stored, so they may not change.
+	if got := fmt.Sprintf("%x %x", Fingerprint(1, 2, now), Fingerprint(1, 2, old)); got != "a61954ba984dddb6 a61954ba984dddb6" {
+		t.Errorf("the stored fingerprints are now %s", got)
 	}
 }

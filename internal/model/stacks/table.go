@@ -33,18 +33,18 @@ type Table struct {
 }
 
 type service struct {
-	piles    map[Key]*pile
-	versions map[Key]int   // how many piles each key without a version has
-	totals   map[Key]total // by window and type
-	weight   Weight
-	largest  int // of the drafts that it was given
-	// finished is kept until the service changes. If it came by Merge, there are no piles.
+	accumulators map[Key]*accumulator
+	versions     map[Key]int   // how many accumulators each key without a version has
+	totals       map[Key]total // by window and type
+	weight       Weight
+	largest      int // of the drafts that it was given
+	// finished is kept until the service changes. If it came by Merge, there are no accumulators.
 	finished *finished
 }
 
-// pile is one series as drafts that are not merged yet. They take a
+// accumulator is one series as drafts that are not merged yet. They take a
 // tenth of a tree's memory, and the collector need not scan them.
-type pile struct {
+type accumulator struct {
 	service *service
 	parts   [][]byte
 	bytes   int64
@@ -53,8 +53,8 @@ type pile struct {
 	nodes   int // of the first part, if this table made it
 }
 
-// pileOverhead is about the memory that a pile takes beside its parts.
-const pileOverhead = 256
+// accumulatorOverhead is about the memory that an accumulator takes beside its parts.
+const accumulatorOverhead = 256
 
 // NewTable returns an empty table that stays near memoryBytes. Past that it
 // prunes. Totals stay exact, and Encode reports any harm.
@@ -119,14 +119,14 @@ func (t *Table) addEntries(name string, r *codec.Reader, window int64) error {
 	return r.Err()
 }
 
-// put adds a copy of a draft to its pile.
+// put adds a copy of a draft to its accumulator.
 func (t *Table) put(s *service, key Key, nanos uint64, draft []byte) {
-	if p := s.piles[key]; p != nil && key.Part == Both && !p.length.takes(totalOf(draft)) {
+	if p := s.accumulators[key]; p != nil && key.Part == Both && !p.length.takes(totalOf(draft)) {
 		t.putApart(s, key, draft)
 		return
 	}
 	key, nanos, draft = s.admit(key, nanos, draft)
-	p := t.pile(s, key)
+	p := t.accumulator(s, key)
 	p.length.takes(totalOf(draft))
 	p.parts = append(p.parts, bytes.Clone(draft))
 	p.bytes += int64(len(draft))
@@ -140,10 +140,10 @@ func (t *Table) put(s *service, key Key, nanos uint64, draft []byte) {
 	}
 }
 
-// isDue reports whether to merge a pile. Waiting until it has grown by a factor
+// isDue reports whether to merge an accumulator. Waiting until it has grown by a factor
 // keeps the work linear. A larger factor saves work, and takes spare memory.
 // The few profiles of a service with one or two instances wait for Prepare, and are read only once.
-func (t *Table) isDue(p *pile) bool {
+func (t *Table) isDue(p *accumulator) bool {
 	factor := int64(2)
 	if t.bytes < t.limit/2 {
 		factor = 5
@@ -154,31 +154,31 @@ func (t *Table) isDue(p *pile) bool {
 // service returns a service, making it if need be.
 func (t *Table) service(name string) *service {
 	if t.services[name] == nil {
-		t.services[name] = &service{piles: map[Key]*pile{}, versions: map[Key]int{}, totals: map[Key]total{}}
+		t.services[name] = &service{accumulators: map[Key]*accumulator{}, versions: map[Key]int{}, totals: map[Key]total{}}
 	}
 	return t.services[name]
 }
 
-// pile returns the pile that counts a key, making it if need be.
-func (t *Table) pile(s *service, key Key) *pile {
+// accumulator returns the accumulator that counts a key, making it if need be.
+func (t *Table) accumulator(s *service, key Key) *accumulator {
 	unversioned := key
 	unversioned.Version = ""
-	if s.piles[key] == nil && s.versions[unversioned] >= MaxVersions {
+	if s.accumulators[key] == nil && s.versions[unversioned] >= MaxVersions {
 		key.Version = OtherVersions
 	}
-	if s.piles[key] == nil {
-		s.piles[key] = &pile{service: s}
+	if s.accumulators[key] == nil {
+		s.accumulators[key] = &accumulator{service: s}
 		s.versions[unversioned]++
-		t.bytes += pileOverhead
+		t.bytes += accumulatorOverhead
 	}
-	return s.piles[key]
+	return s.accumulators[key]
 }
 
-// sorted yields a service's piles in the order of their keys.
-func (s *service) sorted() iter.Seq2[Key, *pile] {
-	return func(yield func(Key, *pile) bool) {
-		for _, key := range slices.SortedFunc(maps.Keys(s.piles), Key.compare) {
-			if !yield(key, s.piles[key]) {
+// sorted yields a service's accumulators in the order of their keys.
+func (s *service) sorted() iter.Seq2[Key, *accumulator] {
+	return func(yield func(Key, *accumulator) bool) {
+		for _, key := range slices.SortedFunc(maps.Keys(s.accumulators), Key.compare) {
+			if !yield(key, s.accumulators[key]) {
 				return
 			}
 		}
@@ -186,7 +186,7 @@ func (s *service) sorted() iter.Seq2[Key, *pile] {
 }
 
 // sum returns a builder that has all the parts, with its names after text while there is room. The caller must release it.
-func (p *pile) sum(text []byte) *builder {
+func (p *accumulator) sum(text []byte) *builder {
 	var nodes, names int
 	for _, part := range p.parts {
 		h := readDraftHead(codec.NewReader(part))
@@ -194,8 +194,8 @@ func (p *pile) sum(text []byte) *builder {
 	}
 	b := newBuilder()
 	b.text = text
-	b.byLink.Grow(min(nodes, 1<<15))
-	b.byName.Grow(min(names, 1<<13))
+	b.byLink.Grow(min(nodes/3, 1<<15))
+	b.byName.Grow(min(names/2, 1<<13))
 	for _, part := range p.parts {
 		if len(b.vertices) > 2*maxNodes || len(b.names) > 2*maxNames {
 			s := b.unsorted(new(Series)).fit(maxNodes, maxNames)
@@ -208,13 +208,13 @@ func (p *pile) sum(text []byte) *builder {
 	return b
 }
 
-func (p *pile) series(key Key) *Series {
+func (p *accumulator) series(key Key) *Series {
 	b := p.sum(nil)
 	defer b.release()
 	return b.series(&Series{Key: key}).fit(maxNodes, maxNames)
 }
 
-func (p *pile) unsorted() *Series {
+func (p *accumulator) unsorted() *Series {
 	b := p.sum(nil)
 	defer b.release()
 	return b.unsorted(new(Series))
@@ -226,17 +226,17 @@ func mustDecode(err error) {
 	}
 }
 
-// merge makes one part of a pile's parts.
-func (t *Table) merge(p *pile) { t.store(p, t.workspace().sum(p)) }
+// merge makes one part of an accumulator's parts.
+func (t *Table) merge(p *accumulator) { t.store(p, t.workspace().sum(p)) }
 
-func (t *Table) replace(p *pile, s *Series) {
+func (t *Table) replace(p *accumulator, s *Series) {
 	b := newBuilder()
 	b.add(s)
 	t.store(p, b)
 }
 
-// store makes b's sum the pile's only part, and releases b.
-func (t *Table) store(p *pile, b *builder) {
+// store makes b's sum the accumulator's only part, and releases b.
+func (t *Table) store(p *accumulator, b *builder) {
 	t.spare, p.nodes = b.appendDraft(t.spare[:0])
 	b.release()
 	t.bytes += int64(len(t.spare)) - p.bytes

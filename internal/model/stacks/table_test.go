@@ -95,17 +95,17 @@ func TestTheOverlapGateGoesByWindow(t *testing.T) {
 	for _, service := range table.Services() {
 		region.Add(ReadCost(codec.NewReader(table.Cost(service).Append(nil))).Weight)
 	}
-	for rung := range Rungs {
-		b := table.Encode("s", rung, region)
+	for level := range Levels {
+		b := table.Encode("s", level, region)
 		var overlap [2]float64
 		for window, s := range must(Decode(b.Symbols, b.Data, nil)) {
 			_, overlap[window] = want[window].compare(tallyOf(s))
 		}
-		if b.Report.Coarsened != (rung >= FirstFlagged) || overlap[1] < 0.95 && !b.Report.Coarsened {
-			t.Errorf("rung %d: the overlap is %.2f where the service is alone; %+v", rung, overlap[1], b.Report)
+		if b.Report.Coarsened != (level >= FirstFlagged) || overlap[1] < 0.95 && !b.Report.Coarsened {
+			t.Errorf("rung %d: the overlap is %.2f where the service is alone; %+v", level, overlap[1], b.Report)
 		}
 		if overlap[0] > 0.9 {
-			t.Errorf("rung %d: the overlap is %.2f in the window where the service is light", rung, overlap[0])
+			t.Errorf("rung %d: the overlap is %.2f in the window where the service is light", level, overlap[0])
 		}
 	}
 }
@@ -197,10 +197,10 @@ func exercise(t *testing.T, s *Series) {
 	m.Add("s", s)
 	m.Add("s", s)
 	m.Functions()
-	var nanos uint64
-	m.Stacks(func(s Stack) { nanos += s.Nanos })
-	if nanos != 2*s.Time() {
-		t.Errorf("stacks add up to %d of %d", nanos, 2*s.Time())
+	var nanos, samples uint64
+	m.Stacks(func(s Stack) { nanos, samples = nanos+s.Nanos, samples+s.Samples })
+	if nanos != 2*s.Time() || samples != 2*s.Samples {
+		t.Errorf("stacks add up to %d ns of %d, and %d samples of %d", nanos, 2*s.Time(), samples, 2*s.Samples)
 	}
 }
 

@@ -45,5 +45,5 @@ func (s *service) admit(key Key, nanos uint64, draft []byte) (Key, uint64, []byt
 
 // stackless returns a series all of whose time is pruned.
 func stackless(profiles uint64, t total) *Series {
-	return &Series{Profiles: profiles, Samples: t.samples, Nanos: t.nanos, tree: tree{nodes: []node{{cut: t.nanos}}, slack: t.nanos}}
+	return &Series{Profiles: profiles, Samples: t.samples, Nanos: t.nanos, tree: tree{nodes: []node{{pruned: t.nanos}}, slack: t.nanos}}
 }

@@ -13,7 +13,7 @@ type tree struct {
 	names []string // of functions; sorted, unless builder.unsorted made the tree
 	nodes []node   // in preorder, siblings by fn; nodes[0] is the root and has no function
 	// folded is empty, or holds for each name the time that the nodes do not
-	// show because a branch was cut.
+	// show because a branch was pruned.
 	folded []times
 	// slack bounds how far any function's time is short, since cold functions
 	// were forgotten.
@@ -23,7 +23,7 @@ type tree struct {
 type node struct {
 	fn, depth uint32
 	self      uint64 // of the stacks that end here
-	cut       uint64 // of the stacks that went on into branches now folded
+	pruned    uint64 // of the stacks that went on into branches now folded
 }
 
 // times is a function's time as the leaf, and anywhere in the stack. A stack
@@ -35,12 +35,12 @@ func (t *tree) valid(nanos uint64) bool {
 	if len(t.nodes) == 0 || t.nodes[0].depth != 0 || len(t.folded) > 0 && len(t.folded) != len(t.names) {
 		return false
 	}
-	nanos -= t.nodes[0].self + t.nodes[0].cut
+	nanos -= t.nodes[0].self + t.nodes[0].pruned
 	for i, n := range t.nodes[1:] {
 		if n.depth == 0 || n.depth > t.nodes[i].depth+1 || int(n.fn) >= len(t.names) {
 			return false
 		}
-		nanos -= n.self + n.cut
+		nanos -= n.self + n.pruned
 	}
 	return nanos == 0
 }
@@ -49,7 +49,7 @@ func (t *tree) valid(nanos uint64) bool {
 func (t *tree) unit() uint64 {
 	var unit divisor
 	for _, n := range t.nodes {
-		unit = unit.with(n.self).with(n.cut)
+		unit = unit.with(n.self).with(n.pruned)
 	}
 	for _, f := range t.folded {
 		unit = unit.with(f.self).with(f.total)
@@ -118,6 +118,7 @@ type weighed struct {
 	// Scratch space.
 	a, b, c []uint32
 	times   []times
+	named   []uint64
 }
 
 func (t *tree) weigh() *weighed { return new(weighed).weigh(t) }
@@ -130,11 +131,11 @@ func (w *weighed) weigh(t *tree) *weighed {
 	total, below, covered := w.total, w.a, w.b // covered is by name: the last node under one that has it
 	for i := n - 1; i > 0; i-- {
 		parent := w.parent[i]
-		total[i] += t.nodes[i].self + t.nodes[i].cut
+		total[i] += t.nodes[i].self + t.nodes[i].pruned
 		total[parent] += total[i]
 		below[parent] += below[i] + 1
 	}
-	total[0] += t.nodes[0].self + t.nodes[0].cut
+	total[0] += t.nodes[0].self + t.nodes[0].pruned
 	for i := 1; i < n; i++ {
 		last := &covered[t.nodes[i].fn]
 		w.own[i] = total[i] & -under(uint64(*last), uint64(i))
@@ -175,21 +176,21 @@ func (w *weighed) prune(minNode, minFunction uint64) tree {
 	out, index := tree{nodes: make([]node, n)}, w.b
 	path := []uint32{0} // by depth, in out
 	for to, from := range nodes[:n] {
-		// All that a node had below it is cut, but for the children that stay.
+		// All that a node had below it is pruned, but for the children that stay.
 		v := w.nodes[from]
-		v.cut = w.total[from] - v.self
+		v.pruned = w.total[from] - v.self
 		if out.nodes[to] = v; to > 0 {
-			out.nodes[path[v.depth-1]].cut -= w.total[from]
+			out.nodes[path[v.depth-1]].pruned -= w.total[from]
 			path, index[v.fn] = append(path[:v.depth], uint32(to)), 1
 		}
 	}
 	folded, names := w.timesUnder(minNode), w.c
 	var forgotten uint64
 	n = 0
-	namesakes := w.namesakes(folded)
+	namesakes := w.withNamesakes(folded)
 	for fn, f := range folded {
 		if namesakes != nil {
-			f.total = max(f.total, namesakes[sourceOf(strings.TrimPrefix(w.names[fn], overlapMark)).name])
+			f.total = max(f.total, namesakes[fn])
 		}
 		forget := under(f.total, max(minFunction, 1)) &^ uint64(index[fn])
 		forgotten, names[n], index[fn] = max(forgotten, f.total&-forget), uint32(fn), uint32(n)
@@ -206,10 +207,10 @@ func (w *weighed) prune(minNode, minFunction uint64) tree {
 	return out
 }
 
-// cutTime is the time of the stacks that t does not hold whole.
-func (t *tree) cutTime() (cut uint64) {
+// prunedTime is the time of the stacks that t does not hold whole.
+func (t *tree) prunedTime() (pruned uint64) {
 	for _, n := range t.nodes {
-		cut += n.cut
+		pruned += n.pruned
 	}
-	return cut
+	return pruned
 }

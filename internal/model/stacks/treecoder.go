@@ -16,7 +16,7 @@ var (
 	colCallee   = entropy.NewColumn("stacks/known callee", 12)
 	colFunction = entropy.NewColumn("stacks/new callee", 2)
 	colSelf     = entropy.NewColumn("stacks/self", 9)
-	colCut      = entropy.NewColumn("stacks/cut", 9)
+	colPruned   = entropy.NewColumn("stacks/cut", 9)
 	colTotal    = entropy.NewColumn("stacks/folded total", 3)
 	colOwn      = entropy.NewColumn("stacks/folded self", 32)
 )
@@ -53,12 +53,12 @@ func (c callees) learn(caller, fn uint32) {
 func calleeContext(known, siblingsLeft int) int { return 2*min(known-1, 5) + min(siblingsLeft, 1) }
 
 // habit is what a function's last node looked like; it predicts the next one.
-type habit struct{ children, self, cut uint8 } // 0 = no node yet, else 1 + the value, capped
+type habit struct{ children, self, pruned uint8 } // 0 = no node yet, else 1 + the value, capped
 
 func weightContext(last uint8, children int) int { return 3*min(children, 2) + int(last) }
 
 func newHabit(n node, children int) habit {
-	return habit{uint8(1 + min(children, 3)), uint8(1 + min(n.self, 1)), uint8(1 + min(n.cut, 1))}
+	return habit{uint8(1 + min(children, 3)), uint8(1 + min(n.self, 1)), uint8(1 + min(n.pruned, 1))}
 }
 
 // open is a node whose children are being written or read.
@@ -69,9 +69,9 @@ type open struct {
 
 func writeTree(w *entropy.Writer, t *tree, unit uint64, names []string) {
 	used := t.names
-	allNames, anyCut := len(used) == len(names), t.cutTime() > 0
+	allNames, anyPruned := len(used) == len(names), t.prunedTime() > 0
 	w.Bool(colFlags, allNames)
-	w.Bool(colFlags, anyCut)
+	w.Bool(colFlags, anyPruned)
 	w.Count(colNodes, len(t.nodes))
 	for i, last := 0, 1; i < len(names) && !allNames; i++ {
 		uses := len(used) > 0 && used[0] == names[i]
@@ -98,13 +98,13 @@ func writeTree(w *entropy.Writer, t *tree, unit uint64, names []string) {
 		h := habits[n.fn]
 		w.Count(colChildren.In(int(h.children)), children[i])
 		w.Uint(colSelf.In(weightContext(h.self, children[i])), n.self/unit)
-		if anyCut {
-			w.Uint(colCut.In(weightContext(h.cut, children[i])), n.cut/unit)
+		if anyPruned {
+			w.Uint(colPruned.In(weightContext(h.pruned, children[i])), n.pruned/unit)
 		}
 		habits[n.fn] = newHabit(n, children[i])
 		path = append(path, open{fn: n.fn, left: children[i]})
 	}
-	if !anyCut {
+	if !anyPruned {
 		return
 	}
 	for fn, f := range reuse.Extend(t.folded, len(t.names)) {
@@ -185,7 +185,7 @@ func readUsed(r *entropy.Reader, names []string) (used []string) {
 }
 
 func readTree(r *entropy.Reader, unit uint64, names []string) tree {
-	allNames, anyCut := r.Bool(colFlags), r.Bool(colFlags)
+	allNames, anyPruned := r.Bool(colFlags), r.Bool(colFlags)
 	t := tree{names: names, nodes: make([]node, 0, min(r.Count(colNodes), maxNodes))}
 	if !allNames {
 		t.names = readUsed(r, names)
@@ -197,8 +197,8 @@ func readTree(r *entropy.Reader, unit uint64, names []string) tree {
 		h := habits[n.fn]
 		children := r.Count(colChildren.In(int(h.children)))
 		n.self = r.Uint(colSelf.In(weightContext(h.self, children))) * unit
-		if anyCut {
-			n.cut = r.Uint(colCut.In(weightContext(h.cut, children))) * unit
+		if anyPruned {
+			n.pruned = r.Uint(colPruned.In(weightContext(h.pruned, children))) * unit
 		}
 		habits[n.fn] = newHabit(n, children)
 		t.nodes = append(t.nodes, n)
@@ -211,7 +211,7 @@ func readTree(r *entropy.Reader, unit uint64, names []string) tree {
 		}
 		n = node{fn: readCallee(r, known, &path[len(path)-1]), depth: uint32(len(path))}
 	}
-	if !anyCut {
+	if !anyPruned {
 		return t
 	}
 	t.folded = make([]times, len(t.names))

@@ -57,22 +57,22 @@ func (w Weight) isHeavy(key Key, region Weight) bool {
 	return w.nanos[key] > 0 && float64(w.nanos[key]) >= heavyShare*float64(region.nanos[key])
 }
 
-// smallRegion is the size up to which rung 0 keeps all of a region's profiles whole.
+// smallRegion is the size up to which level 0 keeps all of a region's profiles whole.
 const smallRegion = 2 << 20
 
 // class is 1 if a series of a service of weight w is pruned as a heavy one, and else 0.
-func (w Weight) class(key Key, rung int, region Weight) int {
-	if rung == 0 && region.bytes <= smallRegion || w.isHeavy(key, region) {
+func (w Weight) class(key Key, level int, region Weight) int {
+	if level == 0 && region.bytes <= smallRegion || w.isHeavy(key, region) {
 		return 1
 	}
 	return 0
 }
 
 // heavyPart is the share of a service's time that is in series of class 1.
-func (w Weight) heavyPart(rung int, region Weight) float64 {
+func (w Weight) heavyPart(level int, region Weight) float64 {
 	var heavy, all uint64
 	for key, nanos := range w.nanos {
-		heavy, all = Plus(heavy, nanos*uint64(w.class(key, rung, region))), Plus(all, nanos)
+		heavy, all = Plus(heavy, nanos*uint64(w.class(key, level, region))), Plus(all, nanos)
 	}
 	return float64(heavy) / float64(max(all, 1))
 }
@@ -82,9 +82,9 @@ func Gated(service, region uint64) bool { return float64(service) >= 2*heavyShar
 
 // TooFolded reports whether the sum of some series fails the overlap gate.
 func TooFolded(all []*Series) bool {
-	var cut, total float64
+	var pruned, total float64
 	for _, s := range all {
-		cut, total = cut+float64(s.cutTime()), total+float64(s.Nanos)
+		pruned, total = pruned+float64(s.prunedTime()), total+float64(s.Nanos)
 	}
-	return cut > overlapGate*total
+	return pruned > overlapGate*total
 }

@@ -67,6 +67,21 @@ func shortField(word uint64, tag byte) (value uint64, size uint32) {
 	return word>>8&0x7f | word>>9&0x3f80&-more, 2 + uint32(more)
 }
 
+// shortFields reads a message's fields for as long as they are numbers of one or two bytes that have a place in fields. It returns where it stopped.
+func (w *wire) shortFields(message extent, fields *[6]uint64) uint32 {
+	at := message.from
+	for at < message.to {
+		word := w.word(at)
+		value, size := shortField(word, byte(word)&^7)
+		number := byte(word) >> 3
+		if size == 0 || at+size > message.to || number == 0 || int(number) >= len(fields) {
+			break
+		}
+		fields[number], at = value, at+size
+	}
+	return at
+}
+
 // longField is field for any encoding.
 func (w *wire) longField(at, end uint32) (tag, value uint64, next uint32) {
 	b := w.buf[at:end]

@@ -24,10 +24,10 @@ const CheckBits = 24
 const Doubted Check = 1 << CheckBits
 
 // Fosters is the same bit in the Check of an anchor whose key is a Key.Foster.
-const Fosters = Doubted
+const Fallbacks = Doubted
 
 // Names reports whether an anchor is known to have the key of its own span.
-func (e End) Names() bool { return e.Check != 0 && e.Check&Fosters == 0 }
+func (e End) Names() bool { return e.Check != 0 && e.Check&Fallbacks == 0 }
 
 // Trace is the two hashes of a trace's id: one for keys, and one for checks.
 type Trace struct {

@@ -65,9 +65,9 @@ func (l *Links) writeEnds(w *entropy.Writer) {
 	anchors, fostered := byPiece(l.Anchors), make([]bool, len(l.Fragments))
 	wards := make([][]End, len(anchors))
 	for i, a := range anchors {
-		from, _ := slices.BinarySearchFunc(l.Fragments, a.Key.Foster(), endsOfKey)
+		from, _ := slices.BinarySearchFunc(l.Fragments, a.Key.Fallback(), endsOfKey)
 		to := from
-		for ; to < len(fostered) && !fostered[to] && l.Fragments[to].Key == a.Key.Foster(); to++ {
+		for ; to < len(fostered) && !fostered[to] && l.Fragments[to].Key == a.Key.Fallback(); to++ {
 			fostered[to] = true
 		}
 		wards[i] = l.Fragments[from:to]
@@ -109,7 +109,7 @@ func (l *Links) readEnds(r *entropy.Reader) {
 		a.Node = uint32(r.Uint(colNode))
 		l.Anchors = append(l.Anchors, a)
 		for wards := r.Count(colNode.In(1)); wards > 0 && r.Err() == nil; wards-- {
-			l.Fragments = append(l.Fragments, End{Key: a.Key.Foster(), Piece: uint32(r.Uint(colPiece.In(3))), Stamp: decodeStamp(r, false)})
+			l.Fragments = append(l.Fragments, End{Key: a.Key.Fallback(), Piece: uint32(r.Uint(colPiece.In(3))), Stamp: decodeStamp(r, false)})
 		}
 	}
 	SortByKey(l.Fragments)

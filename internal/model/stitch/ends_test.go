@@ -17,7 +17,7 @@ func TestEndsComeBackAndAFosteredFragmentCostsNoKey(t *testing.T) {
 			host, ward := End{Key: KeyOf(trace, 1), Piece: piece, Stamp: stamp}, End{Key: KeyOf(trace, 2), Piece: traces + piece/2, Stamp: 7}
 			anchor := End{Key: KeyOf(trace, 3), Piece: piece, Node: piece % 3, Stamp: stamp}
 			if fostered {
-				anchor.Key = ward.Key.Foster()
+				anchor.Key = ward.Key.Fallback()
 			}
 			l.Fragments, l.Anchors = append(l.Fragments, host, ward), append(l.Anchors, anchor)
 			if piece%50 == 0 { // siblings, and an anchor that came twice

@@ -67,7 +67,7 @@ func KeyOf(trace, id uint64) Key {
 
 // Foster returns the key of the anchor that takes a fragment with this key if no model has its parent: a
 // span of another piece of its trace. It is its own inverse.
-func (k Key) Foster() Key { return k ^ 1<<16 }
+func (k Key) Fallback() Key { return k ^ 1<<16 }
 
 // Tag is a short hash of a trace id. It tells apart pieces that look alike.
 type Tag uint16

@@ -16,7 +16,7 @@ import (
 type Piece struct {
 	Nodes                                   []Node // in preorder, with children by start
 	Window                                  int64
-	cuts, changes, exact                    []byte // as in the log
+	boundaries, changes, exact              []byte // as in the log
 	traits                                  *trait.Dictionary
 	Step                                    uint32 // see Head
 	Fraction, Rank                          uint16 // likewise
@@ -24,7 +24,7 @@ type Piece struct {
 }
 
 // IsCut reports whether the piece has any cut edge.
-func (p *Piece) IsCut() bool { return len(p.cuts) > 0 }
+func (p *Piece) IsSplit() bool { return len(p.boundaries) > 0 }
 
 // HasChanges reports whether the piece has any traits.
 func (p *Piece) HasChanges() bool { return len(p.changes) > 0 }
@@ -35,8 +35,8 @@ func (p *Piece) AppendChanges(dst []trait.Change) []trait.Change {
 }
 
 // Cuts sets c, and reuses its memory.
-func (p *Piece) Cuts(c *Cuts) {
-	r := codec.NewReader(p.cuts)
+func (p *Piece) Boundaries(c *Boundaries) {
+	r := codec.NewReader(p.boundaries)
 	if c.Claimed, c.Local, c.Anchors = p.claimed, p.local, c.Anchors[:0]; p.claimed {
 		c.Claim = stitch.ReadClaim(r)
 	}
@@ -142,8 +142,8 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, traits *trait.Dictionary) 
 		window += r.Varint()
 		end := r.Uvarint()
 		p := Piece{Window: window, Step: uint32(end >> 16), Fraction: uint16(end), traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
-		if flags&headCuts != 0 {
-			p.cuts = r.Bytes()
+		if flags&headBoundaries != 0 {
+			p.boundaries = r.Bytes()
 		}
 		if flags&headChanges != 0 {
 			p.changes = r.Bytes()

@@ -17,7 +17,7 @@ type Head struct {
 	Fraction uint16 // likewise
 	Fragment bool   // the top span lacks its parent
 	Keep     bool   // its shape is new, so it is among the last to be coarsened
-	Cuts
+	Boundaries
 	Changes []trait.Change
 	// Exact has the real times of each span, or is nil. With them goes Rank, which is higher for a slower piece.
 	Exact []Exact
@@ -25,7 +25,7 @@ type Head struct {
 }
 
 // Cuts are the ends of a piece's cut edges.
-type Cuts struct {
+type Boundaries struct {
 	Claimed   bool // a fragment names its parent by Claim, and by Key and Stamp only if it has a Check
 	Claim     stitch.Claim
 	Key       stitch.Key
@@ -39,7 +39,7 @@ type Cuts struct {
 }
 
 // MayBeCalled reports whether a fragment's parent may be in another service.
-func (c *Cuts) MayBeCalled() bool {
+func (c *Boundaries) MayBeCalled() bool {
 	if c.Claimed {
 		return c.Claim.Foreign
 	}
@@ -51,7 +51,7 @@ const (
 	headFragment = 1 << iota
 	headClaimed
 	headKeep
-	headCuts
+	headBoundaries
 	headTwinned
 	headChanges
 	headLocal
@@ -145,7 +145,7 @@ func (l *Log) addExact(h *Head) int {
 // addHead returns the bytes of the anchors.
 func (l *Log) addHead(h *Head) (keys int) {
 	cut := h.Fragment || len(h.Anchors) > 0
-	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts) | bit(h.Twinned, headTwinned) |
+	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headBoundaries) | bit(h.Twinned, headTwinned) |
 		bit(len(h.Changes) > 0, headChanges) | bit(h.Local, headLocal) | bit(h.Exact != nil, headExact)
 	b := binary.AppendUvarint(binary.AppendVarint(append(l.rest, flags), h.Window-l.window), uint64(h.Step)<<16|uint64(h.Fraction))
 	if cut {

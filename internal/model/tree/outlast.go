@@ -10,9 +10,9 @@ import (
 
 // What Finish says of a span that ends well after its parent. It is Alone if no ancestor waits for it.
 const (
-	HeldNear = Behind // it ends within its grandparent, as a streamed response does behind a proxy
-	HeldFar  = Close  // it ends within a higher ancestor
-	Queued   = Last   // it is a consumer that starts after its producer has ended, and its Gap is the Wait
+	AwaitedNear = Behind // it ends within its grandparent, as a streamed response does behind a proxy
+	AwaitedFar  = Close  // it ends within a higher ancestor
+	Queued      = Last   // it is a consumer that starts after its producer has ended, and its Gap is the Wait
 )
 
 // Outlasts reports whether the span ends well after its parent.
@@ -31,7 +31,7 @@ func (t *Timing) Outlast(spans []span.Skeleton, parents []int32, i int32) {
 	t.Finish = Alone // its stage may have had no awaited span to win it
 	for up, above := 0, parents[parents[i]]; above >= 0 && up < maxHeld; up, above = up+1, parents[above] {
 		if s.End <= spans[above].End {
-			t.Finish = HeldNear + Finish(min(up, 1))
+			t.Finish = AwaitedNear + Finish(min(up, 1))
 			return
 		}
 	}

@@ -11,27 +11,27 @@ import (
 
 // Sitter is a span of a regenerated tree.
 type Sitter struct {
-	Hand       *Hand
-	Band       int
-	Seat, Tree int32 // those of one tree must be together
+	ValueSet        *ValueSet
+	Band            int
+	Recipient, Tree int32 // those of one tree must be together
 }
 
 // Cards is what a Hand holds. It keeps no Table alive.
-type Cards [][]int32
+type Tuples [][]int32
 
 // Cards returns what the hand holds.
-func (h *Hand) Cards() Cards { return h.cards }
+func (h *ValueSet) Tuples() Tuples { return h.tuples }
 
 // Hand returns the Hand of a class that held some cards.
-func (t *Table) Hand(class int, cards Cards) *Hand {
-	h := t.Deal(class, nil, nil, nil)
-	h.cards = cards
+func (t *Table) ValueSet(class int, cards Tuples) *ValueSet {
+	h := t.Assign(class, nil, nil, nil)
+	h.tuples = cards
 	return h
 }
 
 // holding is the card that a span has of one factor, or a value that is fixed in its class. It may trade with the others of its pool.
 type holding struct {
-	card       *int32
+	tuple      *int32
 	table      *Table
 	factor     *factor // nil for a fixed value
 	pool       uint32
@@ -57,7 +57,7 @@ const mostMarkets = 12
 func Agree(spans []Sitter) {
 	x := &trader{}
 	for _, m := range x.open(spans) {
-		x.trade(m)
+		x.swap(m)
 	}
 }
 
@@ -87,7 +87,7 @@ const (
 type seeker struct {
 	holding, band int32
 	lot           uint32
-	card, under   int32 // what it brought, and who brought the card under that in its stock
+	tuple, under  int32 // what it brought, and who brought the card under that in its stock
 }
 
 // lot is a pool's cards that nobody has taken yet.
@@ -100,7 +100,7 @@ type lot struct {
 type stock struct {
 	value, next uint32 // the stock of another pile
 	left, top   int32
-	pile        uint16 // 0 if its factor has no quotas
+	subset      uint16 // 0 if its factor has no quotas
 }
 
 // open makes the holdings, and returns the markets, those first whose values say most about a tree.
@@ -113,7 +113,7 @@ func (x *trader) open(spans []Sitter) (markets []*market) {
 	stalls := map[*Class]*stall{}
 	of, holdings := make([]*stall, len(spans)), 0
 	for i, s := range spans {
-		t, c := s.Hand.table, s.Hand.class
+		t, c := s.ValueSet.table, s.ValueSet.class
 		if of[i] = stalls[c]; of[i] == nil {
 			of[i] = &stall{pool: x.pools}
 			stalls[c], x.pools = of[i], x.pools+uint32(len(c.factors)+len(c.fixed))
@@ -141,10 +141,10 @@ func (x *trader) open(spans []Sitter) (markets []*market) {
 	}
 	x.holdings = make([]holding, 0, holdings)
 	for i, s := range spans {
-		t, c, pool, ms := s.Hand.table, s.Hand.class, of[i].pool, of[i].markets
+		t, c, pool, ms := s.ValueSet.table, s.ValueSet.class, of[i].pool, of[i].markets
 		for k := range c.factors {
 			f := &c.factors[k]
-			x.holdings = append(x.holdings, holding{&s.Hand.cards[k][s.Seat], t, f, pool + uint32(k), s.Tree, int32(s.Band * bit(f.quotas != nil))})
+			x.holdings = append(x.holdings, holding{&s.ValueSet.tuples[k][s.Recipient], t, f, pool + uint32(k), s.Tree, int32(s.Band * bit(f.quotas != nil))})
 			for j, m := range ms[:len(f.columns)] {
 				m.add(len(x.holdings)-1, j)
 			}
@@ -198,19 +198,19 @@ func (x *trader) collect(m *market) (trees [][]int32) {
 		var hash uint64
 		if f := h.factor; f == nil {
 			hash = m.fixed[w.at]
-		} else if s.card, hash = *h.card, h.table.columns[f.columns[w.at]].hashes[f.card(int(*h.card))[w.at]]; f.quotas != nil {
-			pile = h.table.causesOf(f, int(s.card))
+		} else if s.tuple, hash = *h.tuple, h.table.columns[f.columns[w.at]].hashes[f.tuple(int(*h.tuple))[w.at]]; f.quotas != nil {
+			pile = h.table.causesOf(f, int(s.tuple))
 		}
 		value := x.numbers[ofValues].Add(hash, uint32(len(x.uses)+1)) - 1
 		s.lot = x.numbers[ofLots].Add(uint64(h.pool), uint32(len(x.lots)+1)) - 1
 		quota := x.numbers[ofQuotas].Add(s.quotaKey(pile), uint32(len(x.quotas)))
 		x.uses, x.lots, x.quotas = reuse.Extend(x.uses, int(value)+1), reuse.Extend(x.lots, int(s.lot)+1), reuse.Extend(x.quotas, int(quota)+1)
 		at := x.numbers[ofStocks].Add(stockKey(s.lot, value), uint32(len(x.stocks)))
-		for ; int(at) < len(x.stocks) && x.stocks[at].pile != pile; at = x.stocks[at].next {
+		for ; int(at) < len(x.stocks) && x.stocks[at].subset != pile; at = x.stocks[at].next {
 			x.stocks[at].next = cmp.Or(x.stocks[at].next, uint32(len(x.stocks)))
 		}
 		if int(at) == len(x.stocks) {
-			x.stocks, x.lots[s.lot].stocks = append(x.stocks, stock{value: value, pile: pile}), append(x.lots[s.lot].stocks, at)
+			x.stocks, x.lots[s.lot].stocks = append(x.stocks, stock{value: value, subset: pile}), append(x.lots[s.lot].stocks, at)
 		}
 		s.under, x.stocks[at].top = x.stocks[at].top, int32(i)
 		x.stocks[at].left++
@@ -228,7 +228,7 @@ func (x *trader) collect(m *market) (trees [][]int32) {
 func (x *trader) find(s *seeker, value uint32) (at, quota uint32) {
 	for at = x.numbers[ofStocks].Find(stockKey(s.lot, value)); at != 0; at = x.stocks[at].next {
 		if x.stocks[at].left > 0 {
-			if quota = x.numbers[ofQuotas].Find(s.quotaKey(x.stocks[at].pile)); x.quotas[quota] > 0 {
+			if quota = x.numbers[ofQuotas].Find(s.quotaKey(x.stocks[at].subset)); x.quotas[quota] > 0 {
 				return at, quota
 			}
 		}
@@ -237,7 +237,7 @@ func (x *trader) find(s *seeker, value uint32) (at, quota uint32) {
 }
 
 // trade gives each of a market's wishes a card.
-func (x *trader) trade(m *market) {
+func (x *trader) swap(m *market) {
 	trees := x.collect(m)
 	// A small lot says most about a tree, and leaves it the least choice.
 	size := func(i int32) int64 { return int64(x.lots[x.seekers[i].lot].left)<<32 | int64(x.seekers[i].lot) }
@@ -279,8 +279,8 @@ func (x *trader) serve(tree []int32, round int) []int32 {
 			continue
 		}
 		h, st := &x.holdings[s.holding], &x.stocks[at]
-		if h.card != nil {
-			*h.card = x.seekers[st.top].card
+		if h.tuple != nil {
+			*h.tuple = x.seekers[st.top].tuple
 		}
 		h.pool, st.top, st.left = x.pools+x.numbers[ofStocks].Find(stockKey(s.lot, value)), x.seekers[st.top].under, st.left-1
 		x.lots[s.lot].left--
@@ -304,7 +304,7 @@ func (x *trader) choose(tree []int32) (best uint32) {
 			l.stocks[i], l.stocks, i = l.stocks[len(l.stocks)-1], l.stocks[:len(l.stocks)-1], i-1
 			continue
 		}
-		if x.quotas[x.numbers[ofQuotas].Find(first.quotaKey(st.pile))] == 0 {
+		if x.quotas[x.numbers[ofQuotas].Find(first.quotaKey(st.subset))] == 0 {
 			continue
 		}
 		share := x.uses[st.value]

@@ -15,10 +15,10 @@ import (
 // order is the card of each place of a factor, band by band, where traits have decided it. Each takes as few bytes as the last card does.
 type order []byte
 
-func (f *factor) cardBytes() int { return (bits.Len(uint(len(f.counts)-1)) + 7) / 8 }
+func (f *factor) tupleBytes() int { return (bits.Len(uint(len(f.counts)-1)) + 7) / 8 }
 
-func (f *factor) cardOf(o order, place uint32) (card int32) {
-	size := f.cardBytes()
+func (f *factor) tupleOf(o order, place uint32) (card int32) {
+	size := f.tupleBytes()
 	for i, b := range o[int(place)*size:][:size] {
 		card |= int32(b) << (8 * i)
 	}
@@ -56,11 +56,11 @@ func (t *Table) Arrange(scopes *trait.Scopes, places [][]trait.Scope) (arrangeme
 		}
 		for i := range c.factors {
 			if f := &c.factors[i]; a.arrange(t, c, f) {
-				size := f.cardBytes()
-				for _, n := range [...]int{number, i, size * len(a.dealt)} {
+				size := f.tupleBytes()
+				for _, n := range [...]int{number, i, size * len(a.assigned)} {
 					arrangement = binary.AppendUvarint(arrangement, uint64(n))
 				}
-				for _, card := range a.dealt {
+				for _, card := range a.assigned {
 					arrangement = binary.LittleEndian.AppendUint32(arrangement, uint32(card))[:len(arrangement)+size]
 				}
 			}
@@ -82,11 +82,11 @@ type arranger struct {
 	bands  []uint16
 
 	// Of the factor at hand.
-	dealt         []int32  // by place
+	assigned      []int32  // by place
 	open          []int32  // the places that have no card yet
 	wished, shown []uint64 // by place and by card: a bit for each of the factor's columns in which it has a value
 	left          []uint32 // by card
-	piles         []int32  // by card; all 0 without quotas
+	subsets       []int32  // by card; all 0 without quotas
 	quotas, inAll []uint32 // what is left of each pile in each band, and in all
 
 	// Of the round at hand.
@@ -99,7 +99,7 @@ type arranger struct {
 
 // heap is the cards that are left with one face and one pile.
 type heap struct {
-	pile       int32
+	subset     int32
 	next       uint32 // the same face's in another pile
 	from, left uint32 // in arranger.stacked
 }
@@ -203,13 +203,13 @@ func kindsOf(sets []uint64) (kinds []uint64) {
 }
 
 func (a *arranger) begin(t *Table, c *Class, f *factor, led uint64) {
-	a.dealt, a.open = reuse.Resize(a.dealt, len(a.bands)), reuse.Resize(a.open, len(a.bands))
+	a.assigned, a.open = reuse.Resize(a.assigned, len(a.bands)), reuse.Resize(a.open, len(a.bands))
 	for place := range a.open {
 		a.open[place] = int32(place)
 	}
-	a.left, a.shown, a.piles = append(a.left[:0], f.counts...), reuse.Zeroed(a.shown, len(f.counts)), reuse.Zeroed(a.piles, len(f.counts))
+	a.left, a.shown, a.subsets = append(a.left[:0], f.counts...), reuse.Zeroed(a.shown, len(f.counts)), reuse.Zeroed(a.subsets, len(f.counts))
 	for card := range a.shown {
-		for j, v := range f.card(card) {
+		for j, v := range f.tuple(card) {
 			a.shown[card] |= uint64(bit(v != absent)) << j & led
 		}
 	}
@@ -221,11 +221,11 @@ func (a *arranger) begin(t *Table, c *Class, f *factor, led uint64) {
 		a.inAll = append(a.inAll, c.spans())
 		return
 	}
-	for _, p := range f.piles {
+	for _, p := range f.subsets {
 		a.inAll = append(a.inAll, p.spans)
 	}
-	for card := range a.piles {
-		a.piles[card] = int32(findPile(f.piles, t.causesOf(f, card)))
+	for card := range a.subsets {
+		a.subsets[card] = int32(findSubset(f.subsets, t.causesOf(f, card)))
 	}
 }
 
@@ -263,12 +263,12 @@ func (a *arranger) stack(f *factor, columns uint64, test func(uint64) bool) {
 			continue
 		}
 		next := uint32(len(a.heaps))
-		at := a.faces.Add(face(columns, func(j int) uint32 { return f.card(card)[j] }), next)
-		for ; at != next && a.heaps[at].pile != a.piles[card]; at = a.heaps[at].next {
+		at := a.faces.Add(face(columns, func(j int) uint32 { return f.tuple(card)[j] }), next)
+		for ; at != next && a.heaps[at].subset != a.subsets[card]; at = a.heaps[at].next {
 			a.heaps[at].next = cmp.Or(a.heaps[at].next, next)
 		}
 		if at == next {
-			a.heaps = append(a.heaps, heap{pile: a.piles[card]})
+			a.heaps = append(a.heaps, heap{subset: a.subsets[card]})
 		}
 		a.heapOf[card], a.heaps[at].from = at, a.heaps[at].from+n
 	}
@@ -290,7 +290,7 @@ func (a *arranger) serve(place int32, first uint32) bool {
 	var best *heap
 	for at, most := first, 0.0; at != 0; at = a.heaps[at].next {
 		h := &a.heaps[at]
-		if odds := float64(h.left) * float64(quotas[h.pile]) / float64(max(a.inAll[h.pile], 1)); odds > most {
+		if odds := float64(h.left) * float64(quotas[h.subset]) / float64(max(a.inAll[h.subset], 1)); odds > most {
 			best, most = h, odds
 		}
 	}
@@ -300,10 +300,10 @@ func (a *arranger) serve(place int32, first uint32) bool {
 	a.draws++
 	cards := a.stacked[best.from:][:best.left]
 	drawn := &cards[stitch.Mix(a.draws)>>32*uint64(len(cards))>>32]
-	a.dealt[place], *drawn = *drawn, cards[len(cards)-1]
+	a.assigned[place], *drawn = *drawn, cards[len(cards)-1]
 	best.left--
-	quotas[best.pile]--
-	a.inAll[best.pile]--
-	a.left[a.dealt[place]]--
+	quotas[best.subset]--
+	a.inAll[best.subset]--
+	a.left[a.assigned[place]]--
 	return true
 }

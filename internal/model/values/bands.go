@@ -25,15 +25,15 @@ func (b *builder) band(c *Class, s *spans) {
 		if !slices.ContainsFunc(f.columns, func(column int) bool { return b.causal>>column&1 == 1 }) {
 			continue
 		}
-		b.somePiles = t.pile(f, b.somePiles[:0])
-		if f.piles = b.piles.Clone(b.somePiles); len(f.piles) == 1 && f.piles[0].causes == 0 {
+		b.someSubsets = t.subset(f, b.someSubsets[:0])
+		if f.subsets = b.subsets.Clone(b.someSubsets); len(f.subsets) == 1 && f.subsets[0].causes == 0 {
 			continue
 		}
 		if places == nil {
 			least, places, c.bands = b.narrowBands(s.buckets)
 		}
-		for p := range f.piles {
-			b.pileOf[f.piles[p].causes] = uint16(p)
+		for p := range f.subsets {
+			b.subsetOf[f.subsets[p].causes] = uint16(p)
 		}
 		b.bySpan = reuse.Zeroed(b.bySpan, len(s.buckets))
 		causes := b.bySpan
@@ -44,16 +44,16 @@ func (b *builder) band(c *Class, s *spans) {
 				}
 			}
 		}
-		f.quotas = b.counts.Zeroed(len(c.bands) * len(f.piles))
+		f.quotas = b.counts.Zeroed(len(c.bands) * len(f.subsets))
 		for at, bucket := range s.buckets {
-			f.quotas[int(places[bucket-least])*len(f.piles)+int(b.pileOf[causes[at]])]++
+			f.quotas[int(places[bucket-least])*len(f.subsets)+int(b.subsetOf[causes[at]])]++
 		}
 		for band := range c.bands {
 			for p, n := range f.band(band) {
-				b.addDuration(f.piles[p].causes, c.bands[band].from, n)
+				b.addDuration(f.subsets[p].causes, c.bands[band].from, n)
 			}
 		}
-		if len(f.piles) == 1 {
+		if len(f.subsets) == 1 {
 			f.quotas = nil
 		}
 	}
@@ -141,8 +141,8 @@ func (c *Class) widen(edges *[buckets + 1]uint16) {
 	for i := range c.factors {
 		if f := &c.factors[i]; f.quotas != nil {
 			banded = append(banded, f)
-			for _, p := range f.piles {
-				causes |= p.causes ^ f.piles[0].causes
+			for _, p := range f.subsets {
+				causes |= p.causes ^ f.subsets[0].causes
 			}
 		}
 	}
@@ -182,11 +182,11 @@ func (c *Class) widen(edges *[buckets + 1]uint16) {
 	})
 	c.bands[0].from = 0
 	for _, f := range banded {
-		if f.quotas = f.quotas[:len(c.bands)*len(f.piles)]; len(c.bands) == 1 {
+		if f.quotas = f.quotas[:len(c.bands)*len(f.subsets)]; len(c.bands) == 1 {
 			f.quotas = nil
 		}
 	}
 }
 
 // band returns each pile's spans in a band.
-func (f *factor) band(band int) []uint32 { return f.quotas[band*len(f.piles):][:len(f.piles)] }
+func (f *factor) band(band int) []uint32 { return f.quotas[band*len(f.subsets):][:len(f.subsets)] }

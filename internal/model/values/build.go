@@ -8,7 +8,7 @@ import (
 )
 
 // card is where a value is counted. In the columns of events and rare keys its value is a pair plus one.
-type card struct{ column, value uint32 }
+type tuple struct{ column, value uint32 }
 
 // classMemory is what a service's classes are made of.
 type classMemory struct {
@@ -16,7 +16,7 @@ type classMemory struct {
 	factors reuse.Slab[factor]
 	columns reuse.Slab[int]
 	counts  reuse.Slab[uint32]
-	piles   reuse.Slab[pile]
+	subsets reuse.Slab[subset]
 	bands   reuse.Slab[band]
 	classes []Class
 }
@@ -26,7 +26,7 @@ func (m *classMemory) resetClasses() {
 	m.factors.Reset()
 	m.columns.Reset()
 	m.counts.Reset()
-	m.piles.Reset()
+	m.subsets.Reset()
 	m.bands.Reset()
 }
 
@@ -96,7 +96,7 @@ func (b *builder) numberResources(trees *bundler) {
 		for _, pair := range r.pairs {
 			node = trees.add(node, pair)
 		}
-		b.cards[r.id] = card{resourceColumn, trees.value(resourceColumn, node)}
+		b.tuples[r.id] = tuple{resourceColumn, trees.value(resourceColumn, node)}
 	}
 }
 
@@ -180,14 +180,14 @@ func (f *filler) add(s *segment, from int) {
 				if a.cell > 0 {
 					id = s.cells[i*s.width+int(a.cell)]
 				}
-				if c := f.cards[id]; c.column == column && column != resourceColumn {
+				if c := f.tuples[id]; c.column == column && column != resourceColumn {
 					f.bundled = append(f.bundled, uint64(c.value-1)<<32|uint64(from+i))
 				}
 			}
 		case len(f.t.columns[column].values) == 2:
-			f.addSame(card{column, 1}, from, s.spans)
+			f.addSame(tuple{column, 1}, from, s.spans)
 		case a.cell == 0:
-			f.addSame(f.cards[a.id], from, s.spans)
+			f.addSame(f.tuples[a.id], from, s.spans)
 		default:
 			f.addCells(s, column, a.cell, from)
 		}
@@ -209,7 +209,7 @@ func (f *filler) add(s *segment, from int) {
 }
 
 // addSame gives n spans one value.
-func (f *filler) addSame(c card, from, n int) {
+func (f *filler) addSame(c tuple, from, n int) {
 	if same := &f.same[c.column]; f.cells[c.column] == nil && int(same.spans) == from && (from == 0 || same.value == c.value) {
 		same.value, same.spans = c.value, same.spans+uint32(n)
 		return
@@ -222,7 +222,7 @@ func (f *filler) addSame(c card, from, n int) {
 
 // addCells gives a segment's spans their values of a column.
 func (f *filler) addCells(s *segment, column, cell uint32, from int) {
-	ids, cards, width, cells := s.cells[cell:], f.cards, s.width, f.open(column)[from:][:s.spans]
+	ids, cards, width, cells := s.cells[cell:], f.tuples, s.width, f.open(column)[from:][:s.spans]
 	for i := range cells {
 		c := cards[ids[i*width]]
 		cells[i] = c.value & -uint32(bit(c.column == column)) // only a damaged chunk has another's

@@ -363,7 +363,7 @@ func (c *coder) weights() {
 	for i := 0; i < len(t.classes) && c.w != nil; i++ {
 		for _, f := range t.classes[i].factors {
 			for card, n := range f.counts {
-				for j, v := range f.card(card) {
+				for j, v := range f.tuple(card) {
 					uses[f.columns[j]][v] += uint64(n)
 				}
 			}
@@ -444,11 +444,11 @@ func (c *coder) class(class *Class) {
 	}
 	for i := 0; i < factors && c.ok(); i++ {
 		f := &class.factors[i]
-		c.cards(f, 0, 0, len(f.counts), n)
+		c.tuples(f, 0, 0, len(f.counts), n)
 		if c.r != nil && c.ok() {
 			c.t.stack(f)
 		}
-		if len(f.piles) > 1 && len(class.bands) > 1 {
+		if len(f.subsets) > 1 && len(class.bands) > 1 {
 			c.quotas(class, f)
 		}
 	}
@@ -509,7 +509,7 @@ func (c *coder) fixedValue(column int, v uint32) uint32 {
 
 // cards codes the n spans of a factor that have the same values in its first columns.
 // A writer's are the cards from one place up to another.
-func (c *coder) cards(f *factor, depth, from, to int, n uint32) {
+func (c *coder) tuples(f *factor, depth, from, to int, n uint32) {
 	if depth == len(f.columns) {
 		if c.r != nil {
 			for _, column := range f.columns {
@@ -541,7 +541,7 @@ func (c *coder) cards(f *factor, depth, from, to int, n uint32) {
 			for from < to && f.values[from*width+depth] == has.value {
 				from++
 			}
-			c.cards(f, depth+1, first, from, has.spans)
+			c.tuples(f, depth+1, first, from, has.spans)
 		}
 	}
 	s.known, c.shares = 0, c.shares[:top]
@@ -550,11 +550,11 @@ func (c *coder) cards(f *factor, depth, from, to int, n uint32) {
 // quotas codes each pile's spans in each band, but for the last pile and band, which have the rest.
 func (c *coder) quotas(class *Class, f *factor) {
 	if c.r != nil {
-		f.quotas = make([]uint32, len(class.bands)*len(f.piles))
+		f.quotas = make([]uint32, len(class.bands)*len(f.subsets))
 	}
-	left, all := make([]uint32, len(f.piles)), class.spans()
+	left, all := make([]uint32, len(f.subsets)), class.spans()
 	for p := range left {
-		left[p] = f.piles[p].spans
+		left[p] = f.subsets[p].spans
 	}
 	for i, b := range class.bands {
 		room, others := b.n, all

@@ -24,26 +24,26 @@ var dealings = sync.Pool{New: func() any { return new(dealing) }}
 // shown is where a hand has its values of a column.
 type shown struct {
 	hashes []uint64 // by value
-	cards  []int32  // by seat; nil if all have the first of hashes
+	tuples []int32  // by seat; nil if all have the first of hashes
 	values []uint32 // by card, a stride apart
 	stride int
 }
 
 // at returns a seat's value as a hash.
 func (c *shown) at(seat int32) uint64 {
-	if c.cards == nil {
+	if c.tuples == nil {
 		return c.hashes[0]
 	}
-	return c.hashes[c.values[int(c.cards[seat])*c.stride]]
+	return c.hashes[c.values[int(c.tuples[seat])*c.stride]]
 }
 
-func (h *Hand) show(f *factor, j int, cards []int32) shown {
+func (h *ValueSet) show(f *factor, j int, cards []int32) shown {
 	col := &h.table.columns[f.columns[j]]
 	return shown{col.hashes, cards, f.values[j:], len(f.columns)}
 }
 
 // column returns the hand's column that has a hash, if there is one.
-func (h *Hand) column(hash uint64) (_ shown, ok bool) {
+func (h *ValueSet) column(hash uint64) (_ shown, ok bool) {
 	if h.columnBits == 0 {
 		h.columnBits = 1
 		for _, f := range h.class.fixed {
@@ -66,7 +66,7 @@ func (h *Hand) column(hash uint64) (_ shown, ok bool) {
 	for i := range h.class.factors {
 		f := &h.class.factors[i]
 		if j := slices.IndexFunc(f.columns, func(column int) bool { return h.table.columns[column].hash == hash }); j >= 0 {
-			return h.show(f, j, h.cards[i]), true
+			return h.show(f, j, h.tuples[i]), true
 		}
 	}
 	return shown{}, false
@@ -74,7 +74,7 @@ func (h *Hand) column(hash uint64) (_ shown, ok bool) {
 
 // follow exchanges a factor's cards among the seats, so that as many as it can have their parents'
 // values: first in all the columns that both have, then in the first of those.
-func (s *dealing) follow(h *Hand, f *factor, cards []int32, seats []Seat, above *Hand) {
+func (s *dealing) follow(h *ValueSet, f *factor, cards []int32, seats []Recipient, above *ValueSet) {
 	s.own, s.theirs = s.own[:0], s.theirs[:0]
 	for j, column := range f.columns {
 		if theirs, ok := above.column(h.table.columns[column].hash); ok {
@@ -107,7 +107,7 @@ func (s *dealing) follow(h *Hand, f *factor, cards []int32, seats []Seat, above 
 
 // exchange gives each open seat a card whose face is its wish, while there is one, and
 // the other cards to the other seats of their bands. Only those stay open.
-func (s *dealing) exchange(cards []int32, seats []Seat, apart int) {
+func (s *dealing) exchange(cards []int32, seats []Recipient, apart int) {
 	s.held = reuse.Resize(s.held, len(s.open))
 	s.reset(len(s.open))
 	for i, seat := range s.open {
@@ -138,7 +138,7 @@ func (s *dealing) exchange(cards []int32, seats []Seat, apart int) {
 
 // keepQuotas mends a hand in which some spans were dealt a duration of another band than their homes'.
 // Each keeps its card if that leaves its pile's count in each band as it was. The others trade.
-func (s *dealing) keepQuotas(t *Table, f *factor, cards []int32, seats []Seat, homes []Home) {
+func (s *dealing) keepQuotas(t *Table, f *factor, cards []int32, seats []Recipient, homes []Home) {
 	s.open = s.open[:0]
 	for i := range seats {
 		if seats[i].Band != homes[i].Band {

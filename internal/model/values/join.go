@@ -12,9 +12,9 @@ import (
 // A class keeps its combinations whole while they are few: a quarter of its spans up to
 // mostRepeated, and its share of the serviceCards that any service may have, and leastCards.
 const (
-	mostRepeated = 4096
-	serviceCards = 512
-	leastCards   = 2
+	mostRepeated  = 4096
+	serviceTuples = 512
+	leastTuples   = 2
 	// Columns are tested for dependence in classes of leastTested spans or more, mostTested of them.
 	leastTested, mostTested = 16, 16
 	// In classes of under alwaysTested spans, two columns are taken as independent once clearTests larger ones have found them so.
@@ -26,10 +26,10 @@ const (
 // joiner is the memory for joining columns.
 type joiner struct {
 	counter
-	ties      [maxColumns][maxColumns]tie // of a column with an earlier one
-	met       [1 << 16]uint16             // all zero between uses
-	pileOf    [1 << maxCauses]uint16
-	somePiles []pile
+	ties        [maxColumns][maxColumns]tie // of a column with an earlier one
+	met         [1 << 16]uint16             // all zero between uses
+	subsetOf    [1 << maxCauses]uint16
+	someSubsets []subset
 }
 
 // tie is what a service's classes so far have shown of two columns.
@@ -81,7 +81,7 @@ func (j *joiner) dependence(a, b []uint32, sizeOfB int) float64 {
 
 // limit is the most combinations that n spans keep whole.
 func (b *builder) limit(n int) int {
-	return min(n/4, mostRepeated) + int(serviceCards*uint64(n)/b.spans) + leastCards
+	return min(n/4, mostRepeated) + int(serviceTuples*uint64(n)/b.spans) + leastTuples
 }
 
 // divide adds the class of a row and status, or a class for each of its callers if its values follow those.
@@ -165,7 +165,7 @@ func (b *builder) followsCaller(s *spans, few group) bool {
 	if len(s.varying) == 0 || !b.joint || constant(s.callers) {
 		return false
 	}
-	limit := b.limit(n) - leastCards
+	limit := b.limit(n) - leastTuples
 	whole := few.size() > 0 && few.size() <= limit
 	callers := b.distinct([][]uint32{s.callers}, n)
 	if whole {

@@ -19,7 +19,7 @@ type policy struct {
 }
 
 // policies has one entry for each rung but the last.
-var policies = [Rungs - 1]policy{
+var policies = [Levels - 1]policy{
 	{many: 4096, share: 0.0025, specific: true, joint: true},
 	{share: 0.01, specific: true, joint: true},
 	{share: 0.02, tail: 1, joint: true},
@@ -135,12 +135,12 @@ func (b *builder) number(c *Counted) {
 		t.keys = append(t.keys, key)
 		first *= uint32(bit(k.column >= bundles))
 		for _, at := range k.values {
-			if v := &b.used[at]; int(v.id) < len(b.cards) { // or else it is a new placeholder
-				b.cards[v.id] = card{uint32(k.column), v.number - first}
+			if v := &b.used[at]; int(v.id) < len(b.tuples) { // or else it is a new placeholder
+				b.tuples[v.id] = tuple{uint32(k.column), v.number - first}
 			}
 		}
 		for _, id := range k.rare { // which are all of one type
-			b.cards[id] = card{uint32(k.column), others[bits.TrailingZeros8(k.types)] - first}
+			b.tuples[id] = tuple{uint32(k.column), others[bits.TrailingZeros8(k.types)] - first}
 		}
 	}
 	for _, s := range b.found {

@@ -374,7 +374,7 @@ func TestTheOrderOfShardsChangesNothing(t *testing.T) {
 func TestRungsShrinkAndSayWhatTheyGaveUp(t *testing.T) {
 	shards, place := slot()
 	previous := 1 << 30
-	for rung := range values.Rungs {
+	for rung := range values.Levels {
 		c, words, block, err := encode(shards, place, rung)
 		check(t, err)
 		size := len(block) + len(strings.Join(words, ""))
@@ -383,7 +383,7 @@ func TestRungsShrinkAndSayWhatTheyGaveUp(t *testing.T) {
 		}
 		table, err := values.Decode(block, true, values.NewWords(words), nil)
 		check(t, err)
-		if v := table.Search(0, math.MaxInt64).Judge(table.Class(0, 0, 0, 0), tags("zone", "bad")); rung == values.Rungs-1 && v.Unknown == "" {
+		if v := table.Search(0, math.MaxInt64).Judge(table.Class(0, 0, 0, 0), tags("zone", "bad")); rung == values.Levels-1 && v.Unknown == "" {
 			t.Error("a service without values claims to know them")
 		}
 		previous = size
@@ -396,14 +396,14 @@ func use(t *values.Table) {
 	c.Add(t, []*span.Row{row, row}, nil)
 	c.Failing()
 	c.Slow()
-	var above *values.Hand
+	var above *values.ValueSet
 	for i := range 24 {
 		t.Counts(i/3, "zone")
-		class, seats := t.Class(i/3, span.Status(i%3), 0, 0), make([]values.Seat, 50)
+		class, seats := t.Class(i/3, span.Status(i%3), 0, 0), make([]values.Recipient, 50)
 		for j := 0; j < len(seats) && t.Bands(class) > 0; j++ {
-			seats[j] = values.Seat{Band: t.Band(class, 1<<j), Ordinal: uint32(j), Parent: int32(j / 2)}
+			seats[j] = values.Recipient{Band: t.Band(class, 1<<j), Ordinal: uint32(j), Parent: int32(j / 2)}
 		}
-		above = t.Deal(class, seats, nil, above)
+		above = t.Assign(class, seats, nil, above)
 		above.Fill(7, &span.Span{}, nil)
 		v := t.Search(int64(i%2)*1e6, math.MaxInt64).Judge(class, tags("zone", "bad"))
 		v.Among(seats[7].Band, 0, 10)
@@ -427,7 +427,7 @@ func FuzzChunk(f *testing.F) {
 	shards, place := slot()
 	f.Add(slices.Concat(shards[0]...), uint8(0))
 	f.Fuzz(func(t *testing.T, chunk []byte, rung uint8) {
-		if _, words, block, err := encode([][][]byte{{chunk}}, place, int(rung%values.Rungs)); err == nil {
+		if _, words, block, err := encode([][][]byte{{chunk}}, place, int(rung%values.Levels)); err == nil {
 			table, err := values.Decode(block, true, values.NewWords(words), nil)
 			check(t, err)
 			use(table)

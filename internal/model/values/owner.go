@@ -181,7 +181,7 @@ type Place struct {
 }
 
 // Rungs is the number of steps of coarsening. Rung 0 is the default, and the last keeps no values.
-const Rungs = 5
+const Levels = 5
 
 // FirstFlagged is the first rung that gives up something that a gate depends on.
 const FirstFlagged = 2
@@ -201,8 +201,8 @@ type Counted struct {
 	Callers         Services // those whose rows its values follow
 
 	// Estimates by rung, which are good for comparing rungs and services.
-	bytes, wordBytes [Rungs]float64
-	same             [Rungs]bool
+	bytes, wordBytes [Levels]float64
+	same             [Levels]bool
 	words            []string // in the order of the table's pairs
 	layout, body     []byte
 }
@@ -233,7 +233,7 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 	for _, k := range b.usedKeys {
 		c.Values += k.uses
 	}
-	if rung == Rungs-1 {
+	if rung == Levels-1 {
 		if c.Trimmed = c.Values; c.Values > 0 {
 			c.GaveUp = []string{GaveUpAll}
 		}
@@ -290,7 +290,7 @@ func Encode(services []*Counted) (e Encoded) {
 }
 
 // Price is a service's bytes at each rung, and the part of them that is words.
-type Price struct{ Bytes, Words [Rungs]uint64 }
+type Price struct{ Bytes, Words [Levels]uint64 }
 
 // Prices prices the services that were encoded, given that they were counted at rung 0.
 // The other rungs are seldom used, so they are estimated.

@@ -121,9 +121,9 @@ type Verdict struct {
 	Some    bool   // it has any
 	Unknown string // why others may have matched too, or ""
 
-	deck   *deck // nil if all match
+	pool   *pool // nil if all match
 	factor int
-	cards  []bool // by band and card
+	tuples []bool // by band and card
 }
 
 // Judge looks in a class for spans that have all the tags.
@@ -150,7 +150,7 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 			}
 			everywhere = mayHave
 		}
-		if everywhere == mayHave || slices.ContainsFunc(factors, func(f located) bool { return slices.Contains(f.cards, mayHave) }) {
+		if everywhere == mayHave || slices.ContainsFunc(factors, func(f located) bool { return slices.Contains(f.tuples, mayHave) }) {
 			unkept = UnknownValue(tag.Key)
 		}
 		if len(factors) == 0 {
@@ -162,9 +162,9 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 		}
 		f := factors[0]
 		for card, p := range depends[f.factor] {
-			f.cards[card] = min(f.cards[card], p)
+			f.tuples[card] = min(f.tuples[card], p)
 		}
-		depends[f.factor] = f.cards
+		depends[f.factor] = f.tuples
 	}
 	for i, cards := range depends {
 		if slices.Max(cards) == lacks {
@@ -219,11 +219,11 @@ func (s *Search) notModelled(c *Class, key string) bool {
 const unconventional = "\xfe"
 
 // Dealt reports whether only some of the class's spans match, so that which ones is by chance.
-func (v *Verdict) Dealt() bool { return v.Some && v.deck != nil }
+func (v *Verdict) Assigned() bool { return v.Some && v.pool != nil }
 
 type located struct {
 	factor int
-	cards  []presence
+	tuples []presence
 }
 
 // locate returns whether all of a class's spans have a tag, and the factors in which some may.
@@ -242,7 +242,7 @@ func (s *Search) locate(c *Class, tag Tag) (everywhere presence, factors []locat
 		f := &c.factors[i]
 		cards := make([]presence, len(f.counts))
 		for card := range cards {
-			for j, value := range f.card(card) {
+			for j, value := range f.tuple(card) {
 				cards[card] = max(cards[card], in(f.columns[j], value))
 			}
 		}
@@ -257,7 +257,7 @@ func (s *Search) locate(c *Class, tag Tag) (everywhere presence, factors []locat
 // duration, only a cause's quotas can show that a span had both.
 func (s *Search) vouch(v *Verdict, c *Class, cards []presence) {
 	f := &c.factors[v.factor]
-	v.Some, v.deck, v.cards = false, s.table.deck(c, f), make([]bool, len(c.bands)*len(cards))
+	v.Some, v.pool, v.tuples = false, s.table.pool(c, f), make([]bool, len(c.bands)*len(cards))
 	for i, b := range c.bands {
 		lo, hi := int64(0), int64(math.MaxInt64)
 		if i > 0 {
@@ -266,15 +266,15 @@ func (s *Search) vouch(v *Verdict, c *Class, cards []presence) {
 		if i+1 < len(c.bands) {
 			_, hi = grid.Bounds(c.bands[i+1].from - 1)
 		}
-		for p, pile := range f.piles {
+		for p, pile := range f.subsets {
 			if hi < s.least || lo > s.most || f.quotas != nil && f.band(i)[p] == 0 {
 				continue
 			}
-			alike := f.quotas != nil && !slices.ContainsFunc(pile.cards, func(card int32) bool { return cards[card] != has })
+			alike := f.quotas != nil && !slices.ContainsFunc(pile.tuples, func(card int32) bool { return cards[card] != has })
 			known := s.least <= 0 && s.most == math.MaxInt64 || alike && (lo >= s.least && hi <= s.most || f.band(i)[p] == b.n)
-			for _, card := range pile.cards {
+			for _, card := range pile.tuples {
 				if cards[card] == has && known {
-					v.Some, v.cards[i*len(cards)+int(card)] = true, true
+					v.Some, v.tuples[i*len(cards)+int(card)] = true, true
 				} else if cards[card] == has {
 					v.Unknown = UnknownDuration
 				}
@@ -286,7 +286,7 @@ func (s *Search) vouch(v *Verdict, c *Class, cards []presence) {
 // Among reports whether any of n places of a band, from an ordinal on, has a match.
 func (v *Verdict) Among(band int, ordinal, n uint32) bool {
 	for i := uint32(0); i < n && v.Some; i++ {
-		if v.deck == nil || v.holds(band, v.deck.card(band, ordinal+i)) {
+		if v.pool == nil || v.holds(band, v.pool.tuple(band, ordinal+i)) {
 			return true
 		}
 	}
@@ -294,11 +294,13 @@ func (v *Verdict) Among(band int, ordinal, n uint32) bool {
 }
 
 // Holds reports whether a seat of a hand of the class, which is in a band, is a match.
-func (v *Verdict) Holds(h *Hand, seat int32, band int) bool {
-	return v.Some && (v.deck == nil || v.holds(band, h.cards[v.factor][seat]))
+func (v *Verdict) Holds(h *ValueSet, seat int32, band int) bool {
+	return v.Some && (v.pool == nil || v.holds(band, h.tuples[v.factor][seat]))
 }
 
-func (v *Verdict) holds(band int, card int32) bool { return v.cards[band*len(v.deck.counts)+int(card)] }
+func (v *Verdict) holds(band int, card int32) bool {
+	return v.tuples[band*len(v.pool.counts)+int(card)]
+}
 
 // canSpell reports whether some value of a type has a text.
 func canSpell(typ span.Type, text string) bool {

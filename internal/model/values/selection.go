@@ -146,11 +146,11 @@ func (t *Table) withCauses(c *Class, band int) (spans [maxCauses]uint32) {
 	}
 	for i := range c.factors {
 		f := &c.factors[i]
-		for p, pile := range f.piles {
+		for p, pile := range f.subsets {
 			switch {
 			case f.quotas != nil:
 				add(pile.causes, f.band(band)[p])
-			case len(f.piles) == 1:
+			case len(f.subsets) == 1:
 				add(pile.causes, c.bands[band].n)
 			default: // the class has one band
 				add(pile.causes, pile.spans)

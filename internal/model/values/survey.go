@@ -25,8 +25,8 @@ type builder struct {
 
 	lostValues, lostDependencies bool
 	// By rung: about how many counts it has, and how many bytes of words.
-	entries, wordBytes [Rungs]float64
-	keptValues         [Rungs]int
+	entries, wordBytes [Levels]float64
+	keptValues         [Levels]int
 }
 
 // scratch is the memory that one service hands to the next.
@@ -39,7 +39,7 @@ type scratch struct {
 	// By place in Owner.values.
 	tallies []tally  // all zero between groups
 	uses    []uint32 // all zero between services
-	cards   []card
+	tuples  []tuple
 	inGroup []uint32 // those with a tally
 	inRow   []*key
 	inOp    []uint32 // of used: those that the operation at hand has
@@ -68,7 +68,7 @@ const alwaysSuspect, leastSuspect = 256, 8
 
 func (b *builder) begin() {
 	b.rows, b.used = b.rows[:0], append(b.used[:0], used{})
-	b.tallies, b.cards = reuse.Resize(b.tallies, len(b.values)), reuse.Resize(b.cards, len(b.values))
+	b.tallies, b.tuples = reuse.Resize(b.tallies, len(b.values)), reuse.Resize(b.tuples, len(b.values))
 	b.uses = reuse.Resize(b.uses, len(b.values))
 	b.suspects.Reset()
 	b.resetClasses()

@@ -51,21 +51,21 @@ type factor struct {
 	counts  []uint32 // by card
 	// Cards that have the same causes make a pile. If there are several piles and
 	// several bands, quotas has the spans of each pile in each band, band by band.
-	piles  []pile
-	quotas []uint32
+	subsets []subset
+	quotas  []uint32
 
 	shuffle shuffle // of all its places, if it has no quotas. Only a reader has it.
 }
 
-type pile struct {
+type subset struct {
 	causes uint16
 	spans  uint32
 	// Only a reader has these.
-	cards []int32
-	ends  []uint32 // the spans of each card and of those before it
+	tuples []int32
+	ends   []uint32 // the spans of each card and of those before it
 }
 
-func (f *factor) card(i int) []uint32 { return f.values[i*len(f.columns):][:len(f.columns)] }
+func (f *factor) tuple(i int) []uint32 { return f.values[i*len(f.columns):][:len(f.columns)] }
 
 // Table is one service's values in one model. It is immutable.
 type Table struct {
@@ -232,41 +232,41 @@ func (t *Table) markCauses() {
 }
 
 func (t *Table) causesOf(f *factor, card int) (causes uint16) {
-	for j, v := range f.card(card) {
+	for j, v := range f.tuple(card) {
 		causes |= t.columns[f.columns[j]].causes[v]
 	}
 	return causes
 }
 
 // pile appends a factor's piles to none, in order and without their cards.
-func (t *Table) pile(f *factor, piles []pile) []pile {
+func (t *Table) subset(f *factor, piles []subset) []subset {
 	for card, n := range f.counts {
 		causes := t.causesOf(f, card)
-		at := findPile(piles, causes)
+		at := findSubset(piles, causes)
 		if at == len(piles) || piles[at].causes != causes {
-			piles = slices.Insert(piles, at, pile{causes: causes})
+			piles = slices.Insert(piles, at, subset{causes: causes})
 		}
 		piles[at].spans += n
 	}
 	return piles
 }
 
-func findPile(piles []pile, causes uint16) int {
+func findSubset(piles []subset, causes uint16) int {
 	return sort.Search(len(piles), func(i int) bool { return piles[i].causes >= causes })
 }
 
 // stack sorts a factor's cards into piles.
 func (t *Table) stack(f *factor) {
-	f.piles = t.pile(f, nil)
-	if len(f.piles) == 1 {
-		f.piles[0].cards, f.piles[0].ends = make([]int32, 0, len(f.counts)), make([]uint32, 0, len(f.counts))
+	f.subsets = t.subset(f, nil)
+	if len(f.subsets) == 1 {
+		f.subsets[0].tuples, f.subsets[0].ends = make([]int32, 0, len(f.counts)), make([]uint32, 0, len(f.counts))
 	}
 	for card, n := range f.counts {
-		p := &f.piles[findPile(f.piles, t.causesOf(f, card))]
+		p := &f.subsets[findSubset(f.subsets, t.causesOf(f, card))]
 		if len(p.ends) > 0 {
 			n += p.ends[len(p.ends)-1]
 		}
-		p.cards, p.ends = append(p.cards, int32(card)), append(p.ends, n)
+		p.tuples, p.ends = append(p.tuples, int32(card)), append(p.ends, n)
 	}
 }
 
@@ -277,7 +277,7 @@ func (c *Class) each(fn func(column int, value, spans uint32)) {
 	}
 	for _, f := range c.factors {
 		for card, n := range f.counts {
-			for j, v := range f.card(card) {
+			for j, v := range f.tuple(card) {
 				fn(f.columns[j], v, n)
 			}
 		}

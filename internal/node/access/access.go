@@ -31,23 +31,33 @@ func (g Guard) Allow(authorization string, state *tls.ConnectionState) bool {
 	if g.Tokens == nil {
 		return g.Roles == nil
 	}
-	scheme, token, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		_, token, _ = (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth()
-	}
-	got := sha256.Sum256([]byte(token))
+	got := sha256.Sum256([]byte(TokenOf(authorization)))
 	return slices.ContainsFunc(g.Tokens(), func(token string) bool {
 		want := sha256.Sum256([]byte(token))
 		return subtle.ConstantTimeCompare(got[:], want[:]) == 1
 	})
 }
 
+// TokenOf returns the bearer token or the basic password in an Authorization header.
+func TokenOf(authorization string) string {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		_, token, _ = (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth()
+	}
+	return token
+}
+
+// Challenge answers 401, in a way that has a browser ask for the token.
+func Challenge(w http.ResponseWriter) {
+	w.Header().Set("WWW-Authenticate", `Basic realm="tracefold: any user name, with the token as the password"`)
+	http.Error(w, "this needs the token or a client certificate", http.StatusUnauthorized)
+}
+
 // Handler answers 401 to the clients that g does not admit.
 func (g Guard) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !g.Allow(r.Header.Get("Authorization"), r.TLS) {
-			w.Header().Set("WWW-Authenticate", `Basic realm="tracefold: any user name, with the token as the password"`)
-			http.Error(w, "this needs the token or a client certificate", http.StatusUnauthorized)
+			Challenge(w)
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"tracefold/internal/model"
@@ -76,9 +78,10 @@ func (n Node) Check() error {
 	for key, size := range map[string]Bytes{"disk_bytes": n.DiskBytes, "memory_bytes": n.MemoryBytes} {
 		p.need(size == 0 || size >= minBudget, "%s is only %d bytes: give a unit, as in %dGiB", key, size, size)
 	}
-	for key, age := range map[string]time.Duration{"retain_models": n.RetainModels, "retain_sums": n.RetainSums} {
+	for key, age := range n.ages() {
 		p.need(age == 0 || age >= time.Second, "%s is %s: give an age, such as 168h for a week", key, age)
 	}
+	p.need(n.Bucket == "" || isBucket(n.Bucket), "bucket must be a URL like https://HOST/NAME, without keys in it")
 	p.need(n.Grace >= 0 && n.Grace <= 5*time.Minute, "grace is %s: use 0s to 5m", n.Grace)
 
 	p.address("http", n.HTTP)
@@ -87,6 +90,7 @@ func (n Node) Check() error {
 	case pki.Edge:
 		p.address("otlp_grpc", n.OTLPGRPC)
 		p.name("region", n.Region)
+		p.need(!n.HasRoles(), "sign_in and viewer_token_file do nothing on an edge: give them to every center node")
 		p.need(len(n.Centers) > 0, "centers is empty: list the centers' link addresses")
 		for _, addr := range n.Centers {
 			p.address("an entry of centers", addr)
@@ -99,6 +103,7 @@ func (n Node) Check() error {
 		p = append(p, span.CheckDimensions(n.Dimensions, dropped))
 	case pki.Center:
 		p.address("link", n.Link)
+		p.signIn(n.SignIn)
 		p.need(len(n.DropKeys) == 0, "drop_keys does nothing on a center: give it to every edge")
 	default:
 		p.need(false, "role is %q: use edge or center", n.Role)
@@ -122,4 +127,17 @@ func CheckSharedName(name string) error {
 		return nil
 	}
 	return fmt.Errorf("the shared name %q is no DNS name: give it without a scheme or port", name)
+}
+
+// ages returns the settings for retention, by key.
+func (n Node) ages() map[string]time.Duration {
+	return map[string]time.Duration{
+		"retain_models": n.RetainModels, "retain_sums": n.RetainSums, "retain_details": n.RetainDetails,
+		"retain_by_window": n.RetainByWindow, "retain_by_ten_minutes": n.RetainByTenMinutes, "retain_by_hour": n.RetainByHour,
+	}
+}
+
+func isBucket(address string) bool {
+	u, err := url.Parse(address)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.User == nil && u.RawQuery == "" && strings.Trim(u.Path, "/") != ""
 }

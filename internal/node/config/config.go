@@ -1,4 +1,4 @@
-// Package config is one node's configuration file; docs/configuration.md
+// Package config is one node's configuration file; docs/reference/configuration.md
 // describes it for users.
 package config
 
@@ -22,56 +22,132 @@ import (
 	"tracefold/internal/span"
 )
 
-// Node configures an edge or a center. Load makes its paths absolute.
+// Node configures an edge or a center. Load makes its paths absolute. A zero stands for the default.
+//
+// The fields' comments are written for users, because test/docs makes the manual's tables of settings from them.
+// It replaces a constant's name in brackets with its value. The tag "role" says which role a setting is for.
 type Node struct {
-	Role    string  `yaml:"role"` // pki.Edge or pki.Center
-	Name    string  `yaml:"name"`
-	Region  string  `yaml:"region,omitempty"`
-	Zone    string  `yaml:"zone,omitempty"`
-	DataDir string  `yaml:"data_dir"`
-	Peer    string  `yaml:"peer"`             // where the other nodes of the group reach this one
-	Listen  string  `yaml:"listen,omitempty"` // the IP address on which ports with a host name are opened
-	Voters  []Voter `yaml:"voters"`           // of a new group, and where to find one that exists
-	Raft    string  `yaml:"raft,omitempty"`   // see RaftAddr
-	TLS     TLS     `yaml:"tls"`
-
-	// Peers is the Peer of other nodes by name, for a new node whose Voters may be gone.
+	// `edge` or `center`.
+	Role string `yaml:"role"`
+	// The node's name, which is unique in its group. It has up to 63 letters, digits, dots, dashes or underscores.
+	Name string `yaml:"name"`
+	// The region's name, which must match the certificate.
+	Region string `yaml:"region,omitempty" role:"edge"`
+	// Replicas go to different zones where there are several.
+	Zone string `yaml:"zone,omitempty"`
+	// The directory for the node's data.
+	DataDir string `yaml:"data_dir"`
+	// The `host:port` on which the other nodes of its group reach it.
+	Peer string `yaml:"peer"`
+	// The IP address, such as `0.0.0.0`, on which to open every port whose host is a DNS name other than `localhost`.
+	// Default: the name's address.
+	Listen string `yaml:"listen,omitempty"`
+	// The first 1, 3 or 5 voters, each with `name`, `peer` and `raft`. Give every node of a new group the same list.
+	// After the first start it only says where to find the group.
+	Voters []Voter `yaml:"voters"`
+	// The `host:port` for etcd's traffic, if this node becomes a voter that `voters` does not list.
+	// Default: its own host, and the first voter's raft port.
+	Raft string `yaml:"raft,omitempty"`
+	// `ca`, `cert` and `key` name PEM files, which are read again when they change. `http` and `otlp_grpc` use TLS
+	// if either is beyond loopback, or with `serve: true`.
+	TLS TLS `yaml:"tls"`
+	// The `peer` of other nodes by name, for a new node whose `voters` may be gone.
 	Peers map[string]string `yaml:"peers,omitempty"`
-
-	// Installation is the same on all nodes that `init` sets up together, and keeps other installations' data out.
+	// The id that `init` gives to all its nodes. A node refuses data that has another.
+	// Default: from the certificate authority.
 	Installation string `yaml:"installation,omitempty"`
 
-	HTTP                string   `yaml:"http"`                         // an edge's ingest, or a center's UI and queries
-	TokenFile           string   `yaml:"token_file,omitempty"`         // holds the bearer tokens of HTTP and OTLPGRPC
-	MonitorTokenFile    string   `yaml:"monitor_token_file,omitempty"` // those of metrics and status
-	Token, MonitorToken string   `yaml:"-"`                            // what Load read there
-	SharedNames         []string `yaml:"shared_names,omitempty"`       // DNS names of the whole group, for its certificates
+	// The `host:port` of an edge's intake over HTTP, or of a center's UI and queries.
+	HTTP string `yaml:"http"`
+	// A file of tokens, one a line, of which a client must send one. Without it, a node with TLS takes only
+	// certificates, and a node without TLS admits anyone on its machine.
+	TokenFile string `yaml:"token_file,omitempty"`
+	// The same for `/metrics`, `/debug/pprof/` and an edge's status. The tokens of `token_file` never open those.
+	MonitorTokenFile    string `yaml:"monitor_token_file,omitempty"`
+	Token, MonitorToken string `yaml:"-"` // what Load read there
+	// DNS names of the whole group, which `init` puts in the node's certificate.
+	SharedNames []string `yaml:"shared_names,omitempty"`
 
-	DiskBytes   Bytes `yaml:"disk_bytes,omitempty"`   // 0 means the size of the disk
-	MemoryBytes Bytes `yaml:"memory_bytes,omitempty"` // 0 means by the size of the machine
+	// The node's disk budget, such as `500GiB`.
+	// Default: the whole disk.
+	DiskBytes Bytes `yaml:"disk_bytes,omitempty"`
+	// The node's memory budget.
+	// Default: half of the machine or container, up to [bytes node.memoryPerCore] a core and [bytes node.mostMemory] in all.
+	MemoryBytes Bytes `yaml:"memory_bytes,omitempty"`
 
+	// A window's length, in whole seconds up to 10 minutes. It is the same on every node, and cannot change once a region has data.
+	// Default: `[s config.DefaultWindow]`.
 	Window time.Duration `yaml:"window"`
-	Grace  time.Duration `yaml:"grace"`
+	// How long after its end a window is sealed, up to 5 minutes. It is the same on every node.
+	// Default: `[s config.DefaultGrace]`.
+	Grace time.Duration `yaml:"grace"`
 
-	// For edges.
-	OTLPGRPC    string        `yaml:"otlp_grpc,omitempty"`
-	Centers     []string      `yaml:"centers,omitempty"` // their link addresses
-	LinkRate    Rate          `yaml:"link_rate,omitempty"`
-	SpoolBytes  Bytes         `yaml:"spool_bytes,omitempty"` // for the whole region; 0 means by DiskBytes
-	DropKeys    []string      `yaml:"drop_keys,omitempty"`
-	Dimensions  []string      `yaml:"dimensions,omitempty"` // attribute keys that split rows, besides the default ones
-	StopDelay   time.Duration `yaml:"stop_delay,omitempty"` // how long it takes data after SIGTERM; 0 means 7 s, negative not at all
-	MaxError    float64       `yaml:"max_error,omitempty"`
-	RecallBytes Bytes         `yaml:"recall_bytes,omitempty"`  // lowers the size of the recall ring
-	SampleOneIn int           `yaml:"sample_one_in,omitempty"` // the uniform sample's highest rate; negative for none
-	ShardRate   Bytes         `yaml:"shard_rate,omitempty"`    // slows shards to so many bytes of cuts a second, to rehearse overload
+	// The `host:port` of intake over gRPC.
+	OTLPGRPC string `yaml:"otlp_grpc,omitempty" role:"edge"`
+	// The `link` address of each center node.
+	Centers []string `yaml:"centers,omitempty" role:"edge"`
+	// The most that the region puts on its link, headers included; at least `64kbit`. Models are planned for a
+	// quarter of it, and are coarsened if they need over half.
+	// Default: `[mbit config.DefaultLinkRate]`.
+	LinkRate Rate `yaml:"link_rate,omitempty" role:"edge"`
+	// The bound on the whole region's undelivered models.
+	// Default: [edge.spoolShare]% of `disk_bytes` for every three nodes.
+	SpoolBytes Bytes `yaml:"spool_bytes,omitempty" role:"edge"`
+	// Attribute keys to remove before anything is stored.
+	DropKeys []string `yaml:"drop_keys,omitempty" role:"edge"`
+	// Up to [span.maxAddedDimensions] attribute keys to use as dimensions, besides the default ones.
+	Dimensions []string `yaml:"dimensions,omitempty" role:"edge"`
+	// How long the edge goes on taking data after SIGTERM. `0s` or a negative time means not at all.
+	// Default: `[s edge.defaultStopDelay]`.
+	StopDelay time.Duration `yaml:"stop_delay,omitempty" role:"edge"`
+	// How far coarsening may widen the error of percentiles before it gives up call trees.
+	// Default: [model.defaultMaxError].
+	MaxError float64 `yaml:"max_error,omitempty" role:"edge"`
+	// A limit on the size of the ring. With `0` there is no recall, no search and no exemplar.
+	// Default: [edge.recallShare]% of `disk_bytes`, and what other uses leave free.
+	RecallBytes Bytes `yaml:"recall_bytes,omitempty" role:"edge"`
+	// The sample of real traces keeps at most one in so many, rounded up to a power of two. A negative number turns it off.
+	// Default: [supply.DefaultOneIn].
+	SampleOneIn int `yaml:"sample_one_in,omitempty" role:"edge"`
+	// Slows the shards to so many bytes of records a second, to rehearse overload.
+	ShardRate Bytes `yaml:"shard_rate,omitempty" role:"edge"`
 
-	// For centers.
-	Link           string        `yaml:"link,omitempty"`    // where regions deliver
-	Regions        []string      `yaml:"regions,omitempty"` // shown even before they report
-	RetainModels   time.Duration `yaml:"retain_models,omitempty"`
-	RetainSums     time.Duration `yaml:"retain_sums,omitempty"`
-	PassUnreadable bool          `yaml:"pass_unreadable,omitempty"` // see ledger.Config
+	// The `host:port` to which regions deliver.
+	Link string `yaml:"link,omitempty" role:"center"`
+	// Regions to show even before they report.
+	Regions []string `yaml:"regions,omitempty" role:"center"`
+	// How long models and real traces are kept.
+	// Default: `[h ledger.keepModels]`.
+	RetainModels time.Duration `yaml:"retain_models,omitempty" role:"center"`
+	// How long sums are kept.
+	// Default: `[h ledger.keepHistory]`.
+	RetainSums time.Duration `yaml:"retain_sums,omitempty" role:"center"`
+	// If a model cannot be decoded, show its window as lost and go on. Otherwise its region makes the model again,
+	// or waits if the raw data is gone.
+	// Default: `false`.
+	PassUnreadable bool `yaml:"pass_unreadable,omitempty" role:"center"`
+
+	// Who may sign in, and how.
+	SignIn SignIn `yaml:"sign_in,omitempty" role:"center"`
+	// A file of tokens that reach no real trace.
+	ViewerTokenFile string `yaml:"viewer_token_file,omitempty" role:"center"`
+	ViewerToken     string `yaml:"-"` // what Load read there
+
+	// An S3-compatible bucket for history, as `https://HOST/NAME` with an optional `/PREFIX`.
+	Bucket string `yaml:"bucket,omitempty" role:"center"`
+
+	// How long profiles and counts by attribute value are kept.
+	// Default: `[h ledger.keepHistory]`, or `retain_models` if that is set.
+	RetainDetails time.Duration `yaml:"retain_details,omitempty" role:"center"`
+	// How long sums are kept for each window.
+	// Default: `[h ledger.keepByWindow]`, or `retain_sums` if that is set.
+	RetainByWindow time.Duration `yaml:"retain_by_window,omitempty" role:"center"`
+	// How long sums are kept in steps of ten minutes.
+	// Default: `[h ledger.keepTenMinuteSteps]`.
+	RetainByTenMinutes time.Duration `yaml:"retain_by_ten_minutes,omitempty" role:"center"`
+	// How long sums are kept in steps of an hour.
+	// Default: `[h ledger.keepHourlySteps]`.
+	RetainByHour time.Duration `yaml:"retain_by_hour,omitempty" role:"center"`
 }
 
 // Voter is a node that embeds etcd.
@@ -143,6 +219,9 @@ func load(path string) (Node, error) {
 			return n, errors.New("it goes on after a line `---`: remove that line")
 		}
 	}
+	if err := n.expand(); err != nil {
+		return n, err
+	}
 	n.LinkRate = cmp.Or(n.LinkRate, DefaultLinkRate)
 	n.TLS.Serve = n.TLS.Serve || !Loopback(n.HTTP) || n.Role == pki.Edge && !Loopback(n.OTLPGRPC)
 	dir, err := filepath.Abs(filepath.Dir(path))
@@ -162,6 +241,9 @@ func load(path string) (Node, error) {
 		if *token, err = ReadTokens(file); err != nil && (!errors.Is(err, errNoTokens) || token == &n.Token && !n.TLS.Serve) {
 			return n, err
 		}
+	}
+	if err := n.readSignInSecrets(dir); err != nil {
+		return n, err
 	}
 	if err := n.Check(); err != nil {
 		return n, err

@@ -33,7 +33,7 @@ func (n *Node) settle(text []byte) error {
 			n.RecallBytes = 1
 		case key == "max_error" && alone.MaxError == 0,
 			key == "sample_one_in" && (alone.SampleOneIn == 0 || value.ShortTag() != "!!int"),
-			key == "retain_models" && alone.RetainModels == 0, key == "retain_sums" && alone.RetainSums == 0:
+			strings.HasPrefix(key, "retain_") && alone.ages()[key] == 0:
 			return fmt.Errorf("%s is %s%s", key, value.Value, hints[key])
 		}
 	}
@@ -44,6 +44,7 @@ const durationHint = "; write a time like 90s, 10m or 48h"
 
 var hints = map[string]string{
 	"window": durationHint, "grace": durationHint, "stop_delay": durationHint, "retain_models": durationHint, "retain_sums": durationHint,
+	"retain_details": durationHint, "retain_by_window": durationHint, "retain_by_ten_minutes": durationHint, "retain_by_hour": durationHint,
 	"max_error":     fmt.Sprintf("; write a share from %v, such as 0.05", model.MinError),
 	"sample_one_in": "; write 100, without quotes, for one trace in 100, or -1 for none",
 }

@@ -21,7 +21,7 @@ import (
 //
 //  1. A new voter copies the log as a learner, which has no vote.
 //  2. etcd's leader commits the new list.
-//  3. A majority of the new voters save it. From then on no opening can happen under the old list.
+//  3. A majority of the new voters save it. From then on no bootstrap can happen under the old list.
 //  4. etcd promotes the learner, or removes the former voter's member.
 
 const (
@@ -152,7 +152,7 @@ func (n *node) serveVote(_ context.Context, growing bool) (_ struct{}, err error
 	}
 	if err != nil { // if the list has it all the same, tend has it join as any voter does
 		n.stopServer()
-		n.setPhase(held)
+		n.setPhase(stopped)
 	}
 	return struct{}{}, err
 }
@@ -194,7 +194,7 @@ func (n *node) serveChange(ctx context.Context, c change) (voterList, error) {
 		return voterList{}, err
 	}
 	old := n.list()
-	l := old.next(self.Log.Opening)
+	l := old.next(self.Log.Bootstrap)
 	switch {
 	case c.Remove != "" && old.has(c.Remove):
 		l.remove(c.Remove, c.ID)
@@ -232,7 +232,7 @@ func checkChange(old, next voterList, members []*membership.Member, s survey) er
 	if len(next.Voters) > maxVoters {
 		return fmt.Errorf("a group can have at most %d voters", maxVoters)
 	}
-	// A voter that missed an opening is no member of etcd, whose quorum is then smaller than a majority of the
+	// A voter that missed a bootstrap is no member of etcd, whose quorum is then smaller than a majority of the
 	// list. So it could miss a majority of the next list, unless the change only removes such a voter.
 	absent := slices.DeleteFunc(slices.Clone(old.Voters), func(v Voter) bool {
 		return slices.ContainsFunc(members, func(m *membership.Member) bool { return v.is(m) && !m.IsLearner })
@@ -302,7 +302,7 @@ func (n *node) conform(ctx context.Context, s *server) (rev int64, _ error) {
 	if l.Version != logged.Version {
 		return 0, errors.New("the voters' log lacks their latest list, so the group must start again")
 	}
-	if n.report().Phase == opening { // it is the only member, and a majority of the list has pledged
+	if n.report().Phase == bootstrap { // it is the only member, and a majority of the list has promised
 		return rev, nil
 	}
 	if err := n.awaitSaved(ctx); err != nil {

@@ -176,6 +176,7 @@ func hedged[T any](ctx context.Context, c *client, patience time.Duration, try f
 	if err != nil {
 		return value, err
 	}
+	patience = patienceIn(c.node.cluster.Size(), patience)
 	next, giveUp := time.NewTimer(0), time.After(callTimeout)
 	for started, failed := 0, 0; tries.Err() == nil; {
 		select {

@@ -37,6 +37,9 @@ type Member struct {
 	Settings string `json:",omitempty"` // see Config
 	DropKeys string `json:",omitempty"` // those of its Config, a line each
 	Draining bool   // it should be given no new work or copies
+	Leaving  bool   `json:",omitempty"` // see SetLeaving
+	// Dedicated says that it is a voter of a large group, and should get work only if no other node can. See large.go.
+	Dedicated bool `json:"-"`
 }
 
 // Cluster is one node's membership of its group. It is safe for concurrent use.
@@ -85,7 +88,7 @@ func (c *Cluster) Wait() error {
 	return nil
 }
 
-// Self returns this node. Only Session, Voter and Draining ever change.
+// Self returns this node. Only Session, Voter, Dedicated and Draining ever change.
 func (c *Cluster) Self() Member {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -162,7 +165,7 @@ func (c *Cluster) observe(all bool, changed []Entry) {
 	c.view.update(changed)
 	c.known = c.view.members()
 	if i := slices.IndexFunc(c.known, func(m Member) bool { return m.ID == c.self.ID }); i >= 0 {
-		c.self.Voter, c.self.Draining = c.known[i].Voter, c.known[i].Draining
+		c.self.Voter, c.self.Dedicated, c.self.Draining = c.known[i].Voter, c.known[i].Dedicated, c.known[i].Draining
 	}
 	c.notify()
 }
@@ -208,22 +211,8 @@ func (v view) members() (known []Member) {
 		}
 	}
 	slices.SortFunc(known, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	dedicateVoters(known)
 	return known
-}
-
-// SetDraining marks or unmarks the member called name. The mark outlives restarts, but not its disk.
-func (c *Cluster) SetDraining(ctx context.Context, name string, draining bool) error {
-	for {
-		e, err := c.record(ctx, name)
-		if err != nil {
-			return err
-		}
-		m := decode[Member](e)
-		m.Draining = draining
-		if ok, err := c.Txn(ctx, []Cond{Unchanged(e.Key, e.Rev)}, Put(e.Key, encode(m))); ok || err != nil {
-			return err
-		}
-	}
 }
 
 // Forget declares that the member called name is gone with its disk. It must be away.

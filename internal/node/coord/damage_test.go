@@ -170,8 +170,8 @@ func TestAFailedReadIsNoDamage(t *testing.T) {
 	g.expect("a", "k", "first")
 }
 
-// failOpening starts a so that its opening passes its checks and takes its pledges, and then etcd cannot start.
-func (g *group) failOpening() (port net.Listener) {
+// failBootstrap starts a so that its bootstrap passes its checks and takes its promises, and then etcd cannot start.
+func (g *group) failBootstrap() (port net.Listener) {
 	t := g.t
 	a := peer.New(g.network.Host("operator"), g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "a"}))
 	g.launch("a")
@@ -185,7 +185,7 @@ func (g *group) failOpening() (port net.Listener) {
 func TestAVoterWhoseOpeningFailsGivesWay(t *testing.T) {
 	g := three(t)
 	g.leaveAWithTheBestLog()
-	port := g.failOpening()
+	port := g.failBootstrap()
 	g.start("b", "c")
 	g.expect("b", "k", "first")
 	check(t, port.Close())

@@ -24,7 +24,7 @@ import (
 
 var errNoData = errors.New("there is no etcd data")
 
-// raftLog is what a stopped etcd's data holds. Its positions lack their opening.
+// raftLog is what a stopped etcd's data holds. Its positions lack their bootstrap.
 type raftLog struct {
 	end, committed position
 	members        int // how many of them vote, at the least

@@ -2,6 +2,10 @@
 // transactional key-value space, the list of members, and roles held by one node at
 // a time. Start runs it on etcd, which the group's voters embed. Mem is its twin
 // for tests.
+//
+// A transaction that has returned success is on the disks of a majority of the voters, and survives the crash of all of
+// them. After an error it may or may not have been applied. A node can lose a role without knowing it yet, so each write
+// that depends on the role must carry the role's fence as a condition.
 package coord
 
 import (

@@ -34,6 +34,9 @@ func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Con
 		return sure.Err() == nil && (seen.rev == 0 || seen.holder == me || seen.retakes-excused > mostRetakes)
 	}
 	for c.await(ctx, free) {
+		if c.Self().Dedicated {
+			clock.Sleep(ctx, othersFirst)
+		}
 		if rev, _ := c.backend.txn(ctx, []Cond{Unchanged(key, seen.rev)}, []Op{me.put(key)}); rev != 0 {
 			slog.Info("Took a role", "role", role)
 			term, end := within(ctx, sure)

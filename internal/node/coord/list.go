@@ -28,10 +28,10 @@ type voterList struct {
 	Voters  []Voter
 	Group   int64 // see state. Only the versions of one group compare
 	Version int64 // 0 for the list that the group began with, and then from the clock
-	// Opening is the one in which this version was committed. Every later opening knows of it.
-	Opening int64
-	Former  []formerVoter `json:",omitempty"`
-	Growing bool          `json:",omitempty"` // the group is half way from one voter to three
+	// Bootstrap is the one in which this version was committed. Every later bootstrap knows of it.
+	Bootstrap int64         `json:"Opening"`
+	Former    []formerVoter `json:",omitempty"`
+	Growing   bool          `json:",omitempty"` // the group is half way from one voter to three
 }
 
 // formerVoter is a voter that was removed. The voters keep telling it so, in case it missed that.
@@ -60,10 +60,10 @@ func (l voterList) names() (names []string) {
 	return names
 }
 
-// next returns a later version with the same voters, to be committed in the given opening.
-func (l voterList) next(opening int64) voterList {
-	return voterList{Voters: slices.Clone(l.Voters), Former: slices.Clone(l.Former), Group: l.Group, Opening: opening,
-		Version: max(l.Version+1, opening, time.Now().UnixMilli())}
+// next returns a later version with the same voters, to be committed in the given bootstrap.
+func (l voterList) next(bootstrap int64) voterList {
+	return voterList{Voters: slices.Clone(l.Voters), Former: slices.Clone(l.Former), Group: l.Group, Bootstrap: bootstrap,
+		Version: max(l.Version+1, bootstrap, time.Now().UnixMilli())}
 }
 
 func (l *voterList) add(v Voter) {
@@ -171,8 +171,8 @@ func (n *node) learn(other standing) {
 	}
 	s, l, self := n.disk.get(), other.List, n.report()
 	related := self.related(other)
-	// A voter that has only begun an opening has not yet read the list in its own log.
-	missedIt := s.Saw.Opening > l.Opening || s.Opening > l.Opening && !s.Starting
+	// A voter that has only begun a bootstrap has not yet read the list in its own log.
+	missedIt := s.Saw.Bootstrap > l.Bootstrap || s.Bootstrap > l.Bootstrap && !s.Starting
 	if related && s.List.Voters != nil && l.Version > s.List.Version && missedIt {
 		n.abandonHistory(l)
 		return
@@ -182,15 +182,15 @@ func (n *node) learn(other standing) {
 	}
 }
 
-// abandonHistory is for a node that took part in an opening under voters which the group had already
+// abandonHistory is for a node that took part in a bootstrap under voters which the group had already
 // replaced with l. That takes `stop-waiting` or an old disk. What it did since is a second history, which
 // must not outrank the group's log. Its files are kept, so that the spans in them are counted.
 func (n *node) abandonHistory(l voterList) {
 	n.mu.Lock()
 	n.self.Gone = true // what it remembers belongs to that history too
 	n.mu.Unlock()
-	opening := n.origin().Latest
-	to := filepath.Join(n.Dir, KeptDir, fmt.Sprint(opening))
+	bootstrap := n.origin().Latest
+	to := filepath.Join(n.Dir, KeptDir, fmt.Sprint(bootstrap))
 	slog.Error("this node has run under voters that its group had replaced; its files are kept", "node", n.Name, "voters", l.names(), "in", to)
 	var err error
 	if !exists(to) {
@@ -199,8 +199,8 @@ func (n *node) abandonHistory(l voterList) {
 	if err == nil {
 		err = n.disk.update(func(s *state) {
 			s.distrust()
-			s.List, s.Abandoned = l, opening
-			s.Opening, s.Epoch, s.Saw = min(s.Opening, l.Opening-1), min(s.Epoch, l.Opening-1), position{}
+			s.List, s.Abandoned = l, bootstrap
+			s.Bootstrap, s.Epoch, s.Saw = min(s.Bootstrap, l.Bootstrap-1), min(s.Epoch, l.Bootstrap-1), position{}
 		})
 	}
 	n.cluster.end(errors.Join(fmt.Errorf("%w: the group's voters are %v", ErrRejoin, l.names()), err))
@@ -239,7 +239,7 @@ func (n *node) listening() bool {
 // earlierVoters is the part of a state in which earlier releases described their voters.
 type earlierVoters struct {
 	Seat   string                `json:",omitempty"` // a voter's raft address, and then the voters' names in brackets
-	Seated int64                 `json:",omitempty"` // the first opening under those voters
+	Seated int64                 `json:",omitempty"` // the first bootstrap under those voters
 	Grown  *struct{ To []Voter } `json:",omitempty"`
 }
 
@@ -255,7 +255,7 @@ func (n *node) upgradeList() error {
 	}
 	l := voterList{Group: s.Group}
 	if s.Seated > s.Group {
-		l.Version, l.Opening = s.Seated, s.Seated
+		l.Version, l.Bootstrap = s.Seated, s.Seated
 	}
 	for name := range strings.FieldsSeq(strings.Trim(s.Seat[strings.LastIndex(s.Seat, "[")+1:], "]")) {
 		v, ok := known.find(name)

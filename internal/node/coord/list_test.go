@@ -214,7 +214,7 @@ func (g *group) downgrade(name string, change func(*state)) {
 	d := must(openDisk(g.coordDir(name), name))
 	defer d.close()
 	check(g.t, d.update(func(s *state) {
-		s.Seat, s.Seated = fmt.Sprint(g.raftAddr(name), s.List.names()), max(s.List.Opening, s.Group)
+		s.Seat, s.Seated = fmt.Sprint(g.raftAddr(name), s.List.names()), max(s.List.Bootstrap, s.Group)
 		s.List = voterList{}
 		change(s)
 	}))

@@ -19,7 +19,7 @@ var errUnavailable = errors.New("no quorum is reachable")
 // goroutine that outlives the members' contexts.
 type Mem struct {
 	Epoch int64 // see Cluster.Epoch; set it before any Join
-	// ReadDelay is how long the answer to a read is on its way. Set it before any Join.
+	// ReadDelay is how long the answer to a read is on its way, while the keys may change. Set it before any Join.
 	ReadDelay time.Duration
 	voters    int
 

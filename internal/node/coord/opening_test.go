@@ -238,7 +238,7 @@ func TestAForgottenVoterEndsOnlyOnceTheOthersHaveAQuorumWithoutIt(t *testing.T) 
 	if slices.ContainsFunc(must(g.node("a").Members(t.Context())), func(m Member) bool { return m.Name == "c" }) {
 		t.Fatal("c is a member again")
 	}
-	opening := g.saved("a").Opening
+	opening := g.saved("a").Bootstrap
 	g.start("b")
 	eventually(t, "c is refused", func() bool { return len(g.refused) > 0 })
 	if err := <-g.refused; !strings.Contains(err.Error(), "forget --undo c") {
@@ -246,7 +246,7 @@ func TestAForgottenVoterEndsOnlyOnceTheOthersHaveAQuorumWithoutIt(t *testing.T) 
 	}
 	g.put("b", "k", "w")
 	g.expect("a", "k", "w")
-	if g.saved("a").Opening != opening {
+	if g.saved("a").Bootstrap != opening {
 		t.Fatal("the group had to start again")
 	}
 }

@@ -11,23 +11,23 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
-// Every installation has the same names for its nodes, and openings are numbered by the clock.
+// Every installation has the same names for its nodes, and bootstraps are numbered by the clock.
 // So a directory also records where it comes from, and one from elsewhere has no say.
 
 // origin is where a node's directory comes from.
 type origin struct {
 	Group  int64 // see state
-	Latest int64 // the last opening that it knows of
+	Latest int64 // the last bootstrap that it knows of
 	Alien  bool  // it was last used under another authority than the node's present one
 }
 
 func (n *node) origin() origin {
 	s := n.disk.get()
-	return origin{s.Group, max(s.Opening, s.Saw.Opening), s.Authority != "" && s.Authority != n.Peer.Credentials().Issuer()}
+	return origin{s.Group, max(s.Bootstrap, s.Saw.Bootstrap), s.Authority != "" && s.Authority != n.Peer.Credentials().Issuer()}
 }
 
 // outside reports whether the directory is known not to come from group. One of an
-// earlier release names no group, but cannot have seen an opening after this group's first.
+// earlier release names no group, but cannot have seen a bootstrap after this group's first.
 func (o origin) outside(group int64) bool {
 	return group != 0 && o.Group != group && (o.Group != 0 || o.Latest > group)
 }
@@ -51,8 +51,8 @@ func (s survey) group(majority int) (group int64) {
 	return group
 }
 
-// nameGroup returns the group that an opening from self's log continues. The log of an earlier release
-// names none, but an opening that was cut short may have given one to those who pledged.
+// nameGroup returns the group that a bootstrap from self's log continues. The log of an earlier release
+// names none, but a bootstrap that was cut short may have given one to those who promised.
 func (s survey) nameGroup(self report, number int64) int64 {
 	group := self.Group
 	for _, r := range s {

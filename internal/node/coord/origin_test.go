@@ -99,7 +99,7 @@ func TestTheFirstOpeningAfterAnUpgradeMayBeCutShort(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		g.downgrade(name, func(s *state) { s.Group, s.Seated = 0, 0 })
 	}
-	port := g.failOpening()
+	port := g.failBootstrap()
 	g.start("b", "c")
 	if check(t, port.Close()); g.id("a") != id {
 		t.Fatal("a joined as a new disk")

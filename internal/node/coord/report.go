@@ -40,7 +40,7 @@ type report struct {
 	Beat      int64
 	Seen      map[string]int64 // only if the asker is starting
 	Saw       position         // the furthest that it, or any node that asked, has seen committed
-	Stuck     bool             // it is held, and its disk is full, failing or hung or its last opening failed, so it counts as absent
+	Stuck     bool             // it is stopped, and its disk is full, failing or hung or its last bootstrap failed, so it counts as absent
 	Unread    bool             // it is stuck because reads of its etcd data fail
 	Forced    bool             // the operator has told it to stop waiting
 	Gone      bool             `json:"-"`
@@ -53,16 +53,17 @@ type report struct {
 
 	// About its disk. See state.
 	standing
-	Epoch, Pledged int64
-	Trust          trust
-	Old, Copied    bool
-	Log            position // the end of its log. While etcd runs, only the opening is known
-	Members        int      // how many of etcd's members vote there, at the least
+	Epoch       int64
+	Promised    int64 `json:"Pledged"`
+	Trust       trust
+	Old, Copied bool
+	Log         position // the end of its log. While etcd runs, only the bootstrap is known
+	Members     int      // how many of etcd's members vote there, at the least
 
 	// About its running etcd.
 	Leading bool     // proven, if the asker is starting
 	Led     bool     // it has a leader, or is one
-	Guests  []string // the runs that pledged themselves to its opening
+	Guests  []string // the runs that promised themselves to its bootstrap
 	Applied position // zero until the group has committed something on two disks
 	Digest  digest
 }
@@ -72,10 +73,10 @@ func (n *node) report() report {
 	s := n.disk.get()
 	n.mu.Lock()
 	r, server, testified := n.self, n.server, n.testified != 0
-	r.Stuck = r.Phase == held && (r.Unread || time.Since(n.wrote) > deadlockWait || time.Now().Before(n.givesWay))
+	r.Stuck = r.Phase == stopped && (r.Unread || time.Since(n.wrote) > deadlockWait || time.Now().Before(n.givesWay))
 	n.mu.Unlock()
 	r.Seen, r.ID, r.Beat, r.Saw = nil, s.ID, s.Beat, later(r.Saw, s.Saw)
-	r.Epoch, r.Pledged, r.Trust, r.Old, r.Copied = s.Epoch, s.Pledged, min(r.Trust, s.Trust), s.Old, s.Copied
+	r.Epoch, r.Promised, r.Trust, r.Old, r.Copied = s.Epoch, s.Promised, min(r.Trust, s.Trust), s.Old, s.Copied
 	l := s.List
 	if l.Voters == nil {
 		l.Voters = n.Seed
@@ -87,7 +88,7 @@ func (n *node) report() report {
 		return r
 	}
 	server.describe(&r, l.majority())
-	if r.Serving = r.Serving && l.has(n.Name); r.Serving && r.Phase == opening {
+	if r.Serving = r.Serving && l.has(n.Name); r.Serving && r.Phase == bootstrap {
 		r.Phase = voting
 		n.setPhase(voting)
 	}
@@ -113,7 +114,7 @@ func (n *node) serveReport(_ context.Context, h hello) (report, error) {
 	if r.Gone {
 		return r, errors.New("the node is stopping")
 	}
-	if r.Phase == held && !r.sound() && !h.Alien && n.votes() {
+	if r.Phase == stopped && !r.sound() && !h.Alien && n.votes() {
 		n.cluster.expect(h.Name)
 	}
 	if h.Beat == 0 {
@@ -130,7 +131,7 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	s := n.disk.get()
 	h := hello{Name: n.Name, Saw: s.Saw, standing: standing{n.origin(), s.List, n.report().Serving}}
 	n.mu.Lock()
-	epoch, opening, last := n.epoch, n.opening, n.watched[v.Name]
+	epoch, bootstrap, last := n.epoch, n.bootstrap, n.watched[v.Name]
 	n.mu.Unlock()
 	if epoch != 0 {
 		h.Beat = s.Beat
@@ -149,9 +150,9 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 		return r, err
 	}
 	switch {
-	case r.Log.Opening < opening:
+	case r.Log.Bootstrap < bootstrap:
 		return r, fmt.Errorf("voter %s has missed a start of the group", v.Name)
-	case r.Epoch != epoch || r.Log.Opening > opening && n.running() != nil:
+	case r.Epoch != epoch || r.Log.Bootstrap > bootstrap && n.running() != nil:
 		err = fmt.Errorf("%w: the group has started again", ErrRejoin)
 	case r.Run != last.Run && r.ID == last.ID && r.FirstBeat < last.Beat:
 		err = fmt.Errorf("%w: voter %s went back to an old disk, unnoticed by the others", ErrRejoin, v.Name)
@@ -162,7 +163,7 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.watched[v.Name], n.opening = r, max(n.opening, r.Log.Opening)
+	n.watched[v.Name], n.bootstrap = r, max(n.bootstrap, r.Log.Bootstrap)
 	return r, nil
 }
 
@@ -256,9 +257,9 @@ func (n *node) beat(ctx context.Context) {
 	var last survey
 	for failing := false; ctx.Err() == nil; clock.Sleep(ctx, beatEvery) {
 		n.mu.Lock()
-		seen, server, opening, testified := maps.Clone(n.self.Seen), n.server, n.opening, n.testified
+		seen, server, bootstrap, testified := maps.Clone(n.self.Seen), n.server, n.bootstrap, n.testified
 		n.mu.Unlock()
-		if testified != 0 && testified != opening { // a node that is no voter has lived through an opening
+		if testified != 0 && testified != bootstrap { // a node that is no voter has lived through a bootstrap
 			if lossy, _ := n.testify(ctx); lossy { // a failure is tried again
 				n.cluster.end(fmt.Errorf("%w: the group has lost what this node saw", ErrRejoin))
 			}
@@ -275,7 +276,7 @@ func (n *node) beat(ctx context.Context) {
 			}
 			s.Beat++
 			for _, r := range last {
-				if testified != 0 && r.Applied.Opening == testified {
+				if testified != 0 && r.Applied.Bootstrap == testified {
 					s.Saw = later(s.Saw, r.Applied)
 				}
 			}

@@ -142,7 +142,7 @@ func (n *node) failed(s *server, why error) {
 	}
 }
 
-// tryRaftPort keeps a node that could never run etcd from taking part in an opening, or from becoming a voter.
+// tryRaftPort keeps a node that could never run etcd from taking part in a bootstrap, or from becoming a voter.
 func (n *node) tryRaftPort() error {
 	if creds := n.Peer.Credentials(); creds == nil || creds.Files() == (pki.Files{}) {
 		return errors.New("a voter needs its certificates in files")
@@ -210,7 +210,7 @@ func (s *server) describe(r *report, majority int) {
 	r.Leading = etcd.Leader() == etcd.MemberID()
 	r.Led = etcd.Lead() != 0
 	r.Serving = member && r.Led && voting >= majority
-	r.Applied = position{Opening: r.Log.Opening, Term: etcd.Term()} // the term first, which errs low
+	r.Applied = position{Bootstrap: r.Log.Bootstrap, Term: etcd.Term()} // the term first, which errs low
 	r.Applied.Index = etcd.AppliedIndex()
 	if d := s.digest.Load(); d != nil {
 		r.Digest = *d
@@ -236,7 +236,7 @@ func (s *server) list(ctx context.Context, prefix string) ([]Entry, error) {
 	return p.entries, err
 }
 
-// application is a held voter's request to join.
+// application is a stopped voter's request to join.
 type application struct {
 	Voter  Voter
 	Report report
@@ -244,14 +244,16 @@ type application struct {
 
 // admission is what a voter needs to start as a learner.
 type admission struct {
-	Group, Epoch, Opening int64
-	List                  voterList
-	Members               string // as etcd's --initial-cluster
-	Bytes                 int64  // of the database
-	Openings              []openingRecord
+	Group      int64
+	Epoch      int64
+	Bootstrap  int64 `json:"Opening"`
+	List       voterList
+	Members    string            // as etcd's --initial-cluster
+	Bytes      int64             // of the database
+	Bootstraps []bootstrapRecord `json:"Openings"`
 }
 
-// serveAdmit replaces the member of a held voter with a new learner.
+// serveAdmit replaces the member of a stopped voter with a new learner.
 func (n *node) serveAdmit(ctx context.Context, app application) (admission, error) {
 	s, self, v := n.running(), n.report(), app.Voter
 	if s == nil || !self.admits(app.Report) {
@@ -260,7 +262,7 @@ func (n *node) serveAdmit(ctx context.Context, app application) (admission, erro
 	s.admitting.Lock()
 	defer s.admitting.Unlock()
 	etcd, u := s.etcd.Server, raftURL(v.RaftAddr)
-	openings, err := s.list(ctx, openingPrefix) // proves a quorum, and so one without v
+	bootstraps, err := s.list(ctx, bootstrapPrefix) // proves a quorum, and so one without v
 	if err != nil {
 		return admission{}, err
 	}
@@ -294,7 +296,7 @@ func (n *node) serveAdmit(ctx context.Context, app application) (admission, erro
 	learner := membership.NewMemberAsLearner("", types.URLs{u}, newID(v.Name), nil)
 	_, err = etcd.AddMember(ctx, *learner)
 	s.admitted = time.Now()
-	return admission{self.Group, self.Epoch, self.Log.Opening, n.list(), strings.Join(list, ","), etcd.Backend().Size(), decodeOpenings(openings)}, err
+	return admission{self.Group, self.Epoch, self.Log.Bootstrap, n.list(), strings.Join(list, ","), etcd.Backend().Size(), decodeBootstraps(bootstraps)}, err
 }
 
 // catchUp waits until this member has a leader and has applied the log. With promote, it then has a learner made a voter.

@@ -120,7 +120,10 @@ func (c *Cluster) register(first bool) (*session, error) {
 		return nil, err
 	}
 	s := &session{presence: presence{self.Name, newID(self.Name), lease}}
-	self.Session, self.Draining = "", record.Draining && record.ID == self.ID // a machine that replaces a drained one is there to stay
+	if record.Leaving && self.Session == "" || record.ID != self.ID { // it has been started again, or replaced, so it is wanted
+		record.Draining, record.Leaving = false, false
+	}
+	self.Session, self.Draining, self.Leaving = "", record.Draining, record.Leaving
 	rev, err := c.backend.txn(ctx, []Cond{Unchanged(known.Key, known.Rev), Unchanged(live.Key, 0)},
 		[]Op{Put(known.Key, encode(self)), s.put(live.Key)})
 	if rev == 0 {

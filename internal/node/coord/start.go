@@ -72,23 +72,23 @@ type node struct {
 	inspected      time.Time
 	unread         error // why that inspection could not read the log
 
-	entering sync.Mutex // held while a node pledges, joins the voters, opens or takes on their list
+	entering sync.Mutex // held while a node promises, joins the voters, opens or takes on their list
 
-	mu             sync.Mutex
-	self           report            // the fields that do not come from the disk or the server
-	server         *server           // nil unless this node's etcd runs
-	wrote          time.Time         // when a held voter's disk last had room, and took a write
-	givesWay       time.Time         // until when it counts as absent, after an opening that failed
-	epoch, opening int64             // of the group that this run has joined, or 0
-	testified      int64             // the opening that it has last compared its memory with
-	watched        map[string]report // each voter's last report since it joined
-	ignored        string            // which answers of the last survey did not count, and why
-	refused        bool              // one of those was for a certificate
+	mu               sync.Mutex
+	self             report            // the fields that do not come from the disk or the server
+	server           *server           // nil unless this node's etcd runs
+	wrote            time.Time         // when a stopped voter's disk last had room, and took a write
+	givesWay         time.Time         // until when it counts as absent, after a bootstrap that failed
+	epoch, bootstrap int64             // of the group that this run has joined, or 0
+	testified        int64             // the bootstrap that it has last compared its memory with
+	watched          map[string]report // each voter's last report since it joined
+	ignored          string            // which answers of the last survey did not count, and why
+	refused          bool              // one of those was for a certificate
 }
 
 // Start joins the group, and returns once this node is live in it. It waits for as
 // long as the group has no quorum, or might lose data by going on: see
-// docs/coordination.md. The node stays a member until ctx ends.
+// docs/internals/coordination.md. The node stays a member until ctx ends.
 func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	for {
 		c, err := start(ctx, cfg)
@@ -245,7 +245,7 @@ func (n *node) handle() {
 	peer.HandleJSON(n.Peer, withdrawnPath, n.serveWithdrawn)
 	peer.HandleJSON(n.Peer, namesakePath, n.serveNamesake)
 	peer.HandleJSON(n.Peer, admitPath, n.serveAdmit)
-	peer.HandleJSON(n.Peer, pledgePath, n.servePledge)
+	peer.HandleJSON(n.Peer, promisePath, n.servePromise)
 	peer.HandleJSON(n.Peer, stopWaitingPath, n.serveStopWaiting)
 	peer.HandleJSON(n.Peer, listPath, n.serveList)
 	peer.HandleJSON(n.Peer, changePath, n.serveChange)
@@ -280,14 +280,14 @@ func (n *node) startOver(why string) error {
 	return err
 }
 
-// belongTo ties this run to the opening that a voter is in.
+// belongTo ties this run to the bootstrap that a voter is in.
 func (n *node) belongTo(r report) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.epoch, n.opening = r.Epoch, r.Log.Opening
+	n.epoch, n.bootstrap = r.Epoch, r.Log.Bootstrap
 }
 
-// Epoch rises whenever the group starts without a majority of sound disks. A later
+// Epoch rises whenever the group starts without a majority of trusted disks. A later
 // epoch may lack what an earlier one wrote.
 func (c *Cluster) Epoch() int64 {
 	if mem, ok := c.backend.(*memClient); ok {
@@ -309,10 +309,10 @@ func (c *Cluster) Term() int64 {
 	}
 	c.node.mu.Lock()
 	defer c.node.mu.Unlock()
-	if c.node.testified != c.node.opening {
+	if c.node.testified != c.node.bootstrap {
 		return peer.NoTerm
 	}
-	return c.node.opening
+	return c.node.bootstrap
 }
 
 // errFatal marks what patiently must not retry.
@@ -348,7 +348,7 @@ func (n *node) release() {
 		client.close(n.cluster.session)
 	}
 	n.stopServer()
-	n.entering.Lock() // a pledge must not be written once the disk is free
+	n.entering.Lock() // a promise must not be written once the disk is free
 	defer n.entering.Unlock()
 	n.stopServer() // of a node that was just becoming a voter
 	n.mu.Lock()

@@ -39,23 +39,23 @@ type state struct {
 	Former string   // the ID that it last joined with, if that was replaced
 	Birth  string   // of the state file itself, and so wrong in a copy
 
-	Group     int64     // the number of the opening that began its group, or that first ran this format
+	Group     int64     // the number of the bootstrap that began its group, or that first ran this format
 	Authority string    // which signed its certificate when it last was a member
 	List      voterList // the latest that it knows of; without Voters until it has met its group
-	Abandoned int64     `json:",omitempty"` // the opening of a second history that it took part in, until the group knows
+	Abandoned int64     `json:",omitempty"` // the bootstrap of a second history that it took part in, until the group knows
 	earlierVoters
 
 	// The rest is for voters.
 	Seen      map[string]int64 // the highest Beat of each node
 	Epoch     int64            // see Cluster.Epoch
-	Opening   int64            // which the etcd data belongs to
-	Pledged   int64            // it joins no opening before this one
+	Bootstrap int64            `json:"Opening"`   // which the etcd data belongs to
+	Promised  int64            `json:"Pledged"`   // it joins no bootstrap before this one
 	Current   time.Time        `json:",omitzero"` // when its etcd last had a leader
 	Trust     trust
 	Old       bool              // the directory is copied or provably old, and has not caught up
 	Copied    bool              // it is the former
 	Joining   bool              // its log is the one set aside, if there is one
-	Starting  bool              // it has begun an opening, and its etcd has not run since
+	Starting  bool              // it has begun a bootstrap, and its etcd has not run since
 	Unwritten map[string][]byte `json:",omitempty"` // see account
 }
 
@@ -65,7 +65,7 @@ type trust int
 const (
 	useless trust = iota // absent or damaged
 	suspect              // it may have forgotten entries, so it says nothing of what was committed
-	sound
+	trusted
 )
 
 func (s *state) renew() {
@@ -168,8 +168,8 @@ func (d *disk) load(name string) error {
 		s.Copied = true
 		s.distrust()
 	}
-	s.Opening = max(s.Opening, s.Epoch) // the first release has only epochs
-	s.Pledged = max(s.Pledged, s.Opening)
+	s.Bootstrap = max(s.Bootstrap, s.Epoch) // the first release has only epochs
+	s.Promised = max(s.Promised, s.Bootstrap)
 	if s.Group == 0 {
 		if err := d.upgrade(); err != nil {
 			return err

@@ -10,7 +10,7 @@ import (
 )
 
 // The decisions of a voter, free of clocks, disks and networks. test/models/voter.pml
-// is their model, and docs/coordination.md has the diagram.
+// is their model, and docs/internals/coordination.md explains them.
 
 const (
 	turnUpWait   = 5 * time.Second  // for the other voters, before a majority opens without them
@@ -22,21 +22,21 @@ const (
 type phase int
 
 const (
-	held    phase = iota // stopped: the voter tells what its disk has, and nothing else
-	joining              // copying a leader's log, with its own kept aside
-	opening              // leading alone and serving nobody, until those who pledged have joined
+	stopped   phase = iota // stopped: the voter tells what its disk has, and nothing else
+	joining                // copying a leader's log, with its own kept aside
+	bootstrap              // leading alone and serving nobody, until those who promised have joined
 	voting
 )
 
-// position is a place in the group's history. An opening is one start of the group
+// position is a place in the group's history. A bootstrap is one start of the group
 // from a single log, and its number is higher than any before.
 type position struct {
-	Opening     int64
+	Bootstrap   int64 `json:"Opening"`
 	Term, Index uint64
 }
 
 func (p position) compare(q position) int {
-	return cmp.Or(cmp.Compare(p.Opening, q.Opening), cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+	return cmp.Or(cmp.Compare(p.Bootstrap, q.Bootstrap), cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
 func later(p, q position) position { return slices.MaxFunc([]position{p, q}, position.compare) }
@@ -47,8 +47,8 @@ type verb int
 const (
 	wait  verb = iota
 	join       // copy the log of action.leader
-	open       // take the pledges of action.with, and start the group from this voter's log
-	leave      // stop etcd and be held
+	open       // take the promises of action.with, and start the group from this voter's log
+	leave      // stop etcd and be stopped
 )
 
 type action struct {
@@ -56,7 +56,7 @@ type action struct {
 	why    string // of wait and leave
 	leader string
 	with   survey // this voter included
-	number int64  // of the opening
+	number int64  // of the bootstrap
 }
 
 // voter is what step remembers between surveys.
@@ -64,31 +64,31 @@ type voter struct {
 	name  string
 	group []string // every voter's name
 
-	since       time.Time            // of the last sign that waiting helps
-	heard, held int                  // the most so far
-	pledged     int64                // the highest so far
-	stranded    int                  // surveys in a row in which a majority ran, and none had a leader
-	ran         map[string]time.Time // when each was last heard to run its etcd, unless it was held since
+	since          time.Time            // of the last sign that waiting helps
+	heard, stopped int                  // the most so far
+	promised       int64                // the highest so far
+	stranded       int                  // surveys in a row in which a majority ran, and none had a leader
+	ran            map[string]time.Time // when each was last heard to run its etcd, unless it was stopped since
 }
 
 // step decides what a voter does about a survey, which must include its own report.
 func step(v voter, s survey, now time.Time) (voter, action) {
 	self, _ := s.find(v.name)
-	ready := s.where(func(r report) bool { return r.Phase == held && !r.Stuck })
-	hopeful := len(s) > v.heard || s.pledged() > v.pledged
-	if self.Phase == held {
-		hopeful = hopeful || len(ready) > v.held && len(ready) < len(s)
+	ready := s.where(func(r report) bool { return r.Phase == stopped && !r.Stuck })
+	hopeful := len(s) > v.heard || s.promised() > v.promised
+	if self.Phase == stopped {
+		hopeful = hopeful || len(ready) > v.stopped && len(ready) < len(s)
 	} else {
 		hopeful = hopeful || self.Phase == voting && self.Led ||
-			self.Phase == opening && s.any(func(r report) bool { return r.Phase == joining })
+			self.Phase == bootstrap && s.any(func(r report) bool { return r.Phase == joining })
 	}
 	if hopeful {
 		v.since = now
 	}
-	v.heard, v.held, v.pledged = max(v.heard, len(s)), max(v.held, len(ready)), max(v.pledged, s.pledged())
+	v.heard, v.stopped, v.promised = max(v.heard, len(s)), max(v.stopped, len(ready)), max(v.promised, s.promised())
 	v.ran = maps.Collect(maps.All(v.ran))
 	for _, r := range s {
-		if v.ran[r.Name] = now; r.Phase == held {
+		if v.ran[r.Name] = now; r.Phase == stopped {
 			delete(v.ran, r.Name)
 		}
 	}
@@ -97,13 +97,13 @@ func step(v voter, s survey, now time.Time) (voter, action) {
 	if v.stranded++; len(running) < v.majority() || s.any(func(r report) bool { return r.Led }) {
 		v.stranded = 0
 	}
-	if self.Phase == held {
+	if self.Phase == stopped {
 		return v, v.enter(self, s, ready, now)
 	}
 	return v, v.stay(self, s, ready, now.Sub(v.since))
 }
 
-// enter is the step of a held voter.
+// enter is the step of a stopped voter.
 func (v voter) enter(self report, s, ready survey, now time.Time) action {
 	for _, r := range s {
 		if r.admits(self) {
@@ -125,13 +125,13 @@ func (v voter) enter(self report, s, ready survey, now time.Time) action {
 		return action{why: best.Name + " has the best log, and is to start the group"}
 	}
 	// The clock keeps the number rising even if every disk has gone back.
-	return action{verb: open, with: ready, number: max(s.pledged()+1, s.saw().Opening+1, self.List.Opening, now.UnixMilli())}
+	return action{verb: open, with: ready, number: max(s.promised()+1, s.saw().Bootstrap+1, self.List.Bootstrap, now.UnixMilli())}
 }
 
 // admits reports whether r is a leader that v may join. One that is alone has no quorum
-// to show that it is current, so it takes only those who have just pledged to it.
+// to show that it is current, so it takes only those who have just promised to it.
 func (r report) admits(v report) bool {
-	return r.Leading && r.Log.Opening >= v.Pledged && (r.Phase == voting || slices.Contains(r.Guests, v.Run))
+	return r.Leading && r.Log.Bootstrap >= v.Promised && (r.Phase == voting || slices.Contains(r.Guests, v.Run))
 }
 
 // objection says why the group must not start from the best of these logs, or returns "".
@@ -166,14 +166,14 @@ func (v voter) objection(s survey, saw position) string {
 // stay is the step of a voter whose etcd runs. waited is its time without a leader.
 func (v voter) stay(self report, s, ready survey, waited time.Duration) action {
 	patience := electionWait
-	if self.Phase == opening || len(v.ran) >= v.majority() {
+	if self.Phase == bootstrap || len(v.ran) >= v.majority() {
 		patience = deadlockWait
 	}
 	able := s.where(func(r report) bool { return !r.Stuck })
 	mayOpen := len(able) == len(v.group) || len(able.where(report.sound)) >= v.majority() ||
 		ready.any(func(r report) bool { return r.Forced })
 	switch {
-	case able.pledged() > self.Log.Opening:
+	case able.promised() > self.Log.Bootstrap:
 		return action{verb: leave, why: "a voter has pledged itself to a later start of the group"}
 	case len(ready) > 0 && mayOpen && waited >= patience:
 		return action{verb: leave, why: "the group has no quorum without " + ready.names() + ", so it must start again"}
@@ -215,9 +215,9 @@ func (s survey) names() string {
 	return strings.Join(names, " and ")
 }
 
-func (s survey) pledged() (most int64) {
+func (s survey) promised() (most int64) {
 	for _, r := range s {
-		most = max(most, r.Pledged)
+		most = max(most, r.Promised)
 	}
 	return most
 }
@@ -247,18 +247,18 @@ func (s survey) best() report {
 }
 
 // runs reports whether its etcd runs on a log that it has adopted.
-func (r report) runs() bool { return r.Phase == opening || r.Phase == voting }
+func (r report) runs() bool { return r.Phase == bootstrap || r.Phase == voting }
 
 func (r report) usable() bool { return r.Trust != useless }
 
-func (r report) sound() bool { return r.Trust == sound }
+func (r report) sound() bool { return r.Trust == trusted }
 
 // outvoted reports whether a majority computed another digest than name did, at the same revision.
 func (s survey) outvoted(name string, majority int) bool {
 	own, _ := s.find(name)
 	return s.any(func(r report) bool {
 		d := r.Digest
-		return d != own.Digest && d.Rev == own.Digest.Rev && r.Log.Opening == own.Log.Opening &&
+		return d != own.Digest && d.Rev == own.Digest.Rev && r.Log.Bootstrap == own.Log.Bootstrap &&
 			len(s.where(func(other report) bool { return other.Digest == d })) >= majority
 	})
 }

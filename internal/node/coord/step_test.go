@@ -20,26 +20,26 @@ func decision(name string, voters int, s survey, waited time.Duration, now time.
 func TestScripts(t *testing.T) {
 	type change = func(*report)
 	disk := func(name string, index uint64, changes ...change) report {
-		r := report{Name: name, Run: name, Trust: sound, Pledged: 1, Log: position{1, 1, index}, Members: 3}
+		r := report{Name: name, Run: name, Trust: trusted, Promised: 1, Log: position{1, 1, index}, Members: 3}
 		for _, c := range changes {
 			c(&r)
 		}
 		return r
 	}
 	var (
-		old     = func(r *report) { r.Trust = suspect }
-		empty   = func(r *report) { r.Trust = useless }
-		runs    = func(r *report) { r.Phase = voting }
-		follows = func(r *report) { r.Phase, r.Led = voting, true }
-		leads   = func(r *report) { r.Phase, r.Led, r.Leading = voting, true, true }
-		alone   = func(r *report) { r.Phase, r.Leading, r.Guests = opening, true, []string{"an earlier run"} }
-		host    = func(r *report) { r.Guests = []string{"a"} }
-		pledged = func(r *report) { r.Pledged = 2 }
-		newer   = func(r *report) { r.Pledged, r.Log.Opening = 2, 2 }
-		forced  = func(r *report) { r.Forced = true }
-		witness = func(r *report) { r.Saw = position{1, 1, 9} }
-		wary    = func(r *report) { r.Seen = map[string]int64{"b": 1} }
-		ofFive  = func(r *report) { r.Members = 5 }
+		old      = func(r *report) { r.Trust = suspect }
+		empty    = func(r *report) { r.Trust = useless }
+		runs     = func(r *report) { r.Phase = voting }
+		follows  = func(r *report) { r.Phase, r.Led = voting, true }
+		leads    = func(r *report) { r.Phase, r.Led, r.Leading = voting, true, true }
+		alone    = func(r *report) { r.Phase, r.Leading, r.Guests = bootstrap, true, []string{"an earlier run"} }
+		host     = func(r *report) { r.Guests = []string{"a"} }
+		promised = func(r *report) { r.Promised = 2 }
+		newer    = func(r *report) { r.Promised, r.Log.Bootstrap = 2, 2 }
+		forced   = func(r *report) { r.Forced = true }
+		witness  = func(r *report) { r.Saw = position{1, 1, 9} }
+		wary     = func(r *report) { r.Seen = map[string]int64{"b": 1} }
+		ofFive   = func(r *report) { r.Members = 5 }
 	)
 	const long = time.Hour
 	for _, c := range []struct {
@@ -62,8 +62,8 @@ func TestScripts(t *testing.T) {
 		{"EPOCH: a later opening beats a longer log", survey{disk("a", 2, newer), disk("b", 9), disk("c", 9)}, 0, open},
 		{"PAIR: one may yet turn up", survey{disk("a", 5), disk("b", 4)}, turnUpWait / 2, wait},
 		{"PAIR: one stays away", survey{disk("a", 5), disk("b", 4)}, turnUpWait, open},
-		{"PLEDGE: a voter that pledged does not join the old leader", survey{disk("a", 5, pledged), disk("b", 5, leads)}, long, wait},
-		{"PLEDGE: which gives way", survey{disk("a", 5, leads), disk("b", 5, pledged)}, 0, leave},
+		{"PLEDGE: a voter that pledged does not join the old leader", survey{disk("a", 5, promised), disk("b", 5, leads)}, long, wait},
+		{"PLEDGE: which gives way", survey{disk("a", 5, leads), disk("b", 5, promised)}, 0, leave},
 		{"SECOND: one that nobody joins starts over", survey{disk("a", 5, alone), disk("b", 4)}, deadlockWait, leave},
 		{"a witness stops a pair", survey{disk("a", 5), disk("b", 4, witness)}, long, wait},
 		{"the operator overrules it", survey{disk("a", 5), disk("b", 4, old, witness, forced)}, long, open},
@@ -101,21 +101,21 @@ type simVoter struct {
 	run        int
 	phase      phase
 	trust      trust
-	pledged    int64
+	promised   int64
 	log        position
 	entries    uint8
-	unproven   bool   // the log descends from an opening that did not hear everybody
-	guests     [3]int // by voter: the run that pledged
+	unproven   bool   // the log descends from a bootstrap that did not hear everybody
+	guests     [3]int // by voter: the run that promised
 }
 
 // leads reports whether a quorum confirms voter i.
 func (w *world) leads(i int) bool {
-	return w.voters[i].phase == opening || w.follower(i) >= 0
+	return w.voters[i].phase == bootstrap || w.follower(i) >= 0
 }
 
 func (w *world) follower(i int) int {
 	for j, v := range w.voters {
-		if l := w.voters[i]; j != i && l.phase == voting && v.phase == voting && v.log.Opening == l.log.Opening && v.log.Index <= l.log.Index {
+		if l := w.voters[i]; j != i && l.phase == voting && v.phase == voting && v.log.Bootstrap == l.log.Bootstrap && v.log.Index <= l.log.Index {
 			return j
 		}
 	}
@@ -124,19 +124,19 @@ func (w *world) follower(i int) int {
 
 func (w *world) report(i int) report {
 	v := w.voters[i]
-	r := report{Name: voterNames[i], Run: fmt.Sprint(i, v.run), Phase: v.phase, Trust: v.trust, Pledged: v.pledged,
+	r := report{Name: voterNames[i], Run: fmt.Sprint(i, v.run), Phase: v.phase, Trust: v.trust, Promised: v.promised,
 		Log: v.log, Members: 3, Leading: w.leads(i)}
 	for j, run := range v.guests {
-		r.Led = r.Led || w.leads(j) && w.voters[j].log.Opening == v.log.Opening
+		r.Led = r.Led || w.leads(j) && w.voters[j].log.Bootstrap == v.log.Bootstrap
 		r.Guests = append(r.Guests, fmt.Sprint(j, run))
 	}
 	return r
 }
 
-func (v *simVoter) hold() { v.phase, v.guests, v.run = held, [3]int{}, v.run+1 }
+func (v *simVoter) hold() { v.phase, v.guests, v.run = stopped, [3]int{}, v.run+1 }
 
 func (v *simVoter) copyLog(from simVoter) {
-	v.log, v.entries, v.unproven, v.pledged, v.trust, v.phase = from.log, from.entries, from.unproven, from.log.Opening, sound, voting
+	v.log, v.entries, v.unproven, v.promised, v.trust, v.phase = from.log, from.entries, from.unproven, from.log.Bootstrap, trusted, voting
 }
 
 // act lets voter i hear those in the set heard, and do the first parts of what it decides.
@@ -153,22 +153,22 @@ func (w world) act(i, heard, parts int) world {
 		v.hold()
 	case join:
 		leader := &w.voters[a.leader[0]-'a']
-		if v.pledged = leader.log.Opening; parts > 1 {
+		if v.promised = leader.log.Bootstrap; parts > 1 {
 			v.copyLog(*leader)
 			leader.phase = voting
 		}
 	case open:
-		w.clock, v.pledged = a.number, a.number
+		w.clock, v.promised = a.number, a.number
 		if parts == 1 {
 			break
 		}
 		var guests [3]int
 		for _, r := range a.with {
 			j := r.Name[0] - 'a'
-			w.voters[j].pledged, guests[j] = a.number, w.voters[j].run
+			w.voters[j].promised, guests[j] = a.number, w.voters[j].run
 		}
 		if parts > 2 {
-			v.phase, v.trust, v.log.Opening, v.guests = opening, sound, a.number, guests
+			v.phase, v.trust, v.log.Bootstrap, v.guests = bootstrap, trusted, a.number, guests
 			v.unproven = v.unproven || len(a.with) < 3
 		}
 	}
@@ -201,7 +201,7 @@ func (w world) next() (list []world) {
 			list = append(list, w.write(i, 4))
 			for heard := range 8 {
 				for parts := 1; parts <= 3 && heard>>i&1 == 1; parts++ {
-					if after := w.act(i, heard, parts); after.clock <= 3 { // two openings
+					if after := w.act(i, heard, parts); after.clock <= 3 { // two bootstraps
 						list = append(list, after)
 					}
 				}
@@ -237,13 +237,13 @@ func TestEveryMixOfDisks(t *testing.T) {
 	t.Parallel()
 	const all, early = 3, 1 // sets of entries
 	disks := map[string]simVoter{
-		"intact":       {trust: sound, entries: all, log: position{1, 1, 2}},
-		"stale":        {trust: sound, entries: early, log: position{1, 1, 1}},
+		"intact":       {trust: trusted, entries: all, log: position{1, 1, 2}},
+		"stale":        {trust: trusted, entries: early, log: position{1, 1, 1}},
 		"copied":       {trust: suspect, entries: early, log: position{1, 1, 1}},
 		"moved":        {trust: suspect, entries: all, log: position{1, 1, 2}},
 		"empty":        {trust: useless},
 		"absent":       {absent: true, entries: all},
-		"undetectable": {trust: sound, entries: early, log: position{1, 1, 1}},
+		"undetectable": {trust: trusted, entries: early, log: position{1, 1, 1}},
 	}
 	states := 0
 	for a := range disks {
@@ -257,7 +257,7 @@ func TestEveryMixOfDisks(t *testing.T) {
 				w := world{clock: 1, crashes: 1}
 				for i, kind := range mix {
 					w.voters[i] = disks[kind]
-					w.voters[i].pledged = w.voters[i].log.Opening
+					w.voters[i].promised = w.voters[i].log.Bootstrap
 					w.owed |= disks[kind].entries
 				}
 				needsPerson := count("absent") > 1 || count("absent") == 1 && count("copied")+count("moved")+count("empty") > 0
@@ -291,7 +291,7 @@ func explore(t *testing.T, mix []string, start world, undetectable, needsPerson 
 
 // A rolling restart on busy machines: the leader has come back, and the third voter answers too slowly.
 func TestAVoterThatMissesASurveyMayStillElect(t *testing.T) {
-	a, b, c := report{Name: "a", Phase: voting, Trust: sound}, report{Name: "b", Phase: voting, Trust: sound}, report{Name: "c", Trust: sound}
+	a, b, c := report{Name: "a", Phase: voting, Trust: trusted}, report{Name: "b", Phase: voting, Trust: trusted}, report{Name: "c", Trust: trusted}
 	start := time.Now()
 	v, _ := step(voter{name: "a", group: voterNames[:3]}, survey{a, b, c}, start)
 	for waited, want := range map[time.Duration]verb{deadlockWait - time.Second: wait, deadlockWait + time.Second: leave} {

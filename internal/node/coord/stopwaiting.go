@@ -59,7 +59,7 @@ func (n *node) serveStopWaiting(ctx context.Context, remove []string) (GivenUp, 
 	switch {
 	case !l.has(n.Name):
 		return given, errors.New("it is no voter")
-	case s.any(func(r report) bool { return r.Leading || r.Led && given.Removed }) || n.report().Phase != held && !given.Removed:
+	case s.any(func(r report) bool { return r.Leading || r.Led && given.Removed }) || n.report().Phase != stopped && !given.Removed:
 		return given, errors.New("it is not waiting for other voters")
 	case len(s) < kept.majority():
 		return given, fmt.Errorf("%s. To go on without those for good, give --remove %s", v.objection(s, position{}), strings.Join(given.Voters, ","))
@@ -76,14 +76,14 @@ func (n *node) serveStopWaiting(ctx context.Context, remove []string) (GivenUp, 
 	return given, nil
 }
 
-// removeWithoutQuorum saves a list that no log has. The opening that follows writes it, and marks the loss.
+// removeWithoutQuorum saves a list that no log has. The bootstrap that follows writes it, and marks the loss.
 func (n *node) removeWithoutQuorum(old voterList, absent []string, s survey) error {
 	n.entering.Lock()
 	defer n.entering.Unlock()
 	if n.report().Gone || n.list().Version != old.Version {
 		return errors.New("it has moved on; try again")
 	}
-	l := old.next(max(s.pledged()+1, s.saw().Opening+1, time.Now().UnixMilli()))
+	l := old.next(max(s.promised()+1, s.saw().Bootstrap+1, time.Now().UnixMilli()))
 	for _, name := range absent {
 		l.remove(name, "")
 	}

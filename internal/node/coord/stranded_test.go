@@ -10,7 +10,7 @@ import (
 )
 
 func TestVotersThatHearEachOtherButElectNobodyStartAgain(t *testing.T) {
-	runs := func(name string, led bool) report { return report{Name: name, Phase: voting, Trust: sound, Led: led} }
+	runs := func(name string, led bool) report { return report{Name: name, Phase: voting, Trust: trusted, Led: led} }
 	for name, c := range map[string]struct {
 		survey survey
 		want   verb

@@ -42,7 +42,7 @@ func (n *node) followList(ctx context.Context) {
 	}
 	defer n.entering.Unlock()
 	n.mu.Lock()
-	current := n.testified >= max(n.list().Opening, 1)
+	current := n.testified >= max(n.list().Bootstrap, 1)
 	n.mu.Unlock()
 	switch votes, runs := n.votes(), n.running() != nil; {
 	case votes && !runs:
@@ -60,11 +60,11 @@ func (n *node) followList(ctx context.Context) {
 func (n *node) retire() error {
 	n.stopServer()
 	n.mu.Lock()
-	n.self.Phase, n.self.Trust, n.self.Log = held, useless, position{}
+	n.self.Phase, n.self.Trust, n.self.Log = stopped, useless, position{}
 	n.mu.Unlock()
 	err := n.disk.update(func(s *state) {
 		s.Trust, s.Joining, s.earlierVoters = useless, false, earlierVoters{}
-		s.Epoch, s.Opening, s.Pledged = 0, 0, 0
+		s.Epoch, s.Bootstrap, s.Promised = 0, 0, 0
 	})
 	if err != nil {
 		return err

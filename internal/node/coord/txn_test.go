@@ -32,7 +32,7 @@ func TestALargeTransactionIsGivenLongerBeforeItIsTriedAgain(t *testing.T) {
 			}
 			conn := must(grpc.NewClient("passthrough:///none", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(inASecond)))
 			defer conn.Close()
-			n := &node{Config: Config{Seed: []Voter{{Name: "a"}}}, disk: new(disk)}
+			n := &node{Config: Config{Seed: []Voter{{Name: "a"}}}, disk: new(disk), cluster: new(Cluster)}
 			n.disk.saved.Store(new(state))
 			c := &client{life: t.Context(), node: n, conns: map[string]*grpc.ClientConn{"a": conn}, preferred: "a"}
 			if rev, err := c.txn(t.Context(), nil, []Op{Put("k", make([]byte, size))}); rev != 7 || tries.Load() != want {

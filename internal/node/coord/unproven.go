@@ -13,7 +13,7 @@ import (
 )
 
 // A start of the group by fewer than all its disks proves nothing about the rest. This
-// file keeps account of such openings, so that what they may have lost is never hidden.
+// file keeps account of such bootstraps, so that what they may have lost is never hidden.
 
 // RestoredKey is rewritten when the group starts from copies of its voters' directories,
 // and so may have lost whatever it did after they were made. It holds the time, as text.
@@ -26,10 +26,10 @@ const CopiedKey = "copied"
 const KeptDir = "kept"
 
 const (
-	openingPrefix  = ownPrefix + "opening/" // by number: an openingRecord
-	unprovenPrefix = ownPrefix + "unproven/"
-	unheardPrefix  = unprovenPrefix + "unheard/" // by voter: a Stretch with no end
-	lostPrefix     = unprovenPrefix + "lost/"    // by opening: a Stretch
+	bootstrapPrefix = ownPrefix + "opening/" // by number: an bootstrapRecord
+	unprovenPrefix  = ownPrefix + "unproven/"
+	unheardPrefix   = unprovenPrefix + "unheard/" // by voter: a Stretch with no end
+	lostPrefix      = unprovenPrefix + "lost/"    // by bootstrap: a Stretch
 )
 
 // Stretch is a time from which the group may lack what it committed.
@@ -58,28 +58,28 @@ func Unproven(ctx context.Context, kv KV) (list []Stretch, err error) {
 	return list, err
 }
 
-// openingRecord lets any node find out later whether an opening lost what it saw committed.
-type openingRecord struct {
+// bootstrapRecord lets any node find out later whether a bootstrap lost what it saw committed.
+type bootstrapRecord struct {
 	Number int64
 	From   position  // the end of the log that it started from
 	Since  time.Time // when that log was last current
 	Marked bool      // it was reported as a loss at once
 }
 
-// passedOver reports whether the opening lacks something that was seen committed before it.
-func (o openingRecord) passedOver(saw position) bool {
-	return saw.Opening < o.Number && saw.compare(o.From) > 0
+// passedOver reports whether the bootstrap lacks something that was seen committed before it.
+func (o bootstrapRecord) passedOver(saw position) bool {
+	return saw.Bootstrap < o.Number && saw.compare(o.From) > 0
 }
 
-func (o openingRecord) loss(reason string) (key string, value []byte) {
+func (o bootstrapRecord) loss(reason string) (key string, value []byte) {
 	return fmt.Sprint(lostPrefix, o.Number), encode(Stretch{Reason: reason, Since: o.Since, Until: time.Now()})
 }
 
-// account returns the epoch of an opening, and the keys that it must write before anyone joins.
+// account returns the epoch of a bootstrap, and the keys that it must write before anyone joins.
 func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 	best, unheard := a.with.best(), n.voter.unheard(a.with)
 	// No log has a list that the operator made without a quorum. Those that it left out may have more.
-	forced := best.List.Opening > best.Log.Opening
+	forced := best.List.Bootstrap > best.Log.Bootstrap
 	for _, f := range best.List.Former {
 		if forced && f.ID == "" {
 			unheard = append(unheard, f.Name)
@@ -89,7 +89,7 @@ func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 		return a.number, nil
 	}
 	keys = map[string][]byte{}
-	maps.Copy(keys, n.disk.get().Unwritten) // from an opening that a crash cut short
+	maps.Copy(keys, n.disk.get().Unwritten) // from a bootstrap that a crash cut short
 	epoch = best.Epoch
 	if forced || len(a.with.where(report.sound)) < n.voter.majority() {
 		slog.Warn("too few voters have sound data, so the group starts a new epoch from the best log, which is this node's", "node", n.Name)
@@ -97,7 +97,7 @@ func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 	} else if len(unheard) == 0 && best.Log.compare(a.with.saw()) >= 0 {
 		return epoch, keys
 	}
-	o := openingRecord{Number: a.number, From: best.Log, Since: n.disk.get().Current}
+	o := bootstrapRecord{Number: a.number, From: best.Log, Since: n.disk.get().Current}
 	if o.Since.IsZero() {
 		o.Since = time.Now()
 	}
@@ -117,7 +117,7 @@ func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 			keys[unheardPrefix+name] = encode(Stretch{Since: o.Since})
 		}
 	}
-	keys[fmt.Sprint(openingPrefix, o.Number)] = encode(o)
+	keys[fmt.Sprint(bootstrapPrefix, o.Number)] = encode(o)
 	return epoch, keys
 }
 
@@ -140,17 +140,17 @@ func (s *server) writeAccount(ctx context.Context, keys map[string][]byte) error
 	return nil
 }
 
-func decodeOpenings(entries []Entry) (list []openingRecord) {
+func decodeBootstraps(entries []Entry) (list []bootstrapRecord) {
 	for _, e := range entries {
-		list = append(list, decode[openingRecord](e))
+		list = append(list, decode[bootstrapRecord](e))
 	}
 	return list
 }
 
-// keepIfPassedOver returns the openings that lost something which this node saw committed.
+// keepIfPassedOver returns the bootstraps that lost something which this node saw committed.
 // Its files may then be the last of that, so it first links them where nothing deletes them.
-func (n *node) keepIfPassedOver(openings []openingRecord) (lossy []openingRecord, err error) {
-	for _, o := range openings {
+func (n *node) keepIfPassedOver(bootstraps []bootstrapRecord) (lossy []bootstrapRecord, err error) {
+	for _, o := range bootstraps {
 		if o.passedOver(n.disk.get().Saw) {
 			lossy = append(lossy, o)
 		}
@@ -170,16 +170,16 @@ func (n *node) keepIfPassedOver(openings []openingRecord) (lossy []openingRecord
 	return lossy, linkAll(n.Dir, dirs, to)
 }
 
-// testify tells the group, and the caller, whether an opening lost anything that this node saw committed.
+// testify tells the group, and the caller, whether a bootstrap lost anything that this node saw committed.
 func (n *node) testify(ctx context.Context) (lost bool, err error) {
 	n.mu.Lock()
-	opening := n.opening
+	bootstrap := n.bootstrap
 	n.mu.Unlock()
-	entries, err := n.cluster.List(ctx, openingPrefix)
+	entries, err := n.cluster.List(ctx, bootstrapPrefix)
 	if err != nil {
 		return false, err
 	}
-	lossy, err := n.keepIfPassedOver(decodeOpenings(entries))
+	lossy, err := n.keepIfPassedOver(decodeBootstraps(entries))
 	if err != nil {
 		return false, err
 	}
@@ -190,17 +190,17 @@ func (n *node) testify(ctx context.Context) (lost bool, err error) {
 		}
 	}
 	if second := n.disk.get().Abandoned; second != 0 {
-		o := openingRecord{Number: second, Since: time.UnixMilli(second)}
+		o := bootstrapRecord{Number: second, Since: time.UnixMilli(second)}
 		ops = append(ops, Put(o.loss("former voters ran on their own for a while, so acknowledged data may be lost")))
 	}
 	if _, err = n.cluster.Txn(ctx, nil, ops...); err == nil {
-		err = n.disk.update(func(s *state) { s.Saw, s.Abandoned = later(s.Saw, position{Opening: opening}), 0 })
+		err = n.disk.update(func(s *state) { s.Saw, s.Abandoned = later(s.Saw, position{Bootstrap: bootstrap}), 0 })
 	}
 	if err == nil {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		if len(lossy) == 0 || n.testified == 0 { // otherwise this run is about to end
-			n.testified = opening
+			n.testified = bootstrap
 		}
 	}
 	return len(lossy) > 0, err

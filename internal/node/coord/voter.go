@@ -16,7 +16,7 @@ import (
 // This file carries out what step decides.
 
 const (
-	pledgePath = "/coord/pledge"
+	promisePath = "/coord/pledge"
 
 	giveWayFor = 3 * turnUpWait
 )
@@ -35,7 +35,7 @@ func (n *node) hold() error {
 	if err := n.disk.tidy(); err != nil {
 		return err
 	}
-	s, trust := n.disk.get(), sound
+	s, trust := n.disk.get(), trusted
 	var unread error
 	log, err := inspect(n.disk.etcdDir())
 	switch {
@@ -47,17 +47,17 @@ func (n *node) hold() error {
 			slog.Warn("the etcd data is damaged, and will not be used", "node", n.Name, "err", err)
 		}
 	}
-	log.end.Opening, log.committed.Opening = s.Opening, s.Opening
+	log.end.Bootstrap, log.committed.Bootstrap = s.Bootstrap, s.Bootstrap
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if err == nil && s.Saw.Opening == s.Opening { // what it committed while it led alone does not count
+	if err == nil && s.Saw.Bootstrap == s.Bootstrap { // what it committed while it led alone does not count
 		n.committed = log.committed
 	}
 	if n.inspected = time.Now(); s.Starting && len(n.list().Voters) > 1 {
 		slog.Warn("its last try to start the group failed, so this voter lets the others try first", "node", n.Name)
 		n.givesWay = n.inspected.Add(giveWayFor)
 	}
-	n.self.Phase, n.self.Guests, n.self.Unread, n.unread = held, nil, unread != nil, unread
+	n.self.Phase, n.self.Guests, n.self.Unread, n.unread = stopped, nil, unread != nil, unread
 	n.self.Log, n.self.Members, n.self.Trust = log.end, log.members, trust
 	return nil
 }
@@ -80,7 +80,7 @@ func (n *node) decide(s survey) (a action) {
 	return a
 }
 
-// enter takes one step of a held voter, and returns nil if its etcd then runs.
+// enter takes one step of a stopped voter, and returns nil if its etcd then runs.
 func (n *node) enter(ctx context.Context) error {
 	if err := n.tryDisk(); err != nil {
 		return err
@@ -106,7 +106,7 @@ func (n *node) enter(ctx context.Context) error {
 	defer n.entering.Unlock()
 	carryOut := map[verb]func(context.Context, action) error{join: n.follow, open: n.open}[a.verb]
 	if err := carryOut(ctx, a); err != nil {
-		if n.report().Phase != held {
+		if n.report().Phase != stopped {
 			if err := n.hold(); err != nil {
 				n.cluster.end(fmt.Errorf("%w: %w", ErrRejoin, err))
 			}
@@ -130,7 +130,7 @@ func (n *node) readAgain(s survey) error {
 	return cmp.Or(n.hold(), why)
 }
 
-// tryDisk proves now and then that this voter could keep a pledge, and run etcd.
+// tryDisk proves now and then that this voter could keep a promise, and run etcd.
 func (n *node) tryDisk() error {
 	if err := n.disk.keepRoom(); err != nil || time.Since(n.wrote) < beatEvery {
 		return err
@@ -153,14 +153,14 @@ func (n *node) setPhase(p phase) {
 // adopt makes the etcd data, which has caught up or is to lead, this voter's sound log.
 func (n *node) adopt(group, epoch, number int64, unwritten map[string][]byte) error {
 	err := n.disk.update(func(s *state) {
-		s.Group, s.Epoch, s.Opening, s.Unwritten = group, epoch, number, unwritten
-		s.Trust, s.Old, s.Copied, s.Joining = sound, false, false, false
+		s.Group, s.Epoch, s.Bootstrap, s.Unwritten = group, epoch, number, unwritten
+		s.Trust, s.Old, s.Copied, s.Joining = trusted, false, false, false
 		s.Starting = n.running() == nil // a log that is to lead is adopted before etcd starts on it
 	})
 	if err == nil {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.self.Trust, n.self.Log, n.self.Unread = sound, position{Opening: number}, false
+		n.self.Trust, n.self.Log, n.self.Unread = trusted, position{Bootstrap: number}, false
 	}
 	return err
 }
@@ -198,10 +198,10 @@ func (n *node) copyLog(ctx context.Context, leader string) error {
 	if err := n.enrol(ad.Group); err != nil {
 		return err
 	}
-	if _, err := n.keepIfPassedOver(ad.Openings); err != nil {
+	if _, err := n.keepIfPassedOver(ad.Bootstraps); err != nil {
 		return err
 	}
-	if err := cmp.Or(n.keepList(ad.List), n.disk.update(func(s *state) { s.Pledged = ad.Opening })); err != nil {
+	if err := cmp.Or(n.keepList(ad.List), n.disk.update(func(s *state) { s.Promised = ad.Bootstrap })); err != nil {
 		return err
 	}
 	n.setPhase(joining)
@@ -219,7 +219,7 @@ func (n *node) copyLog(ctx context.Context, leader string) error {
 	if err := n.verify(n.running()); err != nil {
 		return err
 	}
-	if err := n.adopt(ad.Group, ad.Epoch, ad.Opening, nil); err != nil {
+	if err := n.adopt(ad.Group, ad.Epoch, ad.Bootstrap, nil); err != nil {
 		return err
 	}
 	return os.RemoveAll(n.disk.asideDir())
@@ -234,8 +234,8 @@ func (n *node) promote(ctx context.Context) error {
 	return nil
 }
 
-// pledge asks a voter to give up every opening before Number, if it is still as it reported.
-type pledge struct {
+// promise asks a voter to give up every bootstrap before Number, if it is still as it reported.
+type promise struct {
 	Number int64
 	Run    string
 	Log    position
@@ -244,38 +244,38 @@ type pledge struct {
 	Group  int64 // for a log of an earlier release, which names none
 }
 
-func (n *node) servePledge(_ context.Context, p pledge) (struct{}, error) {
+func (n *node) servePromise(_ context.Context, p promise) (struct{}, error) {
 	if !n.entering.TryLock() {
 		return struct{}{}, errors.New("it is busy starting")
 	}
 	defer n.entering.Unlock()
-	return struct{}{}, n.pledge(p)
+	return struct{}{}, n.promise(p)
 }
 
-func (n *node) pledge(p pledge) error {
+func (n *node) promise(p promise) error {
 	if r := n.report(); !r.grants(p) {
 		return fmt.Errorf("voter %s has moved on", n.Name)
 	}
 	return n.disk.update(func(s *state) {
-		if s.Pledged = p.Number; s.Group == 0 && s.Opening != 0 && !n.origin().outside(p.Group) {
+		if s.Promised = p.Number; s.Group == 0 && s.Bootstrap != 0 && !n.origin().outside(p.Group) {
 			s.Group = p.Group
 		}
 	})
 }
 
-func (r report) pledge(number int64) pledge {
-	return pledge{number, r.Run, r.Log, r.Trust, r.List.Version, 0}
+func (r report) promise(number int64) promise {
+	return promise{number, r.Run, r.Log, r.Trust, r.List.Version, 0}
 }
 
-func (r report) grants(p pledge) bool {
+func (r report) grants(p promise) bool {
 	p.Group = 0
-	return r.Phase == held && !r.Gone && p.Number > r.Pledged && p == r.pledge(p.Number)
+	return r.Phase == stopped && !r.Gone && p.Number > r.Promised && p == r.promise(p.Number)
 }
 
 // open starts the group from this voter's log, with it as the only member. The others then join.
 func (n *node) open(ctx context.Context, a action) error {
 	self, _ := a.with.find(n.Name)
-	if err := n.pledge(self.pledge(a.number)); err != nil {
+	if err := n.promise(self.promise(a.number)); err != nil {
 		return err
 	}
 	group := a.number
@@ -284,10 +284,10 @@ func (n *node) open(ctx context.Context, a action) error {
 	}
 	var guests []string
 	for _, r := range a.with.where(func(r report) bool { return r.Name != n.Name }) {
-		p := r.pledge(a.number)
+		p := r.promise(a.number)
 		p.Group = group
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		_, err := peer.CallJSON[pledge, struct{}](ctx, n.Peer, n.addr(r.Name), pledgePath, p)
+		_, err := peer.CallJSON[promise, struct{}](ctx, n.Peer, n.addr(r.Name), promisePath, p)
 		if cancel(); err != nil {
 			return err
 		}
@@ -299,7 +299,7 @@ func (n *node) open(ctx context.Context, a action) error {
 	cfg.InitialClusterToken, cfg.ForceNewCluster = fmt.Sprint(a.number), self.Trust != useless
 	var err error
 	if cfg.ForceNewCluster {
-		// The state goes first, so that no log ranks as this opening's without its account.
+		// The state goes first, so that no log ranks as this bootstrap's without its account.
 		if err = n.adopt(group, epoch, a.number, unwritten); err == nil {
 			err = n.disk.commitAll(uint64(a.number))
 		}
@@ -325,7 +325,7 @@ func (n *node) open(ctx context.Context, a action) error {
 	n.disk.shrink(s)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.self.Phase, n.self.Guests = opening, guests
+	n.self.Phase, n.self.Guests = bootstrap, guests
 	return nil
 }
 
@@ -335,7 +335,7 @@ func (n *node) supervise(s survey) {
 	switch a := n.decide(s); {
 	case a.verb == leave:
 		n.cluster.end(fmt.Errorf("%w: %s", ErrRejoin, a.why))
-	case self.List.Opening > self.Log.Opening:
+	case self.List.Bootstrap > self.Log.Bootstrap:
 		n.cluster.end(fmt.Errorf("%w: its voters come from a later start of the group", ErrRejoin))
 	case s.outvoted(n.Name, n.voter.majority()):
 		err := n.disk.update(func(s *state) { s.Trust = useless })

@@ -21,7 +21,7 @@ import (
 
 const (
 	versionHeader   = "Tracefold-Peer"
-	protocolVersion = "5"
+	protocolVersion = "6"
 	causeHeader     = "Tracefold-Cause"
 
 	// MaxMessage is the most bytes of one request or answer.

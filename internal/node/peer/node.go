@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -84,6 +85,10 @@ func (n *Node) start(ctx context.Context, addr string) (<-chan error, error) {
 	}
 	n.mu.Lock()
 	n.addr = listener.Addr().String()
+	if host, _, _ := net.SplitHostPort(addr); host != "" { // members list it by that name, and the port may have been 0
+		_, port, _ := net.SplitHostPort(n.addr)
+		n.addr = net.JoinHostPort(host, port)
+	}
 	n.mu.Unlock()
 	if n.creds != nil {
 		listener = tls.NewListener(batched.Listener{Listener: listener}, n.creds.ServerTLS(n.creds.Identity().SameGroup))
@@ -117,7 +122,7 @@ func (n *Node) start(ctx context.Context, addr string) (<-chan error, error) {
 	return done, nil
 }
 
-// Addr returns the address that the node listens on, or "". Calls to it skip the network.
+// Addr returns the address by which others reach the node, or "". Calls to it skip the network.
 func (n *Node) Addr() string {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
@@ -135,6 +140,9 @@ func (n *Node) handlers(path string) (callHandler, func(context.Context, net.Con
 
 func (n *Node) route(w http.ResponseWriter, r *http.Request) {
 	call, stream := n.handlers(r.URL.Path)
+	if call == nil && stream == nil && r.ContentLength == 0 { // a call has a body
+		stream = n.awaitStream(r.Context(), r.URL.Path)
+	}
 	switch version := r.Header.Get(versionHeader); {
 	case n.creds.Withdrawn(r.TLS):
 		w.Header().Set("Connection", "close")
@@ -200,6 +208,15 @@ type watchedConn struct {
 func (c watchedConn) Close() error {
 	c.stopWatching()
 	return c.Conn.Close()
+}
+
+var uploadBuffers = sync.Pool{New: func() any { return new([bulkWindow]byte) }}
+
+// ReadFrom sends an upload. net/http alone would make a system call, and wake the other end, for each 32 KiB.
+func (c watchedConn) ReadFrom(r io.Reader) (int64, error) {
+	buffer := uploadBuffers.Get().(*[bulkWindow]byte)
+	defer uploadBuffers.Put(buffer)
+	return io.CopyBuffer(c.Conn, r, buffer[:])
 }
 
 // abruptTLS closes without TLS's farewell, whose write can wait 5 s on a paused peer.

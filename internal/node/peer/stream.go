@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"tracefold/internal/base/clock"
 )
 
 // HandleStream serves DialStream at path. The connection is closed when fn returns
@@ -18,6 +20,19 @@ func (n *Node) HandleStream(path string, fn func(context.Context, net.Conn)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.streams[path] = fn
+}
+
+// mountWithin is how long a stream waits for its handler. Others learn that a node has joined just before it adds those.
+const mountWithin = 2 * time.Second
+
+// awaitStream returns the handler for a path, or nil if none is added in time.
+func (n *Node) awaitStream(ctx context.Context, path string) (handler func(context.Context, net.Conn)) {
+	ctx, cancel := context.WithTimeout(ctx, mountWithin)
+	defer cancel()
+	for handler == nil && clock.Sleep(ctx, mountWithin/100) {
+		_, handler = n.handlers(path)
+	}
+	return handler
 }
 
 // DialStream opens a connection of its own to a handler. ctx bounds only the opening.

@@ -84,7 +84,9 @@ func (b Bundle) parse() (*keys, error) {
 	if !roots.AppendCertsFromPEM(b.CA) {
 		return nil, errors.New("the authority's file holds no certificate")
 	}
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+	chain := x509.NewCertPool()
+	chain.AppendCertsFromPEM(b.Cert)
+	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, Intermediates: chain}); err != nil {
 		return nil, err
 	}
 	k := &keys{pair: pair, roots: roots}

@@ -13,6 +13,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/base/vfs"
 )
 
@@ -77,7 +78,10 @@ func writeCopy(disk vfs.FS, o Object, content io.Reader) (err error) {
 }
 
 func fill(f vfs.File, o Object, content io.Reader) error {
-	head, hash, buffer := o.header(), xxh3.New(), make([]byte, min(o.Size, vfs.SyncEvery))
+	pooled := fillBuffers.Get()
+	defer fillBuffers.Put(pooled)
+	*pooled = reuse.Resize(*pooled, int(min(o.Size, vfs.SyncEvery)))
+	head, hash, buffer := o.header(), xxh3.New(), *pooled
 	for at := int64(0); at < o.Size; at += vfs.SyncEvery {
 		piece := buffer[:min(o.Size-at, vfs.SyncEvery)]
 		if _, err := io.ReadFull(content, piece); err != nil {
@@ -169,3 +173,5 @@ func checkRoom(disk vfs.FS, size int64) error {
 	}
 	return err
 }
+
+var fillBuffers reuse.Pool[[]byte]

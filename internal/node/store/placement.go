@@ -103,7 +103,7 @@ func (g group) voterFirst(object uint64) []coord.Member {
 }
 
 // candidates orders the live nodes that could take another copy. Every node computes
-// the same order: emptiest zone first, then by a hash of the object and the node.
+// the same order: emptiest zone first, then dedicated voters last, then by a hash of the object and the node.
 func (g group) candidates(object uint64, holders []string) []coord.Member {
 	type candidate struct {
 		*coord.Member
@@ -116,7 +116,9 @@ func (g group) candidates(object uint64, holders []string) []coord.Member {
 			list = append(list, candidate{Member: &g.live[i], hash: xxh3.HashStringSeed(m.ID, object)})
 		}
 	}
-	slices.SortFunc(list, func(a, b candidate) int { return cmp.Compare(a.hash, b.hash) })
+	slices.SortFunc(list, func(a, b candidate) int {
+		return cmp.Or(coord.CompareDedicated(*a.Member, *b.Member), cmp.Compare(a.hash, b.hash))
+	})
 	inZone := map[string]int{}
 	for _, id := range holders {
 		if m, ok := g.members[id]; ok && !m.overdue && !m.draining {

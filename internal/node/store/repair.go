@@ -210,20 +210,27 @@ func (r *repairer) prepare(ctx context.Context, t *task) (err error) {
 
 // obtain makes sure of a sound local copy.
 func (r *repairer) obtain(ctx context.Context, t task) error {
-	req := newReadRequest(t.name, t.Object, 0, t.Size)
 	if r.copies.has(t.ID) {
-		_, err := r.serveRead(ctx, req)
+		err := r.verify(ctx, t)
 		return err
 	}
 	if err := checkRoom(r.copies.disk, t.diskSize()); err != nil {
 		return err
 	}
-	content, err := r.askLive(ctx, req, t.holders)
+	content, err := r.askLive(ctx, newReadRequest(t.name, t.Object, 0, t.Size), t.holders)
 	if err != nil {
 		return err
 	}
 	if err = r.copies.write(t.Object, Ticket{}, bytes.NewReader(content)); err == nil {
 		fetchedTotal.Inc()
+	}
+	return err
+}
+
+// verify reads the local copy, a piece at a time: every new file's third copy comes this way.
+func (r *repairer) verify(ctx context.Context, t task) (err error) {
+	for at := int64(0); at < max(t.Size, 1) && err == nil; at += scrubChunk {
+		_, err = r.serveRead(ctx, newReadRequest(t.name, t.Object, at, min(scrubChunk, t.Size-at)))
 	}
 	return err
 }

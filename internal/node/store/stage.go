@@ -41,7 +41,7 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 
 // StageContent is StageLabelled for data that need not be in memory. The label may be nil.
 func (s *Store) StageContent(ctx context.Context, name string, data scratch.Content, label []byte) (Ref, error) {
-	return s.stage(ctx, name, data, label, rand.Uint64(), group.targets)
+	return s.stage(ctx, name, data, label, rand.Uint64(), group.targets, nil)
 }
 
 // StageBeside stores only a label, on disks that have another staged file, unless that is nil. While it has a name,
@@ -52,19 +52,24 @@ func (s *Store) StageBeside(ctx context.Context, name string, label []byte, othe
 	}
 	return s.stage(ctx, name, nil, label, other.ID+1, func(g group, object uint64) []coord.Member { // see Store.other
 		return slices.DeleteFunc(g.targets(object), func(m coord.Member) bool { return !slices.Contains(other.Holders, m.ID) })
-	})
+	}, nil)
+}
+
+// StageWith is StageLabelled for an empty file that must not outlast some others, unless it gets its name.
+func (s *Store) StageWith(ctx context.Context, name string, label []byte, others []Ref) (Ref, error) {
+	return s.stage(ctx, name, nil, label, rand.Uint64(), group.targets, others)
 }
 
 // StageOnVoter is StageLabelled with one copy on a voter. So the file outlives all other nodes, as the group does.
 func (s *Store) StageOnVoter(ctx context.Context, name string, data, label []byte) (Ref, error) {
-	return s.stage(ctx, name, scratch.Content{scratch.Of(data)}, label, rand.Uint64(), group.voterFirst)
+	return s.stage(ctx, name, scratch.Content{scratch.Of(data)}, label, rand.Uint64(), group.voterFirst, nil)
 }
 
 // KeepOrder has the staging of a labelled file wait a moment for its third copy.
 // A healthy disk then has its copies of all earlier files before it gets one of the next.
 func (s *Store) KeepOrder() { s.inOrder.Store(true) }
 
-func (s *Store) stage(ctx context.Context, name string, data scratch.Content, label []byte, object uint64, place func(group, uint64) []coord.Member) (Ref, error) {
+func (s *Store) stage(ctx context.Context, name string, data scratch.Content, label []byte, object uint64, place func(group, uint64) []coord.Member, beside []Ref) (Ref, error) {
 	if label != nil {
 		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
 		if s.owner != "" {
@@ -82,8 +87,17 @@ func (s *Store) stage(ctx context.Context, name string, data scratch.Content, la
 		return Ref{}, fmt.Errorf("storing %s: %w", name, err)
 	}
 	s.mu.RLock()
-	ref := Ref{Name: name, Object: Object{object, data.Len(), sum, int64(len(label))}, Ticket: s.tickets.newest()}
+	tickets := s.tickets
 	s.mu.RUnlock()
+	ref := Ref{Name: name, Object: Object{object, data.Len(), sum, int64(len(label))}, Ticket: tickets.newest()}
+	for _, other := range beside {
+		if other.Ticket.Rev < ref.Ticket.Rev {
+			ref.Ticket = other.Ticket
+		}
+	}
+	if tickets.expired(ref.Ticket) {
+		return Ref{}, fmt.Errorf("storing %s: the files that it goes with were staged too long ago", name)
+	}
 
 	need := min(syncedCopies, s.cluster.Size())
 	awaited, targets := need, place(s.group(nil), object)
@@ -119,9 +133,10 @@ func (s *Store) other(o Object) (named, held bool) {
 }
 
 func sumOf(data scratch.Content) (uint64, error) {
+	var memory []byte
 	hash := xxh3.New()
 	for _, piece := range data {
-		b, err := piece.Bytes()
+		b, err := piece.BytesIn(&memory)
 		if err != nil {
 			return 0, err
 		}
@@ -151,6 +166,19 @@ func (s *Store) Discard(ref Ref) {
 		drops.Go(func() { s.drop(m, ref.ID) })
 	}
 	drops.Wait()
+}
+
+// DiscardUnnamed is Discard for a file that a transaction may have named, but that none can name any more. It spares the file if one has.
+func (s *Store) DiscardUnnamed(ctx context.Context, ref Ref) {
+	s.mu.RLock()
+	named := s.named[ref.ID]
+	s.mu.RUnlock()
+	if named {
+		return
+	}
+	if _, err := s.lookup(ctx, ref.Name); errors.Is(err, ErrNotFound) { // the cache may lag
+		s.Discard(ref)
+	}
 }
 
 // drop has a node delete its copy of an object. If that fails, the ticket sees to it.

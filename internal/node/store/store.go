@@ -5,6 +5,9 @@
 // A file is staged first, and then named by the caller's own transaction. Give new
 // content a new name: readers cache names, so one that is reused can give the old
 // content for a moment.
+//
+// Staging returns once two nodes have synced the file, so a named file survives the loss of any one node. If the caller
+// crashes before it names a file, the store deletes it later.
 package store
 
 import (
@@ -95,7 +98,7 @@ func New(disk vfs.FS, cluster *coord.Cluster, node *peer.Node) *Store {
 		searched: make(chan struct{}), started: time.Now(), orphans: map[uint64]Orphan{},
 		records: map[string]record{}, named: map[uint64]bool{}, dirty: map[string]time.Time{}, unreadable: map[string]bool{}}
 	s.fresh, s.vouched = map[uint64]time.Time{}, map[vouched]time.Time{}
-	s.discarded, _ = lru.New[uint64, struct{}](4096) // which fails only for a size below 1
+	s.discarded, _ = lru.New[uint64, struct{}](4096) // a window has at most 768 files of slots
 	s.lacking.Store(-1)
 	s.life, s.stop = context.WithCancel(context.Background())
 	peer.HandleUpload(node, putPath, s.servePut)

@@ -11,7 +11,7 @@ import (
 func (p Piece) Cleaned(parser *record.Parser) Piece {
 	b, err := parser.Traces(slices.Clone(p.OTLP))
 	if err != nil {
-		p.OTLP, p.Marks = nil, p.Marks|Cut
+		p.OTLP, p.Marks = nil, p.Marks|Truncated
 		return p
 	}
 	defer b.Release()

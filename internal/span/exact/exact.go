@@ -1,6 +1,6 @@
 // Package exact is what the two ends of the link share about real traces: why one
 // was kept, and the messages that carry them. Package supply is a region's end,
-// and package archive the center's. docs/real-traces.md describes the whole.
+// and package archive the center's. docs/reference/real-traces.md describes the whole.
 //
 // Real traces are never added to counts: the models already hold their spans.
 package exact

@@ -82,7 +82,7 @@ func TestKindsSurviveJSON(t *testing.T) {
 }
 
 func TestJoinedMessagesUnpack(t *testing.T) {
-	pieces := []Piece{{span.TraceID{1}, Sample, 0, []byte("a"), 0}, {span.TraceID{2}, Slow, Cut | Follows, []byte("b"), 7}}
+	pieces := []Piece{{span.TraceID{1}, Sample, 0, []byte("a"), 0}, {span.TraceID{2}, Slow, Truncated | Follows, []byte("b"), 7}}
 	var header Bundle
 	got, err := Unpack(Join(Bundle{Level: 3}, Compress(pieces[:1]), Compress(nil), Compress(pieces[1:])), &header)
 	if err != nil || header.Level != 3 || !reflect.DeepEqual(got, pieces) {

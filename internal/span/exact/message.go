@@ -42,7 +42,7 @@ func (l Level) Keeps(id span.TraceID) bool {
 // passes reports whether the low 56 bits of r start with l ones.
 func (l Level) passes(r uint64) bool { return Level(bits.LeadingZeros64(^(r << 8))) >= l }
 
-// The calls that a region makes on the link's lane. docs/formats/real-traces.md has their bodies.
+// The calls that a region makes on the link's lane. docs/internals/formats/real-traces.md has their bodies.
 const (
 	RoutePlan   = "real/plan"   // a PlanRequest, answered by a Plan
 	RouteBundle = "real/bundle" // a Bundle and its pieces
@@ -55,7 +55,7 @@ type Piece struct {
 	Trace span.TraceID
 	Kinds Kinds
 	Marks Marks
-	OTLP  []byte // an ExportTraceServiceRequest; may be empty if the piece is Cut
+	OTLP  []byte // an ExportTraceServiceRequest; may be empty if the piece is Truncated
 	// Arrived is when a node took the spans, in Unix nanoseconds. It is zero in messages of version 1.
 	Arrived int64
 }
@@ -65,13 +65,13 @@ type Marks uint8
 
 // The marks.
 const (
-	Cut     Marks = 1 << iota // the trace had more spans, which were left out
-	Follows                   // the exemplar was chosen by another region, or in an earlier round
-	timed                     // only in a message: Arrived follows
+	Truncated Marks = 1 << iota // the trace had more spans, which were left out
+	Follows                     // the exemplar was chosen by another region, or in an earlier round
+	timed                       // only in a message: Arrived follows
 )
 
-// Lapse is a time of arrival, in Unix nanoseconds, for which spans may be missing.
-type Lapse struct {
+// Gap is a time of arrival, in Unix nanoseconds, for which spans may be missing.
+type Gap struct {
 	From, To int64
 	Kinds    Kinds  // that it concerns; zero means all
 	Why      string // a clause, about the region
@@ -83,8 +83,8 @@ const Lag = 15 * time.Second
 // FollowFor is how long after the search for an exemplar a node passes on its later spans.
 const FollowFor = 15 * time.Minute
 
-// Touches reports whether a trace with spans from start to end may have had some arrive in the lapse.
-func (l Lapse) Touches(start, end int64) bool { return start <= l.To && end >= l.From-int64(Lag) }
+// Touches reports whether a trace with spans from start to end may have had some arrive in the gap.
+func (l Gap) Touches(start, end int64) bool { return start <= l.To && end >= l.From-int64(Lag) }
 
 // Bundle heads one round of a region's sample and exemplars.
 type Bundle struct {
@@ -93,7 +93,7 @@ type Bundle struct {
 	Want     Level // the level that the region can afford from now on
 	// Completed is the Cursor of the last Plan whose exemplars are in this bundle or an earlier one.
 	Completed int64
-	Lapses    []Lapse
+	Gaps      []Gap `json:"Lapses"`
 	// Hashed is false in the bundles of the first release, whose levels went by the id's own bits.
 	Hashed bool
 	// Following is set if it has the spans that came for earlier exemplars, as FollowFor says.
@@ -121,13 +121,23 @@ type Plan struct {
 
 // Asks heads the traces that operators want. Numbers has one for each of its
 // pieces, which have no spans.
-type Asks struct{ Numbers []uint64 }
+type Asks struct {
+	Numbers []uint64
+	Jobs    []Job `json:",omitempty"`
+}
+
+// Job is a search.Task, with the number under which the center waits for its report.
+type Job struct {
+	Number uint64
+	Within time.Duration // it waits no longer
+	Task   json.RawMessage
+}
 
 // Answer heads all that a region has of the traces of some Asks.
 type Answer struct {
 	Numbers []uint64
-	// Lapses has one that starts at zero, and ends at the reach of the region's rings.
-	Lapses []Lapse
+	// Gaps has one that starts at zero, and ends at the reach of the region's rings.
+	Gaps []Gap `json:"Lapses"`
 }
 
 // MaxRawBytes bounds the pieces of one message, before compression.

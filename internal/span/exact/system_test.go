@@ -306,22 +306,22 @@ func TestExemplarsAreFairCompletedAndBounded(t *testing.T) {
 	o := usual
 	o.oneIn = -1
 	simulate(t, o, func(w *world) {
-		notable := func(id span.TraceID, service string, why model.Notable, d time.Duration) {
+		notable := func(id span.TraceID, service string, why model.Candidate, d time.Duration) {
 			end := time.Now().UnixNano()
 			top := span.Span{Start: end - int64(d), End: end, Op: span.NewOp(service, "root", 0), Status: span.StatusError}
-			anyUp[*supply.Node](w, w.regions["r1"].Group).OnNotable(id, []span.Skeleton{top.Skeleton()}, why)
+			anyUp[*supply.Node](w, w.regions["r1"].Group).OnCandidate(id, []span.Skeleton{top.Skeleton()}, why)
 		}
 		var rare []span.TraceID
 		for second := range 180 {
 			ids := w.play(time.Second, 200, 300, w.randomID)
 			for i, id := range ids[:190] {
-				notable(id, fmt.Sprint("busy", i%20), model.NotableError, time.Second)
+				notable(id, fmt.Sprint("busy", i%20), model.CandidateError, time.Second)
 			}
 			if second%45 == 20 {
-				notable(ids[190], fmt.Sprint("quiet", second), model.NotableError, time.Second)
-				notable(ids[191], "busy0", model.NotableShape, time.Second)
-				notable(ids[192], "busy0", model.NotableSlow, 3*time.Second)
-				notable(ids[193], "busy0", model.NotableSlow, 2*time.Second)
+				notable(ids[190], fmt.Sprint("quiet", second), model.CandidateError, time.Second)
+				notable(ids[191], "busy0", model.CandidateShape, time.Second)
+				notable(ids[192], "busy0", model.CandidateSlow, 3*time.Second)
+				notable(ids[193], "busy0", model.CandidateSlow, 2*time.Second)
 				rare = append(rare, ids[190:193]...)
 			}
 		}

@@ -56,7 +56,7 @@ func (w *world) restart(r *region, node string) {
 func (w *world) failed(region string, id span.TraceID) {
 	now := time.Now().UnixNano()
 	top := span.Span{Start: now, End: now, Op: span.NewOp(id.String(), "root", 0), Status: span.StatusError}
-	anyUp[*supply.Node](w, w.regions[region].Group).OnNotable(id, []span.Skeleton{top.Skeleton()}, model.NotableError)
+	anyUp[*supply.Node](w, w.regions[region].Group).OnCandidate(id, []span.Skeleton{top.Skeleton()}, model.CandidateError)
 }
 
 func (w *world) wantStored(id span.TraceID, whole, sure int) {

@@ -72,7 +72,7 @@ func (*shelf) Elsewhere(string) bool { return false }
 
 func (*shelf) Heard(context.Context, string, link.Status) (string, error) { return "", nil }
 
-func (s *shelf) Deliver(_ context.Context, _ string, parcels []link.Parcel) error {
+func (s *shelf) Deliver(_ context.Context, _ string, parcels []link.SentWindow) error {
 	for _, p := range parcels {
 		s.models.Store(p.ModelHash, p.Model)
 		s.linkBytes.Add(p.LinkBytes)

@@ -7,12 +7,12 @@ package otlpfile
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"os"
+	"sync"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
@@ -117,8 +117,10 @@ func readText(text io.Reader, yield func([]byte, error) bool) {
 			if len(object) > largeObject {
 				convert()
 			} else {
-				object = bytes.Clone(object)
-				go convert()
+				room := copies.Get().(*[]byte)
+				*room = append((*room)[:0], object...)
+				object = *room
+				go func() { convert(); copies.Put(room) }()
 			}
 			select {
 			case results <- next:
@@ -134,6 +136,8 @@ func readText(text io.Reader, yield func([]byte, error) bool) {
 		}
 	}
 }
+
+var copies = sync.Pool{New: func() any { return new([]byte) }}
 
 // largeObject is the size from which a copy is not worth its memory.
 const largeObject = 16 << 20

@@ -2,7 +2,9 @@ package otlpfile
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 // MaxRequestBytes is the size of the largest request that a file may hold.
@@ -47,6 +49,42 @@ func (s *splitter) split(data []byte, atEOF bool) (int, []byte, error) {
 
 // scan goes on through an object, and reports whether it reached the end.
 func (s *splitter) scan(object []byte) bool {
+	for s.pos < len(object) {
+		s.skipWords(object)
+		if s.scanBytes(object[:min(s.pos+8, len(object))]); s.depth == 0 || s.depth > maxDepth {
+			break
+		}
+	}
+	return s.depth == 0
+}
+
+// skipWords goes on by eight bytes at a time, up to those that have a backslash, or that may end the object or nest too deeply.
+func (s *splitter) skipWords(object []byte) {
+	const ones = 0x0101010101010101
+	// equal has a 1 in each byte of a word that is c.
+	equal := func(word, c uint64) uint64 {
+		word ^= ones * c
+		return ^(word&(ones*0x7f) + ones*0x7f | word) >> 7 & ones
+	}
+	pos, depth, quotes := s.pos, s.depth, uint64(0)
+	if s.inString {
+		quotes = 1
+	}
+	for ; pos+8 <= len(object); pos += 8 {
+		word := binary.LittleEndian.Uint64(object[pos:])
+		quoted := (equal(word, '"') + quotes) * ones // each byte counts the quotes up to it
+		folded := word | ones*('{'-'[')
+		opens, closes := bits.OnesCount64(equal(folded, '{')&^quoted), bits.OnesCount64(equal(folded, '}')&^quoted)
+		if equal(word, '\\') != 0 || closes >= depth || depth+opens > maxDepth {
+			break
+		}
+		depth, quotes = depth+opens-closes, quoted>>56&1
+	}
+	s.pos, s.depth, s.inString = pos, depth, quotes == 1
+}
+
+// scanBytes goes on byte by byte, until the object or the bytes end.
+func (s *splitter) scanBytes(object []byte) {
 	pos, inString := s.pos, s.inString
 	for done := false; pos < len(object) && !done; pos++ {
 		switch c := object[pos]; {
@@ -66,7 +104,6 @@ func (s *splitter) scan(object []byte) bool {
 		}
 	}
 	s.pos, s.inString = pos, inString
-	return s.depth == 0
 }
 
 var structural = [256]bool{'"': true, '\\': true, '{': true, '}': true, '[': true, ']': true}

@@ -15,16 +15,15 @@ import (
 const resourceAttributeTag, spanAttributeTag = 1<<3 | 2, 9<<3 | 2
 
 // attributes takes the fields with a tag from pos on, for as long as their sizes have one byte, and
-// returns where it stopped. A wrong guess at a branch costs as much as two attributes, so the
-// short ones go through a loop without one, which only hashes them.
+// returns where it stopped. Unless keys are dropped, it does not look into those.
 func (w *walk) attributes(tag byte, pos, end int) int {
 	for buf := w.buf[:end]; pos+2 <= end && buf[pos] == tag && w.err == nil && !w.crowded(); {
-		if w.dropLengths == 0 {
-			var n int
-			n, pos = hashShort(buf[:min(end, len(w.buf)-2)], pos, uint64(tag), w.attrs[len(w.attrs):cap(w.attrs)])
-			if w.attrs = w.attrs[:len(w.attrs)+n]; pos+2 > end || buf[pos] != tag {
-				break
-			}
+		first := len(w.waiting)
+		if pos = w.takeShort(buf, pos, tag, w.owner); w.dropLengths != 0 {
+			w.dropWaiting(first)
+		}
+		if pos+2 > end || buf[pos] != tag {
+			break
 		}
 		from, to := pos+2, pos+2+int(buf[pos+1])
 		if buf[pos+1] >= 0x80 || to > end {
@@ -36,19 +35,43 @@ func (w *walk) attributes(tag byte, pos, end int) int {
 	return pos
 }
 
+// dropWaiting takes those with dropped keys out of the short attributes that wait, from first on.
+func (w *walk) dropWaiting(first int) {
+	kept := first
+	for i := first; i < len(w.waiting); i++ {
+		x := w.waiting[i].extent()
+		if n, wanted := w.wants(int(x.from)-2, int(x.from), int(x.to)); wanted {
+			w.waiting[kept] = w.waiting[i]
+			w.waiting[kept].setNote(n)
+			kept++
+		}
+	}
+	w.waiting = w.waiting[:kept]
+}
+
+// wants reads the KeyValue in [from, to) of the field that starts at field. It returns its note, and false if its key is dropped.
+func (w *walk) wants(field, from, to int) (_ note, wanted bool) {
+	var a attr
+	if wanted = usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)) || w.keyValue(&a, field, from, to, 0); !wanted {
+		w.droppedPairs = append(w.droppedPairs, between(from, to))
+	}
+	return a.note, wanted
+}
+
 // minTooDeep is the fewest bytes of a value that is nested too deep. A longer one is checked at once, so that Scrub cuts it.
 const minTooDeep = 4 * MaxNesting
 
 // attribute takes the KeyValue in [from, to) of the field that starts at field, unless its key is dropped.
 func (w *walk) attribute(field, from, to int) {
-	var a attr
 	switch {
 	case to-from > maxTextBytes:
 		w.fail("%w: an attribute is over %d MiB", ErrLimit, maxTextBytes>>20+1)
-	case w.dropLengths == 0 && to-from < minTooDeep, usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)), w.keyValue(&a, field, from, to, 0):
-		w.attrs = append(w.attrs, w.text(between(from, to), a.note))
+	case w.dropLengths == 0 && to-from < minTooDeep:
+		w.take(between(from, to), plain, w.owner)
 	default:
-		w.unscreened = append(w.unscreened, between(from, to))
+		if n, wanted := w.wants(field, from, to); wanted {
+			w.take(between(from, to), n, w.owner)
+		}
 	}
 }
 
@@ -64,66 +87,76 @@ func (w *walk) made(n note, value extent) extent {
 
 func (w *walk) addMade(n note, value extent) {
 	if value.len() > 0 {
-		w.attrs = append(w.attrs, w.text(value, n))
+		w.take(value, n, w.owner)
 		w.madeAttrs++
 	}
 }
 
 // endAttributes returns the attributes of a span or resource, which start at first.
 func (w *walk) endAttributes(first int) extent {
-	if len(w.attrs)-first > MaxSpanAttributes && w.err == nil {
-		w.attrs = append(w.attrs[:first], w.shortened(w.attrs[first:])...)
+	if w.count()-first > MaxSpanAttributes && w.err == nil {
+		w.truncatedAttributes(first)
 	}
 	if w.crowded() {
 		w.tooManyAttributes()
 	}
-	return between(first, len(w.attrs))
+	return between(first, w.count())
 }
 
-func (w *walk) crowded() bool { return len(w.attrs)-w.madeAttrs > MaxAttributes }
+func (w *walk) crowded() bool { return w.count()-w.madeAttrs > MaxAttributes }
 
-// thin makes room while a span or resource is being read. Of its attributes, which start at first, it leaves all that shortened needs.
-func (w *walk) thin(first int) {
-	if w.err != nil {
-		return
+// distinct leaves out those of the attributes from first on that do not count, and returns the first whose key found no room.
+// It screens those, as no later step sees them.
+func (w *walk) distinct(first int) (left *text) {
+	sent := slices.Clone(w.waiting[first-len(w.attrs):])
+	alone := Batch{buf: w.buf, roles: w.Batch.roles, attrTable: &attrTable{texts: sent}}
+	for i := range sent {
+		alone.attrs = append(alone.attrs, uint32(i))
 	}
-	kept, left := w.distinct(w.attrs[first:])
-	if left != nil {
-		kept = append(kept, *left)
+	kept, keys := alone.appendDistinct(nil, alone.attrs), map[uint64]bool{}
+	for _, i := range kept {
+		keys[w.keyHash(sent[i])] = true
 	}
-	w.attrs = append(w.attrs[:first], kept...)
-	if w.screened = len(w.attrs); len(w.attrs)-w.madeAttrs > MaxAttributes-MaxSpanAttributes { // or it might be called for each that follows
-		w.tooManyAttributes()
+	w.contents.Partial, w.waiting, w.err = true, w.waiting[:first-len(w.attrs)], alone.err
+	for i := range sent {
+		if len(kept) > 0 && int(kept[0]) == i {
+			w.waiting, kept = append(w.waiting, sent[i]), kept[1:]
+		} else if w.screenAttributes(sent[i : i+1]); left == nil && !keys[w.keyHash(sent[i])] {
+			left = &sent[i]
+		}
 	}
+	return left
 }
 
 func (w *walk) keyHash(t text) uint64 { return xxh3.Hash(w.key(w.read(&t))) }
 
-// distinct returns those of some attributes that count, and the first of any whose keys found no room.
-func (w *walk) distinct(attrs []text) (kept []text, left *text) {
-	kept, keys := appendDistinct(nil, attrs, w.Batch, attrs), map[uint64]bool{}
-	for _, t := range kept {
-		keys[w.keyHash(t)] = true
+// thin makes room while a span or resource is being read. It leaves all that truncatedAttributes needs.
+func (w *walk) thin(first int) {
+	if w.err != nil {
+		return
 	}
-	if i := slices.IndexFunc(attrs, func(t text) bool { return !keys[w.keyHash(t)] }); i >= 0 {
-		return kept, &attrs[i]
+	if left := w.distinct(first); left != nil {
+		w.waiting = append(w.waiting, *left)
 	}
-	return kept, nil
+	if w.count()-w.madeAttrs > MaxAttributes-MaxSpanAttributes { // or it might be called for each that follows
+		w.tooManyAttributes()
+	}
 }
 
-// shortened returns those of some attributes that count. If a key finds no room, the last that does not bear on rows gives way to span.KeyOmitted.
-func (w *walk) shortened(attrs []text) []text {
-	kept, left := w.distinct(attrs)
-	if left == nil {
-		return kept
+// truncatedAttributes leaves out those past MaxSpanAttributes. If a key finds no room, the last that does not bear on rows gives way to span.KeyOmitted.
+func (w *walk) truncatedAttributes(first int) {
+	if w.distinct(first) == nil {
+		return
 	}
+	kept := w.waiting[first-len(w.attrs):]
 	for i, t := range slices.Backward(kept) {
 		if key := w.read(&t).keyExtent(); key.len() > 0 && !w.Batch.roles[w.keyHash(t)].onRows() {
-			kept[i] = w.text(key, madeOmitted)
+			w.screenAttributes(kept[i : i+1])
+			kept[i] = w.appendText(nil, key, madeOmitted, t.firstSpan)[0]
+			hashShort(w.buf, kept[i:i+1])
 			break
 		}
 	}
-	return kept
 }
 
 // The tags in a KeyValue, and in an AnyValue.
@@ -184,17 +217,18 @@ func usualAttribute(a *attr, buf []byte, pos int) bool {
 		return false
 	}
 	a.key, a.keyLen, a.typ, a.value = key.from, uint16(key.len()), scalarTypes[v[0]>>3], extent{value.from + 1, value.to}
+	a.usual = true
 	return true
 }
 
-// appendDistinct appends the items that stand for those of attrs that count: the first with each key, and
+// appendDistinct appends those of some places in texts that count: the first with each key, and
 // each name of an event. It keeps at most MaxSpanAttributes, among them all that bear on rows.
-func appendDistinct[T any](dst, items []T, b *Batch, attrs []text) []T {
+func (b *Batch) appendDistinct(dst, attrs []uint32) []uint32 {
 	room := MaxSpanAttributes // for the others
 	if len(attrs) > room {
 		onRows := map[uint64]bool{}
-		for i := range attrs {
-			if key := xxh3.Hash(b.key(b.read(&attrs[i]))); b.roles[key].onRows() {
+		for _, t := range attrs {
+			if key := xxh3.Hash(b.key(b.read(&b.texts[t]))); b.roles[key].onRows() {
 				onRows[key] = true
 			}
 		}
@@ -202,17 +236,16 @@ func appendDistinct[T any](dst, items []T, b *Batch, attrs []text) []T {
 	}
 	var filter [16]uint64
 	keys, ofEvents := make([]uint64, 0, 64), false
-	for i := range attrs {
-		a := b.read(&attrs[i])
-		key := xxh3.Hash(b.key(a))
-		other := len(attrs) <= MaxSpanAttributes || !b.roles[key].onRows()
+	for _, t := range attrs {
+		a, key := b.readAt(t, new(attr))
+		other := len(attrs) <= MaxSpanAttributes || !b.roles[xxh3.Hash(b.key(a))].onRows()
 		if other && room == 0 {
 			continue
 		}
 		word, bit := &filter[key>>6&15], uint64(1)<<(key&63)
 		if ofEvents && a.note == madeEvent || *word&bit == 0 || !slices.Contains(keys, key) {
 			*word |= bit
-			dst, keys, room, ofEvents = append(dst, items[i]), append(keys, key), room-int(one(other)), a.note == madeEvent
+			dst, keys, room, ofEvents = append(dst, t), append(keys, key), room-int(one(other)), a.note == madeEvent
 		}
 	}
 	return dst
@@ -266,7 +299,7 @@ func (w *walk) anyValue(a *attr, pos, end, depth int) {
 		case 5, 6, 7, 8:
 			a.typ, a.value, a.note = span.TypeOther, between(field, pos), plain
 			if num <= 6 && depth == MaxNesting {
-				w.cutDeep(between(from, pos))
+				w.truncateDeep(between(from, pos))
 				a.note = unkeepable
 			} else if num <= 6 && !w.list(num == 6, from, pos, depth+1) {
 				a.note = unkeepable
@@ -275,8 +308,8 @@ func (w *walk) anyValue(a *attr, pos, end, depth int) {
 	}
 }
 
-// cutDeep has Scrub empty a list that is nested too deep. It may hold dropped keys, and could overflow a reader's stack.
-func (w *walk) cutDeep(list extent) {
+// truncateDeep has Scrub empty a list that is nested too deep. It may hold dropped keys, and could overflow a reader's stack.
+func (w *walk) truncateDeep(list extent) {
 	if list.len() >= minBlank { // a shorter one holds no key
 		w.drop(list)
 	}

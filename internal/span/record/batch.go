@@ -4,7 +4,7 @@
 // batch as one frame of a segment, with codes in place of repeated strings.
 // Split sorts a segment's frames by partition, so that each shard can be sent
 // its slice. A Decoder takes the runs out of slices, and an Unpacker turns
-// those into spans. The formats are in docs/formats/record.md.
+// those into spans. The formats are in docs/internals/formats/record.md.
 package record
 
 import (
@@ -29,28 +29,31 @@ type Batch struct {
 	// A frame rounds it down to a second, on which windows end too.
 	Arrived int64
 
-	buf      []byte
-	roles    roles
-	added    []byte // as in Parser
-	groups   []group
-	scopes   []scopeOf
-	spans    []parsedSpan
-	names    []text   // of the spans
-	rows     []uint64 // by span, the hash of its dimensions; see HashRows
-	attrs    []text   // of each resource, and then of its spans
-	pooled   *[]text  // where attrs came from
-	dropped  []extent // the fields that hold dropped keys
-	masked   []extent // the texts that would have become attributes with dropped keys
-	profiles []Profile
-	traces   []span.TraceID // most of them once
-	earliest uint64         // of the spans' ends
-	sampled  []sampled
-	digest   Digest
-	pieces   []piece // what Detach has set aside
-	kept     []bool  // whether it did so for each of traces
-	err      error   // the first thing that is wrong with the request
+	buf        []byte
+	*attrTable // until Detach
+	roles      roles
+	added      []byte // as in Parser
+	groups     []group
+	scopes     []scopeOf
+	spans      []parsedSpan
+	names      []text   // of the spans
+	dropped    []extent // the fields that hold dropped keys
+	masked     []extent // the texts that would have become attributes with dropped keys
+	others     []text   // the KeyValues of scopes, events and links
+	contents   Contents
+	profiles   []Profile
+	traces     []span.TraceID // most of them once
+	earliest   uint64         // of the spans' ends
+	sampled    []sampled
+	sampledOps []byte
+	digest     Digest
+	pieces     []piece  // what Detach has set aside
+	kept       []bool   // whether it did so for each of traces
+	err        error    // the first thing that is wrong with the request
+	rows       []uint64 // by span, the hash of its dimensions; see HashRows
 
-	rewritten bool // buf is a copy of the request, without its credentials
+	rewritten  bool // buf is a copy of the request, without its credentials
+	unscreened bool // the attributes of its spans may hold credentials, until Encode has looked
 
 	formerDigest Digest // if c298602d gave it another
 	formerPrints
@@ -95,6 +98,7 @@ type group struct {
 	service      extent
 	attrs, spans extent // attrs are the resource's own
 	lacks        lack
+	texts        extent // of its spans
 }
 
 // lack is what some of a group's spans have lost of their scopes. The resource's entry says so for all of them.
@@ -122,6 +126,8 @@ type text struct {
 	ident
 	from  uint32
 	sized uint32 // its size, and above that its note
+
+	firstSpan, lastSpan uint32 // that have it
 }
 
 const (
@@ -132,6 +138,9 @@ const (
 func (t *text) extent() extent { return extent{t.from, t.from + t.sized&maxTextBytes} }
 func (t *text) note() note     { return note(t.sized >> sizeBits) }
 
+// setNote gives a plain text that has its ident a note.
+func (t *text) setNote(n note) { t.sized, t.hash = t.sized|uint32(n)<<sizeBits, t.hash+uint64(n)*odd }
+
 // attr is an attribute that has been read, but not yet checked for valid UTF-8.
 type attr struct {
 	value  extent // the payload of the AnyValue's field, or for span.TypeOther the whole field
@@ -140,6 +149,7 @@ type attr struct {
 	typ    span.Type
 	note   note
 	scoped bool // it is the scope's
+	usual  bool // see usualAttribute
 }
 
 func (a *attr) keyExtent() extent { return extent{a.key, a.key + uint32(a.keyLen)} }
@@ -189,10 +199,7 @@ func (b *Batch) key(a *attr) []byte {
 // maxPooled is the size past which a buffer is not kept for its next use.
 const maxPooled = 8 << 20
 
-var (
-	batches   reuse.Pool[Batch]
-	textLists reuse.Pool[[]text]
-)
+var batches reuse.Pool[Batch]
 
 // ProfileBatch returns a batch of profiles.
 func ProfileBatch(profiles ...Profile) *Batch {
@@ -259,8 +266,12 @@ func (b *Batch) Profiles() []Profile { return b.profiles }
 
 // Size is the memory that the batch holds besides the request, or its copy.
 func (b *Batch) Size() int {
-	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.traces) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked) + cap(b.runs) + sizeOf(b.uses[kindPair])
-	n += sizeOf(b.kept) + sizeOf(b.rows) + cap(b.formerPrints)
+	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.traces) + sizeOf(b.dropped) + sizeOf(b.masked) + cap(b.runs) + sizeOf(b.uses[kindPair])
+	n += sizeOf(b.kept) + sizeOf(b.others) + sizeOf(b.contents.Terms)
+	if b.attrTable != nil {
+		n += b.size()
+	}
+	n += sizeOf(b.rows) + cap(b.formerPrints)
 	for _, p := range b.pieces {
 		n += len(p.request)
 	}
@@ -275,18 +286,17 @@ func (b *Batch) Size() int {
 func sizeOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
 
 func (b *Batch) dropRequest() {
-	if b.pooled != nil && sizeOf(b.attrs) <= maxPooled {
-		*b.pooled = b.attrs[:0]
-		textLists.Put(b.pooled)
+	if b.attrTable != nil && b.size() <= maxPooled {
+		attrTables.Put(b.attrTable)
 	}
-	b.buf, b.attrs, b.pooled = nil, nil, nil
+	b.buf, b.attrTable = nil, nil
 }
 
 // Release ends the use of the batch.
 func (b *Batch) Release() {
 	if b.dropRequest(); b.profiles == nil && b.Size() <= maxPooled {
 		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], names: b.names[:0], traces: b.traces[:0], dropped: b.dropped[:0],
-			kept: b.kept[:0], encoded: encoded{runs: b.runs[:0], uses: b.uses}}
+			kept: b.kept[:0], sampled: b.sampled[:0], sampledOps: b.sampledOps[:0], others: b.others[:0], contents: Contents{Terms: b.contents.Terms[:0]}, encoded: encoded{runs: b.runs[:0], uses: b.uses}}
 		for kind := range b.uses {
 			b.uses[kind] = b.uses[kind][:0]
 		}

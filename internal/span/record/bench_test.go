@@ -72,7 +72,7 @@ func benchPath(b *testing.B, requests [][]byte) {
 		p.totals = totals{}
 		p.run(requests[len(requests)/2:])
 		for name, v := range map[string]int64{
-			"parse-ns": p.parse, "encode-ns": p.encode, "cut-ns": p.cut, "decode-ns": p.decode,
+			"parse-ns": p.parse, "encode-ns": p.encode, "terms-ns": p.terms, "cut-ns": p.cut, "decode-ns": p.decode,
 			"frame-B": p.frameBytes, "slice-B": p.sliceBytes, "definition-B": p.definitionBytes,
 		} {
 			b.ReportMetric(float64(v)/float64(p.spans), name+"/span")
@@ -84,7 +84,7 @@ func benchPath(b *testing.B, requests [][]byte) {
 }
 
 type totals struct {
-	parse, encode, cut, decode                     int64
+	parse, encode, terms, cut, decode              int64
 	spans, frameBytes, sliceBytes, definitionBytes int64
 }
 
@@ -109,10 +109,13 @@ func (p *path) run(requests [][]byte) {
 	for i := range requests {
 		request = append(request[:0], requests[i]...) // in the cache, as after decompression
 		t0 := int64(testenv.ThreadTime())
-		batch := must(p.parser.Traces(request))
+		batch := must(p.parser.traces(request, screenLater, func(int) error { return nil }))
 		t1, start := int64(testenv.ThreadTime()), len(segment)
 		segment = p.encoder.Append(segment, batch, i == 0)
 		p.parse, p.encode = p.parse+t1-t0, p.encode+int64(testenv.ThreadTime())-t1
+		t1 = int64(testenv.ThreadTime())
+		batch.Contents()
+		p.terms += int64(testenv.ThreadTime()) - t1
 		p.spans, p.definitionBytes = p.spans+int64(batch.Spans()), p.definitionBytes+int64(len(segment)-start-len(batch.runs))
 		batch.Release()
 		if frames = append(frames, segment[start:]); len(segment) < 8<<20 && i < len(requests)-1 {

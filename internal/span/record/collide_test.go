@@ -19,9 +19,10 @@ func TestAWriterTellsApartValuesWithOneHash(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b.attrs[3].hash = b.attrs[0].hash
+	acme, other := b.attrs[2], b.attrs[3]
+	b.texts[other].hash = b.texts[acme].hash
 	e := NewEncoder()
-	if err := e.Encode(b); err != nil || e.words[2]&isUncoded != 0 || e.words[3] == e.words[2] {
-		t.Errorf("the words are %x; error: %v", e.words[:4], err)
+	if err := e.Encode(b); err != nil || e.words[acme]&isUncoded != 0 || e.words[other] == e.words[acme] {
+		t.Errorf("the words are %x; error: %v", e.words, err)
 	}
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"unsafe"
 
@@ -17,6 +18,30 @@ import (
 // Credentials must reach no dictionary or file. So the walk looks for them in every attribute, name and
 // message, and notes an edit for each. If there are any, Parser.Traces writes the request anew and parses that.
 // Nearly all texts have been seen before, and the walk has hashed them already, so it skips those that it found clean.
+//
+// At intake it leaves the attributes and names of spans to the encoder, which looks each up anyway. What has a code is clean, so the encoder screens
+// only the others, before it takes any note of them. At the first credential it gives up, and the parser starts again with screenEach.
+
+// errNeedsCare ends a quick walk, or its encoding. The request is then walked with screenEach.
+var errNeedsCare = errors.New("the request may hold a credential, or has a scope in several parts")
+
+// holdsCredential screens an attribute that has been read into a, given the kind of its key.
+func (e *Encoder) holdsCredential(t *text, a *attr, kind redact.Kind) bool {
+	b := e.batch
+	if t.note() >= ofScope { // the walk has screened it
+		return false
+	}
+	if a.usual {
+		if a.typ != span.TypeString {
+			return false
+		}
+		sent := borrow(b.bytes(a.value))
+		return kind.Redact(sent) != sent
+	}
+	w, x := walk{Batch: b}, t.extent()
+	w.screenKeyValue(int(x.from), int(x.to), redact.Ordinary, false, 0)
+	return len(w.edits) > 0 || b.err != nil
+}
 
 // edit is a part of a string, or of bytes, that Blank replaces. By the former rules it is a whole text of some kind, which they blank.
 type edit struct {
@@ -55,6 +80,9 @@ func (w *walk) screenAttributes(attrs []text) {
 }
 
 func (w *walk) screenNew(t *text) {
+	if t.note() >= ofScope { // it was screened where it was found
+		return
+	}
 	var a attr
 	x, before := t.extent(), len(w.edits)
 	if !usualAttribute(&a, w.buf[:x.to], int(x.from)) {
@@ -73,6 +101,19 @@ func (w *walk) screenAttribute(from, to int) {
 		w.screenKeyValue(from, to, redact.Ordinary, false, 0)
 	} else if w.clean != nil {
 		w.screenAttributes([]text{w.text(between(from, to), plain)})
+	}
+}
+
+// maxOthers bounds the memory of a batch's others. Past it, its Contents are Partial.
+const maxOthers = 1 << 18
+
+// noteOther notes a KeyValue of a scope, an event or a link. The walk ends by hashing and screening those, which also checks them.
+func (w *walk) noteOther(from, to int) {
+	if len(w.others) < maxOthers && to-from <= maxTextBytes {
+		w.others = w.appendText(w.others, between(from, to), plain, 0)
+	} else {
+		w.screenAttribute(from, to)
+		w.contents.Partial = true
 	}
 }
 
@@ -215,7 +256,8 @@ func (w *walk) rewrite(charge func(int) error) walk {
 		return walk{Batch: &Batch{err: err}}
 	}
 	slices.SortFunc(w.edits, func(a, b edit) int { return cmp.Compare(a.from, b.from) })
-	again := w.walk(w.appendEdited(make([]byte, 0, size), msgRequest, 0, len(w.buf)), nil, false)
+	w.edits = slices.Compact(w.edits) // a text may have been screened twice
+	again := w.walk(w.appendEdited(make([]byte, 0, size), msgRequest, 0, len(w.buf)), screenNone, false)
 	again.rewritten = true
 	return again
 }

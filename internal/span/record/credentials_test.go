@@ -69,8 +69,18 @@ func plants() map[string]plant {
 	return all
 }
 
-func TestACredentialIsBlankedWhereverItIs(t *testing.T) {
-	parser := NewParser(nil)
+// inBothWays runs a test with a parser that looks for credentials itself, and with one that leaves most of that to an encoder.
+func inBothWays(t *testing.T, test func(t *testing.T, parse func([]byte) (*Batch, error))) {
+	parser, encoder := NewParser(nil), NewEncoder()
+	t.Run("parsed", func(t *testing.T) { test(t, parser.Traces) })
+	t.Run("encoded", func(t *testing.T) {
+		test(t, func(request []byte) (*Batch, error) { return parser.Encoded(request, func(int) error { return nil }, encoder.Encode) })
+	})
+}
+
+func TestACredentialIsBlankedWhereverItIs(t *testing.T) { inBothWays(t, testEveryPlace) }
+
+func testEveryPlace(t *testing.T, parse func([]byte) (*Batch, error)) {
 	for name, plant := range plants() {
 		with := func(credential string) []byte {
 			td := everything()
@@ -81,7 +91,7 @@ func TestACredentialIsBlankedWhereverItIs(t *testing.T) {
 		for _, credential := range []string{"s3cr3t", strings.Repeat("s3cr3t", 30), "s3cr3t"} { // the last has been seen before
 			sent := with(credential)
 			kept := slices.Clone(sent)
-			b := must(parser.Traces(kept))
+			b := must(parse(kept))
 			if got, rewritten := b.Request(); !rewritten || !bytes.Equal(got, want) || !bytes.Equal(kept, sent) {
 				t.Errorf("%s: the request is not as if it had been sent blank", name)
 			}
@@ -89,18 +99,20 @@ func TestACredentialIsBlankedWhereverItIs(t *testing.T) {
 				t.Errorf("%s: the frame has the credential", name)
 			}
 		}
-		if got, rewritten := must(parser.Traces(want)).Request(); rewritten || &got[0] != &want[0] {
+		if got, rewritten := must(parse(want)).Request(); rewritten || &got[0] != &want[0] {
 			t.Errorf("%s: a request without credentials was copied", name)
 		}
 	}
 }
 
-func TestACredentialIsBlankedInTheOldFieldForScopes(t *testing.T) {
+func TestACredentialIsBlankedInTheOldFieldForScopes(t *testing.T) { inBothWays(t, testOldField) }
+
+func testOldField(t *testing.T, parse func([]byte) (*Batch, error)) {
 	request := func(credential string) []byte {
 		scope := field(2, field(9, textField(1, "password"), field(2, textField(1, credential))))
 		return field(1, field(2, scope), field(fieldOldScopeSpans, scope))
 	}
-	if got, _ := must(NewParser(nil).Traces(request("s3cr3t"))).Request(); !bytes.Equal(got, request(redact.Blank)) {
+	if got, _ := must(parse(request("s3cr3t"))).Request(); !bytes.Equal(got, request(redact.Blank)) {
 		t.Errorf("the request is %q", got)
 	}
 }

@@ -1,9 +1,10 @@
 package record
 
 import (
-	"slices"
 	"sync"
+	"sync/atomic"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -23,11 +24,19 @@ const pageSize = 1024
 // pages maps codes to entries. What is stored never moves or changes.
 type pages[T any] [maxCodes/pageSize + 1]*[pageSize]*T
 
-func (p *pages[T]) get(code uint64) *T {
+// place returns where a code's entry is kept, or nil.
+func (p *pages[T]) place(code uint64) **T {
 	if code/pageSize >= uint64(len(p)) || p[code/pageSize] == nil {
 		return nil
 	}
-	return p[code/pageSize][code%pageSize]
+	return &p[code/pageSize][code%pageSize]
+}
+
+func (p *pages[T]) get(code uint64) *T {
+	if at := p.place(code); at != nil {
+		return *at
+	}
+	return nil
 }
 
 // define sets an entry that the dictionary lacks.
@@ -57,7 +66,11 @@ func (d *Dict) define(def *definition) {
 func (d *Dict) sharedShape(content []byte) *shape {
 	s := &d.read
 	d.readShape(s, content)
-	return definedShapes.intern(ident{s.hash, s.op.Hash}, 8*len(s.pairs), func() *shape { return &shape{s.hash, s.op, slices.Clone(s.pairs), s.row} })
+	return definedShapes.intern(ident{s.hash, s.op.Hash}, 8*len(s.pairs), func() *shape {
+		kept, pairs := reuse.WithList[shape](s.pairs)
+		*kept = shape{s.hash, s.op, pairs, s.row}
+		return kept
+	})
 }
 
 // interner makes one object of equal content, so that a shard that follows 80
@@ -65,10 +78,12 @@ func (d *Dict) sharedShape(content []byte) *shape {
 type interner[T any] struct {
 	read  func([]byte) *T
 	limit int
+	live  atomic.Int64 // about the bytes of its objects that are not yet collected
 
-	mu      sync.Mutex
-	objects map[ident]*T
-	size    int
+	mu        sync.Mutex
+	objects   map[ident]*T
+	size      int
+	unwatched int64
 }
 
 var (
@@ -89,12 +104,13 @@ func (in *interner[T]) intern(id ident, size int, build func() *T) *T {
 	defer in.mu.Unlock()
 	object := in.objects[id]
 	if object == nil {
-		if in.objects == nil || in.size > in.limit {
+		if in.objects == nil || in.size > fitted(in.limit) {
 			in.objects, in.size = map[ident]*T{}, 0
 		}
 		object = build()
 		in.objects[id] = object
 		in.size += size + entryOverhead
+		in.watch(object, size+entryOverhead)
 	}
 	return object
 }

@@ -2,7 +2,6 @@ package record
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -91,25 +90,26 @@ const choiceRowText = choiceSame
 
 // fixRow reworks a span's words so that each one with a needed use has a text for the row to read.
 func (e *Encoder) fixRow(s *shapedSpan, needed word) {
-	b, first := e.batch, len(e.words)
-	e.words = slices.Grow(e.words, 2*s.words.len())
-	for _, w := range e.words[s.words.from:s.words.to] {
+	b, first := e.batch, len(e.batch.attrs)
+	add := func(w word) { b.attrs, e.words = append(b.attrs, uint32(len(e.words))), append(e.words, w) }
+	for _, t := range b.attrs[s.attrs.from:s.attrs.to] {
+		w := e.words[t]
 		if w&isUncoded == 0 || w&needed == 0 {
-			e.words = append(e.words, w)
+			b.attrs = append(b.attrs, t)
 			continue
 		}
-		i := e.uncoded[w.code()]
-		a, facts := b.read(&b.attrs[i]), w.facts()
-		id, inline := b.attrs[i].ident, w|choiceLong<<choiceShift
+		a, facts := b.read(&b.texts[t]), w.facts()
+		id, inline := b.texts[t].ident, w|choiceLong<<choiceShift
 		switch {
 		case !b.role(a).needsWhole(a):
 			inline = inline&^(3<<choiceShift) | choiceRowText<<choiceShift
-			e.words, e.content = append(e.words, w&^allUses), b.appendRowText(e.content[:0], a)
+			add(w &^ allUses)
+			e.content = b.appendRowText(e.content[:0], a)
 			id = identOf(e.content)
 		case w.choice() == choiceDigest:
 			e.content = b.appendPair(e.content[:0], a, false)
 		default: // the policy keeps it, and will give it a code if it comes again
-			e.words = append(e.words, w)
+			add(w)
 			continue
 		}
 		// What rows need gets codes, but leaves half of a service's quota to other values.
@@ -119,7 +119,7 @@ func (e *Encoder) fixRow(s *shapedSpan, needed word) {
 		if w == 0 {
 			w = inline
 		}
-		e.words = append(e.words, w)
+		add(w)
 	}
-	s.words = between(first, len(e.words))
+	s.attrs = between(first, len(b.attrs))
 }

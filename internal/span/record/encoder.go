@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 )
 
 const (
@@ -46,11 +47,8 @@ type Encoder struct {
 	dictionary
 	scratch
 
-	groups  uint64 // so far; what is remembered for one group only is marked with it
-	touched byte   // like loaded
-	run     runWriter
-	recent  [256]sighting // of attributes that missed, by their text
-	putter  putter
+	run    runWriter
+	putter putter
 }
 
 // dictionary is what Encode knows for one generation.
@@ -62,8 +60,10 @@ type dictionary struct {
 	all              table      // of every entry; a service's own table is asked first
 	keys             []keyCodes // by a key's code
 	resourceRows     []uint64   // by code, from 1: a hash of what a resource gives to rows
+	room             int        // the bytes that its entries may take, and its shapes too
 	free, freeShapes int        // bytes left
 	resourceBytes    int        // that resources have taken
+	turnedAway       bool       // some entry, for the memory of other entries or of readers
 	policy           *policy
 	seenShapes       *[1 << 18]uint16 // fingerprints of some that have no code
 }
@@ -79,17 +79,19 @@ type scratch struct {
 	serviceName []byte // from appendService
 	resource    []byte // the reference to it
 	resourceRow uint64
-	window      uint32 // of the span whose attribute is at hand
-	fixed       word   // for every span
+	fixed       word // for every span
 	spans       []shapedSpan
-	words       []word // of each attribute of the spans, and then of spans that were reworked
-	missed      []miss
-	repeats     []repeat
-	uncoded     []uint32 // from 1, the places in the batch of attributes without a code
-	digests     []uint64 // of those
-	variables   []word
-	shapes      []byte // those that are written inline
-	distinct    []text
+	missed      []uint32 // places in texts
+	variables   []uint32 // places in words
+	shapes      []byte   // those that are written inline
+	distinct    []uint32 // the places of the resource's texts
+	namesSecret bool     // the name of a span holds a credential
+
+	// By a text's place in the batch.
+	words     []word   // those of spans that were reworked follow
+	digests   []uint64 // if it is opaque
+	spellings []spelling
+	lastUses  []uint32 // if judgeRepeats is to look for it, one more than the last span that had it; otherwise 0
 }
 
 // NewEncoder returns an encoder with an empty dictionary.
@@ -101,9 +103,10 @@ func NewEncoder() *Encoder {
 }
 
 func (e *Encoder) newGeneration(now time.Time) {
+	room := fitted(dictionaryBytes)
 	e.dictionary = dictionary{
 		generation: &generation{id: rand.Uint64(), base: 1}, started: now, ends: now.Add(generationAge + rand.N(generationAge)),
-		keys: []keyCodes{{}}, all: newTable(1<<10, rand.Uint64()|1), free: dictionaryBytes, freeShapes: dictionaryBytes, policy: newPolicy(), seenShapes: new([1 << 18]uint16),
+		keys: []keyCodes{{}}, all: newTable(1<<10, rand.Uint64()|1), room: room, free: room, freeShapes: room, policy: newPolicy(), seenShapes: new([1 << 18]uint16),
 	}
 }
 
@@ -117,7 +120,7 @@ func (e *Encoder) Encode(b *Batch) error {
 	if failed {
 		e.scratch = scratch{}
 	}
-	if failed || now.After(e.ends) || min(e.free, e.freeShapes) < serviceQuota && now.Sub(e.started) > fullGenerationAge {
+	if failed || now.After(e.ends) || (e.turnedAway || min(e.free, e.freeShapes) < serviceQuota) && now.Sub(e.started) > fullGenerationAge {
 		e.newGeneration(now)
 	}
 	return e.encodeAt(b, e.started.Unix()+int64(now.Sub(e.started)/time.Second)) // monotonic
@@ -126,19 +129,26 @@ func (e *Encoder) Encode(b *Batch) error {
 // encodeAt is Encode at a time in Unix seconds, which must not run backwards.
 func (e *Encoder) encodeAt(b *Batch, now int64) error {
 	e.policy.now, e.batch, e.service = now, b, nil
+	if e.namesSecret = false; len(b.groups) > 0 {
+		b.describe()
+		e.lastUses = reuse.Zeroed(e.lastUses, len(b.texts))
+		e.words, e.digests = reuse.Resize(e.words, len(b.texts)+1), reuse.Resize(e.digests, len(b.texts)+1)
+	}
 	for i := range b.groups {
-		e.group, e.groups = &b.groups[i], e.groups+1
+		e.group = &b.groups[i]
 		if s := e.policy.use(e.group.serviceHash); s != e.service {
 			e.service = s
 			s.warm(b.attrsOfService(i))
 		}
 		e.serviceName = b.appendService(e.serviceName[:0], e.group)
 		e.findResource()
-		e.findWords()
-		e.findShapes()
+		if !e.findWords() || !e.findShapes() {
+			e.batch, e.group = nil, nil
+			return errNeedsCare
+		}
 		b.runs = e.appendRuns(b.runs)
 	}
-	b.generation, b.entries = e.generation, e.entries
+	b.generation, b.entries, b.unscreened = e.generation, e.entries, false
 	if e.batch, e.group = nil, nil; sizeOf(e.words)+sizeOf(e.spans)+sizeOf(e.shapes) > maxPooled {
 		e.scratch = scratch{}
 	}
@@ -181,6 +191,10 @@ func (e *Encoder) define(kind entryKind, id ident, facts word) word {
 	cost := len(e.content) + entryOverhead
 	sure := kind == kindResource && e.resourceBytes+cost <= sureResourceBytes && e.service.resourceBytes+cost <= serviceResourceBytes
 	if cost > min(*free, *quota) && !sure {
+		return 0
+	}
+	if !e.mayDefine(kind) {
+		e.turnedAway = true
 		return 0
 	}
 	if kind == kindResource {

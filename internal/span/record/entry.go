@@ -49,8 +49,15 @@ func (b *Batch) appendOp(dst, service []byte, at uint32) []byte {
 func readOp(content []byte) *span.Op {
 	r := codec.NewReader(content)
 	kind := enum(uint64(r.Byte()), span.KindConsumer)
-	service := r.Text()
-	return span.NewOp(service, r.Text(), kind)
+	text := string(content) // one allocation for both names
+	service := textIn(text, r)
+	return span.NewOp(service, textIn(text, r), kind)
+}
+
+// textIn is r.Text, as a part of a string that has all that r was given.
+func textIn(all string, r *codec.Reader) string {
+	size := len(r.Bytes())
+	return all[len(all)-r.Len()-size:][:size]
 }
 
 // keepable reports whether a's value may be stored at all.
@@ -90,15 +97,11 @@ func (b *Batch) appendValue(dst []byte, a *attr) []byte {
 func readPair(content []byte) *span.Pair {
 	r := codec.NewReader(content)
 	head, text := r.Byte(), string(content) // one allocation for the key and the value
-	next := func() string {
-		size := len(r.Bytes())
-		return text[len(text)-r.Len()-size:][:size]
-	}
 	var p *span.Pair
-	if typ, key := span.Type(head&^(opaqueBit|addedBit|hiddenBit)), next(); head&opaqueBit != 0 {
+	if typ, key := span.Type(head&^(opaqueBit|addedBit|hiddenBit)), textIn(text, r); head&opaqueBit != 0 {
 		p = span.NewOpaquePair(key, typ)
 	} else {
-		p = span.NewPair(key, typ, next())
+		p = span.NewPair(key, typ, textIn(text, r))
 	}
 	p.Added, p.Hidden = head&addedBit != 0, head&hiddenBit != 0
 	return p

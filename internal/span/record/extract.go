@@ -22,10 +22,16 @@ type piece struct {
 // Extract then has only the traces that keep accepts here. It does nothing and returns false if those are large.
 func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
 	room := min(len(b.buf), maxExtracted) / 2
-	for _, id := range b.traces {
-		b.kept = append(b.kept, keep(id))
+	kept := make([]span.TraceID, 0, 8)
+	for i, id := range b.traces {
+		if b.kept = append(b.kept, keep(id)); b.kept[i] && len(kept) < cap(kept) {
+			kept = append(kept, id)
+		}
 	}
-	if slices.Contains(b.kept, true) {
+	if len(kept) < cap(kept) { // as usual, and that is quicker than to ask again
+		keep = func(id span.TraceID) bool { return slices.Contains(kept, id) }
+	}
+	if len(kept) > 0 {
 		b.Extract(func(id span.TraceID) bool { return room >= 0 && keep(id) }, func(id span.TraceID, request []byte) {
 			b.pieces, room = append(b.pieces, piece{id, request}), room-len(request)
 		})
@@ -34,6 +40,7 @@ func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
 		b.pieces = nil
 		return false
 	}
+	b.Contents()
 	b.dropRequest()
 	return true
 }

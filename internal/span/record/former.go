@@ -37,9 +37,7 @@ func (w *walk) dependsOnBlanking() bool {
 
 // findFormer gives a batch the digest, and its spans the fingerprints, that they had in earlier releases. sent may be b itself.
 func (p *Parser) findFormer(b, sent *Batch, charge func(int) error) error {
-	clean := formerCleanPool.Get()
-	old := p.walk(sent.buf, clean, true)
-	formerCleanPool.Put(clean)
+	old := p.walk(sent.buf, screenEach, true)
 	defer func() { old.Release() }()
 	if old.err == nil && len(old.edits) > 0 {
 		first := old

@@ -76,7 +76,7 @@ func (d *Dict) knowsVariables(in *cursor, s *shape) bool {
 			switch code := in.low(how.size) & how.code; {
 			case code == inlineCode:
 				in.sized()
-			case how.code != 0 && d.pairs[kindPair].get(code) == nil:
+			case how.code != 0 && code < literalCode && d.pairs[kindPair].get(code) == nil:
 				return false
 			}
 			choices >>= 2

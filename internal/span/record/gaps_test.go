@@ -53,3 +53,18 @@ func TestASegmentThatLacksAFrameGivesOnlyRightSpans(t *testing.T) {
 		t.Error("no frame had definitions that only some later runs use")
 	}
 }
+
+// A size is written as it is, with a code that no dictionary has.
+func TestASegmentThatLacksAFrameKeepsSpansWithSizes(t *testing.T) {
+	parser, encoder := NewParser(nil), NewEncoder()
+	var frames []written
+	sent := 0
+	for i := range 20 {
+		td := everything()
+		td.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0).Attributes().PutInt("http.response.body.size", int64(1000+i))
+		frames, sent = append(frames, written{frame: encoder.Append(nil, must(parser.Traces(marshal(td))), i == 0)}), sent+td.SpanCount()
+	}
+	if got := readAcrossGaps(t, nil, frames); len(got) != sent {
+		t.Errorf("%d of %d spans were read", len(got), sent)
+	}
+}

@@ -31,48 +31,50 @@ func one(b bool) uint64 {
 	return 0
 }
 
-// A text is short if it fills a window of 16 bytes, and its size takes one byte. Its last window overlaps the one before.
-const leastShort, mostShort = 16, 127
+// A text is short if its size takes one byte.
+const mostShort = 127
 
-func (b *Batch) text(x extent, n note) text {
-	t, size := text{from: x.from, sized: uint32(min(x.len(), maxTextBytes)) | uint32(n)<<sizeBits}, uint64(x.len())
-	if data := b.bytes(x); size-leastShort > mostShort-leastShort {
-		t.ident = identOf(data)
-	} else {
-		p := unsafe.Pointer(&data[0])
-		t.ident = window(ident{size ^ odd, size + odd}, p, 0)
-		for end := uint64(32); end < size; end += 16 {
-			t.ident = window(t.ident, p, end-16)
-		}
-		t.ident = window(t.ident, p, size-16)
+// appendText appends a span's text, for hashShort.
+func (b *Batch) appendText(texts []text, x extent, n note, span uint32) []text {
+	texts = append(texts, text{})
+	t := &texts[len(texts)-1]
+	t.from, t.sized, t.firstSpan = x.from, uint32(min(x.len(), maxTextBytes))|uint32(n)<<sizeBits, span
+	if x.len() > mostShort {
+		t.ident = identOf(b.bytes(x))
+		t.hash += uint64(n) * odd
 	}
-	t.hash += uint64(n) * odd
-	return t
+	return texts
 }
 
-// hashShort is Batch.text for the short fields with a tag that are next in buf, one fewer than fit in texts at most. It returns
-// how many there were, and where they end. It may read 2 bytes past buf. Nearly all of a request passes here.
-//
-//go:noinline
-func hashShort(buf []byte, pos int, tag uint64, texts []text) (n, end int) {
-	if len(texts) == 0 {
-		return 0, pos
-	}
-	base := unsafe.Pointer(unsafe.SliceData(buf))
-	p, t := unsafe.Add(base, pos), &texts[0]
-	for stop, last := uintptr(base)+uintptr(len(buf)), &texts[len(texts)-1]; t != last; t = at(t, 1) {
-		size := bits.RotateLeft64(uint64(binary.LittleEndian.Uint16((*[2]byte)(p)[:]))^tag, -8)
-		if size-leastShort > mostShort-leastShort || uintptr(p)+2+uintptr(size) > stop {
-			break
+// text returns one text with its ident.
+func (b *Batch) text(x extent, n note) text {
+	texts := b.appendText(make([]text, 0, 1), x, n, 0)
+	hashShort(b.buf, texts)
+	return texts[0]
+}
+
+// hashShortGo gives their idents to those of some texts that are short.
+func hashShortGo(buf []byte, texts []text) {
+	for i := range texts {
+		if t, x := &texts[i], texts[i].extent(); x.len() <= mostShort {
+			t.ident = hashWindows(buf[x.from:x.to])
+			t.hash += uint64(t.note()) * odd
 		}
-		t.from, t.sized = uint32(uintptr(p)+2-uintptr(base)), uint32(size)
-		id := window(ident{size ^ odd, size + odd}, p, 2)
-		for end := uint64(32); end < size; end += 16 {
-			id = window(id, p, 2+end-16)
-		}
-		t.ident, p = window(id, p, 2+size-16), unsafe.Add(p, 2+size)
 	}
-	return distance(&texts[0], t), int(uintptr(p) - uintptr(base))
+}
+
+// hashWindows hashes a text 16 bytes at a time. The last window overlaps the one before.
+func hashWindows(data []byte) ident {
+	size := uint64(len(data))
+	if size < 16 {
+		return identOf(data)
+	}
+	p := unsafe.Pointer(&data[0])
+	id := window(ident{size ^ odd, size + odd}, p, 0)
+	for end := uint64(32); end < size; end += 16 {
+		id = window(id, p, end-16)
+	}
+	return window(id, p, size-16)
 }
 
 // window adds 16 bytes to both halves of an ident.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 )
 
@@ -60,7 +61,11 @@ var errBadItem = fmt.Errorf("%w: an item is cut short", codec.ErrCorrupt)
 // eachItem passes on each item with its partition.
 func eachItem(data []byte, kind itemKind, fn func(partition int, item []byte)) error {
 	hashed := [itemKinds]int{ofSpans: keyBytes, ofProfiles: 8, ofDigests: keyBytes}[kind] // a profile goes by its service alone
-	for len(data) > 0 {
+	const ahead = 2 << 10                                                                 // each item's length leads to the next, so the CPU cannot load them early by itself
+	for all, asked := data, 0; len(data) > 0; {
+		for ; asked < min(len(all)-len(data)+ahead, len(all)) && kind == ofSpans; asked += prefetch.LineBytes {
+			prefetch.At(all, asked)
+		}
 		rec, rest := nextItem(data)
 		if rec == nil {
 			return errBadItem

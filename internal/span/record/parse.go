@@ -3,12 +3,14 @@ package record
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 	"tracefold/internal/span/redact"
 )
@@ -54,9 +56,46 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 
 // TracesCharged is Traces that calls charge with the size of each copy of the request before making it, and fails if that does.
 func (p *Parser) TracesCharged(request []byte, charge func(bytes int) error) (*Batch, error) {
-	clean := cleanTextsPool.Get()
-	sent := p.walk(request, clean, false)
-	cleanTextsPool.Put(clean)
+	return p.encoded(request, screenDistinct, charge, func(*Batch) error { return nil })
+}
+
+// Encoded is Traces followed by encode, which must be an Encoder's Encode. It is quicker than the two calls,
+// as it need not look for credentials in the attributes and names that the encoder's dictionary has.
+func (p *Parser) Encoded(request []byte, charge func(bytes int) error, encode func(*Batch) error) (*Batch, error) {
+	return p.encoded(request, screenLater, charge, encode)
+}
+
+// screening is how a walk looks for credentials.
+type screening uint8
+
+const (
+	screenLater    screening = iota // it leaves the attributes and names of spans to the encoder
+	screenDistinct                  // it skips an attribute that it has seen, so it can only tell whether there is any
+	screenEach                      // it finds every one
+	screenNone                      // they have been taken out
+)
+
+// encoded tries a quick screening first, since few requests have a credential.
+func (p *Parser) encoded(request []byte, quick screening, charge func(int) error, encode func(*Batch) error) (b *Batch, err error) {
+	for _, how := range [...]screening{quick, screenEach} {
+		if b, err = p.traces(request, how, charge); err == nil {
+			if err = encode(b); err == nil && !b.unscreened {
+				return b, nil
+			}
+			b.Release()
+		}
+		if err != nil && !errors.Is(err, errNeedsCare) {
+			break
+		}
+	}
+	return nil, err
+}
+
+func (p *Parser) traces(request []byte, how screening, charge func(int) error) (*Batch, error) {
+	sent := p.walk(request, how, false)
+	if how != screenEach && sent.err == nil && (len(sent.edits) > 0 || sent.dependsOnBlanking()) { // former fingerprints need every edit
+		sent.fail("%w", errNeedsCare)
+	}
 	if err := sent.err; err != nil {
 		sent.Release()
 		return nil, err
@@ -83,11 +122,21 @@ func (p *Parser) TracesCharged(request []byte, charge func(bytes int) error) (*B
 	return b, nil
 }
 
-// walk reads a request into a new batch. It looks for credentials unless clean is nil.
-func (p *Parser) walk(request []byte, clean *cleanTexts, byFormer bool) walk {
-	w := walk{Batch: batches.Get(), Parser: p, clean: clean, byFormer: byFormer}
-	w.buf, w.Batch.roles, w.Batch.added, w.pooled = request, p.roles, p.added, textLists.Get()
-	if w.attrs = *w.pooled; len(request) > math.MaxInt32 {
+// walk reads a request into a new batch.
+func (p *Parser) walk(request []byte, how screening, byFormer bool) walk {
+	w := walk{Batch: batches.Get(), Parser: p, quick: how < screenEach, byFormer: byFormer}
+	if how != screenNone {
+		pool := &cleanTextsPool
+		if byFormer {
+			pool = &formerCleanPool
+		}
+		w.clean = pool.Get()
+		defer pool.Put(w.clean)
+	}
+	w.buf, w.Batch.roles, w.Batch.added, w.attrTable, w.unscreened = request, p.roles, p.added, attrTables.Get(), how == screenLater
+	usual := min(len(request), 512<<10) // the pools are emptied often, and to grow in many steps is slow
+	w.spans, w.names = reuse.Reserve(w.spans, usual/640), reuse.Reserve(w.names, usual/640)
+	if w.reset(usual, how == screenEach); len(request) > math.MaxInt32 {
 		w.fail("%w: the request is over 2 GiB", ErrLimit)
 	}
 	for pos, end := 0, len(request); pos < end && w.err == nil; {
@@ -96,8 +145,10 @@ func (p *Parser) walk(request []byte, clean *cleanTexts, byFormer bool) walk {
 			w.resourceSpans(from, pos)
 		}
 	}
+	hashShort(w.buf, w.others)
+	w.screenAttributes(w.others)
 	if w.lacksIDs && byFormer { // c298602d blanked dropped values too, before it hashed them
-		for _, x := range w.unscreened {
+		for _, x := range w.droppedPairs {
 			w.screenAttribute(int(x.from), int(x.to))
 		}
 	}
@@ -109,72 +160,84 @@ func (p *Parser) walk(request []byte, clean *cleanTexts, byFormer bool) walk {
 type walk struct {
 	*Batch
 	*Parser
-	scoped     []text // its attributes and its name
-	scopeBytes int    // so far, for MaxScopeBytes
-	madeAttrs  int    // how many of attrs stand for other parts of spans, and so count for no limit
-	screened   int    // how many of attrs have been searched for credentials
-	lacksIDs   bool   // some span does
-	clean      *cleanTexts
-	sawBlank   bool // see hashContents
-	byFormer   bool // it blanks as c298602d did
-	edits      []edit
-	places     []redact.Place // in the present text
-	growth     int            // of the request, by its edits
-	unscreened []extent       // KeyValues whose keys are dropped
+	scoped       []text // the present scope's attributes and name
+	scopeBytes   int    // so far, for MaxScopeBytes
+	madeAttrs    int    // how many of attrs stand for other parts of spans, and so count for no limit
+	quick        bool   // it may give up with errNeedsCare
+	lacksIDs     bool   // some span does
+	clean        *cleanTexts
+	edits        []edit
+	droppedPairs []extent       // KeyValues whose keys are dropped
+	sawBlank     bool           // see hashContents
+	byFormer     bool           // it blanks as c298602d did
+	places       []redact.Place // in the present text
+	growth       int            // of the request, by its edits
 
 	// Of the present span.
+	owner      uint32 // its number
 	eventNames [MaxEventNames]extent
 	events     int
 	exception  extent
 	omitted    extent // see span.KeyOmitted
 }
 
-// undo removes the spans and attributes that follow so many.
-func (w *walk) undo(spans, attrs int) {
-	for _, t := range w.attrs[attrs:] {
-		if t.note() >= ofScope {
-			w.madeAttrs--
-		}
-	}
-	w.spans, w.names, w.attrs = w.spans[:spans], w.names[:spans], w.attrs[:attrs]
+// mark is how much a walk has added to its batch.
+type mark struct{ spans, attrs, texts, made int }
+
+func (w *walk) mark() mark {
+	w.dedupe()
+	return mark{len(w.spans), len(w.attrs), len(w.texts), w.madeAttrs}
+}
+
+// undo removes all that follows a mark.
+func (w *walk) undo(m mark) {
+	w.forget()
+	w.infos = w.infos[:min(len(w.infos), m.texts)]
+	w.spans, w.names, w.attrs, w.texts, w.madeAttrs = w.spans[:m.spans], w.names[:m.spans], w.attrs[:m.attrs], w.texts[:m.texts], m.made
 }
 
 func (w *walk) resourceSpans(start, end int) {
-	spans, attrs := len(w.spans), len(w.attrs)
+	before := w.mark()
+	w.forget()
 	scopes := fieldOldScopeSpans
 	var g group
-	w.screened = attrs
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		switch num, from, pos = w.next(msgResourceSpans, pos, end); num {
 		case 1:
-			w.resource(&g, attrs, from, pos)
+			w.resource(&g, before.attrs, from, pos)
 		case 2:
 			scopes = num
 		}
 	}
-	w.screenAttributes(w.attrs[w.screened:])
-	w.takeService(&g, attrs)
-	g.serviceHash, g.attrs = xxh3.Hash(w.bytes(g.service)), w.endAttributes(attrs)
+	w.screenAttributes(w.waiting)
+	w.takeService(&g)
+	g.serviceHash, g.attrs = xxh3.Hash(w.bytes(g.service)), w.endAttributes(before.attrs)
+	texts := w.mark().texts
+	w.forget()
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
-		first, firstAttr := len(w.spans), len(w.attrs)
+		first := w.mark()
 		if num, from, pos = w.next(msgResourceSpans, pos, end); num == scopes {
-			if g.lacks |= w.scopeSpans(from, pos); len(w.spans) > first {
-				w.scopes = append(w.scopes, scopeOf{between(start, end), between(from, pos), between(first, len(w.spans))})
+			if g.lacks |= w.scopeSpans(from, pos); len(w.spans) > first.spans {
+				w.scopes = append(w.scopes, scopeOf{between(start, end), between(from, pos), between(first.spans, len(w.spans))})
 			}
 		} else if num == fieldOldScopeSpans { // a second copy, for old receivers
+			w.forget() // or texts that stay would name its spans
 			w.scopeSpans(from, pos)
-			for _, t := range w.attrs[firstAttr:] {
+			for _, t := range w.texts[first.texts:] {
 				w.read(&t)
 			}
-			w.undo(first, firstAttr)
+			if w.unscreened && len(w.spans) > first.spans { // the encoder will not see them
+				w.fail("%w", errNeedsCare)
+			}
+			w.undo(first)
 		}
 	}
-	if g.spans = between(spans, len(w.spans)); g.spans.len() > 0 {
+	if g.spans, g.texts = between(before.spans, len(w.spans)), between(texts, len(w.texts)); g.spans.len() > 0 {
 		w.groups = append(w.groups, g)
 	} else {
-		w.undo(spans, attrs)
+		w.undo(before)
 	}
 }
 
@@ -189,8 +252,8 @@ func (w *walk) resource(g *group, first, pos, end int) {
 		switch num, from, pos = w.next(msgResource, pos, end); num {
 		case 1:
 			if w.attribute(field, from, pos); w.crowded() {
-				w.screenAttributes(w.attrs[w.screened:])
-				w.takeService(g, first)
+				w.screenAttributes(w.waiting)
+				w.takeService(g)
 				w.thin(first)
 			}
 		case 3:
@@ -199,34 +262,39 @@ func (w *walk) resource(g *group, first, pos, end int) {
 	}
 }
 
-// takeService removes service.name from the attributes from first on, and gives the group its first value.
-func (w *walk) takeService(g *group, first int) {
+// takeService removes service.name from the attributes that wait, and gives the group its first value.
+func (w *walk) takeService(g *group) {
 	if w.err != nil {
 		return
 	}
-	kept := w.attrs[:first]
-	for _, t := range w.attrs[first:] {
+	kept := w.waiting[:0]
+	for _, t := range w.waiting {
 		if a := w.read(&t); string(w.key(a)) != keyServiceName {
 			kept = append(kept, t)
 		} else if a.typ == span.TypeString && g.service.len() == 0 {
 			g.service = a.value
 		}
 	}
-	w.attrs = kept
+	w.waiting = kept
 }
 
 func (w *walk) scopeSpans(start, end int) (lacks lack) {
 	var name extent
+	before, scopeEnd := w.mark(), end
 	w.scoped = w.scoped[:0]
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 1 {
-			w.scope(&name, from, pos)
+			if w.scope(&name, from, pos); w.quick { // to look for a second part would take a pass over all the spans
+				scopeEnd = pos
+				break
+			}
 		}
 	}
 	if name = w.made(madeScope, name); name.len() > 0 {
-		w.scoped = append(w.scoped, w.text(name, madeScope))
+		w.scoped = w.appendText(w.scoped, name, madeScope, 0)
 	}
+	hashShort(w.buf, w.scoped)
 	size := 0
 	for i := range w.scoped {
 		size += w.scoped[i].extent().len()
@@ -241,6 +309,15 @@ func (w *walk) scopeSpans(start, end int) (lacks lack) {
 			if w.scopeBytes += size; w.scopeBytes > MaxScopeBytes {
 				w.fail("%w: the scopes' names and attributes, counted once for each span, are over %d MiB; send smaller batches", ErrLimit, MaxScopeBytes>>20)
 			}
+		} else if num == 1 && pos > scopeEnd {
+			w.fail("%w", errNeedsCare)
+		}
+	}
+	w.dedupe()
+	if hashShort(w.buf, w.names[before.spans:]); !w.unscreened {
+		w.screenAttributes(w.texts[before.texts:])
+		for i := before.spans; i < len(w.names); i++ {
+			w.screenText(w.names[i].extent(), w.names[i].ident, redact.Name)
 		}
 	}
 	return lacks
@@ -279,9 +356,9 @@ func (w *walk) scope(name *extent, pos, end int) {
 			*name = between(from, pos)
 			w.screenMessage(*name, redact.Name)
 		case 3:
-			w.screenAttribute(from, pos)
+			w.noteOther(from, pos)
 			if a := new(attr); w.keyValue(a, field, from, pos, 0) && len(w.scoped) < span.MaxScopeAttrs && pos-from <= maxTextBytes {
-				w.scoped = append(w.scoped, w.text(between(from, pos), a.note+ofScope))
+				w.scoped = w.appendText(w.scoped, between(from, pos), a.note+ofScope, 0)
 			}
 		}
 	}
@@ -292,12 +369,14 @@ func (w *walk) span(pos, end int) {
 		w.fail("%w: the request has over %d spans; send smaller batches", ErrLimit, MaxSpans)
 		return
 	}
-	w.spans = append(w.spans, parsedSpan{raw: between(pos, end)})
-	s, first := &w.spans[len(w.spans)-1], len(w.attrs)
-	w.events, w.exception, w.omitted, w.screened = 0, extent{}, extent{}, first
+	w.spans, w.owner = reuse.Reserve(w.spans, 1)[:len(w.spans)+1], uint32(len(w.spans))
+	s, first := &w.spans[w.owner], w.count()
+	*s = parsedSpan{} // in place, as a copy of a new value would wait for its stores
+	s.raw = between(pos, end)
+	w.events, w.exception, w.omitted = 0, extent{}, extent{}
 	var name, message, state extent
 	var hasLinks bool
-	for pos < end && w.err == nil {
+	for pos = w.usualStart(s, &name, pos, end); pos < end && w.err == nil; {
 		if pos = w.usualFields(s, &name, pos, end); pos == end {
 			break
 		}
@@ -322,7 +401,6 @@ func (w *walk) span(pos, end int) {
 			s.end = binary.LittleEndian.Uint64(w.buf[from:])
 		case 9:
 			if w.attribute(field, from, pos); w.crowded() {
-				w.screenAttributes(w.attrs[w.screened:])
 				w.thin(first)
 			}
 		case 11:
@@ -339,8 +417,8 @@ func (w *walk) span(pos, end int) {
 	if hasLinks && s.kind == span.KindServer && w.linksInTrace(s) {
 		s.flags |= span.LinksInTrace
 	}
-	w.screenAttributes(w.attrs[w.screened:])
-	w.attrs, w.madeAttrs = append(w.attrs, w.scoped...), w.madeAttrs+len(w.scoped)
+	w.repeat(w.scoped, w.owner)
+	w.madeAttrs += len(w.scoped)
 	if message.len()|w.events|w.exception.len()|w.omitted.len() > 0 {
 		w.addMade(madeStatus, w.made(madeStatus, message))
 		for _, name := range w.eventNames[:w.events] {
@@ -355,62 +433,10 @@ func (w *walk) span(pos, end int) {
 		w.addMade(madeThreshold, w.made(madeThreshold, between(int(state.from)+from, int(state.from)+to)))
 	}
 	w.lacksIDs = w.lacksIDs || s.lacksIDs()
-	s.attrs, w.names = w.endAttributes(first), append(w.names, w.text(name, plain))
-	w.screenText(name, w.names[len(w.names)-1].ident, redact.Name)
-}
-
-// usualFields reads a span's fields from pos on, for as long as they have the
-// usual sizes, and returns where it stopped.
-func (w *walk) usualFields(s *parsedSpan, name *extent, pos, end int) int {
-	for {
-		if pos+2 > end || pos+18 > len(w.buf) {
-			return pos
+	if s.attrs, w.names = w.endAttributes(first), w.appendText(w.names, name, plain, 0); len(w.waiting) >= dedupeAtOnce {
+		if w.dedupe(); w.unscreened { // the encoder will need them, and their bytes are now in the nearest cache
+			w.describe()
 		}
-		f, next := (*[18]byte)(w.buf[pos:]), pos
-		switch size := int(f[1]); f[0] >> 3 {
-		case 1:
-			if f[0] == 1<<3|2 && size == 16 && pos+18 <= end {
-				s.trace, next = span.TraceID(f[2:]), pos+18
-			}
-		case 2:
-			if f[0] == 2<<3|2 && size == 8 && pos+10 <= end {
-				s.id, next = binary.BigEndian.Uint64(f[2:]), pos+10
-			}
-		case 4:
-			if f[0] == 4<<3|2 && size == 8 && pos+10 <= end {
-				s.parent, next = binary.BigEndian.Uint64(f[2:]), pos+10
-			}
-		case 5:
-			if f[0] == 5<<3|2 && size < 0x80 && pos+2+size <= end {
-				*name, next = between(pos+2, pos+2+size), pos+2+size
-			}
-		case 6:
-			if f[0] == 6<<3 && size <= int(span.KindConsumer) {
-				s.kind, next = span.Kind(size), pos+2
-			}
-		case 7:
-			if f[0] == 7<<3|1 && pos+9 <= end {
-				s.start, next = load(f[1:]), pos+9
-			}
-		case 8:
-			if f[0] == 8<<3|1 && pos+9 <= end {
-				s.end, next = load(f[1:]), pos+9
-			}
-		case 9:
-			next = w.attributes(spanAttributeTag, pos, end)
-		case 15:
-			if f[0] == 15<<3|2 && size == 0 { // an empty status
-				next = pos + 2
-			}
-		case 16:
-			if f[0] == 16<<3|5 && size == 1 && pos+6 <= end {
-				s.flags, next = parentFlags(binary.LittleEndian.Uint32(f[2:])), pos+6
-			}
-		}
-		if next == pos {
-			return pos
-		}
-		pos = next
 	}
 }
 
@@ -431,9 +457,9 @@ func (w *walk) status(s *parsedSpan, message *extent, pos, end int) {
 	}
 }
 
-func (w *walk) event(pos, end int) {
-	var name, exception, ownKey extent
-	for pos < end && w.err == nil {
+func (w *walk) event(start, end int) {
+	var name extent
+	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		field := pos
 		switch num, from, pos = w.next(msgEvent, pos, end); num {
@@ -441,27 +467,59 @@ func (w *walk) event(pos, end int) {
 			name = between(from, pos)
 			w.screenMessage(name, redact.Name)
 		case 3:
-			var a attr
-			w.screenAttribute(from, pos)
-			switch {
-			case !w.keyValue(&a, field, from, pos, 0):
-			case exception.len() == 0 && a.typ == span.TypeString && string(w.key(&a)) == span.KeyExceptionType:
-				exception = a.value
-			case ownKey.len() == 0 && !span.IsEventKey(w.string(int(a.key), int(a.key)+int(a.keyLen))):
-				ownKey = a.keyExtent()
-			}
+			w.other(field, from, pos)
 		}
 	}
-	if ownKey.len() > 0 && slices.Contains(span.ConventionalEvents, w.string(int(name.from), int(name.to))) {
-		w.omitted = ownKey
+	if slices.Contains(span.ConventionalEvents, w.string(int(name.from), int(name.to))) {
+		w.findOwnKey(start, end)
 	}
-	if exception.len() > 0 && string(w.bytes(name)) == "exception" {
-		w.exception = w.made(madeException, exception)
+	if string(w.bytes(name)) == "exception" {
+		w.findException(start, end)
 	}
+	w.contents.Partial = w.contents.Partial || w.events == MaxEventNames
 	same := func(other extent) bool { return bytes.Equal(w.bytes(name), w.bytes(other)) }
 	if name = w.made(madeEvent, name); name.len() > 0 && w.events < MaxEventNames && !slices.ContainsFunc(w.eventNames[:w.events], same) {
 		w.eventNames[w.events] = name
 		w.events++
+	}
+}
+
+// other takes a KeyValue of an event or a link. It reads only one in which Scrub may have to blank something.
+func (w *walk) other(field, from, to int) {
+	if w.noteOther(from, to); w.dropLengths != 0 || to-from >= minTooDeep {
+		w.keyValue(new(attr), field, from, to, 0)
+	}
+}
+
+// findException takes the first type that an event of an exception has.
+func (w *walk) findException(pos, end int) {
+	reader := walk{Batch: w.Batch, Parser: new(Parser)} // which notes no dropped key again
+	for pos < end && w.err == nil && !w.drops(madeKeys[madeException]) {
+		var num, from int
+		var a attr
+		if num, from, pos = w.next(msgEvent, pos, end); num != 3 {
+			continue
+		}
+		if reader.keyValue(&a, from, from, pos, 0); a.typ == span.TypeString && a.value.len() > 0 && string(w.key(&a)) == span.KeyExceptionType {
+			w.exception = a.value
+			return
+		}
+	}
+}
+
+// findOwnKey takes the first key of a conventional event that the model leaves out.
+func (w *walk) findOwnKey(pos, end int) {
+	reader := walk{Batch: w.Batch, Parser: new(Parser)}
+	for pos < end && w.err == nil {
+		var num, from int
+		var a attr
+		if num, from, pos = w.next(msgEvent, pos, end); num != 3 {
+			continue
+		}
+		if reader.keyValue(&a, from, from, pos, 0); !w.drops(w.key(&a)) && !span.IsEventKey(w.string(int(a.key), int(a.key)+int(a.keyLen))) && a.keyLen > 0 {
+			w.omitted = a.keyExtent()
+			return
+		}
 	}
 }
 
@@ -474,8 +532,7 @@ func (w *walk) check(m *message, attrs, pos, end int) {
 		switch num, from, pos = w.next(m, pos, end); {
 		case w.err != nil:
 		case num == attrs:
-			w.screenAttribute(from, pos)
-			w.keyValue(new(attr), field, from, pos, 0)
+			w.other(field, from, pos)
 		case m == msgLink && num == 1:
 			w.traceID(from, pos)
 		case m == msgLink && num == 2:

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"unsafe"
+
+	"tracefold/internal/span/redact"
 )
 
 // The policy decides what becomes of a value that the dictionary lacks.
@@ -57,9 +59,10 @@ type keyState struct {
 	since         int64    // when its period began
 	values, bytes int      // new in this period
 	repeated      bool
-	measures      bool                      // sizes recur by chance, and a model keeps only those that stand out
-	judged        bool                      // since it was last warmed
-	name          uint8                     // a hash of it
+	measures      bool // sizes recur by chance, and a model keeps only those that stand out
+	judged        bool // since it was last warmed
+	secrecy       redact.Kind
+	hash          uint64                    // its span.Pair.KeyHash
 	frequent      *[frequentSlots]candidate // once closed
 	windows       [3]windowCount            // the latest two, as their spans come mixed, and then all others since the last turn
 	turned        int64                     // when one was last added
@@ -116,7 +119,7 @@ type policy struct {
 
 	since      int64    // when the period of unrepeated began
 	unrepeated int      // bytes of long values
-	byName     [256]int // the same, by keyState.name
+	byName     [256]int // the same, by the low byte of a key's hash
 }
 
 func newPolicy() *policy {
@@ -125,7 +128,7 @@ func newPolicy() *policy {
 
 // use makes a service the current one.
 func (p *policy) use(serviceHash uint64) *service {
-	if p.size > policyBytes/2 {
+	if p.size > fitted(policyBytes)/2 {
 		p.services, p.idle, p.size = map[uint64]*service{}, p.services, 0
 	}
 	s := p.services[serviceHash]
@@ -185,7 +188,7 @@ const restOfKeys = 0
 func (p *policy) key(keyHash uint64) word {
 	s := p.current
 	if s.places[keyHash] == restOfKeys && len(s.places) < MaxKeysPerService {
-		s.places[keyHash], s.keys = word(len(s.keys)), append(s.keys, keyState{name: uint8(keyHash)})
+		s.places[keyHash], s.keys = word(len(s.keys)), append(s.keys, keyState{hash: keyHash})
 		p.grew(96)
 	}
 	return s.places[keyHash]
@@ -242,11 +245,11 @@ func (p *policy) affords(k *keyState, size int) bool {
 	if p.now-p.since >= periodSeconds {
 		p.since, p.unrepeated, p.byName = p.now, 0, [256]int{}
 	}
-	if max(p.unrepeated, 2*p.byName[k.name]) > allUnrepeatedBytes {
+	if max(p.unrepeated, 2*p.byName[uint8(k.hash)]) > allUnrepeatedBytes {
 		return k.bytes <= scarceBytes
 	}
 	p.unrepeated += size
-	p.byName[k.name] += size
+	p.byName[uint8(k.hash)] += size
 	return true
 }
 
@@ -262,7 +265,7 @@ func (p *policy) newPeriod(k *keyState) {
 		p.grew(-4 * frequentSlots)
 	}
 	// Values with codes do not come here, so a key of a few values would not be seen to repeat again.
-	*k = keyState{since: p.now, name: k.name, measures: k.measures, repeated: k.repeated && k.values <= MaxValuesPerKey/4}
+	*k = keyState{since: p.now, hash: k.hash, secrecy: k.secrecy, measures: k.measures, repeated: k.repeated && k.values <= MaxValuesPerKey/4}
 }
 
 // find returns the sighting of the same value, or the empty place for it.

@@ -30,16 +30,16 @@ func (e *Encoder) findResource() {
 func (e *Encoder) resourceWord() word {
 	b := e.batch
 	id, attrs := ident{uint64(kindResource), uint64(e.group.lacks)}, b.attrs[e.group.attrs.from:e.group.attrs.to]
-	for i := range attrs {
-		id = ident{combine(id.hash, attrs[i].hash), combine(id.check, attrs[i].check)}
+	for _, t := range attrs {
+		id = ident{combine(id.hash, b.texts[t].hash), combine(id.check, b.texts[t].check)}
 	}
 	if w := e.find(id); w != 0 {
 		return w
 	}
 	whole := e.service.resourceQuota > 0
-	e.distinct = appendDistinct(e.distinct[:0], attrs, b, attrs)
+	e.distinct = b.appendDistinct(e.distinct[:0], attrs)
 	for _, t := range e.distinct {
-		e.policy.judge(e.keyState(b.read(&t)), t.hash, 0, 0)
+		e.policy.judge(e.keyState(b.read(&b.texts[t])), b.texts[t].hash, 0, 0)
 	}
 	if e.setResource(whole, MaxResourceBytes, 2*MaxResourceBytes); whole {
 		e.service.resourceQuota -= len(e.content) + entryOverhead
@@ -73,7 +73,7 @@ func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 		return true
 	}
 	for _, t := range e.distinct {
-		a := b.read(&t)
+		a := b.read(&b.texts[t])
 		switch r := b.role(a); {
 		case r.needsWhole(a):
 			unknownRow = !put(func(dst []byte) []byte { return b.appendPair(dst, a, false) }) || unknownRow
@@ -85,9 +85,9 @@ func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 		unknownRow = !put(func(dst []byte) []byte { return append(dst, b.added...) }) || unknownRow
 	}
 	e.resourceRow = xxh3.Hash(e.content) + one(unknownRow)
-	var left []text
+	var left []uint32
 	for _, t := range e.distinct {
-		a := b.read(&t)
+		a := b.read(&b.texts[t])
 		if b.role(a).needsWhole(a) {
 			continue
 		}
@@ -102,7 +102,7 @@ func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 	limit = withKeys
 	omitted := e.group.lacks != 0
 	for _, t := range left {
-		omitted = t.note() == madeOmitted || !put(func(dst []byte) []byte { return b.appendPair(dst, b.read(&t), true) }) || omitted
+		omitted = b.texts[t].note() == madeOmitted || !put(func(dst []byte) []byte { return b.appendPair(dst, b.read(&b.texts[t]), true) }) || omitted
 	}
 	if limit = math.MaxInt; omitted {
 		put(func(dst []byte) []byte { return b.appendPair(dst, &attr{note: madeOmitted}, true) })

@@ -24,10 +24,11 @@ func (b *Batch) HashRows(before time.Time) {
 	known, parts := map[ident]rowPart{}, []rowPart(nil)
 	add := func(attrs extent) (have span.Use) {
 		for i := attrs.from; i < attrs.to; i++ {
-			p, ok := known[b.attrs[i].ident]
+			t := &b.texts[b.attrs[i]]
+			p, ok := known[t.ident]
 			if !ok {
-				if p = b.rowPart(b.read(&b.attrs[i])); len(known) < mostKnown {
-					known[b.attrs[i].ident] = p
+				if p = b.rowPart(b.read(t)); len(known) < mostKnown {
+					known[t.ident] = p
 				}
 			}
 			if have |= p.gives; p.use != 0 {

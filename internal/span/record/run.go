@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -182,9 +183,11 @@ func appendLow(dst []byte, v uint64, bytes int) []byte {
 func (e *Encoder) appendRuns(dst []byte) []byte {
 	spans, first, w := e.batch.spans, e.group.spans.from, &e.run
 	w.former = e.batch.formerPrints
-	uses := slices.Grow(e.batch.uses[kindPair], len(e.variables)+1)
-	start := &uses[:len(uses)+1][len(uses)]
-	e.putter.sizes, e.putter.digests, e.putter.used = choiceSizes, &e.digests[0], start
+	e.spellings = reuse.Resize(e.spellings, len(e.words))
+	e.spell(e.group.texts)
+	e.spell(between(len(e.batch.texts)+1, len(e.words)))
+	const usualBytes = 56 // of a span
+	dst = reuse.Reserve(dst, usualBytes*e.group.spans.len())
 	for i := first; i < e.group.spans.to; i++ {
 		for next, more := i, !spans[i].follows; more; {
 			at := next
@@ -205,55 +208,70 @@ func (e *Encoder) appendRuns(dst []byte) []byte {
 		}
 	}
 	clear(w.spans[:cap(w.spans)])
-	e.batch.uses[kindPair] = uses[:len(uses)+distance(start, e.putter.used)]
 	return dst
 }
 
+// spelling is how a run has a variable that is not the same as the last.
+type spelling struct {
+	bytes             uint64
+	size, choice, tag uint8
+	inline            bool // its value follows
+}
+
+// spell sets the spellings of some words, and notes that the batch uses their codes.
+func (e *Encoder) spell(places extent) {
+	words, spellings, n := e.words[places.from:places.to], e.spellings[places.from:places.to], len(e.batch.uses[kindPair])
+	uses := slices.Grow(e.batch.uses[kindPair], len(words))
+	for i, w := range words {
+		choice, code := w.choice(), w.code()
+		isDigest, inline := -one(choice == choiceDigest), w&inlined == inlined
+		s := &spellings[i]
+		s.bytes = e.digests[uint64(code)&isDigest]&isDigest | (uint64(code)|inlineCode*one(inline))&^isDigest
+		s.size, s.choice, s.tag, s.inline = choiceSizes[choice], uint8(choice), uint8(w>>tagShift), inline
+		*at(unsafe.SliceData(uses), n) = code
+		n += int(one(w&(isUncoded|literalCode) == 0))
+	}
+	e.batch.uses[kindPair] = uses[:n]
+}
+
 // appendVariables writes up to choicesAtOnce variables.
-func (e *Encoder) appendVariables(dst []byte, variables []word) []byte {
+func (e *Encoder) appendVariables(dst []byte, variables []uint32) []byte {
 	start, n, p := len(dst), len(variables), &e.putter
 	for dst = appendLow(dst, 0, (n+3)/4); ; variables = variables[1:] {
 		dst = slices.Grow(dst, choicesAtOnce*8)
-		done, used := p.put(variables, &dst[:len(dst)+1][len(dst)])
+		done, used := p.put(variables, &e.spellings[0], &dst[:len(dst)+1][len(dst)])
 		if dst, variables = dst[:len(dst)+used], variables[done:]; len(variables) == 0 {
 			break
 		}
-		dst = e.batch.appendValue(appendLow(dst, inlineCode, 3), e.batch.read(&e.batch.attrs[e.uncoded[variables[0].code()]]))
+		a, _ := e.batch.readAt(e.words[variables[0]].code(), new(attr))
+		dst = e.batch.appendValue(dst, a)
 	}
 	binary.LittleEndian.PutUint64(dst[start:start+8], load(dst[start:start+8])|p.choices>>((64-2*n)&63))
 	return dst
 }
 
-// putter spells out the variables of one group.
+// putter spells out variables.
 type putter struct {
-	last    [256]word // by a key's tag: its last value, plus mark
-	mark    word      // differs for each run
-	sizes   [4]uint8  // choiceSizes, where put needs no further register for it
-	choices uint64    // the latest at the top
-	digests *uint64
-	used    *uint32 // the next code is listed here
+	last    [256]uint64 // by a key's tag: the place of its last value, plus mark
+	mark    uint64      // differs for each run
+	choices uint64      // the latest at the top
 }
 
-// put writes variables until one must go inline, and takes that one's choice too. It returns how many it wrote, and their bytes.
+// put writes variables, and stops after one whose value must follow. It returns how many came before that, and the bytes of all.
 //
 //go:noinline
-func (p *putter) put(variables []word, out *byte) (done, size int) {
-	choices, used := p.choices, p.used
+func (p *putter) put(variables []uint32, spellings *spelling, out *byte) (done, size int) {
+	choices, mark := p.choices, p.mark
 	for ; done < len(variables); done++ {
-		w := variables[done]
-		last, marked := &p.last[uint8(w>>tagShift)], w+p.mark
-		w &= -word(one(*last != marked))
-		choice, bytes := uint64(w>>choiceShift), uint64(w)
-		*last, *used, choices = marked, w.code(), choices>>2|choice<<choiceShift
-		if w&isUncoded != 0 {
-			if choice == choiceLong {
-				break
-			}
-			bytes = *at(p.digests, w.code())
+		s, marked := at(spellings, variables[done]), uint64(variables[done])+mark
+		isNew := -one(p.last[s.tag] != marked)
+		p.last[s.tag] = marked
+		binary.LittleEndian.PutUint64((*[8]byte)(unsafe.Pointer(at(out, size)))[:], s.bytes)
+		choices, size = choices>>2|uint64(s.choice)<<choiceShift&isNew, size+int(uint64(s.size)&isNew)
+		if s.inline && isNew != 0 {
+			break
 		}
-		binary.LittleEndian.PutUint64((*[8]byte)(unsafe.Pointer(at(out, size)))[:], bytes)
-		size, used = size+int(p.sizes[choice]), at(used, uint32(choice&1))
 	}
-	p.choices, p.used = choices, used
+	p.choices = choices
 	return done, size
 }

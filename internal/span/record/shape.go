@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/redact"
 )
 
 // A shape is what many spans have in common: an operation, their keys in order, and the values
@@ -25,10 +27,11 @@ const (
 type shapedSpan struct {
 	id        uint64 // of its shape
 	fixed     word   // a word with any of these bits is fixed
-	words     extent
+	attrs     extent // in the batch. They are also places in Encoder.words
 	variables extent
 	inline    extent // in Encoder.shapes, if the code is 0
 	code      uint32
+	window    uint32
 	tag       uint8
 	codable   bool // all that is in its shape has a code
 }
@@ -46,14 +49,16 @@ var needed = func() (of [8][4]word) {
 // ofService returns the ident of a shape or an operation of the present service, which has few enough of them for one hash.
 func (e *Encoder) ofService(hash uint64) ident { return ident{hash, e.group.serviceHash} }
 
-// findShapes gives each span of the group its shape and its variables.
-func (e *Encoder) findShapes() {
+// findShapes gives each span of the group its shape and its variables. It reports false if a name holds a credential.
+func (e *Encoder) findShapes() bool {
+	sent := len(e.batch.attrs) // those of spans that are reworked follow
 	e.variables, e.shapes, e.fixed = e.variables[:0], e.shapes[:0], 0
 	if e.service.shapeQuota > serviceShapeQuota/2 { // or else these may be no constants here
 		e.fixed = isConstant
 	}
 	for i := range e.spans {
 		e.identify(i)
+		prefetch.At(e.service.table.slots, int(e.service.table.home(e.spans[i].id)))
 	}
 	for i := range e.spans {
 		s := &e.spans[i]
@@ -64,6 +69,8 @@ func (e *Encoder) findShapes() {
 			e.batch.use(kindShape, s.code)
 		}
 	}
+	e.batch.attrs = e.batch.attrs[:sent]
+	return !e.namesSecret
 }
 
 // identify sets the id of a span's shape, and its variables.
@@ -72,9 +79,9 @@ func (e *Encoder) identify(i int) {
 	needs, first := &needed[e.batch.spans[at].kind&7], len(e.variables)
 	s.fixed = e.fixed | needs[span.UseRoute|span.UsePeer]
 	for reworked := false; ; reworked = true {
-		words := e.words[s.words.from:s.words.to]
-		variables := slices.Grow(e.variables, len(words)+1)
-		id, all, n := divide(words, &variables[:first+1][first], e.batch.opHash(e.group, at)^e.resourceRow, s.fixed)
+		attrs := e.batch.attrs[s.attrs.from:s.attrs.to]
+		variables := slices.Grow(e.variables, len(attrs)+1)
+		id, all, n := divide(attrs, &e.words[0], &variables[:first+1][first], e.batch.opHash(e.group, at)^e.resourceRow, s.fixed)
 		s.id, s.variables, s.codable = id, between(first, first+n), all&(isUncoded|isKeyless) == 0
 		if reworked || s.codable && all&needs[all.gives()]&^s.fixed == 0 {
 			e.variables = variables[:first+n]
@@ -88,9 +95,10 @@ func (e *Encoder) identify(i int) {
 // divide adds a span's words to the id of its shape, and picks out its n variables. It returns the union of what the shape has of them.
 //
 //go:noinline
-func divide(words []word, variables *word, id uint64, fixed word) (_ uint64, all word, n int) {
-	for _, w := range words {
-		*at(variables, n) = w
+func divide(attrs []uint32, words *word, variables *uint32, id uint64, fixed word) (_ uint64, all word, n int) {
+	for _, t := range attrs {
+		w := *at(words, t)
+		*at(variables, n) = t
 		next, inShape := n+1, w&ofKey
 		if w&fixed != 0 { // each of these becomes a move without a branch
 			next = n
@@ -106,12 +114,12 @@ func divide(words []word, variables *word, id uint64, fixed word) (_ uint64, all
 // writeShape defines the shape of a span, or writes it to go inline. One that is known has no key twice, so only here is that checked.
 func (e *Encoder) writeShape(i int) {
 	s, at := &e.spans[i], e.group.spans.from+uint32(i)
-	attrs := e.batch.spans[at].attrs
-	n, words := len(e.words), e.words[attrs.from-e.firstAttr():attrs.to-e.firstAttr()]
-	if e.words = appendDistinct(e.words, words, e.batch, e.batch.attrs[attrs.from:attrs.to]); len(e.words)-n == len(words) {
-		e.words = e.words[:n]
+	b, sent := e.batch, e.batch.spans[at].attrs
+	n := len(b.attrs)
+	if b.attrs = b.appendDistinct(b.attrs, b.attrs[sent.from:sent.to]); len(b.attrs)-n == sent.len() {
+		b.attrs = b.attrs[:n]
 	} else {
-		s.words = between(n, len(e.words))
+		s.attrs = between(n, len(b.attrs))
 		e.identify(i)
 		if s.code = e.service.table.find(e.ofService(s.id)).word.code(); s.code != 0 && s.codable {
 			return
@@ -142,7 +150,9 @@ func (e *Encoder) appendOp(dst []byte, at uint32, trace uint8) ([]byte, bool) {
 	w := e.service.table.find(e.ofService(hash)).word
 	if w == 0 {
 		e.content = e.batch.appendOp(e.content[:0], e.serviceName, at)
-		if e.policy.judge(&e.service.ops, hash, 0, trace) == admit {
+		if name := borrow(e.batch.bytes(e.batch.names[at].extent())); e.batch.unscreened && redact.Text(name) != name {
+			e.namesSecret = true
+		} else if e.policy.judge(&e.service.ops, hash, 0, trace) == admit {
 			w = e.define(kindOp, e.ofService(hash), 0)
 		}
 	}
@@ -154,14 +164,14 @@ func (e *Encoder) appendOp(dst []byte, at uint32, trace uint8) ([]byte, bool) {
 
 // appendSlots writes the reference to each fixed pair, and to the key of each variable.
 func (e *Encoder) appendSlots(dst []byte, s *shapedSpan) []byte {
-	for _, w := range e.words[s.words.from:s.words.to] {
-		switch {
+	for _, t := range e.batch.attrs[s.attrs.from:s.attrs.to] {
+		switch w := e.words[t]; {
 		case w&(s.fixed|isKeyless) == 0:
 			dst = binary.AppendUvarint(dst, uint64(w.key())<<1|1)
 		case w&isUncoded == 0:
 			dst = binary.AppendUvarint(dst, uint64(w.code())<<1)
 		default:
-			if a := e.batch.read(&e.batch.attrs[e.uncoded[w.code()]]); w.choice() == choiceRowText {
+			if a := e.batch.read(&e.batch.texts[w.code()]); w.choice() == choiceRowText {
 				e.content = e.batch.appendRowText(e.content[:0], a)
 			} else {
 				e.content = e.batch.appendPair(e.content[:0], a, w&s.fixed == 0)

@@ -107,11 +107,11 @@ func TestOddFormsMatchPdata(t *testing.T) {
 
 // Both loops must give one hash.
 func TestEveryChangeToAShortAttribute(t *testing.T) {
-	for _, size := range []int{leastShort, 17, 40, mostShort} {
+	for _, size := range []int{9, 16, 17, 40, 64, 65, mostShort} {
 		key, value := textField(1, "key"), field(2, textField(1, strings.Repeat("v", size-9)))
 		for _, whole := range [][]byte{field(9, key, value), field(9, value, key)} {
-			var texts [2]text
-			if n, _ := hashShort(whole, 0, spanAttributeTag, texts[:]); n != 1 {
+			s := new(attrTable)
+			if s.reset(0, false); s.takeShort(whole, 0, spanAttributeTag, 0) != len(whole) {
 				t.Fatalf("%q is not taken as usual", whole)
 			}
 			hashes := map[uint64]bool{}
@@ -119,7 +119,8 @@ func TestEveryChangeToAShortAttribute(t *testing.T) {
 				for c := range 256 {
 					b := &Batch{buf: bytes.Clone(whole)}
 					b.buf[i] = byte(c)
-					hashShort(b.buf, 0, spanAttributeTag, texts[:])
+					texts := s.waiting
+					hashShort(b.buf, texts)
 					hashes[texts[0].hash] = true
 					if texts[0] != b.text(texts[0].extent(), plain) {
 						t.Fatalf("%q", b.buf)

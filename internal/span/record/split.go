@@ -21,10 +21,14 @@ type stretch struct {
 	Frames
 	arrived         int64
 	base            uint32
+	bytes           int    // of its frames
 	fresh, repeated []byte // the definitions of new entries, and of entries that an earlier segment had
 	earlier         Frames // the frames that last defined the repeated ones
 	items           [itemKinds]items
 }
+
+// stretchBytes ends a stretch, so that a block is still in the cache when it gets its checksum.
+const stretchBytes = 1 << 20
 
 // Split sorts consecutive frames of one segment. It does not keep their bytes.
 func Split(frames iter.Seq2[[]byte, error]) (*Range, error) {
@@ -78,13 +82,13 @@ func eachStretch(frames iter.Seq2[[]byte, error], have Have, onItems func(*stret
 		if in.Err() != nil {
 			return in.Err()
 		}
-		if s == nil || s.Generation != generation || s.To != number || s.base != base || s.arrived != arrived {
+		if s == nil || s.Generation != generation || s.To != number || s.base != base || s.arrived != arrived || s.bytes > stretchBytes {
 			if s != nil {
 				onEnd(s)
 			}
 			s = &stretch{Frames: Frames{generation, number, number}, arrived: arrived, base: base, earlier: Frames{generation, math.MaxUint32, 0}}
 		}
-		s.To++
+		s.To, s.bytes = s.To+1, s.bytes+len(frame)
 		err = s.addDefinitions(in.Take(in.Len()), have)
 		for kind, data := range items {
 			if err == nil && len(data) > 0 {

@@ -10,7 +10,7 @@ import (
 type word uint64
 
 const (
-	codeBits = 24 // or with isUncoded, of a place in Encoder.uncoded
+	codeBits = 24 // or with isUncoded, of a place in the batch's texts
 
 	// A variable's shape has these.
 	keyShift        = 24      // its key's code, or 0
@@ -66,41 +66,36 @@ func (t *table) find(id ident) *slot {
 	}
 }
 
-// bringHome returns the word of an entry that probe missed, or 0. The next probe will find it.
-func (t *table) bringHome(id ident) word {
-	i := t.home(id.hash)
-	home := &t.slots[i]
-	if home.ident != id {
-		if t.crowded[i/64]>>(i%64)&1 == 0 {
-			return 0
+// bringHome sets the words of the texts at some places that probe missed, so that the next probe will find them. It returns the places of those that it lacks.
+func (t *table) bringHome(missed []uint32, texts []text, words []word) (unknown []uint32) {
+	n := 0
+	for _, place := range missed {
+		id := texts[place].ident
+		if i := t.home(id.hash); t.crowded[i/64]>>(i%64)&1 != 0 {
+			if s := t.find(id); s.word != 0 {
+				words[place], t.slots[i], *s = s.word, *s, t.slots[i]
+				continue
+			}
 		}
-		s := t.find(id)
-		if s.word == 0 {
-			return 0
-		}
-		*home, *s = *s, *home
+		missed[n] = place
+		n++
 	}
-	return home.word
+	return missed[:n]
 }
 
 // probe sets the words of attributes, and lists in missed each that is not at home, as a number that counts from next. It returns
 // how many those are. words and missed must be as long as attrs. It has no branch, so its waits for memory overlap.
 //
 //go:noinline
-func (t *table) probe(attrs []text, words *word, missed *miss, next miss) (n int) {
+func (t *table) probe(attrs []text, words *word, missed *uint32, next uint32) (n int) {
 	slots, mask, multiplier := unsafe.SliceData(t.slots), uint32(len(t.slots)-1), t.scatter
 	for i := range attrs {
 		id := attrs[i].ident
 		s := at(slots, uint32(id.hash*multiplier>>36)&mask)
-		*at(words, i), *at(missed, n) = s.word, next+miss(i)
+		*at(words, i), *at(missed, n) = s.word, next+uint32(i)
 		n += int(one((s.hash^id.hash)|(s.check^id.check) != 0))
 	}
 	return n
-}
-
-// distance is how many elements lie from one to a later one.
-func distance[T any](from, to *T) int {
-	return int((uintptr(unsafe.Pointer(to)) - uintptr(unsafe.Pointer(from))) / unsafe.Sizeof(*from))
 }
 
 // at leaves the bounds to its caller.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
@@ -22,12 +23,12 @@ type Unpacker struct {
 	inline    shape
 	form      []span.Value
 	reader    variableReader
-	pending   []uint32 // places in the batch's variables
+	pending   []uint32    // places in the batch's variables
+	novelty   [256]uint16 // by a key's tag; see text
 
 	runs   []addedRun
-	data   []byte
-	starts []uint32 // by span: its template, or 0
-	loaded uint32   // keeps early loads from being optimised away
+	byCode []*uint32 // by span: where its dictionary keeps its template
+	starts []uint32  // by span: its template, or 0
 }
 
 // template is a shape in the numbers of a catalog. It fills one cache line.
@@ -57,49 +58,59 @@ type numbers struct {
 
 type addedRun struct {
 	dict     *Dict
-	from, to int // in data
+	from, to int // in the batch's Packed
 	first    int // in the batch's spans
 }
 
 // Bytes is the memory that u holds.
-func (u *Unpacker) Bytes() int { return sizeOf(u.templates)*3/2 + cap(u.data) }
+func (u *Unpacker) Bytes() int { return sizeOf(u.templates) * 3 / 2 }
 
 // Add appends a run's spans to a batch. They are blank until Finish.
 func (u *Unpacker) Add(b *span.Batch, dict *Dict, data []byte) {
-	u.runs = append(u.runs, addedRun{dict: dict, from: len(u.data), to: len(u.data) + len(data), first: len(b.Spans)})
-	u.data = append(u.data, data...)
+	u.runs = append(u.runs, addedRun{dict: dict, from: len(b.Packed), to: len(b.Packed) + len(data), first: len(b.Spans)})
+	b.Packed = append(b.Packed, data...)
 	b.Spans = slices.Grow(b.Spans, maxRunSpans)[:len(b.Spans)+int(data[runPrefix-1])]
 }
 
-var unpackerEpochs atomic.Uint64
+var (
+	unpackerEpochs atomic.Uint64
+	noTemplate     uint32
+)
 
 // Finish fills in the spans that were added.
 func (u *Unpacker) Finish(b *span.Batch) {
 	if u.batch = b; u.catalog != b.Epoch {
 		u.catalog, u.epoch = b.Epoch, unpackerEpochs.Add(1)
 		u.byShape.Reset(0)
-		u.reader = variableReader{} // a damaged run may read its last values
 		u.templates, u.moreTags = reuse.Zeroed(u.templates, 1), u.moreTags[:0]
 	}
-	u.starts = u.starts[:0]
+	u.byCode = u.byCode[:0]
 	for _, r := range u.runs {
 		if r.dict.epoch != u.epoch {
 			r.dict.numbers = numbers{epoch: u.epoch, pairs: make([]span.Variable, 1), usual: new(usual)}
 		}
-		heads, templates := u.data[r.from+runPrefix:][:4*int(u.data[r.from+runPrefix-1])], r.dict.templates
-		for ; len(heads) >= 4; heads = heads[4:] {
-			var start uint32
-			if code := int(binary.LittleEndian.Uint32(heads) & (1<<headShapeBits - 1)); code < len(templates) {
-				start = templates[code]
+		n := int(b.Packed[r.from+runPrefix-1])
+		in := cursor(b.Packed[r.from+runPrefix+n*columnBytes : r.to])
+		prefetch.At(r.dict.numbers.resources, int(in.uvarint()))
+		for heads := b.Packed[r.from+runPrefix:][:4*n]; len(heads) >= 4; heads = heads[4:] {
+			known := &noTemplate
+			if code := int(binary.LittleEndian.Uint32(heads) & (1<<headShapeBits - 1)); code < len(r.dict.templates) {
+				known = &r.dict.templates[code]
 			}
-			u.starts = append(u.starts, start)
+			prefetch.Of(known)
+			u.byCode = append(u.byCode, known)
 		}
 	}
-	for _, start := range u.starts {
-		u.loaded += u.templates[start].row
+	u.starts = reuse.Resize(u.starts, len(u.byCode))
+	for i, known := range u.byCode {
+		u.starts[i] = *known
+		prefetch.At(u.templates, int(*known))
 	}
-	// A damaged run may lead past its end, by at most one group of variables.
-	u.data = reuse.Resize(slices.Grow(u.data, runSlack), len(u.data)+runSlack)
+	clear(u.byCode)
+	u.prefetchShapes()
+	// A damaged run may lead past its end, by at most one group of variables. It may also ask for a value that no span had before.
+	b.Packed = slices.Grow(b.Packed, runSlack)[:len(b.Packed)+runSlack]
+	clear(u.reader.last[:])
 	starts, first := u.starts, len(b.Variables)
 	for i := range u.runs {
 		u.reader.mark = span.Variable(i)<<pendingRunShift | pendingMark
@@ -107,8 +118,47 @@ func (u *Unpacker) Finish(b *span.Batch) {
 	}
 	u.lookUp(b.Variables[first:])
 	clear(u.runs)
-	if u.runs, u.data = u.runs[:0], u.data[:0]; cap(u.data) > maxPooled {
-		u.runs, u.data, u.starts, u.pending = nil, nil, nil, nil
+	if u.runs = u.runs[:0]; cap(b.Packed) > maxPooled {
+		u.runs, u.byCode, u.starts, u.pending = nil, nil, nil, nil
+	}
+}
+
+// newShape is a span whose dictionary has no template for its shape yet.
+type newShape struct {
+	shape    **shape
+	resource **span.Resource
+}
+
+// prefetchShapes begins to load what template will need. That is a chain of cache misses for each such span, so it takes a step for all at a time.
+func (u *Unpacker) prefetchShapes() {
+	var room [32]newShape
+	all, starts, data := room[:0], u.starts, u.batch.Packed
+	for _, r := range u.runs {
+		n := int(data[r.from+runPrefix-1])
+		for i, start := range starts[:n] {
+			if start != 0 || len(all) == len(room) {
+				continue
+			}
+			code, in := load(data[r.from+runPrefix+4*i:])&(1<<headShapeBits-1), cursor(data[r.from+runPrefix+n*columnBytes:r.to])
+			if s := (newShape{r.dict.shapes.place(code), r.dict.resources.place(in.uvarint())}); s.shape != nil && s.resource != nil {
+				prefetch.Of(s.shape)
+				prefetch.Of(s.resource)
+				all = append(all, s)
+			}
+		}
+		starts = starts[n:]
+	}
+	for _, s := range all {
+		prefetch.Of(*s.shape)
+		prefetch.Of(*s.resource)
+	}
+	for _, s := range all {
+		if shape, resource := *s.shape, *s.resource; shape != nil && resource != nil {
+			u.byShape.Prefetch(shape.hash ^ resource.RowHash())
+			prefetch.Of(shape.op)
+			prefetch.At(shape.pairs, len(shape.pairs)/2)
+			prefetch.At(shape.pairs, len(shape.pairs)-1)
+		}
 	}
 }
 
@@ -124,7 +174,7 @@ var low = func() (masks [16]uint64) {
 
 // unpack fills in the spans of a run, whose templates are first in starts. It returns the rest of those.
 func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
-	b, data, n := u.batch, u.data, int(u.data[r.from+runPrefix-1])
+	b, data, n := u.batch, u.batch.Packed, int(u.batch.Packed[r.from+runPrefix-1])
 	earliest, heads, ids := load(data[r.from:]), data[r.from+runPrefix:], data[r.from+runPrefix+4*n:]
 	in := cursor(data[r.from+runPrefix+n*columnBytes : r.to])
 	ofResource := in

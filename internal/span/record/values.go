@@ -3,98 +3,130 @@ package record
 import (
 	"encoding/binary"
 	"unicode/utf8"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
+	"tracefold/internal/span/redact"
 )
 
-// firstAttr is where the attributes of the group's spans start in the batch.
-func (e *Encoder) firstAttr() uint32 { return e.group.attrs.to }
-
-// miss is the place in the batch of an attribute that a probe missed, with its span's tag in the top byte.
-type miss uint32
-
-func (m miss) attr() uint32 { return uint32(m) & (1<<24 - 1) }
-
-// repeat is a miss whose text an earlier one of its trace had.
-type repeat struct{ miss, earlier miss }
-
-type sighting struct {
-	hash uint64 // of a text, its group and its trace
-	miss miss
+// findWords gives each text of the group's spans its word. It reports whether it could, which it cannot once one holds a credential.
+func (e *Encoder) findWords() bool {
+	b, own, firstSpan := e.batch, e.group.texts, e.group.spans.from
+	oneWindow := e.tagSpans()
+	e.words, e.missed = e.words[:len(b.texts)+1], reuse.Resize(e.missed, own.len()+1)
+	missed := e.missed[:e.service.table.probe(b.texts[own.from:own.to], &e.words[own.from], &e.missed[0], own.from)]
+	unknown := e.service.table.bringHome(missed, b.texts, e.words)
+	var left extent // of the spans that judgeRepeats has yet to see
+	for n, i := range unknown {
+		const ahead = 6 // the request may have left the cache
+		prefetch.At(b.buf, int(b.texts[unknown[min(n+ahead, len(unknown)-1)]].extent().to)-16)
+		first, last := b.texts[i].firstSpan-firstSpan, b.texts[i].lastSpan-firstSpan
+		if left.from < min(left.to, first+1) { // the policy sees all uses in their order
+			e.judgeRepeats(extent{left.from, min(left.to, first+1)})
+		}
+		w := e.findWord(i, &e.spans[first])
+		if e.words[i], left.from = w, first+1; w == 0 {
+			return false
+		}
+		// Most are in a few spans of one trace, like a user's id.
+		mayRepeat := one(e.spans[first].tag != e.spans[last].tag) | one(last-first >= spansPerTag) | one(!oneWindow)&one(first != last)
+		if mayRepeat&one(w&isUncoded != 0) != 0 {
+			e.lastUses[i], left.to = first+1, max(left.to, last+1)
+		}
+	}
+	if left.from < left.to {
+		e.judgeRepeats(left)
+	}
+	return true
 }
 
-// findWords gives each attribute of the group's spans its word, and each span its tag.
-func (e *Encoder) findWords() {
-	b, first := e.batch, e.firstAttr()
-	spans := b.spans[e.group.spans.from:e.group.spans.to]
-	attrs := int(spans[len(spans)-1].attrs.to - first)
-	e.words, e.spans, e.missed = reuse.Resize(e.words, attrs+1), reuse.Resize(e.spans, len(spans)), reuse.Resize(e.missed, attrs+1)
-	e.uncoded, e.digests = append(e.uncoded[:0], 0), append(e.digests[:0], 0)
+// A span's tag tells most traces apart. A long trace changes it after so many spans, so that its own values get codes.
+const spansPerTag = 64
+
+// tagSpans gives each span of the group its tag and its window, and reports whether all have one window.
+func (e *Encoder) tagSpans() (oneWindow bool) {
+	spans := e.batch.spans[e.group.spans.from:e.group.spans.to]
+	e.spans = reuse.Resize(e.spans, len(spans))
 	var trace, run uint64
-	n := 0
+	length := uint64(e.Window)
+	window, oneWindow := spans[0].end/length, true
 	for i := range spans {
-		// The tag tells most traces apart. A long trace changes it as it goes, so that its own values get codes.
-		const spansPerTag = 64
-		hash, own := traceHash(&spans[i].trace), spans[i].attrs
-		trace, run = hash, (run+1)&-one(hash == trace)
-		tag := uint8(trace>>56 + run/spansPerTag)
-		e.spans[i].tag, e.spans[i].words = tag, extent{own.from - first, own.to - first}
-		n += e.service.table.probe(b.attrs[own.from:own.to], &e.words[own.from-first], &e.missed[n], miss(tag)<<24|miss(own.from))
-	}
-	missed, repeats := e.withoutRepeats(e.missed[:n])
-	for _, m := range missed { // the request may have left the cache, and here the waits overlap
-		if x := b.attrs[m.attr()].extent(); x.len() > 0 {
-			e.touched += b.buf[x.from] + b.buf[x.to-1]
+		p, s := &spans[i], &e.spans[i]
+		hash := traceHash(&p.trace)
+		if trace, run = hash, (run+1)&-one(hash == trace); p.end-window*length >= length {
+			window, oneWindow = p.end/length, false
 		}
+		s.tag, s.window, s.attrs = uint8(trace>>56+run/spansPerTag), uint32(window), p.attrs
 	}
-	owner := -1
-	for _, m := range missed {
-		for ; owner < 0 || m.attr() >= spans[owner].attrs.to; owner++ {
-			e.window = uint32(spans[owner+1].end / uint64(e.Window))
+	return oneWindow
+}
+
+// judgeRepeats shows the policy each text in some spans that has no code yet, if another trace or window had it last.
+// All spans with that text get the best word that any of them did.
+func (e *Encoder) judgeRepeats(spans extent) {
+	attrs, owner := e.batch.attrs[:e.spans[spans.to-1].attrs.to], spans.from
+	for at := int(e.spans[owner].attrs.from); at < len(attrs); at++ {
+		if at += firstMarked(attrs[at:], e.lastUses); at == len(attrs) {
+			break
 		}
-		e.words[m.attr()-first] = e.findWord(m.attr(), uint8(m>>24))
-	}
-	for _, r := range repeats {
-		e.words[r.miss.attr()-first] = e.words[r.earlier.attr()-first]
+		for at >= int(e.spans[owner].attrs.to) {
+			owner++
+		}
+		i := attrs[at]
+		if s, before := &e.spans[owner], &e.spans[e.lastUses[i]-1]; s.tag != before.tag || s.window != before.window {
+			if e.words[i].choice() == choiceDigest { // other values may have cost it the vote for its last use, which counts only once
+				e.findWord(i, before)
+			}
+			w := e.findWord(i, s)
+			if w != 0 && w.choice() != choiceDigest {
+				e.words[i] = w
+			}
+			e.lastUses[i] = (owner + 1) * uint32(one(w&isUncoded != 0))
+		}
 	}
 }
 
-// withoutRepeats takes the repeats out of a list, without a branch. A user's id, for one, is in each span of its trace.
-func (e *Encoder) withoutRepeats(missed []miss) ([]miss, []repeat) {
-	e.repeats = reuse.Resize(e.repeats, len(missed))
-	attrs, repeats, mark, n := unsafe.SliceData(e.batch.attrs), unsafe.SliceData(e.repeats), e.groups*odd, 0
-	for i, m := range missed {
-		hash := at(attrs, m.attr()).hash + uint64(m>>24)
-		last := &e.recent[uint8(hash)]
-		*at(repeats, i-n), *at(unsafe.SliceData(missed), n) = repeat{m, last.miss}, m
-		n += int(one(last.hash != hash+mark))
-		*last = sighting{hash + mark, m}
+// firstMarked returns how many of some places come before the first whose mark is not 0.
+//
+//go:noinline
+func firstMarked(places, marks []uint32) int {
+	for n, i := range places {
+		if marks[i] != 0 {
+			return n
+		}
 	}
-	return missed[:n], e.repeats[:len(missed)-n]
+	return len(places)
 }
 
-// findWord returns the word of an attribute that the probe missed.
-func (e *Encoder) findWord(i uint32, trace uint8) word {
-	b, t := e.batch, &e.batch.attrs[i]
-	if w := e.service.table.bringHome(t.ident); w != 0 {
-		return w
-	}
-	a := b.readInto(new(attr), t)
-	keyHash := xxh3.Hash(b.key(a))
-	key := e.findKey(a, keyHash, trace)
+// findWord returns the word of a span's text that the service's table lacks, or 0 if it holds a credential.
+func (e *Encoder) findWord(i uint32, s *shapedSpan) word {
+	b, t := e.batch, &e.batch.texts[i]
+	simple := int(i) < len(b.infos) && b.infos[i].simple
+	a, keyID := b.readAt(i, new(attr))
+	key := e.findKey(a, keyID, s.tag)
 	facts, k := key.facts(), &e.service.keys[key.code()]
+	if key.code() == restOfKeys {
+		k.hash, k.secrecy = xxh3.Hash(b.key(a)), redact.Ordinary.Under(borrow(b.key(a)))
+	}
+	if b.unscreened && e.holdsCredential(t, a, k.secrecy) {
+		return 0
+	}
+	if key&takesLiterals != 0 {
+		if v, _ := binary.Uvarint(b.bytes(a.value)); v < inlineCode-literalCode && a.keepable() {
+			return facts | choiceLong<<choiceShift | literalCode | word(v)
+		}
+	}
 	if a.value.len() == 0 {
 		facts &^= 3 << givesShift
 	}
 	hash, closed := t.hash, k.frequent != nil
 	if !closed { // a value counts once, however it is written
-		hash = e.pairHash(a, keyHash, key&isAsSent != 0)
+		hash = e.pairHash(a, k.hash, key&isAsSent != 0, simple)
 	}
-	v := e.judge(a, k, hash, trace)
+	v := e.judge(a, k, hash, s)
 	if codes := &e.keys[facts.key()]; v == inline && codes.looks > 0 && codes.given < MaxValuesPerKey {
 		if w := e.findShared(t.ident); w != 0 {
 			codes.looks++
@@ -110,13 +142,12 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	}
 	choice := word(choiceLong)
 	if v == omit {
-		if choice = choiceDigest; closed {
-			hash = e.pairHash(a, keyHash, key&isAsSent != 0)
+		if closed {
+			hash = e.pairHash(a, k.hash, key&isAsSent != 0, simple)
 		}
+		choice, e.digests[i] = choiceDigest, span.Digest(hash)
 	}
-	w := facts&^isConstant | isUncoded | choice<<choiceShift | word(len(e.uncoded))
-	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash))
-	return w
+	return facts&^isConstant | isUncoded | choice<<choiceShift | word(i)
 }
 
 // definePair defines e.content, and returns its word or 0.
@@ -127,25 +158,38 @@ func (e *Encoder) definePair(id ident, facts word) word {
 	return e.define(kindPair, id, facts)
 }
 
-// isAsSent marks a key that is neither too long nor bad UTF-8.
-const isAsSent = isUncoded
+// A key's word has these where a pair's says how it is spelled out.
+const (
+	isAsSent           = isUncoded        // it is neither too long nor bad UTF-8
+	takesLiterals word = 1 << choiceShift // its values are sizes or times that no row needs: see literalCode
+)
 
 // findKey returns the facts that all values of a's key and type have, with the place of the key's state as the code.
-func (e *Encoder) findKey(a *attr, keyHash uint64, trace uint8) word {
-	hash := keyHash + (uint64(a.typ)+uint64(max(a.note, unkeepable))<<8)*odd // a made key has a code of its own
-	shared, own := ident{hash, keyHash}, ident{^hash, keyHash}
-	if w := e.service.table.find(own).word; w != 0 {
+func (e *Encoder) findKey(a *attr, keyID uint64, trace uint8) word {
+	hash := keyID + (uint64(a.typ)+uint64(max(a.note, unkeepable))<<8)*odd // a made key has a code of its own
+	if w := e.service.table.find(ident{^hash, keyID}).word; w != 0 {
 		return w
 	}
-	place, w := e.policy.key(keyHash), e.all.find(shared).word
+	return e.addKey(a, ident{hash, keyID}, trace)
+}
+
+// addKey is findKey for a key that is new to the service.
+func (e *Encoder) addKey(a *attr, id ident, trace uint8) word {
+	key := e.batch.key(a)
+	keyHash := xxh3.Hash(key)
+	place, w := e.policy.key(keyHash), e.all.find(id).word
+	k, r := &e.service.keys[place], e.batch.roles[keyHash]
 	// Keys past the cap may each be used once, so they must earn their codes.
-	if w == 0 && (place != restOfKeys || e.policy.judge(&e.service.keys[place], hash, 0, trace) == admit) {
+	if w == 0 && (place != restOfKeys || e.policy.judge(k, id.hash, 0, trace) == admit) {
 		e.content = e.batch.appendPair(e.content[:0], a, true)
-		w = e.define(kindOpaque, shared, 0)
+		w = e.define(kindOpaque, id, 0)
 	}
-	key, r := e.batch.key(a), e.batch.roles[keyHash]
-	e.service.keys[place].measures = place != restOfKeys && (a.typ == span.TypeInt || a.typ == span.TypeDouble) && span.Measures(string(key))
+	k.secrecy = redact.Ordinary.Under(borrow(key))
+	k.measures = place != restOfKeys && (a.typ == span.TypeInt || a.typ == span.TypeDouble) && span.Measures(borrow(key))
 	facts := place | r.facts() | word(r.source.Gives(a.typ, 1)&(span.UseRoute|span.UsePeer))<<givesShift | word(w.code())<<keyShift
+	if spelledValues && k.measures && a.typ == span.TypeInt && r == (role{}) && w != 0 {
+		facts |= takesLiterals
+	}
 	if limit := span.KeyLimit(key); len(key) <= limit && utf8.Valid(key) {
 		facts |= isAsSent
 	} else {
@@ -154,18 +198,18 @@ func (e *Encoder) findKey(a *attr, keyHash uint64, trace uint8) word {
 	if facts |= word(keyTagOf(keyHash)) << tagShift; w == 0 {
 		return facts | isKeyless
 	}
-	e.policy.remember(own, facts)
+	e.policy.remember(ident{^id.hash, id.check}, facts)
 	return facts
 }
 
-// pairHash returns the Hash that a's pair has, or would have if it were kept.
-func (e *Encoder) pairHash(a *attr, keyHash uint64, keyAsSent bool) uint64 {
+// pairHash returns the Hash that a's pair has, or would have if it were kept. simple is as in an attrInfo.
+func (e *Encoder) pairHash(a *attr, keyHash uint64, keyAsSent, simple bool) uint64 {
 	value := e.batch.bytes(a.value)
 	if a.typ == span.TypeInt {
 		v, _ := binary.Uvarint(value)
 		value = binary.LittleEndian.AppendUint64(make([]byte, 0, 8), v)
 	}
-	if !a.keepable() || keyAsSent && a.note != madeScope && a.typ != span.TypeBool && (a.typ != span.TypeString || utf8.Valid(value)) {
+	if !a.keepable() || keyAsSent && a.note != madeScope && a.typ != span.TypeBool && (simple || a.typ != span.TypeString || utf8.Valid(value)) {
 		return span.PairHash(keyHash, a.typ, value)
 	}
 	e.content = e.batch.appendPair(e.content[:0], a, false)
@@ -174,15 +218,15 @@ func (e *Encoder) pairHash(a *attr, keyHash uint64, keyAsSent bool) uint64 {
 
 // judge is the policy's verdict on a value, except that a window's first values are kept, and that a very long one, or a long
 // one that is merely frequent, is kept only while it can have a code.
-func (e *Encoder) judge(a *attr, k *keyState, hash uint64, trace uint8) verdict {
+func (e *Encoder) judge(a *attr, k *keyState, hash uint64, s *shapedSpan) verdict {
 	const long, veryLong = 128, 4096
 	if !a.keepable() {
 		return omit
 	}
 	size := a.value.len()
 	before := k.values
-	v := e.policy.judge(k, hash, size, trace)
-	if e.policy.isAmongFirst(k, k.values != before, e.window) && v == omit && size <= longValue {
+	v := e.policy.judge(k, hash, size, s.tag)
+	if e.policy.isAmongFirst(k, k.values != before, s.window) && v == omit && size <= longValue {
 		v = inline
 	}
 	if (size > veryLong || k.frequent != nil && size > long) && size+MaxKeyBytes+entryOverhead > min(e.free, e.service.quota) {

@@ -1,6 +1,9 @@
 package record
 
 import (
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
@@ -8,26 +11,49 @@ import (
 // variables reads a span's variables into the batch's, from first on. It returns where they end.
 func (u *Unpacker) variables(r *addedRun, t *template, first, at int) int {
 	b, v := u.batch, &u.reader
-	v.readings, b.Digests = &readings[t.facts/templateWide&1], reuse.Extend(b.Digests, len(b.Variables)+choicesAtOnce)
+	v.readings = &readings[t.facts/templateWide&1]
 	for done := 0; done < int(t.variables); done += choicesAtOnce {
 		if v.tags = t.tags; done > 0 {
 			copy(v.tags[:], u.moreTags[int(t.more)+done-choicesAtOnce:])
 		}
 		out := (*[choicesAtOnce]span.Variable)(b.Variables[first+done : cap(b.Variables)])
-		v.first, v.digests = first+done, (*[choicesAtOnce]uint64)(b.Digests[first+done:])
-		v.choices, v.next, v.end = load(u.data[at:]), 0, min(int(t.variables)-done, choicesAtOnce)
+		v.choices, v.next, v.end = load(b.Packed[at:]), 0, min(int(t.variables)-done, choicesAtOnce)
 		for at += (v.end + 3) / 4; ; v.next++ {
-			if at += v.read((*variablesRoom)(u.data[at:]), out, r.dict.usual); v.next == v.end {
+			if at += v.read((*variablesRoom)(b.Packed[at:]), at, out, r.dict.usual); v.next == v.end {
 				break
 			}
-			in := cursor(u.data[min(at+choiceBytes(choiceLong), r.to):r.to])
-			out[v.next] = b.Variable(b.NumberText(b.Form(t.form).Variable(done+v.next), in.sized()))
+			in := cursor(b.Packed[min(at+choiceBytes(choiceLong), r.to):r.to])
+			out[v.next] = u.text(t, done+v.next, v.tags[v.next], in.sized())
 			v.last[v.tags[v.next]], v.choices, at = out[v.next], v.choices>>2, r.to-len(in)
 		}
 		at = min(at, r.to)
 	}
 	return at
 }
+
+// text returns the Variable of a value that is inline. Once a key's texts have mostly been new to the catalog, as ids are,
+// they are spelled and stay out of it. A sample still goes in, to show if they begin to recur.
+func (u *Unpacker) text(t *template, variable int, tag uint8, text []byte) span.Variable {
+	const manyNew, sample = 4096, 64
+	b, novelty := u.batch, &u.novelty[tag]
+	if spelledValues && *novelty >= manyNew && len(text) <= span.MaxSpelledBytes && xxh3.Hash(text)%sample != 0 {
+		return b.TextVariable(text)
+	}
+	before := b.Values()
+	v := b.NumberText(b.Form(t.form).Variable(variable), text)
+	if b.Values() > before {
+		*novelty = min(*novelty+2, manyNew+manyNew/4)
+	} else {
+		*novelty = max(*novelty, 1) - 1
+	}
+	return b.Variable(v)
+}
+
+// spelledValues must stay off until package model reads spelled values. To turn it on changes frames, which then need a new version.
+const spelledValues = false
+
+// A code from literalCode on, other than inlineCode, is in no dictionary. The rest of it is the value of an integer key.
+const literalCode = 1 << 23
 
 // A variable whose code is not among the usual is pending: it is first read as that code and
 // the place of its run, above a byte that no finished one has.
@@ -40,7 +66,7 @@ const usualCodes = 1 << 11
 
 func usualTag(code uint64) uint16 { return uint16(code/usualCodes) + 1 }
 
-// lookUp finishes the pending variables. They are rare values, so it first loads them in a short loop, in which the waits overlap.
+// lookUp finishes the pending variables. They are rare values, so it first prefetches them all.
 func (u *Unpacker) lookUp(variables []span.Variable) {
 	u.pending = reuse.Resize(u.pending, len(variables))
 	pending, n := u.pending, 0
@@ -49,11 +75,16 @@ func (u *Unpacker) lookUp(variables []span.Variable) {
 		n += int(one(uint8(v) == pendingMark))
 	}
 	dict := func(v span.Variable) *Dict { return u.runs[min(int(uint32(v>>pendingRunShift)), len(u.runs)-1)].dict }
+	coded := pending[:0]
 	for _, i := range pending[:n] {
-		pairs := dict(variables[i]).numbers.pairs
-		u.loaded += uint32(pairs[min(int(variables[i]>>pendingCodeShift), len(pairs)-1)])
+		if code := uint32(variables[i] >> pendingCodeShift); code >= literalCode {
+			variables[i] = span.IntegerVariable(code - literalCode)
+		} else {
+			prefetch.At(dict(variables[i]).numbers.pairs, int(code))
+			coded = append(coded, i)
+		}
 	}
-	for _, i := range pending[:n] {
+	for _, i := range coded {
 		d, code := dict(variables[i]), uint64(variables[i]>>pendingCodeShift)
 		if code >= uint64(len(d.numbers.pairs)) || d.numbers.pairs[code] == 0 {
 			code = u.pair(d, code)
@@ -72,27 +103,22 @@ type variableReader struct {
 	next, end int
 	mark      span.Variable // of the run's pending variables
 	readings  *[4]reading
-	digests   *[choicesAtOnce]uint64
-	first     int // the place of those in the batch's
 }
 
-// read reads variables, without a branch, until one is inline. It returns the bytes that it used.
+// read reads variables, without a branch, until one is inline. in is at that place in the batch's Packed. It returns the bytes that it used.
 //
 //go:noinline
-func (v *variableReader) read(in *variablesRoom, out *[choicesAtOnce]span.Variable, known *usual) (used int) {
+func (v *variableReader) read(in *variablesRoom, place int, out *[choicesAtOnce]span.Variable, known *usual) (used int) {
 	choices, i := v.choices, v.next
 	for _, _, _ = in[0], out[0], known[0]; i < v.end; i++ {
 		how := &v.readings[choices&3]
-		x := load(in[uint8(used):])
-		code := x & how.code
+		code := load(in[uint8(used):]) & how.code
 		if code == inlineCode {
 			break
 		}
 		before := &v.last[v.tags[i&(choicesAtOnce-1)]]
-		digest := x << (how.shift & 63) & how.digest
-		v.digests[i&(choicesAtOnce-1)] = digest
-		value := span.OpaqueVariable(v.first+i)&-span.Variable(one(digest != 0)) | *before&how.same | span.Variable(code<<pendingCodeShift) | v.mark&how.coded
-		found := known[code%usualCodes]
+		value := span.OpaqueVariable(place+used, 0)&how.digest | *before&how.same | span.Variable(code<<pendingCodeShift) | v.mark&how.coded | how.always
+		found := known[code%usualCodes&(code/literalCode-1)] // literals would touch all of it
 		value ^= (value ^ found) & -span.Variable(one(uint16(found>>16) == usualTag(code)))
 		out[i&(choicesAtOnce-1)], *before = value, value
 		choices, used = choices>>2, used+how.size
@@ -103,8 +129,9 @@ func (v *variableReader) read(in *variablesRoom, out *[choicesAtOnce]span.Variab
 
 // reading has masks that pick out what a choice takes.
 type reading struct {
-	code, digest, shift uint64
-	same, coded         span.Variable
+	code                uint64
+	same, coded, digest span.Variable
+	always              span.Variable
 	size                int
 	_                   [2]uint64
 }
@@ -115,7 +142,7 @@ var readings = func() (all [2][4]reading) {
 		all[wide] = [4]reading{
 			choiceSame:   {same: 1<<64 - 1},
 			choiceShort:  {code: 1<<16 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceShort)},
-			choiceDigest: {digest: 1<<64 - 1, shift: uint64(64 - 8*size), size: size},
+			choiceDigest: {digest: 1<<64 - 1, always: span.OpaqueVariable(0, size), size: size},
 			choiceLong:   {code: 1<<24 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceLong)},
 		}
 	}

@@ -105,12 +105,12 @@ func (c *Center) deliver(region string, w spool.Window, lost bool) {
 		c.t.Fatal(err)
 	}
 	length := m.Summary().Window
-	if err := c.Ledger.Deliver(context.Background(), region, c.parcels(region, w, length, lost)); err != nil {
+	if err := c.Ledger.Deliver(context.Background(), region, c.sentWindows(region, w, length, lost)); err != nil {
 		c.t.Fatal(err)
 	}
 }
 
-func (c *Center) parcels(region string, w spool.Window, length time.Duration, lost bool) (parcels []link.Parcel) {
+func (c *Center) sentWindows(region string, w spool.Window, length time.Duration, lost bool) (sentWindows []link.SentWindow) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	add := func(w spool.Window) {
@@ -123,7 +123,7 @@ func (c *Center) parcels(region string, w spool.Window, length time.Duration, lo
 			c.t.Fatal(err)
 		}
 		c.last[region] = e
-		parcels = append(parcels, link.Parcel{Entry: e, Model: w.Model, LinkBytes: e.ModelBytes})
+		sentWindows = append(sentWindows, link.SentWindow{Entry: e, Model: w.Model, LinkBytes: e.ModelBytes})
 	}
 	if last, ok := c.last[region]; ok {
 		empty := Fit(c.t, length)
@@ -133,9 +133,9 @@ func (c *Center) parcels(region string, w spool.Window, length time.Duration, lo
 	}
 	add(w)
 	if lost {
-		parcels[len(parcels)-1].Model = nil
+		sentWindows[len(sentWindows)-1].Model = nil
 	}
-	return parcels
+	return sentWindows
 }
 
 // Trace is a trace for Fit.

@@ -21,10 +21,10 @@ import (
 // regionFit plays one region's shards and seals.
 type regionFit struct {
 	*run
-	region          int
-	shards          []*shard
-	files, reserves [][]byte
-	spans, profiles atomic.Int64
+	region             int
+	shards             []*shard
+	files, spanIndexes [][]byte
+	spans, profiles    atomic.Int64
 }
 
 type shard struct {
@@ -102,7 +102,7 @@ func (f *regionFit) fit(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		f.files, f.reserves = append(f.files, file), append(f.reserves, reserve)
+		f.files, f.spanIndexes = append(f.files, file), append(f.spanIndexes, reserve)
 	}
 	f.shards = nil
 	return nil

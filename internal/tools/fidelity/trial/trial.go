@@ -46,11 +46,11 @@ type Model struct {
 	FileBytes int    `json:"file_bytes"`
 	LinkBytes int    `json:"link_bytes"` // given that the center has the model before
 	// The keys that its region keeps, what it asks of each region, and the keys that are asked of it.
-	ReserveBytes int            `json:"reserve_bytes,omitempty"`
-	AskBytes     int            `json:"ask_bytes,omitempty"`
-	AnswerBytes  int            `json:"answer_bytes,omitempty"`
-	Sections     map[string]int `json:"sections"`
-	Flagged      int            `json:"flagged_services"`
+	SpanIndexBytes int            `json:"reserve_bytes,omitempty"`
+	AskBytes       int            `json:"ask_bytes,omitempty"`
+	AnswerBytes    int            `json:"answer_bytes,omitempty"`
+	Sections       map[string]int `json:"sections"`
+	Flagged        int            `json:"flagged_services"`
 }
 
 // describe adds a model to the result and its flags to flagged.
@@ -237,8 +237,8 @@ func (r *Result) String() string {
 		}
 		fmt.Fprintf(w, "%s: %s spans, %s on the link, %s as a file (%s).\n", strings.TrimSpace("Model "+m.Region),
 			humanize.Comma(int64(m.Spans)), size(m.LinkBytes), size(m.FileBytes), strings.Join(sections, ", "))
-		if m.ReserveBytes > 0 {
-			fmt.Fprintf(w, "  Keys: %s kept in the region, %s sent when asked for; its own ask is %s.\n", size(m.ReserveBytes), size(m.AnswerBytes), size(m.AskBytes))
+		if m.SpanIndexBytes > 0 {
+			fmt.Fprintf(w, "  Keys: %s kept in the region, %s sent when asked for; its own ask is %s.\n", size(m.SpanIndexBytes), size(m.AnswerBytes), size(m.AskBytes))
 		}
 	}
 	for _, what := range slices.Sorted(maps.Keys(r.Flags)) {

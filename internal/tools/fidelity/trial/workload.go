@@ -152,10 +152,10 @@ func (r *run) exchange(result *Result, regions []*regionFit, models [][]*model.M
 		}
 	}
 	for region, f := range regions {
-		for _, reserve := range f.reserves {
+		for _, reserve := range f.spanIndexes {
 			i := len(r.sources)
 			size, source := &result.Models[i], regen.Source{Region: regionName(region), Model: all[i]}
-			size.ReserveBytes, size.AskBytes = len(reserve), len(asks[i])
+			size.SpanIndexBytes, size.AskBytes = len(reserve), len(asks[i])
 			if source.Answered, size.AnswerBytes, err = model.Exchange(reserve, asks...); err != nil {
 				return err
 			}

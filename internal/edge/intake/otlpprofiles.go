@@ -1,0 +1,65 @@
+package intake
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+
+	"go.opentelemetry.io/collector/pdata/pprofile"
+
+	"tracefold/internal/edge/intake/topprof"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/span/record"
+	"tracefold/internal/span/redact"
+)
+
+const (
+	profilesPath   = "/v1development/profiles"
+	profilesMethod = "/opentelemetry.proto.collector.profiles.v1development.ProfilesService/Export"
+)
+
+// protobufProfiles decodes OTLP's ExportProfilesServiceRequest.
+func protobufProfiles(c *call, body []byte) (*record.Batch, error) {
+	g := gathered{call: c}
+	err := topprof.OTLP(body, func(p topprof.Profile) error {
+		labels := map[string]string{"service.name": string(p.Service), "service.version": string(p.Version)}
+		labels = blanked(labels, redact.Value)
+		if err := g.add(upload{data: p.Pprof, compact: stacks.Compact, meta: stacks.Meta{Labels: labels}, formerLabels: labels, scopes: []uint64{p.Digest}, id: p.ID}); err != nil {
+			return elementError{err}
+		}
+		return nil
+	})
+	if failed, ok := errors.AsType[elementError](err); ok {
+		return nil, failed.error
+	} else if err != nil {
+		return nil, unreadable(err)
+	}
+	return record.ProfileBatch(g.profiles...), nil
+}
+
+// jsonProfiles decodes the same in JSON. The Collector's decoder builds every object, so their number and depth are bounded first.
+func jsonProfiles(c *call, body []byte) (*record.Batch, error) {
+	const objectBytes = 200
+	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
+	objects := bytes.Count(body, []byte("{")) + bytes.Count(body, []byte("null"))
+	if len(body) > MaxProfileBytes || objects > stacks.MaxStacks {
+		return nil, tooLarge.errorf("profiles in JSON may have %d MiB and %d objects: send fewer at once, or protobuf", MaxProfileBytes>>20, stacks.MaxStacks)
+	}
+	held := objects*objectBytes + 6*len(body)
+	if err := c.charge(held); err != nil {
+		return nil, err
+	}
+	defer func() { _ = c.charge(-held) }() // fails only if all is given back already
+	var profiles pprofile.Profiles
+	err := json.Unmarshal(body, new(struct{}))
+	if err == nil {
+		profiles, err = new(pprofile.JSONUnmarshaler).UnmarshalProfiles(body)
+	}
+	if err == nil {
+		body, err = new(pprofile.ProtoMarshaler).MarshalProfiles(profiles)
+	}
+	if err != nil {
+		return nil, malformed.errorf("not valid OTLP profiles in JSON: %.200v", err)
+	}
+	return protobufProfiles(c, body)
+}

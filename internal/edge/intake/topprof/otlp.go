@@ -1,0 +1,287 @@
+package topprof
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tracefold/internal/model/stacks"
+)
+
+// Profile is one profile of an OTLP request. Its bytes are valid only during the call that gets it.
+type Profile struct {
+	Pprof            []byte
+	Service, Version []byte
+	ID               []byte // nil if it has none
+	// Digest covers what may tell two profiles apart and is not in the pprof: the resource, the scope,
+	// attributes, links and timestamps. It stays the same if a Collector orders the dictionary anew.
+	Digest uint64
+}
+
+// The tables of OTLP's ProfilesDictionary, by their fields.
+const (
+	otlpMappings = iota + 1
+	otlpLocations
+	otlpFunctions
+	otlpLinks
+	otlpStrings
+	otlpAttributes
+	otlpStacks
+)
+
+var tableNames = [...]string{"", "mapping", "location", "function", "link", "string", "attribute", "stack"}
+
+// maxDictionaryUse bounds the work of a request, since any number of profiles and samples may name one large entry.
+const maxDictionaryUse = 256 << 20
+
+var errDictionaryUse = fmt.Errorf("%w: the dictionary's entries, counted at each use, are over %d MiB; send fewer profiles at once",
+	stacks.ErrTooLarge, maxDictionaryUse>>20)
+
+// OTLP calls fn with each profile of a protobuf ExportProfilesServiceRequest, until it fails.
+func OTLP(request []byte, fn func(Profile) error) error {
+	o := &otlp{protobuf: protobuf{new(failure), "OTLP profiles of opentelemetry-proto 1.11"}, attributes: map[uint64]attribute{}}
+	for dictionary := range o.messages(request, 2) {
+		for f := range o.fields(dictionary) {
+			if f.id > otlpStacks {
+				continue
+			}
+			if o.tables[f.id] = append(o.tables[f.id], o.bytes(f)); len(o.tables[f.id]) > stacks.MaxStacks {
+				o.fail(errTooMany)
+			}
+		}
+	}
+	for resource := range o.messages(request, 1) {
+		p := o.resource(resource)
+		for scope := range o.messages(resource, 2) {
+			p := p
+			for about := range o.messages(scope, 1) {
+				f := o.firstFields(about)
+				p.Digest = xxh3.HashSeed(f[2].bytes, xxh3.HashSeed(f[1].bytes, p.Digest))
+				for pair := range o.messages(about, 3) {
+					p.Digest += o.keyValue(pair).hash
+				}
+			}
+			for profile := range o.messages(scope, 2) {
+				if p := o.profile(profile, p); o.err == nil {
+					o.fail(fn(p))
+				}
+			}
+		}
+	}
+	return o.err
+}
+
+type otlp struct {
+	protobuf
+	tables     [otlpStacks + 1][][]byte
+	attributes map[uint64]attribute // as far as they have been read
+	used       int                  // see maxDictionaryUse
+
+	// Of the profile that is being converted.
+	w          *writer
+	written    [otlpStrings + 1][]written // by table and index
+	profiles   uint32
+	buf, stack []byte
+}
+
+// written is what an entry of the dictionary became, in the last profile that used it.
+type written struct{ profile, id uint32 }
+
+// entry returns one of the dictionary's. Index 0 is the empty one, which a sender may leave out of an empty table.
+func (o *otlp) entry(table int, index uint64) []byte {
+	if index >= uint64(len(o.tables[table])) {
+		if index > 0 {
+			o.malformed(fmt.Sprintf("the dictionary has no %s %d", tableNames[table], int64(index)))
+		}
+		return nil
+	}
+	if o.used += len(o.tables[table][index]); o.used > maxDictionaryUse {
+		o.fail(errDictionaryUse)
+	}
+	return o.tables[table][index]
+}
+
+// copy returns the id in the pprof of a mapping, location, function or string. It writes each at its first use.
+func (o *otlp) copy(table int, index uint64) uint64 {
+	if index >= uint64(len(o.tables[table])) {
+		return o.write(table, o.entry(table, index))
+	}
+	if o.written[table] == nil {
+		o.written[table] = make([]written, len(o.tables[table]))
+	}
+	known := &o.written[table][index]
+	if known.profile != o.profiles {
+		*known = written{o.profiles, uint32(o.write(table, o.entry(table, index)))}
+	}
+	return uint64(known.id)
+}
+
+func (o *otlp) text(f field) uint64 { return o.copy(otlpStrings, o.number(f)) }
+
+func (o *otlp) write(table int, entry []byte) uint64 {
+	if table == otlpStrings {
+		return o.w.text(string(entry))
+	}
+	f := o.firstFields(entry)
+	switch table {
+	case otlpMappings:
+		return o.w.entry(pprofMapping, nil, f[1].number, f[2].number, f[3].number, o.text(f[4]))
+	case otlpFunctions:
+		return o.w.entry(pprofFunction, nil, o.text(f[1]), o.text(f[2]), o.text(f[3]), f[4].number)
+	}
+	lines := make([]byte, 0, 64)
+	for line := range o.messages(entry, 3) {
+		l := o.firstFields(line)
+		lines = appendLine(lines, o.copy(otlpFunctions, l[1].number), l[2].number)
+	}
+	return o.w.entry(pprofLocation, lines, o.copy(otlpMappings, f[1].number), f[2].number)
+}
+
+type attribute struct {
+	key, text []byte // text is nil for a value of another type
+	hash      uint64
+}
+
+func (o *otlp) attributeOf(key, value []byte) attribute {
+	a := attribute{key: key}
+	for f := range o.fields(value) {
+		switch f.id {
+		case 1:
+			a.text = o.bytes(f)
+			value = a.text
+		case 8:
+			a.text = o.entry(otlpStrings, o.number(f))
+			value = a.text
+		}
+	}
+	a.hash = xxh3.HashSeed(value, xxh3.Hash(key))
+	return a
+}
+
+// keyValue reads an attribute of a resource or a scope.
+func (o *otlp) keyValue(message []byte) attribute {
+	f := o.firstFields(message)
+	if f[3].number != 0 {
+		f[1].bytes = o.entry(otlpStrings, f[3].number)
+	}
+	return o.attributeOf(f[1].bytes, f[2].bytes)
+}
+
+// attribute reads one of the dictionary's.
+func (o *otlp) attribute(index uint64) attribute {
+	return once(o.attributes, index, func() attribute {
+		f := o.firstFields(o.entry(otlpAttributes, index))
+		return o.attributeOf(o.entry(otlpStrings, o.number(f[1])), f[2].bytes)
+	})
+}
+
+func (o *otlp) resource(resourceProfiles []byte) (p Profile) {
+	for resource := range o.messages(resourceProfiles, 1) {
+		for pair := range o.messages(resource, 1) {
+			a := o.keyValue(pair)
+			switch p.Digest += a.hash; string(a.key) {
+			case "service.name":
+				p.Service = a.text
+			case "service.version":
+				p.Version = a.text
+			}
+		}
+	}
+	return p
+}
+
+func (o *otlp) profile(message []byte, p Profile) Profile {
+	o.profiles++
+	o.w = newWriter(o.failure, o.buf)
+	o.used += len(p.Service) + len(p.Version)
+	for f := range o.fields(message) {
+		switch f.id {
+		case 1:
+			o.valueType(pprofSampleType, f)
+		case 2:
+			p.Digest += o.sample(o.bytes(f))
+		case 3:
+			o.w.buf = appendNumbers(o.w.buf, pprofTime, o.expect(f, protowire.Fixed64Type).number)
+		case 4:
+			o.w.buf = appendNumbers(o.w.buf, pprofDuration, o.number(f))
+		case 5:
+			o.valueType(pprofPeriodType, f)
+		case 6:
+			o.w.buf = appendNumbers(o.w.buf, pprofPeriod, o.number(f))
+		case 7:
+			if id := o.bytes(f); len(bytes.Trim(id, "\x00")) > 0 {
+				p.ID = id
+			}
+		case 11:
+			for index := range o.varints(f) {
+				p.Digest += o.attribute(index).hash
+			}
+		}
+	}
+	p.Pprof, o.buf = o.w.buf, o.w.buf
+	return p
+}
+
+func (o *otlp) valueType(as protowire.Number, message field) {
+	f := o.firstFields(o.bytes(message))
+	o.w.valueType(as, o.text(f[1]), o.text(f[2]))
+}
+
+// sample writes one, and returns its part of the profile's Digest. Its weight is the sum of its values, or else the number of its timestamps.
+func (o *otlp) sample(message []byte) (digest uint64) {
+	var stack, operation, sum, timestamps uint64
+	hasValues := false
+	for f := range o.fields(message) {
+		switch f.id {
+		case 1:
+			stack = o.number(f)
+		case 2:
+			for index := range o.varints(f) {
+				a := o.attribute(index)
+				if digest += a.hash; operation == 0 && len(a.text) > 0 && namesOperation(a.key) {
+					operation = o.w.operation(a.text)
+				}
+			}
+		case 3:
+			if o.number(f) != 0 {
+				digest += xxh3.Hash(o.entry(otlpLinks, f.number))
+			}
+		case 4:
+			for v := range o.varints(f) {
+				sum, hasValues = stacks.Plus(sum, v), true
+			}
+		case 5:
+			if f.typ == protowire.Fixed64Type {
+				timestamps, digest = timestamps+1, digest+f.number
+			} else {
+				timestamps, digest = timestamps+uint64(len(o.bytes(f))/8), digest+xxh3.Hash(f.bytes)
+			}
+		}
+	}
+	if !hasValues {
+		sum = timestamps
+	}
+	if !hasValues && timestamps == 0 { // earlier versions have the values under another number, and would count as nothing
+		o.malformed("a sample has neither values nor timestamps")
+	}
+	o.stack = o.stack[:0]
+	for f := range o.fields(o.entry(otlpStacks, stack)) {
+		if f.id == 1 {
+			for index := range o.varints(f) {
+				if o.stack = binary.AppendUvarint(o.stack, o.copy(otlpLocations, index)); len(o.stack) > MaxBytes {
+					o.fail(errTooLarge)
+				}
+			}
+		}
+	}
+	o.w.sample(o.stack, operation, sum)
+	return digest
+}
+
+func namesOperation(label []byte) bool {
+	return slices.ContainsFunc(stacks.OperationLabels, func(name string) bool { return name == string(label) })
+}

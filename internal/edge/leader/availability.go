@@ -1,0 +1,109 @@
+package leader
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"tracefold/internal/edge/position"
+)
+
+const (
+	// ProbeEvery is how often an idle node must show that it can store data.
+	ProbeEvery = time.Second
+	// keepRuns is enough for the time between two cuts, as nodes stop accepting after Silence.
+	keepRuns = int(Silence/position.LongestPause) + 2
+
+	// A clock that moves by more than leastJump at once is believed only after believeAfter.
+	// The region may make no cut meanwhile, so that is less than Silence.
+	leastJump    = 2 * time.Second
+	believeAfter = 10 * time.Second
+	neverJumped  = time.Duration(math.MaxInt64)
+)
+
+// Testimony is what a node can show of the time, and of the region's accepting data.
+type Testimony struct {
+	Clock int64 `json:"clock"` // Unix nanoseconds
+	// Steady is the time since the clock last jumped. It is 0 while a jump is not believed.
+	Steady time.Duration `json:"steady"`
+	Stored []Uptime      `json:"stored,omitempty"`
+}
+
+// Stretch is a time in which appends kept completing, each on two nodes. Its ends are ages.
+type Uptime struct {
+	First time.Duration `json:"first"`
+	Last  time.Duration `json:"last"`
+}
+
+// Witness keeps one node's evidence, so that it outlasts any leader. It is safe for concurrent use.
+type AvailabilityLog struct {
+	wall  func() time.Time
+	began time.Time
+
+	mu   sync.Mutex
+	runs [][2]time.Time // of appends: the first and the last
+	// origin is what the wall clock says of began, as far as that is believed.
+	origin       int64
+	left, jumped time.Time // when the clock left the origin, and when it last did so for good
+	ahead        bool      // which way that was
+}
+
+// NewWitness returns the witness of a node with that wall clock.
+func NewAvailabilityLog(wall func() time.Time) *AvailabilityLog {
+	return &AvailabilityLog{wall: wall, began: time.Now(), origin: wall().UnixNano()}
+}
+
+// Stored notes that an append has just completed. After a pause it vouches for nothing earlier.
+func (w *AvailabilityLog) Stored() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now, n := time.Now(), len(w.runs); n > 0 && now.Sub(w.runs[n-1][1]) <= position.LongestPause {
+		w.runs[n-1][1] = now
+	} else {
+		w.runs = append(slices.Delete(w.runs, 0, max(n+1-keepRuns, 0)), [2]time.Time{now, now})
+	}
+}
+
+// Idle returns the time since an append last completed, which is long if none has.
+func (w *AvailabilityLog) Idle() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.runs) == 0 {
+		return math.MaxInt64
+	}
+	return time.Since(w.runs[len(w.runs)-1][1])
+}
+
+// MayHaveSlept reports whether the wall clock has just jumped ahead. The monotonic clock does not count a sleep,
+// so until a cut records the jump, the node cannot tell the region's time.
+func (w *AvailabilityLog) MayHaveSlept() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	gained := time.Duration(w.wall().UnixNano()-w.origin) - time.Since(w.began)
+	return gained > leastJump || w.ahead && time.Since(w.jumped) < Silence
+}
+
+// Testify returns what the node can show now.
+func (w *AvailabilityLog) Testify() Testimony {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now, t := time.Now(), Testimony{Clock: w.wall().UnixNano(), Steady: neverJumped}
+	switch origin := t.Clock - int64(now.Sub(w.began)); {
+	case time.Duration(origin-w.origin).Abs() <= leastJump:
+		w.origin, w.left = origin, time.Time{}
+	case w.left.IsZero():
+		w.left = now
+	case now.Sub(w.left) >= believeAfter:
+		w.origin, w.left, w.jumped, w.ahead = origin, time.Time{}, w.left, origin > w.origin
+	}
+	if !w.left.IsZero() {
+		t.Steady = 0
+	} else if !w.jumped.IsZero() {
+		t.Steady = now.Sub(w.jumped)
+	}
+	for _, run := range w.runs {
+		t.Stored = append(t.Stored, Uptime{now.Sub(run[0]), now.Sub(run[1])})
+	}
+	return t
+}

@@ -1,0 +1,55 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"tracefold/internal/edge/position"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// updateAside takes out of each file of records that were set aside the partitions that this
+// model has counted, and adds the window's own files. It returns the arrivals of those that are lost.
+func (c *commit) updateDeferred() (lost []int64) {
+	c.state.Deferred = slices.Clone(c.state.Deferred)
+	for i, r := range c.results {
+		for j := range c.state.Deferred {
+			f := &c.state.Deferred[j]
+			switch since := slices.Min(f.Arrivals); {
+			case slices.Contains(r.Resumed, f.Name):
+				c.counted(since)
+			case slices.Contains(r.Lost, f.Name):
+				lost = append(lost, since)
+			default:
+				continue
+			}
+			f.Partitions = f.Partitions.Without(c.snap.State.Assignments[i].Partitions)
+		}
+		if r.Deferred != nil {
+			f := *r.Deferred
+			f.Dropped = droppedAtIntake(c.snap)
+			c.state.Deferred, c.deferredOps = append(c.state.Deferred, f), append(c.deferredOps, r.StoredDeferred.Op())
+		}
+	}
+	c.state.Deferred = slices.DeleteFunc(c.state.Deferred, func(f position.Deferred) bool {
+		if !f.Partitions.Empty() || !coord.Fits(c.deferredOps) { // the rest stay listed until a later commit
+			return false
+		}
+		c.deferredOps = append(c.deferredOps, store.DeleteOp(f.Name))
+		return true
+	})
+	return lost
+}
+
+// leaveInSegments has the shards make the next window again, with no files of records set aside.
+// That goes for all of them, as a segment that one leaves is read again by all.
+func (l *leader) leaveInSegments(ctx context.Context, snap *position.Snapshot, cause error) error {
+	slog.Warn("Records whose fingerprints are away will stay in their segments", "error", cause)
+	st := *snap.State
+	st.NoRoom = true
+	reissue(&st, func(position.Assignment) bool { return true })
+	return errors.Join(errOutdated, l.write(ctx, snap, nil, []coord.Op{st.Put()}))
+}

@@ -1,0 +1,123 @@
+package position
+
+import (
+	"fmt"
+	"slices"
+
+	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/span/record"
+)
+
+const consumedPrefix = prefix + "consumed/"
+
+// Consumed says which runs and profiles of the segments one commit has dealt with: it counted them, found them to be duplicates,
+// or set them aside. A shard that reads those bytes again passes over them. So data that was sent once counts
+// once even if the commit's fingerprints are lost. The record is kept while any of its bytes may be read again.
+type Consumed struct {
+	Window int64 `json:"window"`
+	// Whole is what was published before the window's end, and Partly what was published from then until the seal.
+	Whole   []ByteRange  `json:"whole,omitempty"`
+	Partly  []ByteRange  `json:"partly,omitempty"`
+	Tenures []ConsumedBy `json:"tenures"`
+}
+
+// ByteRange is the bytes [From, To) of a segment. Both are borders of frames, or past the segment's end.
+type ByteRange struct {
+	Segment segment.ID `json:"segment"`
+	From    int64      `json:"from"`
+	To      int64      `json:"to"`
+}
+
+// Stretch returns the bytes of r.
+func (r Range) Stretch() ByteRange { return ByteRange{r.Segment, r.From, r.To} }
+
+// Overlaps reports whether some byte is in both.
+func (s ByteRange) Overlaps(t ByteRange) bool {
+	return s.From < t.To && t.From < s.To && s.Segment == t.Segment
+}
+
+// ConsumedBy is one tenure's part of a Consumed.
+type ConsumedBy struct {
+	Partitions record.PartitionSet `json:"partitions"`
+	Unread     []ByteRange         `json:"unread,omitempty"` // it says nothing of these
+	Choice     Choice              `json:"choice"`           // among Consumed.Partly
+}
+
+// Choice says which of the runs and profiles that a shard had read by a seal went into that window. The zero value has none.
+//
+// Nearly every trace goes whole into the window in which it ends. So only the exceptions take room, by trace if they can and else by run.
+type Choice struct {
+	// Left has the traces of which the window took no run that ends before the window does, and then those of which it took no other run.
+	Left [2]dedup.Cascade `json:"left"`
+	// Taken has the runs that it took, among those that Left does not rule out.
+	Taken dedup.Cascade `json:"taken"`
+}
+
+// SideOf returns a run's index in Choice.Left, given its earliest end and the window's.
+func SideOf(end, windowEnd int64) int {
+	if end < windowEnd {
+		return 0
+	}
+	return 1
+}
+
+// Has is right only for what the shard had read.
+func (c *Choice) Has(l record.Label, windowEnd int64) bool {
+	return !c.Left[SideOf(l.End, windowEnd)].Has(l.Trace) && c.Taken.Has(l.Own)
+}
+
+// Bytes is the size of c.
+func (c *Choice) Bytes() int { return c.Left[0].Bytes() + c.Left[1].Bytes() + c.Taken.Bytes() }
+
+// Overlaps reports whether the commit read any of s.
+func (c *Consumed) Overlaps(s ByteRange) bool {
+	return slices.ContainsFunc(c.Whole, s.Overlaps) || slices.ContainsFunc(c.Partly, s.Overlaps)
+}
+
+// AppendBorders appends the offsets inside s at which what c says of it changes.
+func (c *Consumed) AppendBorders(borders []int64, s ByteRange) []int64 {
+	if !c.Overlaps(s) {
+		return borders
+	}
+	all := slices.Concat(c.Whole, c.Partly)
+	for _, t := range c.Tenures {
+		all = append(all, t.Unread...)
+	}
+	for _, other := range all {
+		for _, at := range [...]int64{other.From, other.To} {
+			if other.Segment == s.Segment && s.From < at && at < s.To {
+				borders = append(borders, at)
+			}
+		}
+	}
+	return borders
+}
+
+// In returns a function that reports whether the commit dealt with a run or a profile of s, or nil if it read none of s.
+// No border may be inside s.
+func (c *Consumed) In(s ByteRange, schedule Schedule) func(partition int, l record.Label) bool {
+	if !c.Overlaps(s) {
+		return nil
+	}
+	whole, end := slices.ContainsFunc(c.Whole, s.Overlaps), schedule.End(c.Window)
+	readers := slices.DeleteFunc(slices.Clone(c.Tenures), func(t ConsumedBy) bool { return slices.ContainsFunc(t.Unread, s.Overlaps) })
+	return func(partition int, l record.Label) bool {
+		for i := range readers {
+			if t := &readers[i]; t.Partitions.Has(partition) {
+				return whole || t.Choice.Has(l, end)
+			}
+		}
+		return false
+	}
+}
+
+func (c *Consumed) key() string               { return fmt.Sprintf("%s%020d", consumedPrefix, c.Window) }
+func (c *Consumed) decode(value []byte) error { return format.UnwrapJSON(value, c) }
+
+// Put returns the write of c.
+func (c *Consumed) Put() coord.Op { return coord.Put(c.key(), format.WrapJSON(c)) }
+
+// Delete returns the removal of c.
+func (c *Consumed) Delete() coord.Op { return coord.Delete(c.key()) }

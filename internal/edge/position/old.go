@@ -1,0 +1,63 @@
+package position
+
+import (
+	"time"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/edge/segment"
+)
+
+// Records of version 1 are converted as they are read. The first leader
+// stores the converted State when it gives out the partitions.
+
+func (s *State) decode(value []byte) error {
+	record := struct {
+		*State
+		Doubts map[segment.ID]struct {
+			From   int64  `json:"from"`
+			Unread *int64 `json:"unread"`
+		} `json:"doubts"`
+	}{State: s}
+	if err := format.UnwrapJSON(value, &record); err != nil || codec.VersionOf(value) > 1 {
+		return err
+	}
+	s.Forgotten, s.Skipped = s.Next-int64(KeepFingerprints), map[segment.ID]UnreadRange{}
+	for id, d := range record.Doubts {
+		if d.Unread != nil { // any other is Unsure in the cuts, or is about to be read
+			s.Skipped[id] = UnreadRange{From: *d.Unread, Since: d.From}
+		}
+	}
+	return nil
+}
+
+func (c *Position) decode(value []byte) error {
+	record := struct {
+		*Position
+		Down time.Duration `json:"down"`
+	}{Position: c}
+	c.unblanked = codec.VersionOf(value) <= 3
+	if err := format.UnwrapJSON(value, &record); err != nil || codec.VersionOf(value) > 1 {
+		return err
+	}
+	c.Up, c.Proven = []Period{{c.Since + int64(record.Down), c.Time}}, c.Time
+	return nil
+}
+
+// UnblankedUntil returns the time of the last cut that a release up to 732badbd made, or 0. Those blanked no credentials.
+func (s *Snapshot) UnblankedUntil() (last int64) {
+	if s.State != nil {
+		last = s.State.UnblankedUntil
+	}
+	for _, c := range s.Positions {
+		if c.unblanked {
+			last = c.Time
+		}
+	}
+	return last
+}
+
+func (f *Fingerprints) decode(value []byte) error {
+	err := format.UnwrapJSON(value, f)
+	f.Newest, f.undated = max(f.Newest, f.Window), codec.VersionOf(value) == 1
+	return err
+}

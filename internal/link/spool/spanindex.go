@@ -1,0 +1,278 @@
+package spool
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/base/scratch"
+	"tracefold/internal/model"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+const (
+	spanIndexPrefix = "spool/reserve/"
+	// ReserveFilePrefix begins the names of reserves in the store. Each has its Reserve as a label.
+	ReserveFilePrefix = "reserve/"
+)
+
+// Reserve is a stored model.Reserve. It outlasts its window's Item, until the center has no more to ask of it, or has taken it over.
+type SpanIndex struct {
+	Start     time.Time
+	ModelHash string
+	File      string
+	Bytes     int64
+	Thinning  stitch.Thinning `json:",omitempty"`
+	Yielding  int64           `json:",omitempty"` // about how many of the Bytes more thinning would free
+	Sealer    string          `json:",omitempty"` // of its model
+	// Place is that of its model's Item, if that was taken over. The window may then have another reserve too.
+	Place time.Time `json:",omitzero"`
+	rev   int64     // of its entry
+}
+
+func (r SpanIndex) key() string {
+	key := fmt.Sprintf("%s%020d", spanIndexPrefix, r.Start.UnixNano())
+	if !r.Place.IsZero() {
+		key += "-" + r.ModelHash
+	}
+	return key
+}
+
+func (r SpanIndex) deletion() []coord.Op {
+	return []coord.Op{coord.Delete(r.key()), store.DeleteOp(r.File)}
+}
+
+// Reserves returns all that are kept, the oldest first.
+func (s *Spool) SpanIndexes(ctx context.Context) ([]SpanIndex, error) {
+	entries, err := s.kv.List(ctx, spanIndexPrefix)
+	list := make([]SpanIndex, len(entries))
+	for i := 0; i < len(list) && err == nil; i++ {
+		list[i].rev = entries[i].Rev
+		err = format.UnwrapJSON(entries[i].Value, &list[i])
+	}
+	return list, err
+}
+
+// stageReserve returns the operations that keep a window's reserve.
+func (s *Spool) stageSpanIndex(ctx context.Context, e Entry, w Window) ([]coord.Op, error) {
+	return s.stageKeys(ctx, SpanIndex{Start: e.Start, ModelHash: e.ModelHash, Sealer: e.Sealer}, model.ReserveFile{Head: w.SpanIndex, Rest: w.MoreReserve})
+}
+
+// stageKeys returns the operations that give a reserve its file.
+func (s *Spool) stageKeys(ctx context.Context, r SpanIndex, file model.ReserveFile) ([]coord.Op, error) {
+	keys := append(scratch.Content{scratch.Of(file.Head)}, file.Rest...)
+	r.File, r.Bytes = fmt.Sprintf("%s%s-%d-%s", ReserveFilePrefix, s.region, r.Start.Unix(), rand.Text()), keys.Len()
+	r.Yielding = r.Bytes - file.ThinnestBytes()
+	if r.Bytes > store.MaxSize { // the center learns of that when it asks
+		slog.Warn("A window's keys are too many to store, so its calls to other regions will not be joined", "window", r.Start, "bytes", r.Bytes)
+		return nil, nil
+	}
+	ref, err := s.files.StageContent(ctx, r.File, keys, format.WrapJSON(r))
+	if err != nil {
+		return nil, fmt.Errorf("store the keys of window %s: %w", r.Start, err)
+	}
+	return []coord.Op{ref.Op(), coord.Put(r.key(), format.WrapJSON(r))}, nil
+}
+
+// takeOverReserves returns the operations that name the reserves of some models again, for each that still has its own.
+func (s *Spool) takeOverReserves(ctx context.Context, models []*Orphan) (pieces [][]coord.Op, _ error) {
+	if !slices.ContainsFunc(models, func(o *Orphan) bool { return o.Withheld }) {
+		return nil, nil
+	}
+	files, err := s.files.Orphans(ctx, ReserveFilePrefix)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := s.SpanIndexes(ctx)
+	type name struct {
+		start int64
+		hash  string
+	}
+	wanted := map[name]*Orphan{}
+	for _, o := range models {
+		wanted[name{o.Start.UnixNano(), o.ModelHash}] = o
+	}
+	for _, r := range kept {
+		delete(wanted, name{r.Start.UnixNano(), r.ModelHash})
+	}
+	for _, f := range files {
+		var r SpanIndex
+		if format.UnwrapJSON(f.Label, &r) != nil {
+			continue
+		}
+		if of := (name{r.Start.UnixNano(), r.ModelHash}); wanted[of] != nil {
+			r.Place = wanted[of].Place()
+			pieces = append(pieces, []coord.Op{f.Op(), coord.Put(r.key(), format.WrapJSON(r))})
+			delete(wanted, of)
+		}
+	}
+	return pieces, err
+}
+
+// Released reports whether a nameless file is a reserve of the region's own history, which has then deleted it.
+func (c *Chain) Released(f store.Orphan, window time.Duration) bool {
+	var r SpanIndex
+	return strings.HasPrefix(f.Name, ReserveFilePrefix) && format.UnwrapJSON(f.Label, &r) == nil && c.Remembers(r.Sealer, r.Start.Add(window))
+}
+
+// followReserves keeps the list of reserves current, until ctx ends.
+func (s *Spool) followSpanIndexes(ctx context.Context) {
+	byKey := map[string]SpanIndex{}
+	s.kv.Watch(ctx, spanIndexPrefix, func(all bool, changed []coord.Entry) {
+		if all {
+			clear(byKey)
+		}
+		for _, e := range changed {
+			var r SpanIndex
+			if delete(byKey, e.Key); format.UnwrapJSON(e.Value, &r) == nil {
+				byKey[e.Key] = r
+			}
+		}
+		reserves := slices.SortedFunc(maps.Values(byKey), func(a, b SpanIndex) int { return a.Start.Compare(b.Start) })
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.reserves = reserves
+	})
+}
+
+// BytesOf returns the size of one copy of some reserves.
+func BytesOf(reserves []SpanIndex) (bytes int64) {
+	for _, r := range reserves {
+		bytes += r.Bytes
+	}
+	return bytes
+}
+
+// ReserveBytes returns the size of one copy of all reserves, as Run last saw them.
+func (s *Spool) SpanIndexBytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return BytesOf(s.reserves)
+}
+
+// FirmBytes returns how much of that the region never gives up for room, and the newest reserve's part in it.
+// That is what thinning leaves of the reserves from stitch.Near before the first window that the center lacks, so no other region bears on it.
+func (s *Spool) FirmBytes() (all, newest int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first := s.confirmed.Add(s.window)
+	if len(s.items) > 0 {
+		first = s.items[0].Place()
+	} else if n := len(s.reserves); n > 0 {
+		first = clock.Later(first, s.reserves[n-1].Start.Add(s.window))
+	}
+	for _, r := range s.reserves {
+		if s.Near(r, first) {
+			newest = r.Bytes - r.Yielding
+			all += newest
+		}
+	}
+	return all, newest
+}
+
+// Near reports whether a reserve is within stitch.Near of the windows from a time on.
+func (s *Spool) Near(r SpanIndex, from time.Time) bool {
+	return !r.Start.Before(from.Add(-stitch.Near - s.window))
+}
+
+// KeyBytes returns how much of Usage is the keys in the models.
+func (s *Spool) KeyBytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.keyBytes
+}
+
+// keyBytes returns how much of a model is keys.
+func keyBytes(file []byte) (int64, error) {
+	m, err := model.Open(file)
+	if err != nil {
+		return 0, err
+	}
+	return int64(m.Summary().Bytes["links"]), nil
+}
+
+// ReadReserve returns a reserve's file.
+func (s *Spool) ReadSpanIndex(ctx context.Context, r SpanIndex) ([]byte, error) {
+	b, err := s.files.Get(ctx, r.File)
+	return b, s.unlessReplaced(ctx, r, err)
+}
+
+// OpenReserve opens a reserve, which reads under ctx.
+func (s *Spool) OpenSpanIndex(ctx context.Context, r SpanIndex) (*model.SpanIndex, error) {
+	return model.OpenSpanIndex(r.Bytes, func(offset, n int64) ([]byte, error) {
+		b, err := s.files.ReadAt(ctx, r.File, offset, n)
+		return b, s.unlessReplaced(ctx, r, err)
+	})
+}
+
+// unlessReplaced returns the error of reading a reserve's file, or ErrChanged if that is no longer its file.
+func (s *Spool) unlessReplaced(ctx context.Context, r SpanIndex, failure error) error {
+	if failure == nil {
+		return nil
+	}
+	kept, err := s.SpanIndexes(ctx)
+	if err != nil || !slices.ContainsFunc(kept, func(now SpanIndex) bool { return now.File == r.File }) {
+		return cmp.Or(err, ErrChanged)
+	}
+	return failure
+}
+
+// Thinned records that a reserve has taken a step. file replaces its own, unless it is nil.
+func (s *Spool) Thinned(ctx context.Context, r SpanIndex, step stitch.Thinning, file []byte) (err error) {
+	r.Thinning = step
+	ops := []coord.Op{coord.Put(r.key(), format.WrapJSON(r))}
+	if file != nil {
+		if ops, err = s.stageKeys(ctx, r, model.ReserveFile{Head: file}); err != nil {
+			return err
+		}
+		ops = append(ops, store.DeleteOp(r.File))
+	}
+	return s.changeReserves(ctx, []SpanIndex{r}, ops)
+}
+
+// changeReserves commits some operations, or returns ErrChanged if any of the reserves has changed since it was listed.
+func (s *Spool) changeReserves(ctx context.Context, reserves []SpanIndex, ops []coord.Op) error {
+	var conds []coord.Cond
+	for _, r := range reserves {
+		conds = append(conds, coord.Unchanged(r.key(), r.rev))
+	}
+	if ok, err := s.kv.Txn(ctx, conds, ops...); !ok {
+		return cmp.Or(err, ErrChanged)
+	}
+	return nil
+}
+
+// Drop deletes one reserve.
+func (s *Spool) Drop(ctx context.Context, r SpanIndex) error {
+	return s.changeReserves(ctx, []SpanIndex{r}, r.deletion())
+}
+
+// Release deletes the reserves of the windows that start before a time.
+func (s *Spool) Release(ctx context.Context, to time.Time) error {
+	for {
+		due, err := s.SpanIndexes(ctx)
+		due = slices.DeleteFunc(due, func(r SpanIndex) bool { return !r.Start.Before(to) })
+		for some := range slices.Chunk(due, coord.BatchOps/2) {
+			var ops []coord.Op
+			for _, r := range some {
+				ops = append(ops, r.deletion()...)
+			}
+			if err == nil {
+				err = s.changeReserves(ctx, some, ops)
+			}
+		}
+		if !errors.Is(err, ErrChanged) {
+			return err
+		}
+	}
+}

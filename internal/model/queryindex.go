@@ -1,0 +1,303 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/zstd"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/stitch"
+)
+
+// A model's trees and links are coded for the link, so that reading one group
+// means decoding many. Its guide has them again in a form made for reading: each
+// group by itself, found by service or piece, and the links in pages by key.
+// Large profiles are there again too. The center stores it after the model.
+// For a bare model it is made on first use, and is not compressed.
+
+var queryIndexFormat = codec.Format{Name: "model's guide", Magic: "TFMG", Version: 1}
+
+var compressor, decompressor = codec.Zstd(zstd.SpeedFastest, 1<<18, 1<<30)
+
+// guide is what a guide's index says.
+type queryIndex struct {
+	file
+	catalogBlob, claimBlob, takenBlob blob
+	pages                             []linkPage      // by the top bits of their keys
+	profiles                          map[string]blob // by service
+	arrangements                      map[uint32]blob // by its FirstRow
+
+	catalog lazy[*Catalog]
+	claims  lazy[*stitch.Links]
+	taken   lazy[map[uint32][]uint32]
+}
+
+type linkPage struct {
+	blob
+	links spare[*stitch.Links]
+	// keys is a filter of the page's keys, once it has been read. A key is looked for in hundreds of models, and this spares nearly all of them the page.
+	keys atomic.Pointer[stitch.Filter]
+}
+
+// with returns the ends that have a key, in a page that is in order of key. It keeps the page only if there are any.
+func (p *linkPage) with(key stitch.Key, filters, of *spares, read func(blob, *atomic.Int64) (*stitch.Links, error)) (fragments, anchors []stitch.End, err error) {
+	keys := p.keys.Load()
+	if keys != nil && !keys.Has(uint64(key)) {
+		return nil, nil, nil
+	}
+	byKey := func(e stitch.End) int { return cmp.Compare(e.Key, key) }
+	l, err := p.links.get(of, func(bytes *atomic.Int64) (*stitch.Links, error) {
+		l, err := read(p.blob, bytes)
+		if err != nil {
+			return nil, err
+		}
+		if keys == nil {
+			const overhead = 64
+			keys := stitch.FilterOf(l.Fragments, l.Anchors)
+			keep(filters, &p.keys, &keys, overhead+8*int64(len(keys)))
+		}
+		if len(equalRun(l.Fragments, byKey))+len(equalRun(l.Anchors, byKey)) == 0 {
+			return nil, errNoEnd
+		}
+		return l, nil
+	})
+	if errors.Is(err, errNoEnd) {
+		return nil, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	return equalRun(l.Fragments, byKey), equalRun(l.Anchors, byKey), nil
+}
+
+var errNoEnd = errors.New("the page has no end with that key")
+
+// Heading is what is known of a group without reading it.
+type Heading struct {
+	Window         int64 // of its top spans
+	Oldest, Newest int64 // the windows of all its spans
+	// Its pieces have the model's numbers from First up to End.
+	First, End uint32
+	Entry      uint32 // the stitch.Entry of its top spans
+	Fragment   bool
+
+	blob blob
+}
+
+// Bytes is the size of the group as stored, which the time to read it follows.
+func (h *Heading) Bytes() int64 { return h.blob.size }
+
+// Catalog lists a model's groups.
+type Catalog struct {
+	Groups    []Heading
+	byService map[uint32][]byte // by its FirstRow: the steps from each of its groups to the next
+}
+
+// GroupOf returns the group that has a piece, or -1.
+func (c *Catalog) GroupOf(piece uint32) int {
+	if g := sort.Search(len(c.Groups), func(g int) bool { return c.Groups[g].End > piece }); g < len(c.Groups) {
+		return g
+	}
+	return -1
+}
+
+// With returns, in order, the groups that have spans of a service, or all if that is nil.
+func (c *Catalog) With(s *Service) (groups []int) {
+	if s == nil {
+		for g := range c.Groups {
+			groups = append(groups, g)
+		}
+	} else if s.FirstRow < s.EndRow {
+		for g, in := 0, codec.NewReader(c.byService[s.FirstRow]); in.Len() > 0; {
+			g += int(in.Uvarint())
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+// Group is a group, and the links of its pieces in order of piece.
+type Group struct {
+	*group.Group
+	Links  stitch.Links
+	Places [][]Place // by path; none in a model of version 2
+}
+
+// Catalog returns the list of groups.
+func (m *Model) Catalog() (*Catalog, error) {
+	x, err := m.openQueryIndex()
+	if err != nil {
+		return nil, err
+	}
+	return x.catalog.get(func() (*Catalog, error) {
+		b, err := x.load(x.catalogBlob)
+		if err != nil {
+			return nil, err
+		}
+		in := &cursor{codec.NewReader(b), x.catalogBlob.offset + x.catalogBlob.size, x.size}
+		c, piece, window := &Catalog{make([]Heading, in.Count()), map[uint32][]byte{}}, uint32(0), int64(0)
+		for g := range c.Groups {
+			window += in.Varint()
+			h := Heading{Window: window, Oldest: window + in.Varint(), Newest: window + in.Varint(), First: piece}
+			piece += uint32(in.Uvarint())
+			h.End, h.Entry, h.Fragment, h.blob = piece, in.Uint32(), in.Byte() == 1, in.blob()
+			c.Groups[g] = h
+		}
+		for in.Len() > 0 {
+			op := uint32(in.Uvarint())
+			c.byService[op] = in.Bytes()
+		}
+		m.held.Add(int64(len(b) + 64*(len(c.Groups)+len(c.byService))))
+		return c, in.Err()
+	})
+}
+
+// Group reads a group by its place in the Catalog.
+func (m *Model) Group(g int) (*Group, error) {
+	c, err := m.Catalog()
+	if err != nil {
+		return nil, err
+	}
+	b, err := m.queryIndex.value.load(c.Groups[g].blob)
+	places := codec.NewReader(b)
+	if !m.old {
+		b = places.Bytes()
+	}
+	if err == nil && m.bare < m.size {
+		b, err = decompressor.DecodeAll(b, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	in := codec.NewReader(b)
+	read := &Group{Group: group.ReadPlain(in, m.old)}
+	if m.HasTimelines() {
+		read.ReadTimes(in)
+	}
+	read.Links.Merge(in, 0)
+	if read.ReadCoarseDurations(in); m.old {
+		read.Links.MarkOld()
+	} else if in.Err() == nil {
+		read.Places = readPlaces(places, len(read.Paths))
+	}
+	return read, cmp.Or(in.Err(), places.Err())
+}
+
+// Ends returns the fragments and the anchors that have a key.
+func (m *Model) Ends(key stitch.Key) (fragments, anchors []stitch.End, _ error) {
+	x, err := m.openQueryIndex()
+	if err != nil {
+		return nil, nil, err
+	}
+	return x.pages[pageOf(key, len(x.pages))].with(key, &m.filters, &m.spares, func(at blob, held *atomic.Int64) (*stitch.Links, error) {
+		l, err := x.readLinks(at, held)
+		if m.old {
+			l.MarkOld()
+		}
+		return l, err
+	})
+}
+
+func pageOf(key stitch.Key, pages int) int {
+	return int(uint64(key) >> (stitch.KeyBits - 32) % (1 << 32) * uint64(pages) >> 32)
+}
+
+// Claims returns the claims on the pieces of a window, whose entries are from first to last.
+func (m *Model) Claims(window int64, first, last uint32) ([]stitch.Claimed, error) {
+	x, err := m.openQueryIndex()
+	if err != nil {
+		return nil, err
+	}
+	l, err := x.claims.get(func() (*stitch.Links, error) { return x.readLinks(x.claimBlob, &m.held) })
+	if err != nil {
+		return nil, err
+	}
+	return equalRun(l.Claims, func(c stitch.Claimed) int {
+		return cmp.Or(cmp.Compare(c.Window, window), cmp.Compare(c.Entry, min(max(c.Entry, first), last)))
+	}), nil
+}
+
+// equalRun returns the stretch of a sorted list for which compare is 0.
+func equalRun[T any](list []T, compare func(T) int) []T {
+	list = list[sort.Search(len(list), func(i int) bool { return compare(list[i]) >= 0 }):]
+	return slices.Clip(list[:sort.Search(len(list), func(i int) bool { return compare(list[i]) > 0 })])
+}
+
+// readLinks adds to held about the memory that the links take.
+func (f file) readLinks(at blob, held *atomic.Int64) (*stitch.Links, error) {
+	b, err := f.load(at)
+	l, in := new(stitch.Links), codec.NewReader(b)
+	l.Merge(in, 0)
+	held.Add(4 * int64(len(b)))
+	return l, cmp.Or(err, in.Err())
+}
+
+// Guide makes the model's guide. See Tally.
+func (m *Model) QueryIndex() ([]byte, error) { return m.makeQueryIndex(true) }
+
+func (m *Model) makeQueryIndex(compress bool) ([]byte, error) {
+	g, err := m.graph()
+	if err != nil {
+		return nil, err
+	}
+	cells, err := m.Flat()
+	if err != nil {
+		return nil, err
+	}
+	finish, err := g.unpack(cells, compress, func(_ int, groups iter.Seq[*unpacked]) { groups(func(*unpacked) bool { return true }) })
+	if err != nil {
+		return nil, err
+	}
+	return finish()
+}
+
+func (m *Model) openQueryIndex() (*queryIndex, error) {
+	return m.queryIndex.get(func() (*queryIndex, error) {
+		if m.bare < m.size {
+			return m.readQueryIndex(m.file, m.bare)
+		}
+		b, err := m.makeQueryIndex(false)
+		if err != nil {
+			return nil, err
+		}
+		m.held.Add(int64(len(b)))
+		return m.readQueryIndex(inMemory(b), 0)
+	})
+}
+
+func (m *Model) readQueryIndex(f file, offset int64) (*queryIndex, error) {
+	index, at, _, err := f.index(queryIndexFormat, offset)
+	if err != nil {
+		return nil, err
+	}
+	in := &cursor{codec.NewReader(index), at, f.size}
+	x := &queryIndex{file: f, claimBlob: in.blob(), pages: make([]linkPage, in.Count())}
+	for i := range x.pages {
+		x.pages[i].blob = in.blob()
+	}
+	x.profiles = map[string]blob{}
+	for range in.Count() {
+		service := in.Text()
+		x.profiles[service] = in.blob()
+	}
+	if x.arrangements = map[uint32]blob{}; m.traited {
+		for range in.Count() {
+			service := uint32(in.Uvarint())
+			x.arrangements[service] = in.blob()
+		}
+	}
+	if !m.old {
+		x.takenBlob = in.blob()
+	}
+	x.catalogBlob = in.blob()
+	if len(x.pages) == 0 {
+		in.Fail("a guide without pages")
+	}
+	m.held.Add(int64(64 * (len(x.pages) + len(x.profiles) + len(x.arrangements))))
+	return x, in.Err()
+}

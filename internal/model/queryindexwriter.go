@@ -1,0 +1,158 @@
+package model
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/stitch"
+)
+
+// packedChunk is a chunk's groups as the guide holds them, but for what depends on the chunks before.
+type packedChunk struct {
+	compress    bool
+	timed       bool // see Model.HasTimelines
+	groups      []packedGroup
+	data, plain []byte
+	seats
+}
+
+type packedGroup struct {
+	*group.Outline
+	oldest, newest int64 // windows
+	end            int   // in data
+}
+
+var packedChunks reuse.Pool[packedChunk]
+
+func (c *packedChunk) reset(compress, timed bool) {
+	c.timed = timed
+	c.compress, c.groups, c.data, c.paths, c.counts = compress, c.groups[:0], c.data[:0], c.paths[:0], c.counts[:0]
+	c.links, c.scopes = c.links[:0], c.scopes[:0]
+}
+
+func (c *packedChunk) add(g *unpacked, places *placer) {
+	if c.plain = g.AppendPlain(c.plain[:0]); c.timed {
+		c.plain = g.AppendTimes(c.plain)
+	}
+	if c.plain = g.AppendGrades(g.Links.Append(c.plain)); c.compress {
+		c.data = compressor.EncodeAll(c.plain, c.data)
+	} else {
+		c.data = append(c.data, c.plain...)
+	}
+	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data)})
+	if !g.Old {
+		places.count(&c.seats, g.Group.Group)
+		c.addScopes(g.Group.Group)
+	}
+}
+
+// guideWriter makes a guide from a model's chunks, which come in order.
+type queryIndexWriter struct {
+	graph
+	places    *placer
+	headings  []byte
+	chunks    [][]byte
+	groups    int
+	window    int64
+	byService map[uint32]*groupList // by its FirstRow
+	services  []uint32              // in order of first use
+
+	arrangements []arrangement
+}
+
+type groupList struct {
+	steps []byte
+	last  int
+}
+
+func (w *queryIndexWriter) add(c *packedChunk) {
+	out, paths, from := make([]byte, 0, len(c.data)+4*len(c.groups)+4*len(c.paths)), c.paths, 0
+	scopes, before := c.scopes, w.places.scopes.Add(slices.Clone(c.links))
+	for _, g := range c.groups {
+		start := len(out)
+		if w.old {
+			out = append(out, c.data[from:g.end]...)
+		} else {
+			out = codec.AppendBytes(out, c.data[from:g.end])
+			for _, at := range paths[:len(g.Paths)] {
+				scopes = at.keepScopes(c.counts[at.from:at.to], scopes, before)
+				out = at.take(out, c.counts[at.from:at.to])
+			}
+			paths = paths[len(g.Paths):]
+		}
+		from = g.end
+		w.list(g, out[start:])
+	}
+	w.chunks = append(w.chunks, out)
+}
+
+// list adds a group to the catalog.
+func (w *queryIndexWriter) list(g packedGroup, stored []byte) {
+	for _, v := range [...]int64{g.Window - w.window, g.oldest - g.Window, g.newest - g.Window} {
+		w.headings = binary.AppendVarint(w.headings, v)
+	}
+	entry := stitch.Entry(w.rows[g.Paths[0].Row].Op, w.old)
+	w.headings = binary.LittleEndian.AppendUint32(binary.AppendUvarint(w.headings, uint64(g.Pieces)), entry)
+	w.headings = reference(append(w.headings, bit(g.Fragment)), stored)
+	for _, p := range g.Paths {
+		service := w.owners[p.Row].FirstRow
+		l := w.byService[service]
+		if l == nil {
+			l = new(groupList)
+			w.byService[service], w.services = l, append(w.services, service)
+		}
+		if l.steps == nil || l.last != w.groups {
+			l.steps, l.last = binary.AppendUvarint(l.steps, uint64(w.groups-l.last)), w.groups
+		}
+	}
+	w.groups, w.window = w.groups+1, g.Window
+}
+
+// pageEnds is about how many ends a page holds.
+const pageEnds = 512
+
+// finish returns the guide. The links are as stitch.Decode gave them. The last blobs come before the catalog.
+func (w *queryIndexWriter) finish(links *stitch.Links, profiles []quickProfiles, last ...[]byte) []byte {
+	var blobs []byte
+	pages, rest := 1+(len(links.Fragments)+len(links.Anchors))/pageEnds, *links
+	index := binary.AppendUvarint(put(nil, &blobs, (&stitch.Links{Claims: links.Claims}).Append(nil)), uint64(pages))
+	for page := range pages {
+		onPage := func(e stitch.End) bool { return pageOf(e.Key, pages) == page }
+		l := stitch.Links{Fragments: shift(&rest.Fragments, onPage), Anchors: shift(&rest.Anchors, onPage)}
+		index = put(index, &blobs, l.Append(nil))
+	}
+	index = binary.AppendUvarint(index, uint64(len(profiles)))
+	for _, p := range profiles {
+		index = put(codec.AppendBytes(index, p.service), &blobs, p.series)
+	}
+	if w.traited {
+		index = binary.AppendUvarint(index, uint64(len(w.arrangements)))
+		for _, a := range w.arrangements {
+			index = put(binary.AppendUvarint(index, uint64(a.service.FirstRow)), &blobs, a.cards)
+		}
+	}
+	for _, blob := range last {
+		index = put(index, &blobs, blob)
+	}
+	catalog := append(binary.AppendUvarint(nil, uint64(w.groups)), w.headings...)
+	for _, s := range w.services {
+		catalog = codec.AppendBytes(binary.AppendUvarint(catalog, uint64(s)), w.byService[s].steps)
+	}
+	index = put(index, &blobs, catalog)
+	return bytes.Join(append([][]byte{header(queryIndexFormat, index), index, blobs}, w.chunks...), nil)
+}
+
+// shift removes and returns the elements at a list's start that are wanted.
+func shift[T any](list *[]T, wanted func(T) bool) []T {
+	n := 0
+	for n < len(*list) && wanted((*list)[n]) {
+		n++
+	}
+	first := (*list)[:n:n]
+	*list = (*list)[n:]
+	return first
+}

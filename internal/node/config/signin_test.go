@@ -1,0 +1,33 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestMistakesInSignInAreNamed(t *testing.T) {
+	const center = "{role: center, name: a, peer: 'a:1', data_dir: d, voters: [{name: a, peer: 'a:1', raft: 'a:2'}], tls: {ca: a, cert: b, key: c}, http: ':1', link: ':2', sign_in: {%s}}"
+	const good = "viewers: ['*'], oidc: {issuer: 'https://login', client_id: c, client_secret_file: long, url: 'http://localhost'}"
+	dir := t.TempDir()
+	write := func(name, text string) error { return os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600) }
+	for signIn, want := range map[string]string{
+		good: "<nil>",
+		strings.Replace(good, "https", "http", 1):   "issuer is \"http://login\"",
+		strings.Replace(good, "long", "short", 1):   "at least 16 characters",
+		strings.Replace(good, "long", "missing", 1): "no such file",
+		strings.Replace(good, "'*'", "", 1):         "admits nobody",
+		"viewers: [a]":                              "needs oidc or proxy",
+		"viewers: [a], proxy: {user_header: User}":  "needs token_file",
+	} {
+		if err := errors.Join(write("long", "\ufeff0123456789abcdef\r\n"), write("short", "abc"), write("node.yaml", fmt.Sprintf(center, signIn))); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(filepath.Join(dir, "node.yaml"), ""); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s gives %v, want %s", signIn, err, want)
+		}
+	}
+}

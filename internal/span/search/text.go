@@ -1,0 +1,32 @@
+package search
+
+import (
+	"cmp"
+	"strconv"
+
+	"tracefold/internal/span"
+	"tracefold/internal/span/record"
+)
+
+// TextTest returns a comparison as a test of a value that is kept as text, as in the center's sums. The text is read
+// as the comparison's Type. The empty text is a value that the span lacks.
+func (c Condition) TextTest() (func(text string) bool, error) {
+	c.Op = cmp.Or(c.Op, Equal)
+	want, err := compare(c)
+	return func(text string) bool { return text != "" && want.passes(scalarOf(text, c.Type)) != want.negated }, err
+}
+
+// scalarOf reads a text as a value of a type, or else as a string.
+func scalarOf(text string, typ Type) record.Scalar {
+	if typ == Bool && (text == "true" || text == "false") {
+		return record.Scalar{Type: span.TypeBool, Text: text}
+	}
+	if typ == Number {
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+			return record.Scalar{Type: span.TypeInt, Int: n}
+		} else if f, err := strconv.ParseFloat(text, 64); err == nil {
+			return record.Scalar{Type: span.TypeDouble, Float: f}
+		}
+	}
+	return record.Scalar{Type: span.TypeString, Text: text}
+}
