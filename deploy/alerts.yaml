@@ -1,4 +1,4 @@
-# Alerts about the pipeline itself. The times suit windows of 60 s. See docs/deploy.md.
+# Alerts about the pipeline itself. The times suit windows of 60 s. See docs/reference/deploy.md.
 groups:
   - name: tracefold-center
     rules:

@@ -1,5 +1,5 @@
 # An OpenTelemetry Collector to run beside the services. It holds their spans on
-# disk while the region is down or pushes back. See docs/deploy.md.
+# disk while the region is down or pushes back. See docs/reference/deploy.md.
 receivers:
   otlp:
     protocols:

@@ -1,5 +1,5 @@
 # Scrapes the nodes' own metrics. The alerts and the dashboard rely on these two
-# job names, and on the label region of an edge. See docs/deploy.md.
+# job names, and on the label region of an edge. See docs/reference/deploy.md.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

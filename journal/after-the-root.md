@@ -40,4 +40,4 @@ The gate asks for more than the right distribution. On messy in three regions (s
   Forbidding the slide gave 0.031, but took this gate from 2.9 points to 15.5, and allowing an eighth of the caller's time gave 0.032 and 11.7. Neither was committed. The example that we read
   had an overrun that repair had left, so the slide seems to hide those.
 
-So 5 of 20 runs on fresh seeds still miss, by up to 3.3 points, and fleet most often. Two of its seeds went from 10.0 and 8.9 points to 2.9 and 7.1. [The docs](../docs/fidelity.md#results) have the runs.
+So 5 of 20 runs on fresh seeds still miss, by up to 3.3 points, and fleet most often. Two of its seeds went from 10.0 and 8.9 points to 2.9 and 7.1. [The docs](../docs/reference/fidelity.md#results) have the runs.

@@ -22,7 +22,7 @@ They must be gone before a request reaches the dictionary, a fingerprint, the re
 
 ## What counts as one
 
-The rules are in `span/redact`, and the [manual](../docs/ingest.md#credentials) lists them. They go by a name's ending, since each framework has its own prefix for headers.
+The rules are in `span/redact`, and the [manual](../docs/reference/ingest.md#credentials) lists them. They go by a name's ending, since each framework has its own prefix for headers.
 They err towards blanking, except where that would merge things that operators group by: `token = ?` in SQL, `{token}` in a route, and `invalid token: expired` in a message all stay.
 There is no switch, because a harmless value can be renamed, and a leaked one cannot be taken back from whoever saw it.
 

@@ -99,7 +99,7 @@ none; they had been about half of a search. Neither change has been measured the
 
 ## At the first release
 
-These are of `2a0b32d`, whose sums had no rows. [The center](../docs/center.md#speed) has the commands.
+These are of `2a0b32d`, whose sums had no rows. [The center](../docs/internals/center.md#speed) has the commands.
 
 The table is the p99 in milliseconds of one node on 4 cores of a shared 32-vCPU AMD EPYC VM. It holds an hour of 12 regions at 500,000 spans/s
 each, and applies all 12 models of each minute, which arrive together. For two minutes, 50 [operators](../bench/README.md#operators) each ask

@@ -29,7 +29,7 @@ So the audit polls every center every second, and judges each answer by what had
 | The spool keeps to its bound, and drops nothing | `spool_test.go`, behind a real Collector |
 | Damaged files are found and repaired; a full disk loses nothing | `disks_test.go` |
 | A stranger gets nothing; a region cannot write another's windows | `strangers_test.go` |
-| Data age, acknowledgement time and catch-up | Measured and reported, not judged: [faults](../docs/faults.md) |
+| Data age, acknowledgement time and catch-up | Measured and reported, not judged: [faults](../docs/reference/faults.md) |
 
 `TestDoctoredRecords` changes one thing in an honest record, in 32 ways. Each of 28 must break the rule meant for it, and
 the 4 harmless ones must break none.
@@ -60,7 +60,7 @@ manual had it rejoin. Neither cost a span.
 
 ## On separate machines
 
-The figures are in [faults](../docs/faults.md#figures), for b210c33. No answer was wrong. Time was another matter.
+The figures are in [faults](../docs/reference/faults.md#figures), for b210c33. No answer was wrong. Time was another matter.
 
 **Recovery was slower than the faults came.** At 500,000 spans/s, each lost node restarted a replay of everything since the last
 commit. It took 70 s while the edges used about a third of a core of their two: it pulled one cut at a time, and the holders
@@ -286,7 +286,7 @@ The mix with seed 90217 had also damaged three of the center's disks a minute ap
 Two runs had ended without showing whether push-back ends in 180 s, and the audit had passed both, since it only reported times. It now has a rule for that, `Recovers`,
 which also fails a record whose clients stopped too soon. It was written before this run. Of the other promises that were new, none can be provoked from outside; the audit's README lists them.
 
-At d04f86d the plan ran with its halves 600 s apart, and the load went on for 257 s after it. [Every promise held](../docs/faults.md#figures). The link's delay was lifted for `check`, once the last window was applied.
+At d04f86d the plan ran with its halves 600 s apart, and the load went on for 257 s after it. [Every promise held](../docs/reference/faults.md#figures). The link's delay was lifted for `check`, once the last window was applied.
 
 | | dfa5b77 | d04f86d |
 |---|---|---|

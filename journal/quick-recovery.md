@@ -41,7 +41,7 @@ The limit begins only at 10 cuts, so a sudden flood overshoots. In the pace's ow
 
 ## The plan of 32 faults
 
-At b391c50 the whole plan ran, with the load going on for four minutes after it. [Its figures](../docs/faults.md#figures) met the 180 s. It showed three more faults, mended since.
+At b391c50 the whole plan ran, with the load going on for four minutes after it. [Its figures](../docs/reference/faults.md#figures) met the 180 s. It showed three more faults, mended since.
 
 | Fault | Mend |
 |---|---|

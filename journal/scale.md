@@ -1,7 +1,7 @@
 # What scale found
 
 Until the first of these runs the system had seen six separate edges and one region. The current figures are in
-[performance](../docs/performance.md#separate-machines); this page has the runs before them. All were on 2-core VMs, one run each.
+[performance](../docs/reference/performance.md#separate-machines); this page has the runs before them. All were on 2-core VMs, one run each.
 
 ## Thirty edges: acknowledgements wait behind bytes
 
@@ -152,7 +152,7 @@ Another stopped answering after the run with the second death, so that record wa
 
 ## Small regions and twelve of them, at d04f86d
 
-The figures are in [performance](../docs/performance.md#separate-machines). All the runs overlapped in time, on up to 176 VMs whose hosts we could not choose.
+The figures are in [performance](../docs/reference/performance.md#separate-machines). All the runs overlapped in time, on up to 176 VMs whose hosts we could not choose.
 Seeds were 61201 (reference on six), 61202 (fleet), 61203 (four edges), 61204 (overload), 61205 (twelve regions), 61206 (many profiles) and 61209 (direct).
 
 | Against dfa5b77 | Then | Now |

@@ -10,7 +10,7 @@ The graph had two kinds of wrong answer that no mark could cover.
 - A call that no span answered was given to whoever had answered similar calls. Five fixes had refined that guess (F1, F16, F18, F20, F21). It ended with a day's memory of who answered each address and operation, and a test for
   stray answerers with a ratio and a time limit. It still blamed the healthy service behind a gateway when the other one was down: in the new test, 10 of 10 failures went to the wrong service.
 
-Both came from having no way to say "not known". The graph now has a node for that at each end, and [the docs](../docs/promql.md#the-service-graph) have the three rules that remain.
+Both came from having no way to say "not known". The graph now has a node for that at each end, and [the docs](../docs/reference/promql.md#the-service-graph) have the three rules that remain.
 
 ## A caller that was not seen
 

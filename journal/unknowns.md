@@ -30,4 +30,4 @@ The first three are in [G27](bugs/G27-open-call-beside-a-miss.md), and are now f
 Seeds 301 to 330 were begun on that last build, and stopped for lack of time after 15 of about 100 rounds of questions. None had failed.
 
 In 42022, `tenant` was no dimension in one model, which took a late span of each of the two windows before it. A search over both found the right number of regenerated spans with the tenant, but one was in the other's window.
-A model [counts such values for all its windows together](../docs/attributes.md#what-is-kept), as in 2416ff7, and a search warns only if some of those are outside its range. The test asks for more. Neither was changed then. [Values are now counted by window](bugs/N3-values-cross-windows.md), and that seed is among the fixed runs.
+A model [counts such values for all its windows together](../docs/reference/attributes.md#what-is-kept), as in 2416ff7, and a search warns only if some of those are outside its range. The test asks for more. Neither was changed then. [Values are now counted by window](bugs/N3-values-cross-windows.md), and that seed is among the fixed runs.

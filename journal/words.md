@@ -8,7 +8,7 @@ who knows *replica* and *offset* learn a private word for each.
 |---|---|---|
 | Define all 154 | No renaming | Nobody learns 154 words, and the clashes stay |
 | Rename everything at once | One state of the text | It touches nearly every file, and collides with every other change. About 35 of the words go anyway when joins and timing are rebuilt |
-| **About 40 in [a glossary](../docs/glossary.md); rename the others as each package is rebuilt** | No collisions | For a while the glossary must give a second name in brackets |
+| **About 40 in [a glossary](../docs/reference/glossary.md); rename the others as each package is rebuilt** | No collisions | For a while the glossary must give a second name in brackets |
 
 A word stayed if users see it in a setting, a metric or JSON, or if the field has no word for the thing (*slot*, *row*, *seal*, *sums*).
 The review proposed *series* for *row* and *label* for *dimension*. Both were declined, as PromQL here already uses them for something else.

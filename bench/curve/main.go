@@ -1,6 +1,6 @@
 // Command curve draws fidelity against the link's rate, as SVG. It reads the
 // lines that `tracefold fidelity --workload ... --link ... --json` prints, one
-// for each rate; docs/fidelity.md has the whole command.
+// for each rate; docs/reference/fidelity.md has the whole command.
 package main
 
 import (

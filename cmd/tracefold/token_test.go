@@ -24,7 +24,7 @@ func TestCommandsTakeTheNewestTokenOfAWholeFile(t *testing.T) {
 
 // A Collector confirms spans before it sends them, and drops them all if its token is wrong or cannot be in a header.
 func TestTheManualStartsTheCollectorWithOneTokenOrNotAtAll(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/deploy.md")
+	manual, err := os.ReadFile("../../docs/reference/deploy.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,6 @@
 // Package link carries sealed windows from a region's spool to the center: in
 // order, in resumable chunks, on several connections, and under the link's
-// rate. The region opens every connection. See docs/formats/link.md.
+// rate. The region opens every connection. See docs/internals/formats/link.md.
 package link
 
 import (

@@ -8,8 +8,8 @@
 //	leader    Assemble, Check                            the file
 //
 // A slot is the unit of merging. Trees go to the slot of their entry operation. Names, attributes
-// and profiles go to the slot of their service's range. docs/model.md explains the model,
-// and docs/formats/model.md its bytes.
+// and profiles go to the slot of their service's range. docs/internals/model.md explains the model,
+// and docs/internals/formats/model.md its bytes.
 package model
 
 import (
@@ -74,7 +74,7 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
-// mergeBytes is the unit of a Merger's bounds. docs/model.md lists them.
+// mergeBytes is the unit of a Merger's bounds. docs/internals/model.md lists them.
 func (c Config) mergeBytes() int64 {
 	const least = 128 << 20
 	return max(cmp.Or(c.MemoryBytes, defaultMemory), least) >> (2 * c.Coarser)

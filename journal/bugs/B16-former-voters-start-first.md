@@ -1,6 +1,6 @@
 # B16: former voters that start before the present ones open from their old logs
 
-**Status:** fixed. What no system can prevent is among the [limits](../../docs/promises.md#what-is-not-promised).
+**Status:** fixed. What no system can prevent is among the [limits](../../docs/reference/promises.md#what-is-not-promised).
 
 **Found by** an independent test of B12's fix, run by a model.
 

@@ -1,6 +1,6 @@
 # B7: a flipped bit crashed a voter at every start
 
-**Status:** fixed. That damage can end a running voter's process is among the [limits](../../docs/promises.md#what-is-not-promised).
+**Status:** fixed. That damage can end a running voter's process is among the [limits](../../docs/reference/promises.md#what-is-not-promised).
 
 **Found by** an independent test of disk faults, run by a model.
 

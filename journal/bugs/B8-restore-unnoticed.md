@@ -1,6 +1,6 @@
 # B8: a restore of both ends was not noticed
 
-**Status:** fixed. With a single region, snapshots of every device are among the [limits](../../docs/promises.md#what-is-not-promised).
+**Status:** fixed. With a single region, snapshots of every device are among the [limits](../../docs/reference/promises.md#what-is-not-promised).
 
 **Found by** an independent test of the operator's tools, run by a model; also a model's reading of this journal ([lost-names](../lost-names.md)).
 

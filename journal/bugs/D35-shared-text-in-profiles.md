@@ -19,7 +19,7 @@
 
 A profile with `drop_frames` went whole to the pprof library, and its limit counted a pattern's bytes but not its repeats. The limits on frames and nodes were for one profile, and a push has 10,000.
 
-**Fix.** As the table says. The parser drops frames itself, and a pattern pays for each character that it reads. `stacks.Spent` adds up a request's frames, nodes, text and steps, and [the limits](../../docs/profiles.md#limits) are on those.
+**Fix.** As the table says. The parser drops frames itself, and a pattern pays for each character that it reads. `stacks.Spent` adds up a request's frames, nodes, text and steps, and [the limits](../../docs/reference/profiles.md#limits) are on those.
 
 **Cost.** New limits. The public profiles have at most 0.66 frames, 0.04 nodes and 1.02 bytes of text for each of their bytes; a full request may have 2, 0.125 and 8. Their records are the same bytes as before. Speed was not measured.
 Decoding still cannot be cancelled, so a request that reaches a limit holds its place for some seconds. The costliest push that was tried within them, 240 MB of names full of `lib`, was counted, and on an overloaded machine the region committed 54 s after a restart, for the usual 11.

@@ -8,7 +8,7 @@
 
 **Cause.** The node's directory from `init` has a third copy of the token, which the procedure did not name.
 
-**Fix.** The procedure in `docs/operating.md` names it. The finder's control is that procedure, and passes.
+**Fix.** The procedure in `docs/reference/operating.md` names it. The finder's control is that procedure, and passes.
 
 **Cost.** None measured.
 

@@ -11,5 +11,5 @@
 **Fix.** An added key comes first in `where`, `by` and PromQL. One named `kind` splits rows as well as the span's kind does. `TestAnAddedKeyComesBeforeTheDimensionThatItFeeds` failed before.
 
 **What is no bug.** A default dimension passes over its own attribute in some spans: a topic's name beside a template, `messaging.operation.type` on a consumer, and `peer.service` on
-a database's client. A `where` by those finds none. But `where` takes a dimension, not an attribute, and the [table of dimensions](../../docs/ingest.md#dimensions) has stated all three rules since the release.
+a database's client. A `where` by those finds none. But `where` takes a dimension, not an attribute, and the [table of dimensions](../../docs/reference/ingest.md#dimensions) has stated all three rules since the release.
 The spans are counted under the values that it gives, and `by` agrees with `where`. A search by tag does mean the attribute, and Jaeger's found 3 of 3 spans in each of the three cases. The test that expected otherwise is removed.

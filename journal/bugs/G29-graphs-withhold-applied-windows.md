@@ -6,7 +6,7 @@
 
 **How it showed.** For up to about two minutes after a window was applied, a PromQL graph of a service had no point and no state for it, while `operations` had its counts. Sometimes an earlier graph had shown it.
 
-**Cause.** A graph [ends at the last whole window](../../docs/promql.md#the-present), and that was worked out afresh for each query. So the end moved back:
+**Cause.** A graph [ends at the last whole window](../../docs/reference/promql.md#the-present), and that was worked out afresh for each query. So the end moved back:
 
 - when a service came to count as late, or as later;
 - when a region that had been overdue, or had never delivered, began to hold the others back;

@@ -14,6 +14,6 @@ a delay of its own does so after another region was overdue. A change may have m
 
 **Cost.** A burst can show in two runs. Telling each step's rows apart would avoid that, but needs a file for each step.
 
-**Not changed.** A ruler with a delay of its own gets exactly the windows that it names while deliveries are regular, so it misses rare late spans, as [the manual](../../docs/promql.md#the-present) says.
+**Not changed.** A ruler with a delay of its own gets exactly the windows that it names while deliveries are regular, so it misses rare late spans, as [the manual](../../docs/reference/promql.md#the-present) says.
 
 **Tests.** `TestARuleSeesTheCallsThatCameDuringACut` and `TestARuleSeesCallsThatFailedOnlyInALateCallee`. Both failed before.

@@ -9,7 +9,7 @@ And a name that had two files, and also came with none, showed as three function
 
 **Cause.** A symbol had only its file's base name. The whole path would have split every function of a service whose directory differs from build to build, and one profile cannot tell that from two folders.
 
-**Fix.** Intake no longer decides. A symbol has the whole path, and notes how deep its profile had a namesake. An answer [decides](../../docs/profiles.md#namesakes) from all that it reads, so it treats every profile alike.
+**Fix.** Intake no longer decides. A symbol has the whole path, and notes how deep its profile had a namesake. An answer [decides](../../docs/reference/profiles.md#namesakes) from all that it reads, so it treats every profile alike.
 
 **Cost.** Names without a package carry their paths, and builds in different directories no longer share nodes in a model. Those bytes were not measured.
 

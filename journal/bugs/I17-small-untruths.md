@@ -10,7 +10,7 @@ The first fix had the smallest table of the sums tell versions apart, and judged
 Now the center lists each service's likeliest failing values when it applies a model, in the table `Suspects` of the sums. A value that keeps being listed is read from the models and judged as a version is.
 [ui-onsets](../ui-onsets.md) has the options and the cost.
 
-**Innocent services** are no bug, since every test of thousands of series has false alarms. That is now among the limits in `docs/ui.md`.
+**Innocent services** are no bug, since every test of thousands of series has false alarms. That is now among the limits in `docs/reference/ui.md`.
 
 **Mended.** A real span with no start was "29987504 min" long; real traces now take their times as an edge does (`TestARealSpanWithNoStartHasNoDuration`). A search from 12 ms to 12 ms found no span of 12 ms, as a regenerated duration is anywhere in its bucket. A range that narrow now takes whole buckets (`TestASearchByTheDurationShownFindsItsSpans`, which failed before). The Filter menu's counts ignored the operation and the role (`TestPagesLinkToWhatWasClicked`). The heat map said "0 spans" in a gap, "Find operations" filtered after its box was gone, call trees kept stale folds, and two outages read as one (`test/small_pages_test.go`).
 

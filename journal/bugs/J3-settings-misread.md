@@ -9,6 +9,6 @@
 **Cause.** Zero stood for the default, and YAML cuts 0.01 to 0 (`node/config/config.go`). `init` took `data_dir` from its flag's default, not from the group.
 
 **What is no bug.** `init` names nodes by their place in the list, and refuses another address there. Its message says to keep the dead host in the list and add the new one at the end.
-That is the [documented way](../../docs/operating.md), beside starting a new machine with the old one's directory. The refusal comes at once and adds no node, and it keeps a list in the wrong order from giving one node's name to another host.
+That is the [documented way](../../docs/reference/operating.md), beside starting a new machine with the old one's directory. The refusal comes at once and adds no node, and it keeps a list in the wrong order from giving one node's name to another host.
 
 **Tests.** `TestASettingWorksOrItsErrorNamesIt` in `internal/node/config`, the table of bad files in `internal/span/otlpfile`, and `TestAddedNodesKeepTheirGroupsDataDirectory` in `test` show the fixes.

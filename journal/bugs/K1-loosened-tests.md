@@ -7,7 +7,7 @@
 - Under the race detector, tests in virtual time get one processor, since the detector itself can crash on several (T35).
 - Some durations in the service graph may be flagged as coarsened, where none could be (T41).
 
-The first waits for the redesign of the region. The gate on pairs of values (T1) is still not applied to generated workloads, and is now a limit in `docs/promises.md`.
+The first waits for the redesign of the region. The gate on pairs of values (T1) is still not applied to generated workloads, and is now a limit in `docs/reference/promises.md`.
 
 A later review found these checks too weak, and they still are:
 
@@ -37,7 +37,7 @@ After release 732badbd, a model that wrote none of the changes judged the six th
 | T1 | `fidelity`'s gate on pairs of values | **Looser**, and now a limit: it is not applied to workloads, which miss it. Their searches are tested instead |
 | T2 | `check`, a service with unknown dimensions | As strict as the promise. Totals are still compared, and queried rows have upper bounds. In a regenerated span, a dimension that its row lacks is dealt like any attribute |
 | T3 | The audit's `NothingInvented` | As strict. A wrong value always fails. A missing one passes only on a flagged span in the one test whose spool is too small |
-| T4 | Data age in `check` | Back to three minutes in `test`. **Still lifted** in the [fault runs](../../docs/faults.md#figures) at full load, which miss it ([D15](D15-kills-in-turn.md)). It waits for the redesign of the region |
+| T4 | Data age in `check` | Back to three minutes in `test`. **Still lifted** in the [fault runs](../../docs/reference/faults.md#figures) at full load, which miss it ([D15](D15-kills-in-turn.md)). It waits for the redesign of the region |
 | T5 | `TestWorkloadsKeepWhatMustBeExact` | All gates are back, for the fleet since [H6](H6-timing-gates.md#the-fleet). It still has one seed |
 | T6 | `TestOverloadIsTakenAtTheSpeedOfTheShard` | Back to the first bounds: a lag of 20 after 620 s, and the limit ends within 20 s. The later floor of 75% in any second is kept, and a second run lasts over 5,000 s. For that the pace keeps 12 s of work, not 25, and a limit lasts while senders press on it. The test's region tells the pace of its refusals again |
 | T7 | `TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan` | Back to a lag of 25, by the same change |
@@ -80,7 +80,7 @@ A review of that release found these.
 | T33 | `fillDisks` in `test/sim`: 45 s of refusals, not 3 minutes | As strict. It is a set-up, and the test then asserts that the disks are full. With 3 minutes it had not ended after 100 s, since intake is now paced and keeps taking a little |
 | T34 | `TestFingerprintsAndSegmentsAreDeleted`, which crowds the disks | It follows the longer life of fingerprints, and now allows exactly one file of digests for each window. Their going after two days is tested in `internal/edge/leader`, though not on a disk |
 | T35 | The race detector | Two simulations of the center are back under it, and took 35 s each. **Looser** in that packages in virtual time get one processor ([K6](K6-race-detector-crashes.md)). The detector goes by the order of events, so one processor hides few races |
-| T36 | The long mix in `docs/faults.md`: 70 minutes, not 40 | As strict. That is the time limit of `go test`, and no bound on the system |
+| T36 | The long mix in `docs/reference/faults.md`: 70 minutes, not 40 | As strict. That is the time limit of `go test`, and no bound on the system |
 | T37 | The oracle of `internal/edge/segment`: a lost segment may shrink | As strict. A loss still fails every run that may not lose, and frames may not vanish without one |
 | T38 | `TestOnlyTheOffenderIsCoarsened` | Back to one flagged service while the budget has room for the others. A smaller budget may flag its callee, and every tree without the offender must keep its shape. It runs only without timed trees |
 | T39 | `TestAPageKeepsTheStartOfALongIncident` | Minutes 90 and 110 are back |
@@ -118,7 +118,7 @@ Every deleted or changed line of a test, of a harness and of `scripts/test` was 
 | T50 | The clocks (D18) | Two tests now want a jump not followed, which D18 asks for. A long step also runs without a center, which is stricter. A sleep now shows on the boot clock, and one that does not has a test of its own |
 | T51 | `TestASnapshotOfEveryDeviceIsNoticed` (B8), and the marked tests of C10, G7, B7 and G10 | They never passed. Their successors are ordinary tests of what can be known |
 | T52 | Five tests of guessed callees, and `TestTheCallsToACalleeThatIsDownCountForIt` | They asked for the guess. `TestAnUnansweredCallCountsForWhatItsSpanNames` has their kinds of peer. One deletion lost a right answer: `TestANewVersionsEmptyPollsAreNoMessages` now gets 11 messages for 1, with no mark. That is part of [F21](F21-receive-counts-twice.md), which is open |
-| T53 | The other tests of calls | Stricter: they name each call from `(caller not seen)`. F6's marked test passes only because its server gained a tag. A bare one is still not joined, as `docs/model.md` says |
+| T53 | The other tests of calls | Stricter: they name each call from `(caller not seen)`. F6's marked test passes only because its server gained a tag. A bare one is still not joined, as `docs/internals/model.md` says |
 | T54 | Three tests of another installation's files (B19) | Folders are now refused, which real processes test. A single file that is copied into a node's own folder was caught before, and is not now |
 | T55 | `internal/model/attrs` (H8) | The digest pinned wrong values, so it had to go. Exact values are now compared with the model's counts. No test pins which span gets which value, and a search of a pooled value must now find nothing |
 | T56 | Resends (C8), lost windows (N1), values by window (N3), `selects` in `internal/model/regen` (P2), functions (N5), profiles without a time (N2), credentials (N4), tokens and listening (E6), offenders and traits (G10, H2) | Each follows its fix. A bound on durations now takes a span's whole bucket, and the fuzz test of intake takes a request with credentials as it was blanked |
@@ -129,7 +129,7 @@ Every deleted or changed line of a test, of a harness and of `scripts/test` was 
 - `scripts/test` and `scripts/races` run every test that the release's script ran, with the detector wherever it had it. `internal/center/query` now gets one processor under it, and packages in real time get four, where both had all.
   For an hour, a pattern that was not anchored left out every package whose tests import the voters. Its author found that, and reading the script had not shown it; the lists of packages were then compared.
 - The scripts of faults and the drills changed only to use TLS.
-- `TestRealCapturesThroughCollectorsWhileNodesAreKilled` is new. Its first draft denied every flag, which was wrong: `docs/model.md` says that a shard that restarts flags `joins of cut trees`. It allows that flag alone, and wants exact counts.
+- `TestRealCapturesThroughCollectorsWhileNodesAreKilled` is new. Its first draft denied every flag, which was wrong: `docs/internals/model.md` says that a shard that restarts flags `joins of cut trees`. It allows that flag alone, and wants exact counts.
   It would not notice that flag in a window before the first kill, and `check` skips the edges of a flagged service.
 
 ## What became limits
@@ -159,5 +159,5 @@ The same model was asked whether any system could fix these.
 | "A quiet gateway" in `renderings_test.go` | It wanted the failed calls on the gateway's edge, as c298602d had them, and was expected to fail. It now wants them on the edge to `bank`, which they never reached, in a marked answer (W60). Its spans are those of a dead `bank` behind an alias, so one of the two must be a guess unless both stay on the edge of the name that they state |
 | `TestAClockThatStandsStillCostsBoundedReads` | A first look-up may take 8,080 reads, and not 64 (L40) |
 
-**Tests.** None is expected to fail. T1 is a limit in `docs/promises.md`: 36% of a workload's regenerated spans have a pair of values that never came together, where the gate allows 0.5%.
+**Tests.** None is expected to fail. T1 is a limit in `docs/reference/promises.md`: 36% of a workload's regenerated spans have a pair of values that never came together, where the gate allows 0.5%.
 `TestNoSearchVouchesForValuesThatNeverCameTogether` in `internal/model/values` checks that no search returns a span for such a pair.

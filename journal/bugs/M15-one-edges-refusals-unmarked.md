@@ -11,7 +11,7 @@
 **Why it is no bug.**
 
 - No refused span was acknowledged, so none is lost. Counts are promised of the spans received, and the gaps that must show are those of windows.
-- Every release has promised that one edge which dies, pauses or is cut off marks no window ([faults](../../docs/faults.md)), and the audit's `--gentle` holds a run to that while it lets that edge refuse.
+- Every release has promised that one edge which dies, pauses or is cut off marks no window ([faults](../../docs/reference/faults.md)), and the audit's `--gentle` holds a run to that while it lets that edge refuse.
   The edge could report its refusals once it is back, but it cannot tell a sender that went elsewhere from one that gave up. So any mark for the second breaks that promise for the first. A paused edge would mark too, for the requests that waited in its sockets.
 - The mark would not close the gap. The same sender loses the same spans if the edge dies, or if the cut parts it from the edge too, and then nobody learns of them.
 - A full disk differs in that no such promise covers it: the node is a working member of the region, and its refusal is push-back.

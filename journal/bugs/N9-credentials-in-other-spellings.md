@@ -11,7 +11,7 @@ In the other direction, a call to `auth-token:8080` went to the node `auth-token
 **Cause.** A header's value of several words was known only after a colon, and any name with a dash before a colon was taken for a header's.
 
 **Fix.** One function finds such a value after a colon or an equals sign. A name that follows a slash or a colon is no header's.
-Any other needs a header's capital letter or `x-`, or a value that looks like a key. The remaining spellings each have a short rule, and the [manual](../../docs/ingest.md#credentials) lists them.
+Any other needs a header's capital letter or `x-`, or a value that looks like a key. The remaining spellings each have a short rule, and the [manual](../../docs/reference/ingest.md#credentials) lists them.
 
 A later test found Redis's `AUTH x` and `HELLO 3 AUTH user x`. They are blanked only under `db.statement` and `db.query.text`, since a rule for every text would damage a message such as `AUTH failed`.
 In a pipeline the search ends at the first command that does not open a connection, since a line of SQL may start with a table named `auth` (`TestAPasswordInARedisCommand`).

@@ -8,7 +8,7 @@
 
 **Cause.** The keys that [late children](../late-children.md) ship beside their claims were priced as part of their trees. That took the service down to the steps that give up the claims too.
 
-**Fix.** They are now priced apart, and get only [what traits leave](../../docs/model.md#coarsening) of the budget.
+**Fix.** They are now priced apart, and get only [what traits leave](../../docs/internals/model.md#coarsening) of the budget.
 
 **Cost.** A service whose keys do not fit is flagged `values shared within a trace`, as its late children may be under another trace's parent. Offers and plans are version 5.
 

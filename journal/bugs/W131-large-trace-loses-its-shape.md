@@ -8,7 +8,7 @@
 
 **Cause.** A timed tree was priced at two fifths of its times' bytes even without them. A large tree's histograms take far less.
 
-**Fix.** Such a tree is priced by the buckets of its histograms, and its times get only [what traits leave](../../docs/model.md#coarsening) of the budget.
+**Fix.** Such a tree is priced by the buckets of its histograms, and its times get only [what traits leave](../../docs/internals/model.md#coarsening) of the budget.
 
 **Cost.** A service whose large trees lose their times for lack of bytes is flagged `values shared within a trace`. It had no flag for that before.
 

@@ -8,7 +8,7 @@
 
 **Cause.** A service kept all its traits or none, and those that a shard only [guessed](../late-children.md#traits-across-a-cut) took 53 kB.
 
-**Fix.** The shard marks its guesses. They are now priced apart, and get only [what traits leave](../../docs/model.md#coarsening) of the budget.
+**Fix.** The shard marks its guesses. They are now priced apart, and get only [what traits leave](../../docs/internals/model.md#coarsening) of the budget.
 
 **Cost.** A service whose guesses do not fit is still flagged if those spans have keys for joins.
 

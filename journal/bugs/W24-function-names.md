@@ -6,7 +6,7 @@
 
 **How it showed.** Two methods of a generic type, with 70% and 20%, became one with 90%. Equal profiles from two directories compared as wholly different.
 
-**Cause.** A name was cut at 1,024 bytes with no digest, and a mapped file's name at 100. An anonymous function has its whole path in its name, so the rule for [namesakes](../../docs/profiles.md#namesakes) never saw that path.
+**Cause.** A name was cut at 1,024 bytes with no digest, and a mapped file's name at 100. An anonymous function has its whole path in its name, so the rule for [namesakes](../../docs/reference/profiles.md#namesakes) never saw that path.
 
 **Fix.** A long name keeps its start, a digest and its end, where Go puts a generic's method. Answers take an anonymous function's name apart, and give its file the rule for namesakes. That mends stored profiles too.
 

@@ -4,7 +4,7 @@
 
 **Found by** a model's reading of the code and the documents.
 
-**How it shows.** `docs/performance.md` has the figures.
+**How it shows.** `docs/reference/performance.md` has the figures.
 
 **Tests.** `TestAMinuteOfTheReferenceWorkloadMeetsItsTargetSize` in `test/cases` is expected to fail, with 51 MB for a target of 30. It takes minutes, so only `-cases all` runs it.
 The other three depend on the machine, and only the benchmarks measure them.

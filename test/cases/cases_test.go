@@ -1,5 +1,5 @@
 // Package cases runs scripts that show bugs, open or fixed, on real processes. They need root and Python.
-// table.txt says how each must end, and docs/testing.md how to run them.
+// table.txt says how each must end, and docs/internals/testing.md how to run them.
 package cases
 
 import (

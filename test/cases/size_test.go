@@ -11,7 +11,7 @@ import (
 	"tracefold/internal/tools/workload"
 )
 
-// Of the targets in docs/performance.md, only this one is the same on every machine. The second window is judged, as the first also carries every name.
+// Of the targets in docs/reference/performance.md, only this one is the same on every machine. The second window is judged, as the first also carries every name.
 func TestAMinuteOfTheReferenceWorkloadMeetsItsTargetSize(t *testing.T) {
 	if *which != "all" {
 		t.Skip("it runs only with -cases all")

@@ -4,7 +4,7 @@
     unshare -n sh -c 'ip link set lo up && python3 test/drills/replay.py --binary CHECKOUT/bin/tracefold --data CAPTURES'
 
 It takes about 8 minutes, as root. It exits with 1 and says what is wrong, or with 0. --control leaves out the faults, and --seed draws others.
-The Collector is `otelcol` in PATH (--otelcol), with CHECKOUT/deploy/collector.yaml (--config), started as docs/deploy.md says: TLS, a token
+The Collector is `otelcol` in PATH (--otelcol), with CHECKOUT/deploy/collector.yaml (--config), started as docs/reference/deploy.md says: TLS, a token
 and a shared name. Windows and grace are the defaults. The captures are read in place (--data). Nodes' data goes under --tmp.
 
 Spans keep all that they had but their times: each trace is moved as a whole into the run. A quarter of the traces stay in r1, a quarter

@@ -1,5 +1,5 @@
 // Package api serves the center's own routes, under /tracefold/v1/.
-// docs/api.md describes them.
+// docs/reference/api.md describes them.
 package api
 
 import (

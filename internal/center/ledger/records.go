@@ -1,7 +1,7 @@
 // Package ledger is the center's record of what every region has delivered. It
 // applies each window once and in order, and keeps the models, their sums and
 // roll-ups in the store. Its state is in etcd, and every node follows it in
-// memory. See docs/formats/ledger.md.
+// memory. See docs/internals/formats/ledger.md.
 package ledger
 
 import (

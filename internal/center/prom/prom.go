@@ -1,5 +1,5 @@
 // Package prom answers PromQL from the center's sums, on Prometheus's engine and
-// over its HTTP API. docs/promql.md describes the metrics and what they mean.
+// over its HTTP API. docs/reference/promql.md describes the metrics and what they mean.
 package prom
 
 import (

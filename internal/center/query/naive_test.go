@@ -9,7 +9,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// This file counts a story's spans as docs/promql.md and docs/api.md say, one span at a time. It shares no code with the product's rules.
+// This file counts a story's spans as docs/reference/promql.md and docs/reference/api.md say, one span at a time. It shares no code with the product's rules.
 
 // tallies is how many of each thing there are, and under its name and " failed", how many of those failed.
 type tallies map[string]int

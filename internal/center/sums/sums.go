@@ -1,6 +1,6 @@
 // Package sums is the file that dashboards read instead of a model: counts and
 // duration histograms by service and by the spans' own window. A small index
-// leads to one block per table and service. See docs/formats/sums.md.
+// leads to one block per table and service. See docs/internals/formats/sums.md.
 package sums
 
 import (

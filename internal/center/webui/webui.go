@@ -1,5 +1,5 @@
 // Package webui serves the center's web pages, and the JSON that only they read.
-// The pages' source is in ui/, and dist/ is built from it. See docs/ui.md.
+// The pages' source is in ui/, and dist/ is built from it. See docs/reference/ui.md.
 package webui
 
 import (

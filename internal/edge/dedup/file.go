@@ -9,7 +9,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// A file is runs of blocks and then a directory; see docs/formats/fingerprints.md.
+// A file is runs of blocks and then a directory; see docs/internals/formats/fingerprints.md.
 var directoryFormat = codec.Format{Name: "fingerprint directory", Magic: "TFFD", Version: 3, Oldest: 1}
 
 // File locates one stored fingerprint file.

@@ -1,6 +1,6 @@
 // Package intake is an edge's front door: OTLP over gRPC and HTTP, and
 // Pyroscope's two ways to send profiles. It admits requests by the memory they
-// need, and answers once a Sink has made them durable. docs/ingest.md describes
+// need, and answers once a Sink has made them durable. docs/reference/ingest.md describes
 // it for users.
 package intake
 

@@ -27,7 +27,7 @@ const (
 	manyNodes = 24
 )
 
-// phase is what a leader is doing. docs/architecture.md has the diagram.
+// phase is what a leader is doing. docs/internals/region.md has the diagram.
 type phase string
 
 const (

@@ -9,7 +9,7 @@
 // writer is gone, and repairs copies.
 //
 // All copies of a segment are prefixes of one byte string, and offsets mean the
-// same on every holder. docs/formats/segment.md gives the formats.
+// same on every holder. docs/internals/formats/segment.md gives the formats.
 package segment
 
 import (

@@ -10,7 +10,7 @@ import (
 // gentleCuts is how far a worker may be behind, as after a merge, and still spread its pulls.
 const gentlePositions = 12
 
-// phase is what a worker does next, once it may. docs/architecture.md has the diagram.
+// phase is what a worker does next, once it may. docs/internals/region.md has the diagram.
 type phase string
 
 const (

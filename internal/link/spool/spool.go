@@ -1,6 +1,6 @@
 // Package spool keeps a region's sealed windows, in order, until the center
 // confirms them. Entries are in the region's etcd and models in its store, so
-// any node can ship them. See docs/formats/spool.md.
+// any node can ship them. See docs/internals/formats/spool.md.
 package spool
 
 import (

@@ -13,7 +13,7 @@
 //
 // A resource is one value, of a key that has no name.
 //
-// docs/formats/attributes.md describes the bytes.
+// docs/internals/formats/attributes.md describes the bytes.
 package attrs
 
 import (

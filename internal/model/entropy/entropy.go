@@ -11,7 +11,7 @@
 //	block := w.Finish(nil)
 //
 // A block has no version or checksum: the format that holds it has both.
-// docs/formats/block.md describes the bytes.
+// docs/internals/formats/block.md describes the bytes.
 package entropy
 
 import (

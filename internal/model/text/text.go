@@ -3,7 +3,7 @@
 // leave out the names that the center already has.
 //
 // A blob has no version or checksum: the format that holds it has both.
-// docs/formats/text.md describes the bytes.
+// docs/internals/formats/text.md describes the bytes.
 package text
 
 import (

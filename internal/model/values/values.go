@@ -22,7 +22,7 @@
 //	deal, follow, agree values for regenerated spans
 //	search, compare     what queries read
 //
-// docs/formats/attributes.md describes the bytes.
+// docs/internals/formats/attributes.md describes the bytes.
 package values
 
 import (

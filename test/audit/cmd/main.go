@@ -1,4 +1,4 @@
-// Command cmd audits a running installation while something else injects faults. See docs/faults.md.
+// Command cmd audits a running installation while something else injects faults. See docs/reference/faults.md.
 package main
 
 import (

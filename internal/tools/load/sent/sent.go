@@ -1,5 +1,5 @@
 // Package sent is the record of what a load generator sent and what it was
-// answered. docs/formats/load-record.md describes the file.
+// answered. docs/internals/formats/load-record.md describes the file.
 package sent
 
 import (
