@@ -12,6 +12,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
@@ -43,7 +44,7 @@ func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
 	if q.Limit < 0 || q.Limit > maxFound {
 		err = fmt.Errorf("%w: the limit must be from 1 to %d", query.ErrInvalid, maxFound)
 	}
-	return q, cmp.Or(err, bounded(f))
+	return q, cmp.Or(err, api.CheckRange(f))
 }
 
 // soughtValue returns the Value of the values.Tag that a search asks for.
@@ -101,7 +102,7 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 		found[i] = regenerated(t).summary
 	}
 	slices.SortStableFunc(found, func(a, b summary) int { return b.Start.Compare(a.Start) })
-	return map[string]any{"traces": found, "notes": list(answer.Unknown)}, nil
+	return map[string]any{"traces": found, "notes": append([]string{}, answer.Unknown...)}, nil
 }
 
 // realTraces searches the real traces that the center holds, with the same filters. With refused, the span must be a request that was turned away.
@@ -126,7 +127,7 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	for i, t := range answer.Traces {
 		found[i] = summaries[t.TraceID]
 	}
-	return map[string]any{"traces": found, "notes": list(answer.Notes)}, nil
+	return map[string]any{"traces": found, "notes": append([]string{}, answer.Notes...)}, nil
 }
 
 // hasTag reports whether a span that passes q has an attribute. The value is as in a values.Tag.
@@ -207,7 +208,7 @@ func (s *server) trace(r *http.Request, f query.Filter) (_ any, miss error) {
 		return nil, fmt.Errorf("%w: give a trace id", query.ErrInvalid)
 	}
 	ids := strings.Split(r.Form.Get("id"), ",")
-	for _, id := range first(ids, maxIDs) {
+	for _, id := range ids[:min(len(ids), maxIDs)] {
 		w, err := s.waterfall(r.Context(), id)
 		if err == nil {
 			if miss != nil {

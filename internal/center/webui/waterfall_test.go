@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -77,9 +78,9 @@ func TestARealTraceIsFoundByAnyOfItsValues(t *testing.T) {
 }
 
 func TestARealSpanWithNoStartHasNoDuration(t *testing.T) {
-	s := ptrace.NewSpan()
-	s.SetEndTimestamp(pcommon.NewTimestampFromTime(at(0)))
-	if b := newBar(s); b.Start != at(0).UnixNano() || b.Duration != 0 {
+	s, end := ptrace.NewSpan(), time.Date(2026, 3, 2, 10, 0, 0, 0, time.UTC)
+	s.SetEndTimestamp(pcommon.NewTimestampFromTime(end))
+	if b := newBar(s); b.Start != end.UnixNano() || b.Duration != 0 {
 		t.Errorf("it starts at %d and takes %d ns", b.Start, b.Duration)
 	}
 }

@@ -1,4 +1,6 @@
 // Package webui serves the center's web pages, and the JSON that only they read.
+// It lays out lists of traces and their waterfalls itself. Every other figure comes from package analysis.
+//
 // The pages' source is in ui/, and dist/ is built from it. See docs/reference/ui.md.
 package webui
 
@@ -8,13 +10,12 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/semaphore"
 
+	"tracefold/internal/center/analysis"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
@@ -30,19 +31,10 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 // pages are one level deep, so that their relative links also work behind a proxy's prefix.
 var pages = []string{"{$}", "service", "trees", "attributes", "values", "traces", "trace", "profile"}
 
-// callTreesAtOnce is half of the least number of turns that the engine has for one service. Each answer takes two, and one waits for the other.
-const callTreesAtOnce = 8
-
-// handler answers one JSON route.
-type handler = func(*http.Request, query.Filter) (any, error)
-
+// server answers the pages' routes for traces.
 type server struct {
 	engine  *query.Engine
 	archive *archive.Archive
-	// These limit how many of each are made at once.
-	overviews, summaries, callTrees, onsets *semaphore.Weighted
-
-	needsModels bool // see ofModels
 }
 
 // Mount adds the pages and their routes to mux.
@@ -55,22 +47,13 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	for _, f := range files {
 		handle("ui/"+f.Name(), file(f.Name()))
 	}
-	s := &server{
-		engine: e, archive: a, overviews: semaphore.NewWeighted(4), summaries: semaphore.NewWeighted(16),
-		callTrees: semaphore.NewWeighted(callTreesAtOnce), onsets: semaphore.NewWeighted(8),
-	}
+	s, figures := &server{e, a}, analysis.New(e)
 	const search = "errors min_duration max_duration key value empty limit "
-	for name, route := range map[string]struct {
-		answer     handler
-		parameters string // besides pageParameters
-	}{
-		"status": {s.status, ""}, "windows": {s.windows, ""}, "services": {s.services, ""}, "changes": {s.changes, "compare since around"},
-		"series": {s.series, ""}, "breakdown": {s.breakdown, "by"}, "trees": {s.trees, ""}, "attributes": {s.attributes, ""},
-		"profile": {s.profile, "version base_version type"}, "keys": {s.keys, ""}, "values": {s.values, "focus_from focus_to key"},
-		"traces": {s.traces, search + "shape"}, "real": {s.realTraces, search + "refused"}, "trace": {s.trace, "id"},
-	} {
-		h := api.JSON(checked(route.answer)).OwnKeys(e).Only(strings.Fields(pageParameters + route.parameters)...)
-		handle("ui/api/"+name, api.Answering(e, h))
+	routes := figures.PageRoutes()
+	routes["traces"], routes["real"] = figures.PageRoute(s.traces, search+"shape"), figures.PageRoute(s.realTraces, search+"refused")
+	routes["trace"] = figures.PageRoute(s.trace, "id")
+	for name, route := range routes {
+		handle("ui/api/"+name, api.Answering(e, route))
 	}
 }
 

@@ -1,0 +1,239 @@
+package analysis
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/center/query"
+	"tracefold/internal/center/sums"
+)
+
+// One service's trouble shows in its callers too, and often on a larger share of their requests.
+// The overview lists such a caller after the service that it calls, so that the operator opens that one first.
+
+const (
+	// maxHops is through how many calls one service's trouble is taken to reach another.
+	maxHops = 4
+	// maxLead is by how many windows a victim may seem to begin before its culprit, and maxLag how many after.
+	maxLead, maxLag = 6, leastDense
+)
+
+// callGraph has the services that each one calls.
+type callGraph struct {
+	callees map[string][]string
+	reached map[string]map[string]bool // as far as asked for
+	failed  map[string]float64         // in a graph of failing calls, how many a second each service is sent
+}
+
+// reaches reports whether one service calls another, directly or through others.
+func (g *callGraph) reaches(from, to string) bool {
+	if g == nil || g.reached[from] != nil {
+		return g != nil && g.reached[from][to]
+	}
+	seen, level := map[string]bool{from: true}, []string{from}
+	for range maxHops {
+		var next []string
+		for _, caller := range level {
+			for _, callee := range g.callees[caller] {
+				if !seen[callee] {
+					seen[callee], next = true, append(next, callee)
+				}
+			}
+		}
+		level = next
+	}
+	g.reached[from] = seen
+	return seen[to]
+}
+
+// lastCalls returns those of the last minute of a range, in some regions, by caller and callee.
+func (s *Server) lastCalls(ctx context.Context, i interval, regions []string) (_ map[[2]string]*sums.Value, seconds float64, _ error) {
+	f := interval{clock.Later(i.From, i.To.Add(-time.Minute)), i.To}.in(query.Filter{Regions: regions})
+	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, Table: sums.Calls, By: query.ByService | query.ByName, CountsOnly: true})
+	if err != nil {
+		return nil, 0, err
+	}
+	all := map[[2]string]*sums.Value{}
+	for _, series := range answer.Series {
+		all[[2]string{series.Service, series.Name}] = &series.Points[0].Value
+	}
+	return all, f.To.Sub(f.From).Seconds(), nil
+}
+
+func newCallGraph() *callGraph {
+	return &callGraph{map[string][]string{}, map[string]map[string]bool{}, map[string]float64{}}
+}
+
+// usualCalls returns the calls at the end of a change's baseline, in one of its regions.
+func (s *Server) usualCalls(ctx context.Context, c *change) (*callGraph, error) {
+	usual, _, err := s.lastCalls(ctx, c.Base, first(c.Regions, 1))
+	g := newCallGraph()
+	for call := range usual {
+		g.callees[call[0]] = append(g.callees[call[0]], call[1])
+	}
+	return g, err
+}
+
+// failingCalls returns the calls that fail more than usual just after a change began. A call to a dead service counts in its caller's region.
+func (s *Server) failingCalls(ctx context.Context, c *change) (*callGraph, error) {
+	usual, _, err := s.lastCalls(ctx, c.Base, nil)
+	if err != nil {
+		return nil, err
+	}
+	now, seconds, err := s.lastCalls(ctx, interval{c.Start, clock.Earlier(c.Start.Add(2*c.window), c.seen)}, nil)
+	g := newCallGraph()
+	for call, v := range now {
+		before := cmp.Or(usual[call], new(sums.Value))
+		if moreErrors.passed(share(before.Errors, before.Count), share(v.Errors, v.Count)) {
+			g.callees[call[0]] = append(g.callees[call[0]], call[1])
+			g.failed[call[1]] += float64(v.Errors) / max(seconds, c.window.Seconds())
+		}
+	}
+	return g, err
+}
+
+// servesOthers reports whether a good part of the calls that a service answers, once its change has begun, come from callers whose calls do not fail.
+// A fall in its traffic is then the doing of the others, as when their calls fail before they leave.
+func (s *Server) servesOthers(ctx context.Context, c *change, failing *callGraph) (bool, error) {
+	after := interval{c.Start.Add(c.window), clock.Earlier(c.Start.Add(3*c.window), c.seen)} // it may have served well in the first window
+	if !after.From.Before(after.To) {
+		return false, nil
+	}
+	f := after.in(query.Filter{Regions: c.Regions, Service: c.Service})
+	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, Table: sums.Callers, By: query.ByName, CalleeSide: true, CountsOnly: true})
+	if err != nil {
+		return false, err
+	}
+	var all, spared uint64
+	for _, series := range answer.Series {
+		v := &series.Points[0]
+		good := v.Count - min(v.Errors, v.Count)
+		if all += good; series.Name != sums.CallerNotSeen && !slices.Contains(failing.callees[series.Name], c.Service) {
+			spared += good
+		}
+	}
+	return spared >= leastEvidence && 4*spared >= all, nil
+}
+
+// coincides reports whether another service's change is at the time and place to explain this one.
+func (c *change) coincides(o *change) bool {
+	lag := c.Start.Sub(o.Start)
+	return c.Service != o.Service && -maxLead*c.window <= lag && lag <= maxLag*c.window && c.End.IsZero() == o.End.IsZero() && c.sharesRegion(o)
+}
+
+// sharesShift reports whether another change could have passed one of its shifts on to this one.
+func (c *change) sharesShift(o *change, s shift) bool {
+	return slices.ContainsFunc(o.Shifts, s.isLike) && (s.Measure != errorShare || c.Cause == cause{} || c.Cause == o.Cause) && c.isExplainedBy(o.harmed())
+}
+
+// isExplainedBy takes a number of requests a second. A few failures do not explain many.
+func (c *change) isExplainedBy(harmed float64) bool { return harmed >= c.harmed()/4 }
+
+// mayNotAnswer reports whether a service has gone silent or slow. Calls to it can then fail though it shows no errors.
+func (c *change) mayNotAnswer() bool {
+	return slices.ContainsFunc(c.Shifts, func(s shift) bool { return s.isLatency() || s.Measure == traffic && s.After < s.Before })
+}
+
+// harmed is about how many requests a second a change hurts.
+func (c *change) harmed() float64 { return c.harm * c.rate }
+
+// culprits returns the culprit of each of the first n changes that has one. changes are in order.
+func (s *Server) culprits(ctx context.Context, changes []*change, n int) (map[*change]*change, error) {
+	const maxGraphs = 8
+	var err error
+	usual, failing := map[time.Time]*callGraph{}, map[time.Time]*callGraph{}
+	graph := func(kept map[time.Time]*callGraph, at time.Time, o *change, read func(context.Context, *change) (*callGraph, error)) *callGraph {
+		if kept[at] == nil && len(kept) < maxGraphs && err == nil {
+			kept[at], err = read(ctx, o)
+		}
+		return kept[at]
+	}
+	serving := map[*change]bool{}
+	servesOthers := func(o *change, g *callGraph) bool {
+		if _, ok := serving[o]; !ok && err == nil && !slices.ContainsFunc(o.Shifts, func(s shift) bool { return s.Measure != traffic }) {
+			serving[o], err = s.servesOthers(ctx, o, g)
+		}
+		return serving[o]
+	}
+	explains := func(o, c *change, which shift) bool {
+		if !c.coincides(o) {
+			return false
+		}
+		from, to := c.Service, o.Service
+		if which.Measure == traffic { // which flows from callers to callees
+			from, to = to, from
+		}
+		if c.sharesShift(o, which) && graph(usual, o.Base.To, o, s.usualCalls).reaches(from, to) {
+			return true
+		}
+		if which.Measure == traffic || c.Cause != (cause{}) || !o.mayNotAnswer() || !slices.ContainsFunc(c.Shifts, func(s shift) bool { return s.Measure == errorShare }) {
+			return false
+		}
+		g := graph(failing, o.Start, o, s.failingCalls)
+		return g.reaches(from, to) && c.isExplainedBy(g.failed[to]) && !servesOthers(o, g)
+	}
+	isSource := func(o, c *change, which shift) bool {
+		// Calls can go round in a circle. The change that hurts more requests is then the culprit.
+		return explains(o, c, which) && (o.harmed() > c.harmed() || !explains(c, o, which))
+	}
+	firstSource := func(c *change, which shift) int {
+		return slices.IndexFunc(changes, func(o *change) bool { return isSource(o, c, which) })
+	}
+	found := map[*change]*change{}
+	for _, c := range first(changes, n) {
+		if slices.ContainsFunc(c.Shifts, func(own shift) bool { return firstSource(c, own) < 0 }) {
+			continue // some of its trouble is its own
+		}
+		which := c.Shifts[0]
+		i := slices.IndexFunc(changes, func(o *change) bool { return isSource(o, c, which) && firstSource(o, which) < 0 })
+		if i < 0 { // it is further from a culprit than maxHops, so it follows another victim
+			i = firstSource(c, which)
+		}
+		found[c] = changes[i]
+	}
+	return found, err
+}
+
+// keepCulprits moves the culprits of those that will be listed to the front, if not every service can be. changes are as repeatsLast has them.
+func (s *Server) keepCulprits(ctx context.Context, changes []*change) ([]*change, error) {
+	services := map[string]bool{}
+	for _, c := range changes {
+		services[c.Service] = true
+	}
+	if len(services) <= maxChanges {
+		return changes, nil
+	}
+	culprits, err := s.culprits(ctx, changes[:len(services)], maxChanges)
+	ahead := map[*change]int{}
+	for _, o := range culprits {
+		ahead[o] = 1
+	}
+	slices.SortStableFunc(changes, func(a, b *change) int { return ahead[b] - ahead[a] })
+	return changes, err
+}
+
+// rankCulpritsFirst names the culprit of each change that has one, and moves it behind those that have none. changes are in order.
+func (s *Server) rankCulpritsFirst(ctx context.Context, changes []*change) error {
+	culprits, err := s.culprits(ctx, changes, len(changes))
+	rank := map[*change]int{}
+	for c, o := range culprits {
+		c.Follows, rank[c] = o.Service, 1+slices.Index(changes, o)
+	}
+	// A victim's few failures date it less well than its culprit's, and it cannot have begun first. By then it had.
+	for c, culprit := range rank {
+		if start := changes[culprit-1].Start; c.Start.Before(start) && rank[changes[culprit-1]] == 0 {
+			c.Start, c.Roughly = start, true
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b *change) int {
+		if a.End.IsZero() != b.End.IsZero() || rank[a] == 0 && rank[b] == 0 {
+			return compareChanges(a, b)
+		}
+		// Victims' shares are small and noisy, so they keep their places by name.
+		return cmp.Or(rank[a]-rank[b], cmp.Compare(a.Service, b.Service))
+	})
+	return err
+}
