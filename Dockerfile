@@ -8,7 +8,7 @@ COPY internal internal
 ARG VERSION
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X main.release=$VERSION" ./cmd/tracefold
 
-# The base has no shell. It has the public authorities, which a bucket or an identity provider may need.
+# The base has no shell. It has the public authorities, which an identity provider may need.
 FROM gcr.io/distroless/static-debian12:nonroot
 COPY --from=build /src/tracefold /usr/bin/tracefold
 ENTRYPOINT ["/usr/bin/tracefold"]

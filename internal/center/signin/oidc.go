@@ -1,9 +1,9 @@
 package signin
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -123,15 +123,17 @@ func (p *provider) callback(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	idToken, _ := tokens.Extra("id_token").(string)
-	who, err := p.verify(ctx, idToken, a.Nonce)
+	said, err := p.verify(ctx, idToken, a.Nonce)
 	if err != nil {
 		return err
 	}
+	who := p.person(said, p.complete(ctx, said, tokens))
 	user, err := p.user(who, "oidc")
 	if err != nil {
+		slog.Warn("A user was refused", "reason", err, "from", r.RemoteAddr)
 		return err
 	}
-	slog.Info("A user signed in", "user", user.Name, "role", user.Role, "from", r.RemoteAddr)
+	slog.Info("A user signed in", "user", user.Name, "role", user.Role, "id", who.ID, "provider", who.Basis, "from", r.RemoteAddr)
 	p.cookies.set(w, sessionCookie, who, sessionLife)
 	http.Redirect(w, r, p.url(a.To), http.StatusFound)
 	return nil
@@ -144,51 +146,64 @@ func (p *provider) signOut(w http.ResponseWriter, _ *http.Request) error {
 }
 
 // identify goes by a request's ID token, or else by its session.
-func (p *provider) identify(r *http.Request) (_ User, err error) {
+func (p *provider) identify(r *http.Request) (User, error) {
 	var who person
 	if token := access.TokenOf(r.Header.Get("Authorization")); strings.Count(token, ".") == 2 {
-		who, err = p.verify(r.Context(), token, "")
+		said, err := p.verify(r.Context(), token, "")
+		if err != nil {
+			return User{}, err
+		}
+		who = p.person(said, nil)
 	} else if !p.cookies.get(r, sessionCookie, &who) {
-		err = errUnknown
-	}
-	if err != nil {
-		return User{}, err
+		return User{}, errUnknown
 	}
 	return p.user(who, "oidc")
 }
 
 // verify checks an ID token's signature, issuer, audience and expiry, and its nonce if one is given.
-// Of its groups it returns only those that give a role, as a cookie has little room.
-func (p *provider) verify(ctx context.Context, idToken, nonce string) (who person, _ error) {
+func (p *provider) verify(ctx context.Context, idToken, nonce string) (said claims, _ error) {
 	found, _, err := p.discover(ctx)
 	if err != nil {
-		return who, err
+		return nil, err
 	}
-	var claims map[string]any
 	token, err := found.Verifier(&oidc.Config{ClientID: p.OIDC.ClientID}).Verify(ctx, idToken)
 	if err == nil {
-		err = token.Claims(&claims)
+		err = token.Claims(&said)
 	}
-	userClaim := cmp.Or(p.OIDC.UserClaim, "email")
-	switch who.Name, _ = claims[userClaim].(string); {
+	switch {
 	case err != nil:
-		return who, refuse(http.StatusUnauthorized, "the ID token is not valid: %w", err)
+		return nil, refuse(http.StatusUnauthorized, "the ID token is not valid: %w", err)
 	case nonce != "" && token.Nonce != nonce:
-		return who, refuse(http.StatusUnauthorized, "the ID token is from another sign-in")
-	case who.Name == "":
-		return who, refuse(http.StatusUnauthorized, "the ID token has no claim %q; set sign_in.oidc.user_claim or scopes", userClaim)
-	case userClaim == "email" && fmt.Sprint(claims["email_verified"]) == "false": // some providers send it as text
-		return who, refuse(http.StatusUnauthorized, "the provider has not verified the address %q", who.Name)
+		return nil, refuse(http.StatusUnauthorized, "the ID token is from another sign-in")
+	case token.Subject == "":
+		return nil, refuse(http.StatusUnauthorized, "the ID token names no subject")
 	}
-	claim := claims[cmp.Or(p.OIDC.GroupsClaim, "groups")]
-	groups, isList := claim.([]any)
-	if !isList {
-		groups = []any{claim}
+	return said, nil
+}
+
+// complete adds what the provider's UserInfo endpoint says to an ID token that lacks the groups or a verified address.
+// Okta, for one, leaves both out of the token.
+func (p *provider) complete(ctx context.Context, said claims, accessToken *oauth2.Token) error {
+	found, groupsClaim := p.discovered.Load(), p.groupsClaim()
+	if found.UserInfoEndpoint() == "" || said[groupsClaim] != nil && said.address() != "" {
+		return nil
 	}
-	for _, group := range groups {
-		if name, _ := group.(string); slices.Contains(p.Viewers, groupPrefix+name) || slices.Contains(p.Investigators, groupPrefix+name) {
-			who.Groups = append(who.Groups, name)
-		}
+	info, err := found.UserInfo(oidc.ClientContext(ctx, p.client), oauth2.StaticTokenSource(accessToken))
+	if err != nil {
+		return err
 	}
-	return who, nil
+	if info.Subject != said.text("sub") {
+		return errors.New("it describes another user")
+	}
+	var more claims
+	if err := info.Claims(&more); err != nil {
+		return err
+	}
+	if said[groupsClaim] == nil {
+		said[groupsClaim] = more[groupsClaim]
+	}
+	if said.address() == "" && more.isTrue("email_verified") { // both, since the proof is of that address only
+		said["email"], said["email_verified"] = more["email"], true
+	}
+	return nil
 }

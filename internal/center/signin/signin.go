@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 
 	"tracefold/internal/center/api"
@@ -33,6 +32,8 @@ type User struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
 	By   string `json:"by"` // how that is known: oidc, proxy, token, certificate or loopback
+
+	basis string // see person
 }
 
 // Gate admits a center's users.
@@ -101,7 +102,7 @@ func (g Gate) identify(r *http.Request) (User, error) {
 		return tokens != nil && access.Guard{Tokens: tokens}.Allow(authorization, nil)
 	}
 	byToken := func(role string) (User, error) {
-		return User{fmt.Sprintf("%.4x", sha256.Sum256([]byte(access.TokenOf(authorization)))), role, "token"}, nil
+		return User{Name: fmt.Sprintf("%.4x", sha256.Sum256([]byte(access.TokenOf(authorization)))), Role: role, By: "token"}, nil
 	}
 	switch holder, _ := pki.Peer(r.TLS); {
 	case g.Proxy != nil && has(g.ProxyTokens):
@@ -115,9 +116,9 @@ func (g Gate) identify(r *http.Request) (User, error) {
 	case !g.Full.Allow("", r.TLS):
 		return User{}, errUnknown
 	case holder.Name != "":
-		return User{holder.Name, Investigator, "certificate"}, nil
+		return User{Name: holder.Name, Role: Investigator, By: "certificate"}, nil
 	}
-	return User{"anyone", Investigator, "loopback"}, nil
+	return User{Name: "anyone", Role: Investigator, By: "loopback"}, nil
 }
 
 func (g Gate) fromProxy(header http.Header) (User, error) {
@@ -129,34 +130,7 @@ func (g Gate) fromProxy(header http.Header) (User, error) {
 	for i := range groups {
 		groups[i] = strings.TrimSpace(groups[i])
 	}
-	return g.user(person{names[0], groups}, "proxy")
-}
-
-// person is who a provider or a proxy says that someone is.
-type person struct {
-	Name   string
-	Groups []string
-}
-
-const groupPrefix = "group:"
-
-func (p person) in(list []string) bool {
-	return slices.ContainsFunc(list, func(entry string) bool {
-		if group, isGroup := strings.CutPrefix(entry, groupPrefix); isGroup {
-			return group != "" && slices.Contains(p.Groups, group)
-		}
-		return entry == "*" || entry == p.Name
-	})
-}
-
-func (g Gate) user(p person, by string) (User, error) {
-	switch {
-	case p.in(g.Investigators):
-		return User{p.Name, Investigator, by}, nil
-	case p.in(g.Viewers):
-		return User{p.Name, Viewer, by}, nil
-	}
-	return User{}, refuse(http.StatusForbidden, "%q is not among this center's viewers or investigators", p.Name)
+	return g.user(person{Name: names[0], Groups: groups}, "proxy")
 }
 
 type visitKey struct{}
@@ -170,7 +144,7 @@ type visit struct {
 func UseRealTraces(ctx context.Context, action string) error {
 	v, _ := ctx.Value(visitKey{}).(visit)
 	if v.Role != Investigator {
-		return query.ErrForbidden
+		return fmt.Errorf("%w%s", query.ErrForbidden, v.basis)
 	}
 	slog.Info("Real traces were used", "user", v.Name, "by", v.By, "action", action,
 		"from", v.request.RemoteAddr, "request", fmt.Sprintf("%.4096s", v.request.URL.RequestURI()))

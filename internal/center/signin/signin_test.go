@@ -33,10 +33,11 @@ func newSite(t *testing.T) *site {
 	s.gate = Gate{Full: access.Guard{Tokens: only("full")}, ViewerTokens: only("less"), ProxyTokens: only("proxy"), SignIn: config.SignIn{
 		OIDC:    &config.OIDC{Issuer: provider.URL, ClientID: signintest.ClientID, ClientSecret: signintest.ClientSecret, URL: s.url + "/"},
 		Proxy:   &config.Proxy{UserHeader: "x-user", GroupsHeader: "x-groups"},
-		Viewers: []string{"group:staff"}, Investigators: []string{"group:sre", "boss"},
+		Viewers: []string{"group:staff", "domain:example.net"}, Investigators: []string{"group:sre", "boss", "kim@example.net", "id:7"},
 	}}
 	server.Config.Handler = s.gate.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		fmt.Fprint(w, r.Context().Value(visitKey{}).(visit).Name, " real=", UseRealTraces(r.Context(), "test") == nil, " ", r.URL)
+		err := UseRealTraces(r.Context(), "test")
+		fmt.Fprint(w, r.Context().Value(visitKey{}).(visit).Name, " real=", err == nil, " ", r.URL, " ", err)
 	}))
 	server.Start()
 	t.Cleanup(server.Close)
@@ -92,8 +93,9 @@ func TestWhoIsAdmittedInWhichRole(t *testing.T) {
 		{ida("exp", time.Now().Unix()-1), nil, "", 401, "expired"},
 		{ida("aud", "another"), nil, "", 401, "audience"},
 		{ida("iss", s.URL+"/another"), nil, "", 401, "different provider"},
-		{ida("email_verified", false), nil, "", 401, "not verified"},
-		{ida("email", nil), nil, "", 401, "no claim"},
+		{ida("email_verified", false), nil, "", 200, "id:ida real=true"}, // by her group alone
+		{ida("email", nil), nil, "", 200, "id:ida real=true"},
+		{ida("sub", nil), nil, "", 401, "no subject"},
 		{signintest.New(t).Token("ida", map[string]any{"iss": s.URL}), nil, "", 401, "signature"},
 		{vic[0] + "." + idas[1] + "." + vic[2], nil, "", 401, "signature"},
 		{base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + idas[1] + ".", nil, "", 401, "not valid"},

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
 	"regexp"
 	"strconv"
-	"strings"
 	"time"
 
 	"tracefold/internal/model"
@@ -81,7 +79,6 @@ func (n Node) Check() error {
 	for key, age := range n.ages() {
 		p.need(age == 0 || age >= time.Second, "%s is %s: give an age, such as 168h for a week", key, age)
 	}
-	p.need(n.Bucket == "" || isBucket(n.Bucket), "bucket must be a URL like https://HOST/NAME, without keys in it")
 	p.need(n.Grace >= 0 && n.Grace <= 5*time.Minute, "grace is %s: use 0s to 5m", n.Grace)
 
 	p.address("http", n.HTTP)
@@ -131,13 +128,5 @@ func CheckSharedName(name string) error {
 
 // ages returns the settings for retention, by key.
 func (n Node) ages() map[string]time.Duration {
-	return map[string]time.Duration{
-		"retain_models": n.RetainModels, "retain_sums": n.RetainSums, "retain_details": n.RetainDetails,
-		"retain_by_window": n.RetainByWindow, "retain_by_ten_minutes": n.RetainByTenMinutes, "retain_by_hour": n.RetainByHour,
-	}
-}
-
-func isBucket(address string) bool {
-	u, err := url.Parse(address)
-	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.User == nil && u.RawQuery == "" && strings.Trim(u.Path, "/") != ""
+	return map[string]time.Duration{"retain_models": n.RetainModels, "retain_sums": n.RetainSums}
 }

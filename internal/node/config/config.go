@@ -132,22 +132,6 @@ type Node struct {
 	// A file of tokens that reach no real trace.
 	ViewerTokenFile string `yaml:"viewer_token_file,omitempty" role:"center"`
 	ViewerToken     string `yaml:"-"` // what Load read there
-
-	// An S3-compatible bucket for history, as `https://HOST/NAME` with an optional `/PREFIX`.
-	Bucket string `yaml:"bucket,omitempty" role:"center"`
-
-	// How long profiles and counts by attribute value are kept.
-	// Default: `[h ledger.keepHistory]`, or `retain_models` if that is set.
-	RetainDetails time.Duration `yaml:"retain_details,omitempty" role:"center"`
-	// How long sums are kept for each window.
-	// Default: `[h ledger.keepByWindow]`, or `retain_sums` if that is set.
-	RetainByWindow time.Duration `yaml:"retain_by_window,omitempty" role:"center"`
-	// How long sums are kept in steps of ten minutes.
-	// Default: `[h ledger.keepTenMinuteSteps]`.
-	RetainByTenMinutes time.Duration `yaml:"retain_by_ten_minutes,omitempty" role:"center"`
-	// How long sums are kept in steps of an hour.
-	// Default: `[h ledger.keepHourlySteps]`.
-	RetainByHour time.Duration `yaml:"retain_by_hour,omitempty" role:"center"`
 }
 
 // Voter is a node that embeds etcd.

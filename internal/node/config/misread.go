@@ -44,7 +44,6 @@ const durationHint = "; write a time like 90s, 10m or 48h"
 
 var hints = map[string]string{
 	"window": durationHint, "grace": durationHint, "stop_delay": durationHint, "retain_models": durationHint, "retain_sums": durationHint,
-	"retain_details": durationHint, "retain_by_window": durationHint, "retain_by_ten_minutes": durationHint, "retain_by_hour": durationHint,
 	"max_error":     fmt.Sprintf("; write a share from %v, such as 0.05", model.MinError),
 	"sample_one_in": "; write 100, without quotes, for one trace in 100, or -1 for none",
 }

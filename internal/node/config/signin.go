@@ -5,16 +5,26 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"slices"
+	"strings"
 )
 
 // SignIn says how a center learns who an operator is, and what each may see. docs/reference/sign-in.md describes it.
 type SignIn struct {
 	OIDC  *OIDC  `yaml:"oidc,omitempty"`
 	Proxy *Proxy `yaml:"proxy,omitempty"`
-	// Each entry is a user's name, "group:NAME", or "*" for everyone who is signed in.
+	// Each entry is a user's address or name, or begins with one of the prefixes below, or is Everyone.
 	Viewers       []string `yaml:"viewers,omitempty"`
 	Investigators []string `yaml:"investigators,omitempty"`
 }
+
+// The forms of an entry in the lists of viewers and investigators.
+const (
+	GroupPrefix  = "group:"
+	DomainPrefix = "domain:" // everyone whose address is there
+	IDPrefix     = "id:"     // the provider's own id of a user
+	Everyone     = "*"       // whom the proxy lets through
+)
 
 // OIDC is an OpenID Connect provider, and the center's client there.
 type OIDC struct {
@@ -24,7 +34,6 @@ type OIDC struct {
 	ClientSecret     string   `yaml:"-"`   // what Load read there
 	URL              string   `yaml:"url"` // at which browsers reach the center
 	Scopes           []string `yaml:"scopes,omitempty"`
-	UserClaim        string   `yaml:"user_claim,omitempty"`
 	GroupsClaim      string   `yaml:"groups_claim,omitempty"`
 }
 
@@ -71,7 +80,10 @@ func (n *Node) readSignInSecrets(dir string) error {
 func (p *problems) signIn(s SignIn) {
 	hasWay, hasUsers := s.OIDC != nil || s.Proxy != nil, len(s.Viewers)+len(s.Investigators) > 0
 	p.need(hasWay || !hasUsers, "sign_in lists users, so it needs oidc or proxy")
-	p.need(hasUsers || !hasWay, `sign_in admits nobody: list viewers or investigators, such as viewers: ["*"]`)
+	p.need(hasUsers || !hasWay, `sign_in admits nobody: list viewers or investigators, such as viewers: [domain:example.net]`)
+	for _, entry := range slices.Concat(s.Viewers, s.Investigators) {
+		p.entry(s, entry)
+	}
 	if o := s.OIDC; o != nil {
 		for key, address := range map[string]string{"issuer": o.Issuer, "url": o.URL} {
 			u, err := url.Parse(address)
@@ -82,4 +94,21 @@ func (p *problems) signIn(s SignIn) {
 		p.need(len(o.ClientSecret) >= minSecret, "sign_in.oidc.client_secret_file must hold a secret of at least %d characters", minSecret)
 	}
 	p.need(s.Proxy == nil || s.Proxy.TokenFile != "" && s.Proxy.UserHeader != "", "sign_in.proxy needs token_file and user_header")
+}
+
+// entry checks that an entry of viewers or investigators can match somebody, and does not match strangers.
+// Nothing tells a company's own provider from one where anyone can open an account, such as Google, so no provider gets Everyone.
+func (p *problems) entry(s SignIn, entry string) {
+	const forms = "write an address, domain:example.net, group:NAME or id:ID"
+	switch domain, isDomain := strings.CutPrefix(entry, DomainPrefix); {
+	case entry == Everyone:
+		p.need(s.OIDC == nil, `sign_in lists "*", which would admit anyone who can open an account at the provider: %s`, forms)
+	case isDomain:
+		p.need(dnsPattern.MatchString(domain), "sign_in lists %q: write a domain as in domain:example.net", entry)
+	case strings.HasPrefix(entry, GroupPrefix), strings.HasPrefix(entry, IDPrefix):
+		_, name, _ := strings.Cut(entry, ":")
+		p.need(name != "" && name == strings.TrimSpace(name), "sign_in lists %q: write the name right after the colon", entry)
+	default: // only a proxy can name a user by something other than an address
+		p.need(entry != "" && !strings.ContainsAny(entry[:1], "*@") && (s.Proxy != nil || strings.Contains(entry, "@")), "sign_in lists %q: %s", entry, forms)
+	}
 }

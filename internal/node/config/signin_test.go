@@ -11,7 +11,8 @@ import (
 
 func TestMistakesInSignInAreNamed(t *testing.T) {
 	const center = "{role: center, name: a, peer: 'a:1', data_dir: d, voters: [{name: a, peer: 'a:1', raft: 'a:2'}], tls: {ca: a, cert: b, key: c}, http: ':1', link: ':2', sign_in: {%s}}"
-	const good = "viewers: ['*'], oidc: {issuer: 'https://login', client_id: c, client_secret_file: long, url: 'http://localhost'}"
+	const good = "viewers: [domain:example.net], oidc: {issuer: 'https://login', client_id: c, client_secret_file: long, url: 'http://localhost'}"
+	listing := func(entries string) string { return strings.Replace(good, "domain:example.net", entries, 1) }
 	dir := t.TempDir()
 	write := func(name, text string) error { return os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600) }
 	for signIn, want := range map[string]string{
@@ -19,9 +20,17 @@ func TestMistakesInSignInAreNamed(t *testing.T) {
 		strings.Replace(good, "https", "http", 1):   "issuer is \"http://login\"",
 		strings.Replace(good, "long", "short", 1):   "at least 16 characters",
 		strings.Replace(good, "long", "missing", 1): "no such file",
-		strings.Replace(good, "'*'", "", 1):         "admits nobody",
-		"viewers: [a]":                              "needs oidc or proxy",
-		"viewers: [a], proxy: {user_header: User}":  "needs token_file",
+		listing(""):                       "admits nobody",
+		listing("a@b.c, group:sre, id:7"): "<nil>",
+		listing("'*'"):                    "anyone who can open an account",
+		good + ", investigators: ['*']":   "anyone who can open an account",
+		listing("'*@example.net'"):        "domain:example.net",
+		listing("'domain:@example.net'"):  "write a domain",
+		listing("'group: sre'"):           "right after the colon",
+		listing("sre"):                    "group:NAME",
+		"viewers: ['*', a], proxy: {user_header: User, token_file: long}": "<nil>",
+		"viewers: [a]": "needs oidc or proxy",
+		"viewers: [a], proxy: {user_header: User}": "needs token_file",
 	} {
 		if err := errors.Join(write("long", "\ufeff0123456789abcdef\r\n"), write("short", "abc"), write("node.yaml", fmt.Sprintf(center, signIn))); err != nil {
 			t.Fatal(err)

@@ -32,6 +32,9 @@ var groups = map[string][]string{"ida": {"staff", "sre"}, "vic": {"staff"}, "gue
 // Provider signs in whichever user is chosen on its page.
 type Provider struct {
 	*httptest.Server
+	// Changes replaces claims in the ID token of each sign-in. UserInfo is that endpoint's answer, which is 503 if it is nil.
+	Changes, UserInfo map[string]any
+
 	key *rsa.PrivateKey
 }
 
@@ -43,10 +46,20 @@ func New(t testing.TB) *Provider {
 	}
 	mux, grants := http.NewServeMux(), new(sync.Map)
 	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "key", Algorithm: oidc.RS256}}}
-	p := &Provider{httptest.NewServer(mux), key}
+	p := &Provider{Server: httptest.NewServer(mux), key: key}
 	t.Cleanup(p.Close)
-	discovery.SetIssuer(p.URL)
-	mux.Handle("/", discovery)
+	mux.Handle("/keys", discovery)
+	mux.HandleFunc("/.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"issuer": "%s", "authorization_endpoint": "%[1]s/auth", "token_endpoint": "%[1]s/token",
+			"jwks_uri": "%[1]s/keys", "userinfo_endpoint": "%[1]s/userinfo"}`, p.URL)
+	})
+	mux.HandleFunc("/userinfo", func(w http.ResponseWriter, r *http.Request) {
+		if p.UserInfo == nil || r.Header.Get("Authorization") != "Bearer for-userinfo" {
+			http.Error(w, "unavailable", http.StatusServiceUnavailable)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(p.UserInfo) // the test sees a short answer
+	})
 	mux.HandleFunc("/auth", func(w http.ResponseWriter, r *http.Request) {
 		if r.FormValue("user") == "" {
 			for user := range groups {
@@ -66,7 +79,9 @@ func New(t testing.TB) *Provider {
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprintf(w, `{"access_token": "unused", "id_token": %q}`, p.Token(grant.Get("user"), map[string]any{"nonce": grant.Get("nonce")}))
+		changes := map[string]any{"nonce": grant.Get("nonce")}
+		maps.Copy(changes, p.Changes)
+		fmt.Fprintf(w, `{"access_token": "for-userinfo", "id_token": %q}`, p.Token(grant.Get("user"), changes))
 	})
 	return p
 }
