@@ -50,6 +50,9 @@ type Env struct {
 	owners *owners      // nil if files name none
 	public *connections // nil for no limit
 	refuse Refuser      // nil for plain text
+
+	custody *custody // set by Serve
+
 	// What the token files hold now. They outlive a rejoin, and are nil if no file is followed.
 	tokens, monitorTokens func() []string
 }

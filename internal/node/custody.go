@@ -1,0 +1,4 @@
+package node
+
+// custody decides whether a member may go.
+type custody struct{}
