@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tracefold/internal/center/query"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -43,7 +43,7 @@ func TestACallWhoseTopicOrPeerWasFoldedAwayIsNotTakenForNone(t *testing.T) {
 			`client="worker",server="jj.example.com"`: true, `server="jj.example.com"`: true,
 			`client="` + sums.OtherTopics + `"`: false, `client="web"`: false, `server="shop"`: false, `client="letters",server="mail"`: false, `server="worker"`: false,
 		} {
-			if body := s.get("/api/v1/query?query="+url.QueryEscape(calls(match)), http.StatusOK, nil); strings.Contains(body, query.FoldedAway) != warns {
+			if body := s.get("/api/v1/query?query="+url.QueryEscape(calls(match)), http.StatusOK, nil); strings.Contains(body, mark.FoldedAway.Sentence()) != warns {
 				t.Errorf("%s: %s", match, body)
 			}
 		}

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"tracefold/internal/center/api"
-	"tracefold/internal/center/query"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/model"
 )
 
@@ -42,7 +42,7 @@ func TestTwoLostSpansOfARareCallAreNotTakenForAProxy(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.send(1, "shop get client 30ms peer.service=bank", "other get client 25ms @lost", "bank serve server 20ms")
 		s.deliver("r1")
-		if body := s.promQL(allCalls+" > 0", "(caller not seen) bank 1", "shop bank 1"); !strings.Contains(body, query.MayBeProxied) {
+		if body := s.promQL(allCalls+" > 0", "(caller not seen) bank 1", "shop bank 1"); !strings.Contains(body, mark.MayBeProxied.Sentence()) {
 			t.Errorf("one call through a proxy makes the same spans, and there is no warning: %s", body)
 		}
 	})
@@ -83,9 +83,9 @@ func TestProxiedCallsThatAreFittedApartMarkOnlyTheAnswersThatHaveThemTwice(t *te
 					s.get(fmt.Sprintf("/tracefold/v1/edges?peers=true&from=%d&to=%d%s", from, from+60, more), http.StatusOK, &answer)
 					return answer
 				}
-				for _, mark := range slices.Concat(s.withoutProxyMark(edges(began, "").Incomplete), edges(began, "&service=shop").Incomplete, edges(began-60, "").Incomplete) {
-					if mark.Reason != query.MayBeProxied { // that is for the one or two pairs that a shard had
-						t.Errorf("marked: %+v", mark)
+				for _, run := range slices.Concat(s.withoutProxyMark(edges(began, "").Incomplete), edges(began, "&service=shop").Incomplete, edges(began-60, "").Incomplete) {
+					if run.Reason != mark.MayBeProxied.Reason() { // that is for the one or two pairs that a shard had
+						t.Errorf("marked: %+v", run)
 					}
 				}
 				route := fmt.Sprintf("/api/v1/query_range?step=60&start=%d&end=%d&query=sum(rate(traces_service_graph_request_total[1m]))", began, began+60)
@@ -105,7 +105,7 @@ func TestAFewLostSpansAndRefusedCallsAreNotMarkedAsProxied(t *testing.T) {
 		s.send(50, get+" failed")
 		s.send(50, "browser get client 25ms @lost", "bank serve server 20ms")
 		s.deliver("r1")
-		if body := s.promQL(allCalls+" > 0", "(caller not seen) bank 50", "shop bank 254"); strings.Contains(body, query.MayBeProxied) {
+		if body := s.promQL(allCalls+" > 0", "(caller not seen) bank 50", "shop bank 254"); strings.Contains(body, mark.MayBeProxied.Sentence()) {
 			t.Errorf("marked: %s", body)
 		}
 	})
@@ -117,7 +117,7 @@ func TestHealthChecksAndOutsideNamesakesAreNotMarkedAsProxied(t *testing.T) {
 		s.send(100, "shop get client 30ms server.address=bank.com")
 		s.send(300, "browser get client 25ms @lost", "bank serve server 20ms")
 		s.deliver("r1")
-		if body := s.promQL(allCalls+" > 0", "(caller not seen) bank 300", "monitor bank 5", "shop bank.com 100"); strings.Contains(body, query.MayBeProxied) {
+		if body := s.promQL(allCalls+" > 0", "(caller not seen) bank 300", "monitor bank 5", "shop bank.com 100"); strings.Contains(body, mark.MayBeProxied.Sentence()) {
 			t.Errorf("marked: %s", body)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
@@ -30,7 +31,7 @@ func TestARangeIsDoubtedOnlyIfItCutsAmongAWindowsSpans(t *testing.T) {
 				s.t.Fatal(err)
 			}
 			// An export has whole windows. A search leaves out what is over 5 s from its range, which in the last case is everything.
-			if doubted := slices.Contains(found.Unknown, query.PartOfWindow); doubted != (want && seconds[0] < 45) || marked != want {
+			if doubted := slices.Contains(found.Unknown, mark.PartOfWindow.Sentence()); doubted != (want && seconds[0] < 45) || marked != want {
 				t.Errorf("seconds %d: a search warns: %v, and an export: %v", seconds, doubted, marked)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/api"
-	"tracefold/internal/center/query"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/model"
 	"tracefold/internal/testenv"
 )
@@ -42,7 +42,7 @@ func (s *site) requireMessages(from time.Time, windows int, want uint64, reasons
 			}
 		}
 		for _, run := range answer.Incomplete {
-			marks = append(marks, run.Reason)
+			marks = append(marks, run.Reason.String())
 		}
 		if got != want || !slices.Equal(marks, reasons) {
 			s.t.Errorf("want %d messages, marked %q: %s", want, reasons, body)
@@ -66,13 +66,13 @@ func TestFirstMessagesAreMarkedIfTheirConsumersAreElsewhereAndLater(t *testing.T
 			first := s.minutes(s.sending(10, receive+states))
 			s.requireMessages(first, 1, 10)
 			second := s.minutes(s.sending(10, process))
-			s.requireMessages(first, 1, 10, query.ReceivesCounted)
+			s.requireMessages(first, 1, 10, mark.ReceivesCounted.Sentence())
 			s.requireMessages(second, 1, 10)
-			if body := s.promQL(allCalls, "orders mail 20"); !strings.Contains(body, query.ReceivesCounted) {
+			if body := s.promQL(allCalls, "orders mail 20"); !strings.Contains(body, mark.ReceivesCounted.Sentence()) {
 				t.Error(body)
 			}
 			for _, unaffected := range []string{"", "&peers=true&callers=true&service=bank"} {
-				if body := s.get("/tracefold/v1/edges?from=0"+unaffected, http.StatusOK, nil); strings.Contains(body, query.ReceivesCounted) {
+				if body := s.get("/tracefold/v1/edges?from=0"+unaffected, http.StatusOK, nil); strings.Contains(body, mark.ReceivesCounted.Sentence()) {
 					t.Error(body)
 				}
 			}
@@ -113,8 +113,8 @@ func TestAServiceThatDropsItsUntiedConsumerSpansIsMarkedUntilItsEdgeReturns(t *t
 		dropped := s.minutes(slices.Repeat([]func(){s.sending(10, receive+statesOne)}, 16)...)
 		back := s.minutes(slices.Repeat([]func(){s.sending(10, receive+statesOne)}, 3)...)
 		s.requireMessages(first, 1, 1)
-		s.requireMessages(dropped, 16, 0, query.ReceivesLeftOut)
-		s.requireMessages(dropped.Add(15*time.Minute), 1, 0, query.ReceivesLeftOut)
+		s.requireMessages(dropped, 16, 0, mark.ReceivesLeftOut.Sentence())
+		s.requireMessages(dropped.Add(15*time.Minute), 1, 0, mark.ReceivesLeftOut.Sentence())
 		s.requireMessages(back, 3, 30)
 	})
 }

@@ -42,7 +42,7 @@ func TestARestoreIsMarkedEvenIfItsFirstWindowsAreRepeats(t *testing.T) {
 			seal(i)
 		}
 		marks := centers.Up("center-0").Value.(*ledger.Ledger).Cached().Region("r1").Incomplete(start, start.Add(time.Minute))
-		if len(marks) != 1 || !strings.Contains(marks[0].Reason, "started from copies") {
+		if len(marks) != 1 || !strings.Contains(marks[0].Reason.String(), "started from copies") {
 			t.Errorf("%+v", marks)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
@@ -68,7 +69,7 @@ func TestATimelineOfRequestsSaysThatAJoinFoundSomeNested(t *testing.T) {
 		s.deliverFlat("kept", "r1")
 		for params, want := range map[string]bool{"service=shop&kind=served": true, "service=shop": false, "service=cart&kind=served": false} {
 			got, coverage := s.timeline(began, params)
-			if says := strings.Contains(fmt.Sprint(coverage.Incomplete), query.NestedElsewhere); !strings.HasPrefix(got, "0:0/") || says != want {
+			if says := strings.Contains(fmt.Sprint(coverage.Incomplete), mark.NestedLater.Sentence()); !strings.HasPrefix(got, "0:0/") || says != want {
 				t.Errorf("%s is %s, with %+v", params, got, coverage.Incomplete)
 			}
 		}

@@ -16,7 +16,7 @@ import (
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/query"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -480,7 +480,7 @@ func (s *site) requireTruth(window time.Time, want *truth) {
 		if len(edges.Incomplete) == 0 {
 			s.t.Error("a guess is not marked")
 		}
-		edges.Incomplete = slices.DeleteFunc(edges.Incomplete, func(r ledger.Range) bool { return r.Reason == query.Guessed })
+		edges.Incomplete = slices.DeleteFunc(edges.Incomplete, func(r ledger.Range) bool { return r.Reason == mark.Guessed.Reason() })
 	}
 	if want.mayBeProxied {
 		edges.Incomplete = s.withoutProxyMark(edges.Incomplete)
@@ -522,7 +522,7 @@ func (s *site) requireTruth(window time.Time, want *truth) {
 
 // withoutProxyMark requires the mark for shop's calls to bank, and returns the others.
 func (s *site) withoutProxyMark(marks []ledger.Range) []ledger.Range {
-	others := slices.DeleteFunc(slices.Clone(marks), func(r ledger.Range) bool { return r.Reason == query.MayBeProxied+"; most are from shop to bank" })
+	others := slices.DeleteFunc(slices.Clone(marks), func(r ledger.Range) bool { return r.Reason == mark.MayBeProxied.With("most are from shop to bank") })
 	if len(others) == len(marks) {
 		s.t.Errorf("calls that may count twice are not marked: %+v", marks)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 )
 
@@ -94,7 +95,7 @@ func (s *Server) deliveries(ctx context.Context, f query.Filter) ([]delivery, er
 			}
 		}
 		for _, run := range coverage.Incomplete {
-			if run.Region == r.Name && run.Reason == filling {
+			if run.Region == r.Name && run.Reason.Code == mark.Filling {
 				d.filled = run.Start
 			}
 		}
@@ -112,9 +113,6 @@ func (s *Server) ofModels() *Server {
 	strict.needsModels = true
 	return &strict
 }
-
-// filling is why the newest windows of a service whose spans come late are not whole.
-const filling = "the service's spans usually come late, so more are to come"
 
 // coverage also has the windows that are incomplete for one service alone: those that are
 // still filling, those that folded it away, and those with spans that a filter on dimensions cannot judge.
@@ -144,7 +142,7 @@ func (s *Server) coverage(ctx context.Context, f query.Filter, regions []query.R
 			return c, err
 		}
 		if d := late[f.Service]; d > 0 {
-			c.Incomplete = append(c.Incomplete, ledger.Range{Region: r.Name, Start: r.Next.Add(-d), End: r.Next, Reason: filling})
+			c.Incomplete = append(c.Incomplete, ledger.Range{Region: r.Name, Start: r.Next.Add(-d), End: r.Next, Reason: mark.Filling.Reason()})
 		}
 	}
 	return c, nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/stacks"
 )
@@ -101,7 +102,7 @@ func (s *Server) profile(r *http.Request, f query.Filter) (any, error) {
 		maps.Copy(versions, before.Versions)
 	}
 	coarse, err := s.engine.CoarsenedStacks(ctx, p.now)
-	folded := slices.ContainsFunc(now.Incomplete, func(r ledger.Range) bool { return r.Reason == query.FoldedAway })
+	folded := slices.ContainsFunc(now.Incomplete, func(r ledger.Range) bool { return r.Reason.Code == mark.FoldedAway })
 	stacks.ShareTitles(now.Merger, before.Merger)
 	root, moved := &frame{Name: f.Service}, movesOf(now.Merger, before.Merger)
 	now.Stacks(func(st stacks.Stack) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
 )
@@ -20,28 +21,28 @@ func (s *Server) status(r *http.Request, _ query.Filter) (any, error) {
 	return map[string]any{"now": s.engine.Now(), "regions": list(regions)}, err
 }
 
-// mark is a window's state, or a flag of an applied one.
-type mark string
+// badge is a window's state, or a flag of an applied one.
+type badge string
 
 const (
-	incomplete mark = "incomplete"
-	coarsened  mark = "coarsened"
-	sumsOnly   mark = "sums-only"
-	badClock   mark = "bad-clock"
+	incomplete badge = "incomplete"
+	coarsened  badge = "coarsened"
+	sumsOnly   badge = "sums-only"
+	badClock   badge = "bad-clock"
 )
 
 // cell is the windows of one region that start in one step.
 type cell struct {
-	Start      time.Time    `json:"start"`
-	End        time.Time    `json:"end"`
-	Marks      map[mark]int `json:"marks"` // how many windows have each
-	Spans      uint64       `json:"spans"`
-	ModelBytes int64        `json:"model_bytes"`
+	Start      time.Time     `json:"start"`
+	End        time.Time     `json:"end"`
+	Marks      map[badge]int `json:"marks"` // how many windows have each
+	Spans      uint64        `json:"spans"`
+	ModelBytes int64         `json:"model_bytes"`
 }
 
 // note is a run of windows with the same mark for the same reason.
 type note struct {
-	Mark    mark      `json:"mark"`
+	Mark    badge     `json:"mark"`
 	Start   time.Time `json:"start"`
 	End     time.Time `json:"end"`
 	Reason  string    `json:"reason"` // of each window
@@ -80,13 +81,13 @@ func (s *Server) windows(r *http.Request, f query.Filter) (any, error) {
 		return nil, err
 	}
 	own := slices.DeleteFunc(coverage.Incomplete, func(run ledger.Range) bool {
-		return run.Reason != query.Unjudged && run.Reason != query.FoldedAway && run.Reason != filling
+		return run.Reason.Code != mark.Unjudged && run.Reason.Code != mark.FoldedAway && run.Reason.Code != mark.Filling
 	})
 	var strips []*strip
 	for i, w := range windows {
 		for _, run := range own {
 			if run.Region == w.Region && run.Start.Before(w.End) && run.End.After(w.Start) {
-				w.Incomplete = append(w.Incomplete, run.Reason)
+				w.Incomplete = append(w.Incomplete, run.Reason.String())
 			}
 		}
 		if i == 0 || w.Region != windows[i-1].Region {
@@ -136,23 +137,23 @@ func (s *Server) lackingCalls(ctx context.Context, f query.Filter, own query.Cov
 
 func (s *strip) add(w query.Window, step time.Duration, gaveUp string) {
 	if n := len(s.Cells); n == 0 || s.Cells[n-1].Start.Before(ledger.Floor(w.Start, step)) {
-		s.Cells = append(s.Cells, cell{Start: w.Start, Marks: map[mark]int{}})
+		s.Cells = append(s.Cells, cell{Start: w.Start, Marks: map[badge]int{}})
 	}
 	c := &s.Cells[len(s.Cells)-1]
 	c.End = w.End
 	c.Spans += w.Spans
 	c.ModelBytes += w.ModelBytes
-	flag := func(m mark, reasons ...string) {
+	flag := func(m badge, reasons ...string) {
 		c.Marks[m]++
 		for _, reason := range reasons {
 			s.note(note{m, w.Start, w.End, reason, 1})
 		}
 	}
 	if w.State != ledger.Applied {
-		flag(mark(w.State), w.Reason)
+		flag(badge(w.State), w.Reason)
 		return
 	}
-	flag(mark(w.State))
+	flag(badge(w.State))
 	if len(w.Incomplete) > 0 {
 		flag(incomplete, w.Incomplete...)
 	}

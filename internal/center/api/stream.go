@@ -44,7 +44,7 @@ func Warnings(c query.Coverage) (lines []string) {
 			state = "incomplete"
 		}
 		line := fmt.Sprintf("%.80s from %s to %s is %s", r.Region, r.Start.Format(time.RFC3339), r.End.Format(time.RFC3339), state)
-		if r.Reason != "" {
+		if r.Reason.Code != "" {
 			line += fmt.Sprintf(": %.150s", r.Reason)
 		}
 		lines = append(lines, Printable(line))

@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
 )
@@ -86,7 +87,9 @@ func union[T comparable](all, more []T) []T {
 // Missing reports whether a step lacks a whole window of a region, or if that is empty, of any. Such a step gets no point.
 // A region that has never delivered does not count, or one that is only planned would blank every graph.
 func Missing(c query.Coverage, region string, start, end time.Time) bool {
-	return slices.ContainsFunc(c.Gaps, func(m ledger.Range) bool { return m.Reason != ledger.NeverDelivered && touches(m, region, start, end) })
+	return slices.ContainsFunc(c.Gaps, func(m ledger.Range) bool {
+		return m.Reason.Code != mark.NeverDelivered && touches(m, region, start, end)
+	})
 }
 
 // Whole reports whether a step surely lacks nothing, so that it may be drawn as zero if it has no data.

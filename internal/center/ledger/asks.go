@@ -10,6 +10,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
 	"tracefold/internal/model"
@@ -273,11 +274,11 @@ func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Repl
 		}
 		var thinned missed
 		if a.Lacking {
-			thinned = r.missedKeys(askers, a.Window, someKeysGone)
+			thinned = r.missedKeys(askers, a.Window, mark.SomeKeysGone)
 		}
 		switch {
 		case a.ModelHash == "" || rec != nil && (!rec.Withheld || rec.ModelHash != a.ModelHash):
-			return r.missedKeys(askers, a.Window, keysGone), nil
+			return r.missedKeys(askers, a.Window, mark.KeysGone), nil
 		case len(a.Anchors) == 0:
 			return thinned, nil
 		case rec == nil || rec.joinModel().Name == "":

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
@@ -143,7 +144,7 @@ func (r *Region) lastAsked(windows []*orphanFiles) (last asked) {
 	for _, w := range windows {
 		if answers, _ := w.answers(); w.State == nil && had[w.Entry.Start.UnixMilli()] > 0 && (answers == nil || answers.Record.LastAnswer < had[w.Entry.Start.UnixMilli()]) {
 			for other := range last.Cursor {
-				last.Missed = last.Missed.with(missedRun(r.Name, other, w.Entry.Start.Add(-r.reach()), w.Entry.End().Add(r.reach()), answersGone), 0)
+				last.Missed = last.Missed.with(missedRun(r.Name, other, w.Entry.Start.Add(-r.reach()), w.Entry.End().Add(r.reach()), mark.AnswersGone), 0)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
@@ -55,7 +56,7 @@ func (l *Ledger) claimedFirst(ctx context.Context, r *Region, rec *Record, claim
 	}
 	windows, err := cuts.Callees.WindowsOfClaims(gone)
 	for _, w := range windows {
-		found.missed = found.missed.add(r, r, w, modelGone)
+		found.missed = found.missed.add(r, r, w, mark.ModelGone)
 	}
 	if b := claims.Encode(); b != nil && err == nil {
 		parents := stagedFile{start: rec.Start}

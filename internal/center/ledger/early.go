@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/node/coord"
 )
@@ -14,8 +15,6 @@ import (
 // The sums of those later windows are small, and stay in a record that is Trimmed.
 
 const (
-	earlyModelGone = "spans that came early were in a model that has expired"
-	earlySumsGone  = "spans that came early have expired"
 	// trimBatch is the most records of a region that one step trims.
 	trimBatch = 4
 )
@@ -65,7 +64,7 @@ func (r *Region) earlyGaps(from, to time.Time) (gaps []Range) {
 	slices.SortFunc(windows, time.Time.Compare)
 	for _, w := range windows {
 		if len(gaps) == 0 || w.After(gaps[len(gaps)-1].End) {
-			gaps = append(gaps, Range{Region: r.Name, Start: w, State: Expired, Reason: earlyModelGone})
+			gaps = append(gaps, Range{Region: r.Name, Start: w, State: Expired, Reason: mark.EarlyModelGone.Reason()})
 		}
 		gaps[len(gaps)-1].End = w.Add(r.Length)
 	}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 )
 
 // After a restore or a recovery, a merged file without a name may be all that is left of some windows. It cannot be
@@ -36,7 +36,7 @@ func (n namelessMerges) endAt(r *Region, t time.Time) bool {
 
 // awaitedFor returns a region's lost windows for which a file may yet turn up. Those that the region lost never had one.
 func (n namelessMerges) awaitedFor(r *Region) []*Record {
-	return slices.DeleteFunc(slices.Clone(r.lost), func(run *Record) bool { return !n.incomplete || !strings.HasPrefix(run.Lost, "the center ") })
+	return slices.DeleteFunc(slices.Clone(r.lost), func(run *Record) bool { return !n.incomplete || mark.ReadLoss(run.Lost).Code != mark.LostAtCenter })
 }
 
 // forgottenMerge returns the records and the second models in whose place a merged record's label should count, or nil.

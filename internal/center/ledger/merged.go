@@ -10,10 +10,8 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/center/mark"
 )
-
-// keysMerged is the reason for the marks that Merged.Unjoined and Head.Salvaged stand for.
-const keysMerged = "calls may be missing, as the center no longer had the keys of windows that old"
 
 // Merged is what else a record has that stands for a run of applied windows. See merge.go.
 type Merged struct {
@@ -154,7 +152,7 @@ func (v *View) unrejoined(r *Region) Period {
 func (v *View) withoutKeys(r *Region, from, to time.Time) (causes []Range) {
 	add := func(p Period) {
 		if p.From.Before(p.To) && p.From.Before(to.Add(r.reach())) && p.To.After(from.Add(-r.reach())) {
-			causes = append(causes, Range{Start: p.From.Add(-r.reach()), End: p.To.Add(r.reach()), Reason: keysMerged})
+			causes = append(causes, Range{Start: p.From.Add(-r.reach()), End: p.To.Add(r.reach()), Reason: mark.KeysMerged.Reason()})
 		}
 	}
 	add(v.unrejoined(r))
@@ -163,8 +161,8 @@ func (v *View) withoutKeys(r *Region, from, to time.Time) (causes []Range) {
 			add(rec.Merged.Unjoined)
 		}
 	}
-	slices.SortFunc(causes, compareRanges)
-	return joinRuns(causes)
+	slices.SortFunc(causes, mark.Compare)
+	return mark.Join(causes)
 }
 
 // with returns the period that spans both. One that is empty adds nothing.

@@ -4,34 +4,27 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stitch"
-)
-
-// Why a fragment's parent could not be looked up.
-const (
-	keysGone     = "it no longer had their keys"
-	someKeysGone = "it had given up some keys for room"
-	oldKeysGone  = "it no longer had keys that old"
-	windowsGone  = "its earlier windows had expired"
-	modelGone    = "the center no longer had the model of their callers"
-	answersGone  = "the center lost their keys"
 )
 
 // missed is runs of windows, each of the callees' region, that may lack calls from one region for good.
 type missed []Range
 
+// MarshalJSON implements json.Marshaler.
+func (ms missed) MarshalJSON() ([]byte, error) { return mark.Stored(ms).MarshalJSON() }
+
 // add adds a window of the region "to".
-func (ms missed) add(from, to *Region, window time.Time, why string) missed {
+func (ms missed) add(from, to *Region, window time.Time, why mark.Code) missed {
 	return ms.with(missedRun(from.Name, to.Name, window, window.Add(to.Length), why), 0)
 }
 
-func missedRun(from, to string, start, end time.Time, why string) Range {
-	return Range{to, start, end, Applied, "calls from " + from + " may be missing, as " + why}
+func missedRun(from, to string, start, end time.Time, why mark.Code) Range {
+	return Range{Region: to, Start: start, End: end, State: Applied, Reason: why.In(from)}
 }
 
 // with adds a run, and joins it to one that is at most so far from it.
@@ -57,27 +50,18 @@ func (r *Region) missedWith(more missed) missed {
 
 // onlyTrailing reports whether a missed run matters only where there are Trailing orphans.
 func onlyTrailing(m Range) bool {
-	return strings.HasSuffix(m.Reason, oldKeysGone) || strings.HasSuffix(m.Reason, windowsGone)
+	return m.Reason.Code == mark.OldKeysGone || m.Reason.Code == mark.WindowsGone
 }
 
 // onlyOrphans reports whether a missed run matters only where there are orphans of any kind.
-func onlyOrphans(m Range) bool { return strings.HasSuffix(m.Reason, someKeysGone) }
-
-// fromCaller returns a missed run's reason as the callers' region gives it.
-func fromCaller(m Range) string {
-	_, why, _ := strings.Cut(m.Reason, " may be missing, as ")
-	if why == keysGone {
-		why = "this region no longer had their keys"
-	}
-	return "calls to " + m.Region + " may be missing, as " + why
-}
+func onlyOrphans(m Range) bool { return m.Reason.Code == mark.SomeKeysGone }
 
 // missedKeys returns the windows of some askers, whose asks have not met all keys of r's window. near is the reason for those that are near it.
-func (r *Region) missedKeys(askers []asker, window time.Time, near string) (ms missed) {
+func (r *Region) missedKeys(askers []asker, window time.Time, near mark.Code) (ms missed) {
 	for _, by := range askers {
 		why := near
 		if by.Start.Sub(window).Abs() > stitch.Near+r.Length {
-			why = oldKeysGone
+			why = mark.OldKeysGone
 		}
 		for share := range by.Shares(by.Oldest, by.lastUse()) { // late spans count in their own windows
 			ms = ms.add(r, by.region, share.Window, why)
@@ -91,7 +75,7 @@ func (v *View) missedWindows(r *Region) (ms missed) {
 	for _, rec := range r.unjoined(r) {
 		for _, other := range v.Regions {
 			if rec.asks() && other.Horizon.Sums.After(clock.Later(other.First, rec.Start.Add(-stitch.Reach))) {
-				ms = ms.with(missedRun(other.Name, r.Name, rec.Oldest, rec.Newest.Add(rec.Length), windowsGone), 0)
+				ms = ms.with(missedRun(other.Name, r.Name, rec.Oldest, rec.Newest.Add(rec.Length), mark.WindowsGone), 0)
 			}
 		}
 	}
@@ -125,7 +109,7 @@ func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, aske
 			return nil, err
 		}
 		for _, w := range windows {
-			ms = ms.add(r, askers[0].region, w, modelGone)
+			ms = ms.add(r, askers[0].region, w, mark.ModelGone)
 		}
 	}
 	if len(ms) == 0 || rec == nil || rec.Sums.Name == "" {
@@ -138,7 +122,7 @@ func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, aske
 	}
 	open, _, err := sums.OpenWindows(data, rec.Sums.IndexBytes, rec.lastUse())
 	for _, w := range open {
-		ms = ms.add(r, r, w, modelGone)
+		ms = ms.add(r, r, w, mark.ModelGone)
 	}
 	return ms, err
 }

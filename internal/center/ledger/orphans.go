@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -16,18 +17,6 @@ import (
 
 // A call is missing only where a fragment has found no parent. The keeper counts those by window. So what
 // may have kept a parent away, anywhere in reach, marks the windows that have such fragments, and no others.
-
-const (
-	calleesTooLate = "calls may be missing, as some spans came too late to be joined with their callers"
-	callersDoubted = "calls may be missing, as a shard that restarted, moved or was full could not look up the callers of some spans"
-	callsMisplaced = "calls may be counted for the wrong caller" + fittedApart
-	callersTooLate = "some of its spans came too late to be joined"
-	spansMisplaced = "spans may be under the wrong parent" + fittedApart
-	fittedApart    = ", as a client and its server share an id and were fitted apart"
-
-	// NestingHidden is the reason of the windows that Misnested returns.
-	NestingHidden = "a nested span may be counted as a request" + fittedApart
-)
 
 // unpackOrphans adds a Record's Orphans to some counts, which are by window in Unix milliseconds.
 func unpackOrphans(counts map[int64]sums.Orphans, packed []byte) {
@@ -86,10 +75,10 @@ func (r *Region) WithOrphans(from, to time.Time) (orphaned, exposed []time.Time)
 func (r *Region) Misplaced(from, to time.Time) (runs []Range) {
 	for window, o := range r.orphans(from, to) {
 		if o.Misplaced > 0 {
-			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, spansMisplaced})
+			runs = append(runs, r.marked(window, window.Add(r.Length), mark.SpansMisplaced.Reason()))
 		}
 	}
-	return joinRuns(runs)
+	return mark.Join(runs)
 }
 
 // Misnested returns those of these windows in which such a span may be nested in its true parent.
@@ -107,7 +96,7 @@ func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range)
 	var all, trailing []time.Time
 	for window, o := range r.orphans(from, to) {
 		if o.Misplaced > 0 {
-			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, callsMisplaced})
+			runs = append(runs, r.marked(window, window.Add(r.Length), mark.CallsMisplaced.Reason()))
 		}
 		if o.All > 0 {
 			all = append(all, window)
@@ -116,46 +105,46 @@ func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range)
 			trailing = append(trailing, window)
 		}
 		if o.TooLate > 0 {
-			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, calleesTooLate})
+			runs = append(runs, r.marked(window, window.Add(r.Length), mark.CalleesTooLate.Reason()))
 		}
 		if o.Doubted > 0 {
-			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, callersDoubted})
+			runs = append(runs, r.marked(window, window.Add(r.Length), mark.CallersDoubted.Reason()))
 		}
 	}
-	mark := func(windows []time.Time, cause Range) {
+	add := func(windows []time.Time, cause Range) {
 		first, _ := slices.BinarySearchFunc(windows, Floor(cause.Start, r.Length), time.Time.Compare)
 		for _, w := range windows[first:] {
 			if !w.Before(cause.End) {
 				break
 			}
-			runs = append(runs, Range{r.Name, w, w.Add(r.Length), Applied, cause.Reason})
+			runs = append(runs, r.marked(w, w.Add(r.Length), cause.Reason))
 		}
 	}
 	for i := 0; i < len(callers) && len(all) > 0; i++ {
 		other := callers[i]
 		for _, cause := range slices.Concat(other.losses(from, to, r.reach(), false), other.lateCallers(from, to)) {
-			mark(all, cause)
+			add(all, cause)
 		}
 		if other.Epoch > 0 && r.Next.Sub(other.Next) > max(r.Length, other.Length) || other.silent() { // it is held up, and a caller may end long after its callee
-			mark(all, Range{Start: other.Next.Add(-r.reach()), End: other.Next, Reason: notJoinedYet})
+			add(all, Range{Start: other.Next.Add(-r.reach()), End: other.Next, Reason: mark.NotJoinedYet.Reason()})
 		}
 		for _, m := range other.asked.Missed {
 			if m.Region == r.Name && onlyTrailing(m) {
-				mark(trailing, m)
+				add(trailing, m)
 			} else if m.Region == r.Name && onlyOrphans(m) {
-				mark(all, m)
+				add(all, m)
 			}
 		}
 	}
-	slices.SortFunc(runs, compareRanges)
-	return joinRuns(runs)
+	slices.SortFunc(runs, mark.Compare)
+	return mark.Join(runs)
 }
 
 // lateCallers returns the times around a range for which r brought spans that were out of reach of their callees' models.
 func (r *Region) lateCallers(from, to time.Time) (late []Range) {
 	for _, rec := range r.Records[firstAfter(r.Records, from):] {
 		for share := range rec.lateCallers(from.Add(-r.Length), to.Add(r.Length)) {
-			late = append(late, missedRun(r.Name, "", share.Window.Add(-r.Length), share.Window.Add(2*r.Length), callersTooLate))
+			late = append(late, missedRun(r.Name, "", share.Window.Add(-r.Length), share.Window.Add(2*r.Length), mark.CallersTooLate))
 		}
 	}
 	return late

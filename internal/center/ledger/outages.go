@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/link/spool"
 )
 
@@ -21,11 +22,8 @@ func (r *Region) Outages(from, to time.Time) (runs []Range) {
 			runs = append(runs, Range{Region: r.Name, Start: w.Start, End: w.End, State: Applied})
 		}
 	}
-	return joinRuns(runs)
+	return mark.Join(runs)
 }
-
-// lateTurnedAway is the reason for the mark on windows whose late spans were due in an outage.
-const lateTurnedAway = "its late spans were due while the region could not take them"
 
 // noteLateSpans marks the windows before an outage whose late spans were due in it. Those are as far before it as
 // each of the region's last few whole models had spans before its own window.
@@ -35,7 +33,7 @@ func (b *transaction) noteLateSpans(name string, outage spool.Note) {
 	marks := r.Incomplete(first, outage.From)
 	whole := slices.DeleteFunc(slices.Clone(within(r.Records, first, outage.From)), func(rec *Record) bool {
 		return rec.Lost != "" || slices.ContainsFunc(marks, func(m Range) bool {
-			return spool.Note{Reason: m.Reason}.TurnedAway() && m.Start.Before(rec.End) && m.End.After(rec.Start)
+			return m.Reason.Code.TurnedAway() && m.Start.Before(rec.End) && m.End.After(rec.Start)
 		})
 	})
 	had := map[time.Duration]int{}
@@ -47,7 +45,7 @@ func (b *transaction) noteLateSpans(name string, outage spool.Note) {
 			}
 			from, to := outage.From.Add(-lag), clock.Earlier(outage.To.Add(-lag), rec.End) // later windows have the outage's own mark
 			if had[lag]++; had[lag] == models && from.Before(to) {
-				b.note(name, spool.Note{Reason: lateTurnedAway, From: from, To: to})
+				b.note(name, spool.Note{Reason: mark.LateTurnedAway.Sentence(), From: from, To: to})
 			}
 		}
 	}

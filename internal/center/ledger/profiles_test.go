@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
@@ -106,7 +107,7 @@ func TestLateProfilesThatMakeAFoldedServiceBusyFlagItsWindow(t *testing.T) {
 				}
 				for service, want := range map[string]int{"lifted": 1, "": 1, "light": 0} {
 					p, err := c.Pprof(t.Context(), query.ProfileQuery{Filter: query.Filter{From: at(0), To: at(2), Service: service}}, func(query.Coverage) []string { return nil })
-					if err != nil || len(p.Incomplete) != want || want > 0 && p.Incomplete[0].Reason != query.CoarseStacks {
+					if err != nil || len(p.Incomplete) != want || want > 0 && p.Incomplete[0].Reason != mark.CoarseStacks.Reason() {
 						t.Errorf("the profile of %q: %v, %v", service, p, err)
 					}
 				}

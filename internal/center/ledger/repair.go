@@ -8,13 +8,12 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
-
-const lostCalls = "the center lost some calls between regions or windows"
 
 // Repair deals with a region's file of which the store has no copy left. A roll-up is dropped, sums are made again from
 // their model, and joins from their ends. Without the model a window has sums only, and without either it is lost.
@@ -111,7 +110,7 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string, joins *rejoin
 				return nil, err
 			}
 		case rec.Anchors.Name, rec.Answers.Name: // no more answers are taken, since it is not known which are new
-			c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Start, To: rec.End}})
+			c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: mark.JoinsLost.Sentence(), From: rec.Start, To: rec.End}})
 			rec.Withheld, rec.Anchors, rec.Answers = false, File{}, File{}
 		default:
 			if !slices.ContainsFunc(rec.Joins.partFiles(), func(f File) bool { return f.Name == file }) {
@@ -195,7 +194,7 @@ func (l *Ledger) joined(ctx context.Context, r *Region, rec *Record) (j sums.Joi
 // lose returns rec as a lost window, and removes its data from every view.
 func (r *Region) lose(c *change, rec *Record) Record {
 	r.dropRollups(c, rec, func(*Rollup) bool { return true })
-	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
+	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(mark.HeldByLostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
 		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, AppliedAt: rec.AppliedAt,
 		Fresh: rec.Fresh, Resumed: rec.Resumed, Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans, Progress: rec.Progress,
@@ -213,5 +212,5 @@ func (r *Region) dropRollups(c *change, rec *Record, match func(*Rollup) bool) {
 }
 
 func lostJoins(joins *Record) notes {
-	return notes{{Reason: lostCalls, From: joins.Oldest, To: joins.Newest.Add(joins.Length)}}
+	return notes{{Reason: mark.JoinsLost.Sentence(), From: joins.Oldest, To: joins.Newest.Add(joins.Length)}}
 }

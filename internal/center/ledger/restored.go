@@ -3,11 +3,11 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
@@ -20,8 +20,7 @@ import (
 
 // maybeRestored returns the mark of a record that has Resumed around a restore of the center.
 func (r *Record) maybeRestored(center Period) spool.Note {
-	const reason = "the center was restored from a backup before %s, and the region was down then. If it was restored too, what it acknowledged after its backup is lost"
-	return spool.Note{Reason: fmt.Sprintf(reason, center.To.Format(time.RFC3339)), From: r.Start.Add(-span.MaxLate), To: r.Resumed.Add(span.MaxEarly)}
+	return spool.Note{Reason: mark.MaybeRestored.With(center.To.Format(time.RFC3339)).String(), From: r.Start.Add(-span.MaxLate), To: r.Resumed.Add(span.MaxEarly)}
 }
 
 // Period is the time from one moment to another, both included.
@@ -76,19 +75,19 @@ func (l *Ledger) copied(ctx context.Context) int64 {
 	}
 }
 
-// markRestored calls mark for the windows that lack data if the region was restored together with the center.
+// markRestored calls add for the windows that lack data if the region was restored together with the center.
 // Until a restored center books its loss, at the next delivery, it also marks those that the lost models may have added to.
-func (r *Region) markRestored(mark func(start, end time.Time, reason string)) {
+func (r *Region) markRestored(add func(start, end time.Time, reason mark.Reason)) {
 	if r.Epoch > 0 && r.Heartbeat != nil && !r.Heartbeat.Status.Confirmed.Before(r.Next) {
-		mark(r.Next.Add(-span.MaxLate), r.Next, "the center lacks later windows that it had confirmed, and those may have held some of its spans")
+		add(r.Next.Add(-span.MaxLate), r.Next, mark.ConfirmedLost.Reason())
 	} else if r.Epoch > 0 && r.unheard {
-		mark(r.Next.Add(-span.MaxLate), r.Next, "the center started from a copy of its data, and does not know yet whether it had confirmed later windows")
+		add(r.Next.Add(-span.MaxLate), r.Next, mark.CenterCopied.Reason())
 	}
 	for _, restore := range r.centerRestores {
 		for _, rec := range r.resumed {
 			if !rec.Start.After(restore.To) && !rec.Resumed.Before(restore.From) {
 				n := rec.maybeRestored(restore)
-				mark(n.From, n.To, n.Reason)
+				add(n.From, n.To, mark.Read(n.Reason))
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/node/coord"
 )
 
@@ -216,7 +217,7 @@ func (l *Ledger) expiry(ctx context.Context, r *Region, target Horizon, held hol
 				}
 				c.replace(kind, rec, kept)
 				if early && kept == nil {
-					c.put(kindNotes, "early-"+rec.name, notes{{Reason: earlySumsGone, From: clock.Later(until, rec.Oldest), To: rec.lastUse()}})
+					c.put(kindNotes, "early-"+rec.name, notes{{Reason: mark.EarlySumsGone.Sentence(), From: clock.Later(until, rec.Oldest), To: rec.lastUse()}})
 				}
 				h.Sums = clock.Later(h.Sums, until)
 			case !rec.due().After(target.Models) && rec.Model.Name != "" && !rec.empty():

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/center/mark"
 	"tracefold/internal/link"
 )
 
@@ -12,14 +13,6 @@ import (
 // former voters that start without the present ones. Or the window was found lost, and its model turns up after all.
 //
 // Such a second model is always stored. Unless it may replay data (see writers.go), it also counts, as late data does.
-
-// The reasons for the marks on the windows that a second model has data for. Each takes the model's window.
-const (
-	secondCounted = "a second model of %s was added, so resends may be counted twice, and calls to other models may be missing"
-	secondLonger  = "the model of %s has longer windows, and the spans of each count at its start"
-	secondKept    = "the region sealed the window of %s a second time, and that model was not applied"
-	madeAgain     = "the model of %s was applied and also made again, so some spans may be counted twice"
-)
 
 // second reports whether r is a second model that counts.
 func (r *Record) second() bool { return !r.With.IsZero() }
@@ -71,23 +64,23 @@ func (r *Region) countsAsSecond(p link.SentWindow) bool {
 
 // bookSecond books a model for a decided window.
 func (b *transaction) bookSecond(a *arrival) {
-	rec, reason := a.record, secondKept
+	rec, reason := a.record, mark.SecondKept
 	switch {
 	case !rec.Oldest.IsZero() || a.counts && a.Oldest.IsZero():
-		rec.With, rec.AppliedAt, reason = b.head.Next, b.now(), secondCounted
+		rec.With, rec.AppliedAt, reason = b.head.Next, b.now(), mark.SecondCounted
 		rec.Withheld = rec.Withheld && (a.Model != nil || rec.Answers.Name != "" || rec.SpanIndex.Name != "") // a model that turned up here has outlived its region's reserve
 		if rec.Merged == nil {
 			b.noteWriters(a)
 		}
 		if rec.Length > b.before.lengthAt(rec.Start) {
-			b.noteReach(a, secondLonger)
+			b.noteReach(a, mark.SecondLonger)
 		}
 		b.head.BadTimes, b.head.ForgottenTimes = b.head.BadTimes.With(a.BadTimes), b.head.ForgottenTimes.With(a.BadTimes)
 		for _, n := range a.Notes {
 			b.note(rec.Hash, n)
 		}
 	case overtaken(a.SentWindow, b.before.Record(a.Start)):
-		reason = madeAgain
+		reason = mark.MadeAgain
 	}
 	b.put(kindConflict, timeName(rec.Start)+"-"+rec.Hash, rec)
 	b.noteReach(a, reason)

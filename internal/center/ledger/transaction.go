@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
 )
@@ -81,7 +82,7 @@ func (b *transaction) book(a *arrival) {
 	if !a.Restored.IsZero() && !a.Restored.Equal(b.head.Restored) { // the chain may show nothing
 		b.head.Restored, b.head.Relearning, b.head.ForgottenTimes = a.Restored, relearn, b.head.BadTimes
 		b.note(rec.Hash, spool.Note{
-			Reason: fmt.Sprintf("the region started from copies of its data at %s, and what it acknowledged after they were made is lost", a.Restored.Format(time.RFC3339)),
+			Reason: mark.RegionRestored.With(a.Restored.Format(time.RFC3339)).String(),
 			From:   cmp.Or(a.RestoredFrom, rec.Start).Add(-span.MaxLate), To: a.Restored.Add(span.MaxEarly),
 		})
 	}
@@ -89,7 +90,7 @@ func (b *transaction) book(a *arrival) {
 	b.head.Next, b.head.Length, b.head.Hash = rec.End, rec.Length, rec.Hash
 	rec.Epoch = b.head.Epoch
 	if rec.AppliedAt = b.now(); rec.Lost != "" {
-		b.noteReach(a, lostModel)
+		b.noteReach(a, mark.HeldByLostModel)
 	}
 	b.noteWriters(a)
 	b.mark(a)
@@ -114,12 +115,13 @@ func (b *transaction) mark(a *arrival) {
 		b.head.Relearning = max(b.head.Relearning-rec.Length, 0)
 	}
 	for _, n := range a.Notes {
-		if n.Reason == unreadReason { // it will be replaced, so no other may be joined to it
+		code := mark.Read(n.Reason).Code
+		if code == mark.Unread { // it will be replaced, so no other may be joined to it
 			b.note(rec.Hash+"-unread", n)
 		} else {
 			b.note(rec.Hash, n)
 		}
-		if n.TurnedAway() {
+		if code.TurnedAway() {
 			b.noteLateSpans(rec.Hash, n)
 		}
 	}
@@ -135,8 +137,6 @@ func (b *transaction) mark(a *arrival) {
 	}
 	b.head.Recounts = recounts
 }
-
-const lostModel = "the lost model of %s held some of its data"
 
 // loseUntil records any windows between the last one and rec as lost.
 func (b *transaction) loseUntil(rec *Record, why string) {
@@ -161,7 +161,7 @@ func (b *transaction) breakWithin(reach spool.Reach, rec *Record, why string) {
 		from = clock.Earlier(from, clock.Earlier(b.head.Next, *unread).Add(-span.MaxLate))
 	}
 	b.note(rec.Hash, spool.Note{
-		Reason: fmt.Sprintf("%s before %s, and what was lost may have held some of its spans", why, rec.Start.Format(time.RFC3339)),
+		Reason: mark.ChainBroken.With(why + " before " + rec.Start.Format(time.RFC3339)).String(),
 		From:   from, To: clock.Later(to, rec.Start),
 	})
 }
@@ -186,14 +186,14 @@ func (b *transaction) expired(t time.Time) bool {
 }
 
 // noteReach marks the windows that an arrival's model has data for.
-func (b *transaction) noteReach(a *arrival, reason string) {
+func (b *transaction) noteReach(a *arrival, reason mark.Code) {
 	if !a.Oldest.IsZero() {
 		b.note(a.record.Hash, reachNote(reason, a.record, a.Oldest, a.Newest))
 	}
 }
 
-func reachNote(reason string, rec *Record, oldest, newest time.Time) spool.Note {
-	return spool.Note{Reason: fmt.Sprintf(reason, rec.Start.Format(time.RFC3339)), From: oldest, To: newest.Add(rec.Length)}
+func reachNote(reason mark.Code, rec *Record, oldest, newest time.Time) spool.Note {
+	return spool.Note{Reason: reason.With(rec.Start.Format(time.RFC3339)).String(), From: oldest, To: newest.Add(rec.Length)}
 }
 
 func (b *transaction) note(name string, n spool.Note) {

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/link/spool"
 )
 
 // A call needs the windows of both its ends, so what one region lacks, the calls of every region with cut ends may lack.
-
-const notJoinedYet = "calls from windows that are not delivered or not joined yet may be missing"
 
 // Joined returns the end of r's windows whose calls wait for no model to be delivered or joined.
 func (v *View) Joined(r *Region) time.Time { return v.joinedButBefore(r, time.Time{}) }
@@ -66,7 +65,7 @@ func (v *View) lateUnjoined(from, to time.Time) (late []Range) {
 				continue
 			}
 			for share := range rec.Shares(from, clock.Earlier(to, rec.Start)) {
-				late = append(late, Range{Start: share.Window, End: share.Window.Add(rec.Length), Reason: notJoinedYet})
+				late = append(late, Range{Start: share.Window, End: share.Window.Add(rec.Length), Reason: mark.NotJoinedYet.Reason()})
 			}
 		}
 	}
@@ -85,7 +84,7 @@ func timesOf(windows []time.Time, length time.Duration) (all spool.Times) {
 func (v *View) lateDoubled(r *Region, from, to time.Time) (late []Range) {
 	add := func(start, end time.Time) {
 		if start, end = clock.Later(start, from), clock.Earlier(end, to); start.Before(end) {
-			late = append(late, Range{Start: start, End: end, Reason: notJoinedYet})
+			late = append(late, Range{Start: start, End: end, Reason: mark.NotJoinedYet.Reason()})
 		}
 	}
 	var open spool.Times
@@ -118,7 +117,7 @@ func (v *View) lateDoubled(r *Region, from, to time.Time) (late []Range) {
 // Unjoined returns the runs of r's windows in an aligned range that may lack some calls, to r or from it.
 func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 	if start, end := clock.Later(v.Joined(r), from), clock.Earlier(r.Next, to); start.Before(end) {
-		runs = append(runs, Range{r.Name, start, end, Applied, notJoinedYet})
+		runs = append(runs, r.marked(start, end, mark.NotJoinedYet.Reason()))
 	}
 	joined := clock.Earlier(to, v.Joined(r))
 	causes := slices.Concat(v.withoutKeys(r, from, to), v.lateUnjoined(from, joined), v.lateDoubled(r, from, joined))
@@ -130,30 +129,30 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 			if m.Region == r.Name {
 				runs = append(runs, m)
 			} else if other == r {
-				causes = append(causes, Range{Start: m.Start, End: m.End, Reason: fromCaller(m)})
+				causes = append(causes, Range{Start: m.Start, End: m.End, Reason: m.Reason.AtCaller(m.Region)})
 			}
 		}
 		causes = append(causes, other.losses(from, to, r.Length, other == r)...) // the two ends are mostly in one window, or adjoining ones
 	}
 	causes = append(r.withEnds(causes, from, to), r.orphaned(from, to, v.Regions...)...)
-	slices.SortFunc(causes, compareRanges)
-	return append(runs, joinRuns(causes)...)
+	slices.SortFunc(causes, mark.Compare)
+	return append(runs, mark.Join(causes)...)
 }
 
 // losses returns the times, around a range, that are at most so far from r's lost and incomplete windows.
 // For r's own answers, which name the incomplete ones already, it has only the times beside those.
 func (r *Region) losses(from, to time.Time, far time.Duration, own bool) (losses []Range) {
 	from, to = r.Align(from.Add(-far), to.Add(far))
-	add := func(run Range, state string) {
-		losses = append(losses, Range{Start: run.Start.Add(-far), End: run.End.Add(far), Reason: "calls may be missing, as windows of " + r.Name + " are " + state})
+	add := func(run Range, why mark.Code) {
+		losses = append(losses, Range{Start: run.Start.Add(-far), End: run.End.Add(far), Reason: why.In(r.Name)})
 	}
 	for _, gap := range r.Gaps(from, to, false) {
 		if gap.State == Lost {
-			add(gap, "lost")
+			add(gap, mark.OtherLost)
 		}
 	}
 	for _, run := range r.Incomplete(from, to) {
-		if add(run, "incomplete"); own {
+		if add(run, mark.OtherIncomplete); own {
 			around := losses[len(losses)-1]
 			losses[len(losses)-1].End = run.Start
 			losses = append(losses, Range{Start: run.End, End: around.End, Reason: around.Reason})
@@ -179,11 +178,11 @@ func (r *Region) withEnds(causes []Range, from, to time.Time) (runs []Range) {
 	for _, c := range causes {
 		first, _ := slices.BinarySearchFunc(windows, Floor(c.Start, r.Length), time.Time.Compare)
 		if end, _ := slices.BinarySearchFunc(windows, c.End, time.Time.Compare); first < end {
-			runs = append(runs, Range{r.Name, windows[first], windows[end-1].Add(r.Length), Applied, c.Reason})
+			runs = append(runs, r.marked(windows[first], windows[end-1].Add(r.Length), c.Reason))
 		}
 	}
-	slices.SortFunc(runs, compareRanges)
-	return joinRuns(runs)
+	slices.SortFunc(runs, mark.Compare)
+	return mark.Join(runs)
 }
 
 // Elsewhere returns the runs of r's windows in an aligned range whose calls other regions, in which they are kept, do not hold yet or any more.
@@ -194,12 +193,12 @@ func (v *View) Elsewhere(r *Region, from, to time.Time) []Range {
 			continue
 		}
 		if first, due := other.firstUnjoined(r); due {
-			causes = append(causes, Range{Start: first, End: r.Next, Reason: notJoinedYet})
+			causes = append(causes, Range{Start: first, End: r.Next, Reason: mark.NotJoinedYet.Reason()})
 		}
 		causes = append(causes, other.orphaned(from, to, r)...)
 		for _, gap := range other.Gaps(from, to, false) {
 			if gap.State == Expired {
-				causes = append(causes, Range{Start: gap.Start, End: gap.End, Reason: "calls to " + other.Name + " may be missing, as its windows have expired"})
+				causes = append(causes, Range{Start: gap.Start, End: gap.End, Reason: mark.OtherExpired.In(other.Name)})
 			}
 		}
 	}

@@ -1,26 +1,25 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"sort"
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/link/spool"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/span"
 )
 
 // State is what became of a window.
-type State string
+type State = mark.State
 
-// The states. A lost window shows only what other models add to it, and a pending or expired one nothing.
+// The states, which package mark describes.
 const (
-	Applied State = "applied"
-	Pending State = "pending"
-	Lost    State = "lost"
-	Expired State = "expired"
+	Applied = mark.Applied
+	Pending = mark.Pending
+	Lost    = mark.Lost
+	Expired = mark.Expired
 )
 
 // Window is one window of one region.
@@ -43,12 +42,11 @@ type Window struct {
 }
 
 // Range is a run of windows of one region that need a warning.
-type Range struct {
-	Region string    `json:"region"`
-	Start  time.Time `json:"start"`
-	End    time.Time `json:"end"`
-	State  State     `json:"state"`
-	Reason string    `json:"reason,omitempty"`
+type Range = mark.Mark
+
+// marked returns a run of r's applied windows that have a reason.
+func (r *Region) marked(start, end time.Time, why mark.Reason) Range {
+	return Range{Region: r.Name, Start: start, End: end, State: Applied, Reason: why}
 }
 
 // Align widens a range to whole windows.
@@ -110,9 +108,6 @@ func (r *Region) shares(rec *Record, from, to time.Time) iter.Seq[Share] {
 	}
 }
 
-// NeverDelivered is the reason of the gap of a region that has no window yet.
-const NeverDelivered = "the region has never delivered a window"
-
 // undelivered is the most past windows that are listed of a region that never delivered.
 const undelivered = 20_000
 
@@ -156,9 +151,10 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 		}
 	}
 	for _, n := range r.Incomplete(from, to) {
+		reason := n.Reason.String()
 		for i := at(n.Start); i < len(list) && list[i].Start.Before(n.End); i++ {
-			if w := &list[i]; (w.State == Applied || w.State == Lost && r.Shows(w.Start)) && !slices.Contains(w.Incomplete, n.Reason) {
-				w.Incomplete = append(w.Incomplete, n.Reason)
+			if w := &list[i]; (w.State == Applied || w.State == Lost && r.Shows(w.Start)) && !slices.Contains(w.Incomplete, reason) {
+				w.Incomplete = append(w.Incomplete, reason)
 			}
 		}
 	}
@@ -191,88 +187,71 @@ func (r *Region) window(start, next time.Time) Window {
 // With models, it is for answers that need the models and not only their sums.
 func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	var gaps []Range
-	add := func(start, end time.Time, state State, reason string) {
+	add := func(start, end time.Time, state State, reason mark.Reason) {
 		start, end = clock.Later(start, from), clock.Earlier(end, to)
 		if start.Before(end) {
 			gaps = append(gaps, Range{Region: r.Name, Start: start, End: end, State: state, Reason: reason})
 		}
 	}
 	if r.Epoch == 0 {
-		add(from, to, Pending, NeverDelivered)
+		add(from, to, Pending, mark.NeverDelivered.Reason())
 		return gaps
 	}
 	horizon := r.horizon(models)
 	if !horizon.IsZero() {
-		add(r.First.Add(-span.MaxLate), clock.Earlier(horizon, r.Next), Expired, "")
+		add(r.First.Add(-span.MaxLate), clock.Earlier(horizon, r.Next), Expired, mark.Reason{})
 	}
 	for _, rec := range r.lost[firstAfter(r.lost, from):] {
-		add(clock.Later(rec.Start, horizon), rec.End, Lost, rec.Lost)
+		add(clock.Later(rec.Start, horizon), rec.End, Lost, mark.ReadLoss(rec.Lost))
 	}
 	for _, rec := range r.models {
 		if models && rec.ModelLost {
-			add(clock.Later(rec.Oldest, horizon), clock.Earlier(rec.Newest.Add(rec.Length), r.Next), Lost, "the center lost a model, and has only its sums")
+			add(clock.Later(rec.Oldest, horizon), clock.Earlier(rec.Newest.Add(rec.Length), r.Next), Lost, mark.ModelLost.Reason())
 		}
 	}
 	if models {
 		gaps = append(gaps, r.earlyGaps(clock.Later(from, horizon), to)...)
 	}
-	add(r.Next, to, Pending, "")
-	slices.SortStableFunc(gaps, compareRanges)
+	add(r.Next, to, Pending, mark.Reason{})
+	slices.SortStableFunc(gaps, mark.Compare)
 	return gaps
 }
-
-// unreadReason is for a mark that no note holds. Version 1 kept it in notes, which the next later entry replaces.
-const unreadReason = "acknowledged data may be on nodes that were away at the seal"
 
 // Incomplete returns the runs of decided windows in an aligned range that may lack data, or
 // have some twice. Runs for different reasons may overlap each other, and lost windows.
 func (r *Region) Incomplete(from, to time.Time) []Range {
 	from, to = clock.Later(from, r.Horizon.Sums), clock.Earlier(to, r.Next)
 	var runs []Range
-	mark := func(start, end time.Time, reason string) {
+	add := func(start, end time.Time, reason mark.Reason) {
 		if !end.After(from) || !start.Before(to) {
 			return
 		}
 		if start, end = r.Align(clock.Later(start, from), clock.Earlier(end, to)); start.Before(end) {
-			runs = append(runs, Range{Region: r.Name, Start: start.UTC(), End: end.UTC(), State: Applied, Reason: reason})
+			runs = append(runs, r.marked(start.UTC(), end.UTC(), reason))
 		}
 	}
 	for _, ns := range r.notes {
 		for _, n := range ns {
-			if n.Reason != unreadReason || r.Unread == nil {
-				mark(n.From, n.To, n.Reason)
+			if !n.To.After(from) || !n.From.Before(to) {
+				continue
+			}
+			// Entries of version 1 had the mark for unread data in a note, which any later entry's Unread replaces.
+			if reason := mark.Read(n.Reason); reason.Code != mark.Unread || r.Unread == nil {
+				add(n.From, n.To, reason)
 			}
 		}
 	}
-	r.markRestored(mark)
+	r.markRestored(add)
 	if r.Unread != nil && !r.Unread.IsZero() { // it may hold late spans
-		mark(r.Unread.Add(-span.MaxLate), r.Next, unreadReason)
+		add(r.Unread.Add(-span.MaxLate), r.Next, mark.Unread.Reason())
 	}
 	for _, whole := range r.unchecked {
 		for rec := range whole.each(from, to) {
 			for share := range r.shares(rec, from, clock.Earlier(to, rec.Forgotten)) {
-				mark(share.Window, share.Window.Add(rec.Length), spool.Unchecked)
+				add(share.Window, share.Window.Add(rec.Length), mark.Unchecked.Reason())
 			}
 		}
 	}
-	slices.SortFunc(runs, compareRanges)
-	return joinRuns(runs)
-}
-
-// joinRuns makes one of sorted runs that overlap or adjoin, and have the same reason. Views show
-// only the first few, so repeats of one reason would hide the others.
-func joinRuns(runs []Range) (joined []Range) {
-	last := map[string]int{}
-	for _, r := range runs {
-		if i, ok := last[r.Reason]; ok && !r.Start.After(joined[i].End) {
-			joined[i].End = clock.Later(joined[i].End, r.End)
-			continue
-		}
-		last[r.Reason], joined = len(joined), append(joined, r)
-	}
-	return joined
-}
-
-func compareRanges(a, b Range) int {
-	return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Reason, b.Reason))
+	slices.SortFunc(runs, mark.Compare)
+	return mark.Join(runs)
 }

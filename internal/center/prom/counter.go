@@ -13,6 +13,7 @@ import (
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
@@ -104,10 +105,10 @@ func (s *selector) labels(m *metric, rows *rows, key query.Labels) *labels.Build
 // setAsideUnjudged removes the spans that a filter can neither take nor refuse. Beside them, no match does not mean zero.
 func (src *source) setAsideUnjudged(g group, tracks []*track) []*track {
 	return slices.DeleteFunc(tracks, func(tr *track) bool {
-		if tr.Lacks != "" && len(tr.points) > 0 {
-			src.note(&src.warnings, tr.Lacks)
+		if tr.Lacks.Code != "" && len(tr.points) > 0 {
+			src.note(&src.warnings, tr.Lacks.String())
 		} else if tr.Unjudged && len(tr.points) > 0 {
-			src.note(&src.warnings, query.Unjudged)
+			src.note(&src.warnings, mark.Unjudged.Sentence())
 			for i, st := range g.list {
 				at, _ := slices.BinarySearchFunc(tr.points, st.from, func(p query.Point, t time.Time) int { return p.Start.Compare(t) })
 				g.list[i].known = st.known && (at == len(tr.points) || !tr.points[at].Start.Before(st.to))
@@ -182,7 +183,7 @@ func (t *table) warnOfFlags() {
 		t.note(&t.warnings, fmt.Sprintf("some of these spans are coarsened: their durations are within %.1f%%", 100*t.worstError))
 	}
 	if t.mayBeLow {
-		t.note(&t.warnings, query.FoldedAway)
+		t.note(&t.warnings, mark.FoldedAway.Sentence())
 	}
 }
 

@@ -160,7 +160,7 @@ func TestCallsWhoseKeysAreGoneAreMarked(t *testing.T) {
 			}
 		}
 		got := edges(t, a.settled(), query.SumsQuery{Filter: query.Filter{Regions: []string{"r0"}}, Table: sums.Callers})
-		if len(got.Incomplete) != 1 || !strings.Contains(got.Incomplete[0].Reason, "calls from r1 may be missing") {
+		if len(got.Incomplete) != 1 || !strings.Contains(got.Incomplete[0].Reason.String(), "calls from r1 may be missing") {
 			t.Errorf("incomplete: %v", got.Incomplete)
 		}
 	})

@@ -236,7 +236,7 @@ func TestNoUnmarkedAnswerDependsOnWhereAStrangerWasCut(t *testing.T) {
 			drawing{seed: seed, traces: 30, cut: cut, strangers: true}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
 				got, marked := toldOrMarked(t, c)
 				for answer, run := range marked {
-					if !strings.Contains(run.Reason, "share an id") {
+					if !strings.Contains(run.Reason.String(), "share an id") {
 						t.Errorf("%s: %+v", answer, run)
 					}
 					excused := func(what string, _ int) bool { return strings.HasPrefix(what, "["+answer+" ") }

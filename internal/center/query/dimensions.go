@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
 )
@@ -146,9 +147,6 @@ func (q *SumsQuery) dimension(region string, k sums.Key, key string) (value stri
 	return value, value != "" || k.Marks&sums.Unknown == 0 && (q.calls() || sums.SplitBy(k.Dimensions.Value(span.DimAdded), key))
 }
 
-// Unjudged is the reason why an answer lacks some spans.
-const Unjudged = "the filter cannot be applied to spans whose dimensions were folded, or did not yet include its key"
-
 func (s *selection) unjudged(found *Series, step time.Duration) (runs []ledger.Range) {
 	for _, sc := range s.scopes {
 		from, to := clock.Later(sc.from, sc.First), clock.Earlier(sc.to, sc.Next)
@@ -156,7 +154,7 @@ func (s *selection) unjudged(found *Series, step time.Duration) (runs []ledger.R
 			from, to = found.Points[0].Start, found.Points[len(found.Points)-1].Start.Add(max(step, sc.Length))
 		}
 		if found.Region == "" || found.Region == sc.Name {
-			runs = append(runs, ledger.Range{Region: sc.Name, Start: from, End: to, State: ledger.Applied, Reason: Unjudged})
+			runs = append(runs, ledger.Range{Region: sc.Name, Start: from, End: to, State: ledger.Applied, Reason: mark.Unjudged.Reason()})
 		}
 	}
 	return runs

@@ -1,11 +1,8 @@
 package query
 
-import "tracefold/internal/center/sums"
-
-// The reasons why some open calls of an answer may be wrong, though none is missing.
-const (
-	Guessed      = "failed calls that name no service count for the one that answered their like, and may have been meant for another; set peer.service on their spans"
-	MayBeProxied = "some calls that no span answered may have passed a proxy that sends no spans, and then also count from " + sums.CallerNotSeen
+import (
+	"tracefold/internal/center/mark"
+	"tracefold/internal/center/sums"
 )
 
 // doubtedCalls counts an answer's.
@@ -24,5 +21,5 @@ func (a *adder) doubts() []*Series {
 			of[at.stepOf] = true
 		}
 	}
-	return append(a.lacking(steps[sums.Guessed], Guessed), a.lacking(steps[sums.MayCountTwice], MayBeProxied)...)
+	return append(a.lacking(steps[sums.Guessed], mark.Guessed.Reason()), a.lacking(steps[sums.MayCountTwice], mark.MayBeProxied.Reason())...)
 }

@@ -16,6 +16,7 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/node/store"
 )
 
@@ -184,7 +185,7 @@ func (s *selection) coverage(models bool) Coverage {
 		if s.view.Region(name) == nil {
 			c.Gaps = append(c.Gaps, ledger.Range{
 				Region: name, Start: clamp(s.From), End: clamp(cmp.Or(s.To, s.engine.Now())),
-				State: ledger.Pending, Reason: "the center knows no region of this name",
+				State: ledger.Pending, Reason: mark.UnknownRegion.Reason(),
 			})
 		}
 	}

@@ -10,14 +10,12 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/model/names"
 	"tracefold/internal/span"
 )
-
-// FoldedAway is the reason why an answer lacks some spans. See sums.Catch.
-const FoldedAway = "some of these spans may be counted under a folded name"
 
 // Named has q take only one name, unless that is empty.
 func (q *SumsQuery) Named(name string) {
@@ -233,11 +231,11 @@ func (a *adder) flagFolds(all []*Series) []*Series {
 			}
 		}
 	}
-	return append(all, a.lacking(unseen, FoldedAway)...)
+	return append(all, a.lacking(unseen, mark.FoldedAway.Reason())...)
 }
 
 // lacking returns, for each region of some steps, a series that Lacks something in them.
-func (a *adder) lacking(steps map[stepOf]bool, reason string) (all []*Series) {
+func (a *adder) lacking(steps map[stepOf]bool, reason mark.Reason) (all []*Series) {
 	for _, at := range slices.SortedFunc(maps.Keys(steps), func(x, y stepOf) int { return cmp.Or(cmp.Compare(x.region, y.region), cmp.Compare(x.start, y.start)) }) {
 		labels := Labels{Region: at.region, Unjudged: true, Lacks: reason}
 		if len(all) == 0 || all[len(all)-1].Labels != labels {
@@ -249,7 +247,7 @@ func (a *adder) lacking(steps map[stepOf]bool, reason string) (all []*Series) {
 }
 
 // runsOf returns the runs of windows of a series, as incomplete for a reason.
-func (s *selection) runsOf(found *Series, step time.Duration, reason string) (runs []ledger.Range) {
+func (s *selection) runsOf(found *Series, step time.Duration, reason mark.Reason) (runs []ledger.Range) {
 	r := s.view.Region(found.Region)
 	for _, p := range found.Points {
 		from, to := p.Start, p.Start.Add(max(step, r.Length))
@@ -282,8 +280,8 @@ func (s *selection) foldedAway(ctx context.Context, operation string) (runs []le
 		if len(runs) > 0 && runs[len(runs)-1].Region == found.Region {
 			continue
 		}
-		if found.Lacks != "" || found.Points[0].MayBeLow {
-			runs = append(runs, s.runsOf(found, 0, FoldedAway)...)
+		if found.Lacks.Code != "" || found.Points[0].MayBeLow {
+			runs = append(runs, s.runsOf(found, 0, mark.FoldedAway.Reason())...)
 		}
 	}
 	return runs, err

@@ -88,7 +88,7 @@ func graphOf(t *testing.T, c *querytest.Center, minutes int, reason string) (cal
 	for minute := range minutes {
 		for _, run := range answer.Incomplete {
 			if !run.Start.After(at(minute)) && run.End.After(at(minute)) && !slices.Contains(marked, minute) {
-				if marked = append(marked, minute); !strings.Contains(run.Reason, reason) {
+				if marked = append(marked, minute); !strings.Contains(run.Reason.String(), reason) {
 					t.Errorf("minute %d: %s", minute, run.Reason)
 				}
 			}

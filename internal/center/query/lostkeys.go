@@ -8,14 +8,12 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
-
-// KeysLost is the reason why an answer lacks some calls.
-const KeysLost = "calls across regions or windows may be missing, as a coarsened model gave up their keys"
 
 // lostKeys returns a series that Lacks calls for each region whose models gave up keys that q's calls may have needed.
 // A model names the service at one end. The other end may be any service, in any region, with spans that no call accounts for.
@@ -103,7 +101,7 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 			maps.Copy(own, others)
 		}
 	}
-	return a.lacking(own, KeysLost), nil
+	return a.lacking(own, mark.KeysGivenUp.Reason()), nil
 }
 
 // markCallees adds the steps with unjoined fragments that may be called from some windows. A call counts in its callee's window.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
@@ -39,7 +40,7 @@ func TestCallsWhoseKeysWereGivenUpAreMarkedAtBothEnds(t *testing.T) {
 			marked  bool
 		}{{sums.Calls, "", true}, {sums.Calls, "orders", true}, {sums.Callers, "ledger", true}, {sums.Callers, "stock", false}, {sums.Calls, "ledger", false}} {
 			answer := edges(t, c, query.SumsQuery{Table: want.table, Filter: query.Filter{Service: want.service}})
-			if slices.ContainsFunc(answer.Incomplete, func(r ledger.Range) bool { return r.Reason == query.KeysLost }) != want.marked {
+			if slices.ContainsFunc(answer.Incomplete, func(r ledger.Range) bool { return r.Reason == mark.KeysGivenUp.Reason() }) != want.marked {
 				t.Errorf("%+v: %v", want, answer.Incomplete)
 			}
 		}

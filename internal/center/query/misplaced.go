@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/model/regen"
 )
 
@@ -18,7 +19,7 @@ func misnested(scopes []scope, q SumsQuery) []*Series {
 			steps[stepOf{sc.Name, "", a.startOf(w)}] = true
 		}
 	}
-	return a.lacking(steps, ledger.NestingHidden)
+	return a.lacking(steps, mark.NestingHidden.Reason())
 }
 
 // treeCoverage is the coverage of an answer that shows which span is under which.

@@ -33,7 +33,7 @@ func TestKeysThatAreGoneMarkBothEndsInTheSpansWindow(t *testing.T) {
 		for region, reason := range map[string]string{"r0": "calls from r1 may be missing", "r1": "calls to r0 may be missing"} {
 			got, found := edges(t, c, query.SumsQuery{Filter: query.Filter{Regions: []string{region}, From: at(1), To: at(2)}, Table: sums.Calls}), false
 			for _, run := range got.Incomplete {
-				found = found || strings.Contains(run.Reason, reason) && !run.Start.After(at(1)) && run.End.After(at(1))
+				found = found || strings.Contains(run.Reason.String(), reason) && !run.Start.After(at(1)) && run.End.After(at(1))
 			}
 			if !found {
 				t.Errorf("%s: %v", region, got.Incomplete)

@@ -14,6 +14,7 @@ import (
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
@@ -78,7 +79,7 @@ func (old oldFlat) delivered(t *testing.T) *querytest.Center {
 }
 
 func lacksKeys(answer *query.Sums) bool {
-	return slices.ContainsFunc(answer.Incomplete, func(r ledger.Range) bool { return r.Reason == query.KeysLost })
+	return slices.ContainsFunc(answer.Incomplete, func(r ledger.Range) bool { return r.Reason == mark.KeysGivenUp.Reason() })
 }
 
 func TestCallsWhoseKeysAnOldModelGaveUpAreMarked(t *testing.T) {
@@ -105,7 +106,7 @@ func TestCallsWhoseKeysAnOldModelGaveUpAreMarked(t *testing.T) {
 						}
 					}
 					result, err := metrics.Run(t.Context(), prom.Query{Text: `increase(traces_service_graph_request_total{server="ledger"}[1m])`, Start: at(m + 1), End: at(m + 1), Step: time.Minute})
-					if err != nil || slices.Contains(result.Warnings, query.KeysLost) != lost {
+					if err != nil || slices.Contains(result.Warnings, mark.KeysGivenUp.Sentence()) != lost {
 						t.Errorf("minute %d in PromQL: %+v, %v", m, result, err)
 					}
 				}

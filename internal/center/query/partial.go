@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 )
-
-// PartOfWindow is why regenerated traces may not be of the range that was asked for.
-const PartOfWindow = "the range cuts a window, in which regenerated times are not exact, so some traces may be from outside the range"
 
 // ValuesInWindow is why a search by tags may both miss traces of its range and have others.
 const ValuesInWindow = "the range cuts a window, and the model does not know at which of its seconds spans had this value"
@@ -35,7 +33,7 @@ func (s *selection) cutWindows(ctx context.Context) (cut []ledger.Range, _ error
 				done()
 			}
 			if outside {
-				cut = append(cut, ledger.Range{Region: sc.Name, Start: start, End: end, State: ledger.Applied, Reason: PartOfWindow})
+				cut = append(cut, ledger.Range{Region: sc.Name, Start: start, End: end, State: ledger.Applied, Reason: mark.PartOfWindow.Reason()})
 			}
 		}
 	}
@@ -70,7 +68,7 @@ func (s *selection) doubtTimes(ctx context.Context, answer *Traces) error {
 	if slices.ContainsFunc(answer.dealt, isCut) {
 		answer.Unknown = append(answer.Unknown, ValuesInWindow)
 	} else if len(cut) > 0 && slices.ContainsFunc(answer.Traces, func(t *regen.Trace) bool { return !slices.ContainsFunc(t.Spans, sure) }) {
-		answer.Unknown = append(answer.Unknown, PartOfWindow)
+		answer.Unknown = append(answer.Unknown, mark.PartOfWindow.Sentence())
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
 )
@@ -53,9 +54,6 @@ func (e *Engine) Pprof(ctx context.Context, q ProfileQuery, comments func(Covera
 	})
 }
 
-// CoarseStacks is the reason on the windows in which a profile's service gave up stacks.
-const CoarseStacks = "stacks were coarsened, so light functions may be missing"
-
 // CoarsenedStacks returns the runs of a filter's windows in which its service gave up stacks.
 func (e *Engine) CoarsenedStacks(ctx context.Context, f Filter) ([]ledger.Range, error) {
 	return run(ctx, e, f, func(ctx context.Context, s *selection) ([]ledger.Range, error) { return s.coarsenedStacks(ctx) })
@@ -78,7 +76,7 @@ func (s *selection) coarsenedStacks(ctx context.Context) (runs []ledger.Range, _
 			case n > 0 && runs[n-1].Region == sc.Name && runs[n-1].End.Equal(w.Start):
 				runs[n-1].End = w.End
 			default:
-				runs = append(runs, ledger.Range{Region: sc.Name, Start: w.Start, End: w.End, State: ledger.Applied, Reason: CoarseStacks})
+				runs = append(runs, ledger.Range{Region: sc.Name, Start: w.Start, End: w.End, State: ledger.Applied, Reason: mark.CoarseStacks.Reason()})
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/span"
@@ -58,7 +59,7 @@ func (e *Engine) proxied(ctx context.Context, s *selection, q SumsQuery) ([]*Ser
 			}
 		}
 	}
-	return a.lacking(steps, fmt.Sprintf("%s; most are from %s to %s", MayBeProxied, worst.Caller, worst.Callee)), nil
+	return a.lacking(steps, mark.MayBeProxied.With("most are from "+worst.Caller+" to "+worst.Callee)), nil
 }
 
 // ends returns which callers and callees a query of calls takes.

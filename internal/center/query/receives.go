@@ -8,18 +8,13 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stitch"
 )
 
-// The reasons why the messages from a topic may be wrong. See sums.Receipt.
-const (
-	ReceivesCounted = "receive spans count as messages, but their service had consumer spans later, so they may have been empty polls, or count twice"
-	ReceivesLeftOut = "messages may be missing, as receive spans state them, and the consumer spans by which their service's messages count have not followed"
-)
-
 // unconfirmed is what an adder's series Lacks that has the receive spans of one sums.Receiver, by window. No answer keeps it.
-const unconfirmed = "unconfirmed"
+const unconfirmed mark.Code = "unconfirmed"
 
 // receiveSpans counts an answer's.
 type receiveSpans map[receiverIn]map[window]int64
@@ -48,7 +43,7 @@ func (a *adder) addReceives(of receiverIn, w window, n int64) {
 // receivers returns the series that Lack unconfirmed. A point is Coarsened if it is a roll-up's.
 func (a *adder) receivers() (all []*Series) {
 	for of, windows := range a.receives {
-		s := &Series{Labels: Labels{Region: of.region, Service: of.Service, Name: of.Topic, Dimensions: of.Dimensions, Unjudged: true, Lacks: unconfirmed}}
+		s := &Series{Labels: Labels{Region: of.region, Service: of.Service, Name: of.Topic, Dimensions: of.Dimensions, Unjudged: true, Lacks: unconfirmed.Reason()}}
 		for w, n := range windows {
 			if n > 0 {
 				s.Points = append(s.Points, Point{time.Unix(0, w.start), sums.Value{Coarsened: w.rolled}})
@@ -66,10 +61,10 @@ func (e *Engine) confirmReceives(ctx context.Context, v *ledger.View, q SumsQuer
 	const remembered = 24 * time.Hour
 	byRegion := map[string][]*Series{}
 	all = slices.DeleteFunc(all, func(s *Series) bool {
-		if s.Lacks == unconfirmed {
+		if s.Lacks.Code == unconfirmed {
 			byRegion[s.Region] = append(byRegion[s.Region], s)
 		}
-		return s.Lacks == unconfirmed
+		return s.Lacks.Code == unconfirmed
 	})
 	a, counted, leftOut := &adder{SumsQuery: q}, map[stepOf]bool{}, map[stepOf]bool{}
 	for _, region := range slices.Sorted(maps.Keys(byRegion)) {
@@ -100,7 +95,7 @@ func (e *Engine) confirmReceives(ctx context.Context, v *ledger.View, q SumsQuer
 			}
 		}
 	}
-	return slices.Concat(all, a.lacking(counted, ReceivesCounted), a.lacking(leftOut, ReceivesLeftOut)), nil
+	return slices.Concat(all, a.lacking(counted, mark.ReceivesCounted.Reason()), a.lacking(leftOut, mark.ReceivesLeftOut.Reason())), nil
 }
 
 // consumersAfter returns, in order, when consumer spans followed the receive spans of some series, up to some time after the last.

@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
 )
@@ -50,7 +51,7 @@ type Labels struct {
 	// Unjudged is such rows, which a filter can neither take nor refuse. It has no other label but the Region. Engine.Sums reports it as Incomplete.
 	Unjudged bool
 	// Lacks, if set, is why the answer may be short in the steps of this series, which is Unjudged and has no spans.
-	Lacks string
+	Lacks mark.Reason
 }
 
 // SumsQuery asks for counts and duration histograms.
@@ -168,7 +169,7 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 		series, err := e.series(ctx, s, q)
 		for _, found := range series {
 			switch {
-			case found.Lacks != "":
+			case found.Lacks.Code != "":
 				answer.Incomplete = append(answer.Incomplete, s.runsOf(found, q.Step, found.Lacks)...)
 			case found.Unjudged:
 				answer.Incomplete = append(answer.Incomplete, s.unjudged(found, q.Step)...)

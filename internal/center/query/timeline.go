@@ -9,12 +9,10 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
 )
-
-// NestedElsewhere is why a timeline may have more requests than the sums do.
-const NestedElsewhere = "some of these spans are nested in a span of another model, and the timeline counts each of those as a request"
 
 // Interval is the spans of one service and region that ended in a few seconds.
 type Interval struct {
@@ -133,5 +131,5 @@ func (s *selection) nestedByJoins(ctx context.Context, sc scope) ([]ledger.Range
 	for _, start := range slices.SortedFunc(maps.Keys(windows), time.Time.Compare) {
 		changed.Points = append(changed.Points, Point{Start: start})
 	}
-	return s.runsOf(changed, PerWindow, NestedElsewhere), nil
+	return s.runsOf(changed, PerWindow, mark.NestedLater.Reason()), nil
 }

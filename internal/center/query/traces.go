@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
@@ -48,7 +49,7 @@ type TraceQuery struct {
 // Traces is the answer to a search.
 type Traces struct {
 	Traces []*regen.Trace
-	// Unknown says why other spans may have matched too, or is PartOfWindow. With any, an empty answer does not mean that none did.
+	// Unknown says why other spans may have matched too, or is the sentence of mark.PartOfWindow. With any, an empty answer does not mean that none did.
 	Unknown []string
 	Coverage
 	dealt []ledger.Range // see regen.Query.Dealt
@@ -69,7 +70,7 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		if folded, err := s.foldedAway(ctx, q.Operation); err != nil {
 			return nil, err
 		} else if len(folded) > 0 {
-			f.unknown = []string{FoldedAway}
+			f.unknown = []string{mark.FoldedAway.Sentence()}
 		}
 		if q.Match != nil {
 			f.narrow = true
@@ -176,7 +177,7 @@ func (q TraceQuery) regen(from, to time.Time, unknown func(reason string)) regen
 		rq.Rows = func(row *span.Row) bool {
 			takes, judged := q.takesRow(row)
 			if !judged {
-				unknown(Unjudged)
+				unknown(mark.Unjudged.Sentence())
 			}
 			return takes
 		}

@@ -233,8 +233,8 @@ func (s *server) waterfall(ctx context.Context, text string) (*waterfall, error)
 		if err == nil {
 			w := regenerated(t).capped()
 			for _, run := range s.engine.Misplaced(t) {
-				if !slices.Contains(w.Notes, run.Reason) {
-					w.Notes = append(w.Notes, run.Reason)
+				if !slices.Contains(w.Notes, run.Reason.String()) {
+					w.Notes = append(w.Notes, run.Reason.String())
 				}
 			}
 			return w, nil

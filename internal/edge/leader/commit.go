@@ -168,7 +168,7 @@ func (c *commit) markOutages() {
 		c.note(c.window, c.state.Next, downFor(down))
 	}
 	if c.seal.Ahead > leastJump {
-		c.note(c.window, c.state.Next, "it was sealed early, as the clocks of most voters had been ahead")
+		c.note(c.window, c.state.Next, spool.SealedEarly)
 	}
 }
 
@@ -193,26 +193,25 @@ func (c *commit) markPushback() {
 
 // markLosses marks every window in which lost data could have counted, as it may have held late spans and early ones.
 func (c *commit) markLosses(aside []int64) {
-	const lost = "acknowledged data may have been lost with the nodes that held it"
 	arrivedBetween := func(from, to int64, reason string) { c.note(from-int64(span.MaxLate), to+int64(span.MaxEarly), reason) }
 	for _, since := range aside {
-		arrivedBetween(since, c.seal.Time, lost)
+		arrivedBetween(since, c.seal.Time, spool.DataLost)
 	}
 	for _, u := range c.seal.UnknownLength {
 		if u.Lost {
-			arrivedBetween(u.Since, c.seal.Time, lost)
+			arrivedBetween(u.Since, c.seal.Time, spool.DataLost)
 		}
 	}
 	offsets := c.snap.Offsets(len(c.snap.Positions))
 	maps.DeleteFunc(c.state.Skipped, func(id segment.ID, skip position.UnreadRange) bool {
 		_, exists := offsets[id]
 		if !exists {
-			arrivedBetween(skip.Since, c.seal.Time, lost)
+			arrivedBetween(skip.Since, c.seal.Time, spool.DataLost)
 		}
 		return !exists
 	})
 	if slices.ContainsFunc(c.results, func(r shard.Result) bool { return r.Unreadable > 0 }) {
-		arrivedBetween(c.window, c.seal.Time, "acknowledged profiles could not be read")
+		arrivedBetween(c.window, c.seal.Time, spool.ProfilesLost)
 	}
 	for _, s := range c.unproven {
 		if !s.Until.IsZero() {

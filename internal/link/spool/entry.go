@@ -22,19 +22,18 @@ type Note struct {
 	From, To time.Time
 }
 
-// These begin the reasons of the notes on times in which a region turned senders away.
+// The reasons of a region's notes. The center knows a note by these words, which are stored, so they cannot change.
 const (
+	// Down and PushedBack begin the reasons for times in which a region turned senders away.
 	Down       = "the region was down"
 	PushedBack = "the region pushed back"
+
+	// Unchecked is for windows that may count a resend twice.
+	Unchecked    = "it took data that could not be checked for duplicates, so some spans may be counted twice"
+	SealedEarly  = "it was sealed early, as the clocks of most voters had been ahead"
+	DataLost     = "acknowledged data may have been lost with the nodes that held it"
+	ProfilesLost = "acknowledged profiles could not be read"
 )
-
-// TurnedAway reports whether the note is one of those.
-func (n Note) TurnedAway() bool {
-	return strings.HasPrefix(n.Reason, Down) || strings.HasPrefix(n.Reason, PushedBack)
-}
-
-// Unchecked is the reason for the mark on windows that may count a resend twice.
-const Unchecked = "it took data that could not be checked for duplicates, so some spans may be counted twice"
 
 // Marks is what a model cannot vouch for.
 type Marks struct {

@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
-	"tracefold/internal/center/query"
+	"tracefold/internal/center/mark"
 )
 
 // maxUnjoined is the share of cut calls that may be missing.
@@ -97,11 +96,10 @@ func (c *checker) awaitCallers(ctx context.Context) (map[senderAt]bool, error) {
 
 // edges asks again while calls are missing and the center says that it has yet to join some.
 func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBounds) (map[key]edge, error) {
-	type run struct{ Reason string }
 	for w, flagged := c.find(start), c.coarsened(start); ; {
 		var answer struct {
 			Edges      []edge
-			Incomplete []run
+			Incomplete []mark.Mark
 		}
 		if err := c.getJSON(ctx, "edges", between(start, start+c.want.length), &answer); err != nil {
 			return nil, err
@@ -115,8 +113,8 @@ func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBound
 		for k, b := range want {
 			short = short || !hasFlaggedEnd(k, flagged) && b.home.plus(b.abroad).lacking(got[k].tally()) > 0
 		}
-		joining := slices.ContainsFunc(answer.Incomplete, func(r run) bool {
-			return r.Reason != query.Guessed && !strings.HasPrefix(r.Reason, query.MayBeProxied) && (w == nil || !slices.Contains(w.Incomplete, r.Reason))
+		joining := slices.ContainsFunc(answer.Incomplete, func(m mark.Mark) bool {
+			return m.Reason.Code != mark.Guessed && m.Reason.Code != mark.MayBeProxied && (w == nil || !slices.Contains(w.Incomplete, m.Reason.String()))
 		})
 		if !short || !joining || time.Now().After(c.deadline) {
 			return got, nil

@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/grafana"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
@@ -92,7 +93,7 @@ func (s *server) filling(ctx context.Context, m *metricsQuery) ([]ledger.Range, 
 			}
 			late := slices.Max(slices.AppendSeq([]time.Duration{0}, maps.Values(byService)))
 			if late > 0 && m.To.After(r.Next.Add(-late)) {
-				marks = append(marks, ledger.Range{Region: r.Name, Start: r.Next.Add(-late), End: r.Next, State: ledger.Applied, Reason: "the service's spans usually come late, so more are to come"})
+				marks = append(marks, ledger.Range{Region: r.Name, Start: r.Next.Add(-late), End: r.Next, State: ledger.Applied, Reason: mark.Filling.Reason()})
 			}
 		}
 		return marks, nil
