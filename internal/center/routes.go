@@ -14,8 +14,11 @@ import (
 	"tracefold/internal/center/webui"
 )
 
-// handler serves the node's own routes, and behind the guard all that operators use.
-func (c *center) handler() http.Handler {
+// OperatorRoutes returns the routes that every center node mounts for operators, without any data behind them.
+// They cannot answer. The sweep for secrets in test/routes reads their patterns, so that it covers each new route.
+func OperatorRoutes() *http.ServeMux { return new(center).operatorRoutes() }
+
+func (c *center) operatorRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
 	api.Mount(routes, c.engine)
 	webui.Mount(routes, c.engine, c.archive)
@@ -26,13 +29,17 @@ func (c *center) handler() http.Handler {
 	data := grafana.Source{Engine: c.engine, Metrics: metrics}
 	tempo.Mount(routes, data, c.archive)
 	pyroscope.Mount(routes, data)
+	return routes
+}
 
+// handler serves the node's own routes, and behind the guard all that operators use.
+func (c *center) handler() http.Handler {
 	mux := c.Routes(func(ctx context.Context) error {
 		_, err := c.ledger.View(ctx)
 		return err
 	})
 	gate := signin.Gate{SignIn: c.Config.SignIn, Full: c.Guard()}
 	gate.ViewerTokens, gate.ProxyTokens = c.SignInTokens()
-	mux.Handle("/", gate.Handler(measured(routes)))
+	mux.Handle("/", gate.Handler(measured(c.operatorRoutes())))
 	return mux
 }
