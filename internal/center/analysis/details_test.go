@@ -49,7 +49,7 @@ func TestAWideCallTreeKeepsItsLargestCall(t *testing.T) {
 		top.Children = append(top.Children, call(fmt.Sprint("load ", i), 0))
 	}
 	top.Children = append(top.Children, call("render", 85))
-	lines := outline(&query.Path{Children: []*query.Path{top}}, 1, maxPaths, nil)
+	lines, _ := outline(&query.Path{Children: []*query.Path{top}}, 1, maxPaths, nil)
 	if !slices.ContainsFunc(lines, func(p path) bool { return p.Operation == "render" }) || len(lines)-1+lines[0].Omitted != len(top.Children) {
 		t.Errorf("the tree has %d lines, and leaves out %d", len(lines), lines[0].Omitted)
 	}

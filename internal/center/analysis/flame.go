@@ -76,6 +76,12 @@ type flame struct {
 	Without     []string `json:"without"`
 	// Coarsened means that some windows gave up stacks or names, so functions or whole versions may be missing.
 	Coarsened bool `json:"coarsened"`
+	// Deeper means that some of the range's stacks were cut at maxFrameDepth.
+	Deeper bool `json:"deeper,omitempty"`
+	// Operation is the one that was asked for, unless the service's samples name none. All of them are then shown.
+	Operation  string   `json:"operation"`
+	Operations []string `json:"operations"`
+	Caveats    []string `json:"caveats"`
 }
 
 // profile is a service's flame graph. The baseline is another range, another version, or both.
@@ -90,13 +96,20 @@ func (s *Server) profile(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	now, err := s.usage(ctx, query.ProfileQuery{Filter: p.now, Version: r.Form.Get("version"), Type: r.Form.Get("type")})
+	q := query.ProfileQuery{Filter: p.now, Version: r.Form.Get("version"), Type: r.Form.Get("type"), Operation: r.Form.Get("operation")}
+	now, err := s.usage(ctx, q)
+	if err == nil && q.Operation != "" && len(now.Operations) == 0 {
+		q.Operation = ""
+		now, err = s.usage(ctx, q)
+	}
 	if err != nil {
 		return nil, err
 	}
 	before, versions := &usage{Profile: &query.Profile{Merger: stacks.NewMerger()}}, now.Versions
-	if version := r.Form.Get("base_version"); p.base != nil || version != "" {
-		if before, err = s.usage(ctx, query.ProfileQuery{Filter: *cmp.Or(p.base, &f), Version: cmp.Or(version, r.Form.Get("version")), Type: now.Type}); err != nil {
+	// Two versions are compared within the range only if no baseline was asked for. One that has no data gives no columns.
+	if version := r.Form.Get("base_version"); p.base != nil || base == nil && version != "" {
+		q.Filter, q.Version, q.Type = *cmp.Or(p.base, &f), cmp.Or(version, q.Version), now.Type
+		if before, err = s.usage(ctx, q); err != nil {
 			return nil, err
 		}
 		maps.Copy(versions, before.Versions)
@@ -104,9 +117,9 @@ func (s *Server) profile(r *http.Request, f query.Filter) (any, error) {
 	coarse, err := s.engine.CoarsenedStacks(ctx, p.now)
 	folded := slices.ContainsFunc(now.Incomplete, func(r ledger.Range) bool { return r.Reason.Code == mark.FoldedAway })
 	stacks.ShareTitles(now.Merger, before.Merger)
-	root, moved := &frame{Name: f.Service}, movesOf(now.Merger, before.Merger)
+	root, moved, deeper := &frame{Name: f.Service}, movesOf(now.Merger, before.Merger), false
 	now.Stacks(func(st stacks.Stack) {
-		now.samples += st.Samples
+		now.samples, deeper = now.samples+st.Samples, deeper || len(st.Frames) > maxFrameDepth
 		root.add(st.Frames, func(f *frame) { f.Value += st.Nanos })
 	})
 	before.Stacks(func(st stacks.Stack) {
@@ -123,7 +136,8 @@ func (s *Server) profile(r *http.Request, f query.Filter) (any, error) {
 	return flame{
 		Type: now.Type, Root: root, Functions: list(all), Hot: hottest(all, root, before, now),
 		Cores: now.cores, CoresBefore: before.cores, Versions: list(slices.Sorted(maps.Keys(versions))), Without: p.without,
-		Coarsened: folded || len(coarse) > 0,
+		Coarsened: folded || len(coarse) > 0, Deeper: deeper,
+		Operation: q.Operation, Operations: list(now.Operations), Caveats: list(now.Caveats),
 	}, err
 }
 

@@ -43,7 +43,8 @@ type outliner struct {
 }
 
 // outline lists about so many of now's paths. If both is set, each is beside the same one of the baseline, and those that are gone follow.
-func outline(now *query.Path, trees uint64, most int, both *sides) []path {
+// omitted is how many paths at the top it leaves out.
+func outline(now *query.Path, trees uint64, most int, both *sides) (_ []path, omitted int) {
 	o := &outliner{both: both, critical: map[*query.Path]float64{}, trees: [2]uint64{trees}, spare: most}
 	var before *query.Path
 	if both != nil && both.before.Trees > 0 {
@@ -54,8 +55,8 @@ func outline(now *query.Path, trees uint64, most int, both *sides) []path {
 	o.sum(now)
 	o.choose(now, most)
 	tops := slices.SortedStableFunc(slices.Values(now.Children), func(a, b *query.Path) int { return cmp.Compare(o.critical[b], o.critical[a]) })
-	o.list(tops, now, before, 0, novelty{})
-	return list(o.lines)
+	omitted = o.list(tops, now, before, 0, novelty{})
+	return list(o.lines), omitted
 }
 
 func (o *outliner) sum(p *query.Path) float64 {

@@ -27,8 +27,7 @@ type place struct {
 	Waiting bool `json:"waiting,omitempty"`
 }
 
-// spots returns the operations with the most critical time. Each service's
-// totals come first, as spots without an operation.
+// spots returns all operations, those with the most critical time first. Each service's totals are spots without an operation.
 func spots(both sides) []*spot {
 	now, before := both.now, both.before
 	all, trees, treesBefore := map[place]*spot{}, now.Paths.Trees(), before.Paths.Trees()
@@ -53,11 +52,17 @@ func spots(both sides) []*spot {
 		s.Now, s.Grew = s.Now+p.Critical/float64(trees), s.Grew || rose
 	})
 	walk(before.Paths, nil, false, func(s *spot, p *query.Path, _ bool) { s.Before += p.Critical / float64(treesBefore) })
-	sorted := slices.SortedFunc(maps.Values(all), func(a, b *spot) int {
+	return slices.SortedFunc(maps.Values(all), func(a, b *spot) int {
 		return cmp.Or(cmp.Compare(max(b.Now, b.Before), max(a.Now, a.Before)), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Operation, b.Operation))
 	})
+}
+
+// listSpots lists the first of the services' totals, and then the first of the operations.
+func (t *trees) listSpots(sorted []*spot) {
 	services := slices.DeleteFunc(slices.Clone(sorted), func(s *spot) bool { return s.Operation != "" })
-	return append(first(services, maxSpots), first(slices.DeleteFunc(sorted, func(s *spot) bool { return s.Operation == "" }), maxSpots)...)
+	operations := slices.DeleteFunc(sorted, func(s *spot) bool { return s.Operation == "" })
+	t.Spots = append(first(services, maxSpots), first(operations, maxSpots)...)
+	t.OmittedServices, t.OmittedOperations = max(len(services)-maxSpots, 0), max(len(operations)-maxSpots, 0)
 }
 
 func grew(before, after *tally) bool {

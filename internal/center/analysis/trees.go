@@ -35,6 +35,10 @@ type trees struct {
 	Only    []string `json:"only,omitempty"`
 	Without []string `json:"without"`
 	Late    []string `json:"late,omitempty"` // see findCuts
+	// These are how many totals of services and how many operations Spots leaves out, and how many paths at the top Paths does.
+	OmittedServices   int `json:"omitted_services,omitempty"`
+	OmittedOperations int `json:"omitted_operations,omitempty"`
+	OmittedEntries    int `json:"omitted_entries,omitempty"`
 }
 
 // census says what the figures rest on.
@@ -156,7 +160,8 @@ func (s *Server) compareTrees(ctx context.Context, t *trees, q query.ShapeQuery,
 		}
 		t.Before = new(censusOf(both.before.Shapes))
 	}
-	t.Spots, t.Paths = spots(both), outline(both.now.Paths, both.now.Paths.Trees(), maxPaths, &both)
+	t.listSpots(spots(both))
+	t.Paths, t.OmittedEntries = outline(both.now.Paths, both.now.Paths.Trees(), maxPaths, &both)
 	t.listShapes(both)
 	return cmp.Or(both.now.err, both.before.err)
 }
@@ -190,7 +195,8 @@ func (s *Server) readSides(ctx context.Context, q query.ShapeQuery, was *query.S
 func (t *trees) listShapes(both sides) {
 	t.Shapes = []shape{}
 	add := func(one query.Counted, now, before float64, n novelty) {
-		t.Shapes = append(t.Shapes, shape{fmt.Sprintf("%016x", one.ID), one.Spans, one.Trees, now, before, n, outline(one.Paths, one.Trees, maxShapePaths, nil)})
+		paths, _ := outline(one.Paths, one.Trees, maxShapePaths, nil) // a shape has one top
+		t.Shapes = append(t.Shapes, shape{fmt.Sprintf("%016x", one.ID), one.Spans, one.Trees, now, before, n, paths})
 	}
 	for _, one := range both.now.Shapes.Shapes {
 		n := noveltyOf(both.before.ofShape(one, both.now))

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxChoices = 50 // values of a dimension to filter by
+	maxChoices = 500 // values of a dimension to filter by
 	maxCurves  = 8
 	maxValues  = 500
 )
@@ -24,8 +24,9 @@ type choice struct {
 }
 
 type dimension struct {
-	Key    string   `json:"key"`
-	Values []choice `json:"values"` // the most frequent first
+	Key     string   `json:"key"`
+	Values  []choice `json:"values"`            // the most frequent first
+	Omitted int      `json:"omitted,omitempty"` // values past maxChoices
 }
 
 // keys lists the dimensions and other attributes that a service's spans have.
@@ -56,7 +57,7 @@ func (s *Server) keys(r *http.Request, f query.Filter) (any, error) {
 		}
 		if slices.ContainsFunc(d.Values, func(c choice) bool { return c.Value != "" }) {
 			slices.SortStableFunc(d.Values, func(a, b choice) int { return cmp.Compare(b.Spans, a.Spans) })
-			d.Values = first(d.Values, maxChoices)
+			d.Values, d.Omitted = first(d.Values, maxChoices), max(len(d.Values)-maxChoices, 0)
 			all = append(all, d)
 		}
 	}
