@@ -38,13 +38,14 @@ type custodian struct {
 	spooled   map[string]string                 // the file of each entry
 	waiting   map[string]bool                   // those with records that were set aside, until a commit takes them
 	states    map[*coord.Mem]position.State     // the latest
+	filled    map[*coord.Mem]int64              // the revision that last spooled a model with data
 }
 
 // guard has a custodian judge every removal.
 func (w *world) guard() {
 	w.custodian = &custodian{
 		t: w.t, disks: map[*machine]*vfs.Mem{}, committed: map[segment.ID]int64{}, synced: map[segment.ID]map[*machine]int64{},
-		named: map[string]bool{}, spooled: map[string]string{}, waiting: map[string]bool{}, states: map[*coord.Mem]position.State{},
+		named: map[string]bool{}, spooled: map[string]string{}, waiting: map[string]bool{}, states: map[*coord.Mem]position.State{}, filled: map[*coord.Mem]int64{},
 	}
 }
 
@@ -78,7 +79,9 @@ func (c *custodian) observe(etcd *coord.Mem, e coord.Entry) {
 		if it.Replaces != "" { // the model is withdrawn
 			delete(c.named, c.spooled[e.Key])
 		}
-		c.spooled[e.Key] = it.File
+		if c.spooled[e.Key] = it.File; !it.Oldest.IsZero() {
+			c.filled[etcd] = e.Rev
+		}
 	}
 	var st position.State
 	if !c.reads(e, "region/state", &st) {
@@ -92,12 +95,41 @@ func (c *custodian) observe(etcd *coord.Mem, e coord.Entry) {
 		}
 	}
 	for _, f := range c.states[etcd].Deferred {
-		c.waiting[f.Name] = st.Sealed == c.states[etcd].Sealed
+		c.waiting[f.Name] = !shardsCommitted(c.states[etcd], st, c.filled[etcd] == e.Rev)
 	}
 	for _, f := range st.Deferred {
 		c.waiting[f.Name] = true
 	}
 	c.states[etcd] = st
+}
+
+// shardsCommitted reports whether a write of a region's state commits a model that the shards made. Only such a model can count records that were set aside.
+//
+// Most of these commits have a new seal, but after a pause one cut can seal several windows. A commit with the same seal could also be
+// of a long outage, which the leader makes without the shards. Its models are empty and it replaces every assignment, which tells the two apart.
+func shardsCommitted(before, after position.State, modelHasData bool) bool {
+	keepsAnAssignment := slices.ContainsFunc(after.Assignments, func(a position.Assignment) bool { return a.ID <= before.Issued })
+	return after.Sealed != before.Sealed || after.Next > before.Next && (modelHasData || keepsAnAssignment)
+}
+
+func TestOnlyACommitOfTheShardsMayTakeRecordsThatWereSetAside(t *testing.T) {
+	before := position.State{Next: 10, Sealed: 7, Issued: 3}
+	kept, replaced := []position.Assignment{{ID: 3}, {ID: 4}}, []position.Assignment{{ID: 4}}
+	for name, c := range map[string]struct {
+		after         position.State
+		hasData, want bool
+	}{
+		"a new seal":                         {position.State{Next: 20, Sealed: 8, Assignments: kept}, true, true},
+		"the same seal":                      {position.State{Next: 20, Sealed: 7, Assignments: kept}, false, true},
+		"the same seal, and partitions move": {position.State{Next: 20, Sealed: 7, Assignments: replaced}, true, true},
+		"the windows of an outage":           {position.State{Next: 20, Sealed: 7, Assignments: replaced}, false, false},
+		"new assignments, and no commit":     {position.State{Next: 10, Sealed: 7, Assignments: kept}, false, false},
+		"a spooled model, and no commit":     {position.State{Next: 10, Sealed: 7, Assignments: kept}, true, false},
+	} {
+		if got := shardsCommitted(before, c.after, c.hasData); got != c.want {
+			t.Errorf("%s: %t", name, got)
+		}
+	}
 }
 
 // reads decodes a record into v, if its key has a prefix.
