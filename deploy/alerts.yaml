@@ -1,4 +1,4 @@
-# Alerts about the pipeline itself. The times suit windows of 60 s. See docs/reference/deploy.md.
+# Alerts about the pipeline itself. The times suit windows of 60 s. See docs/guide/operate.md.
 groups:
   - name: tracefold-center
     rules:
@@ -8,6 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} has delivered nothing that is under 3 minutes old."
+          runbook_url: docs/guide/runbooks.md#tracefolddatastale
 
       - alert: TracefoldRegionSilent
         expr: time() - max by (region) (tracefold_region_heard_seconds) > 60
@@ -15,6 +16,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No heartbeat from {{ $labels.region }}: its link is cut, or it is down."
+          runbook_url: docs/guide/runbooks.md#tracefoldregionsilent
 
       # The center's figure stands still while the link is cut, so the edges' own counts too.
       - alert: TracefoldSpoolFilling
@@ -23,6 +25,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The spool of {{ $labels.region }} is over half full. When it is full, the region pushes back."
+          runbook_url: docs/guide/runbooks.md#tracefoldspoolfilling
 
       - alert: TracefoldWindowsLost
         expr: |
@@ -31,6 +34,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} has lost windows."
+          runbook_url: docs/guide/runbooks.md#tracefoldwindowslost
 
       - alert: TracefoldChainBroken
         expr: |
@@ -39,6 +43,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.region }} began a new epoch: it or the center was restored or rebuilt."
+          runbook_url: docs/guide/runbooks.md#tracefoldchainbroken
 
       - alert: TracefoldEdgesAway
         expr: max by (region) (tracefold_region_nodes_down) > 0
@@ -46,6 +51,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Nodes of {{ $labels.region }} are away."
+          runbook_url: docs/guide/runbooks.md#tracefoldedgesaway
 
       - alert: TracefoldQueriesFailing
         expr: |
@@ -55,6 +61,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} fails over 5% of queries."
+          runbook_url: docs/guide/runbooks.md#tracefoldqueriesfailing
 
       - alert: TracefoldCenterUnscraped
         expr: absent(up{job="tracefold-center"} == 1)
@@ -62,6 +69,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No center node answers, so no alert about the regions can fire."
+          runbook_url: docs/guide/runbooks.md#tracefoldcenterunscraped
 
   - name: tracefold-edge
     rules:
@@ -71,6 +79,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A node of {{ $labels.region }} is past 80% of its {{ $labels.of }} limit. Add nodes before the region pushes back."
+          runbook_url: docs/guide/runbooks.md#tracefoldnearlimit
 
       - alert: TracefoldPushback
         expr: max by (region) (tracefold_edge_pushback{job="tracefold-edge"}) == 1
@@ -78,6 +87,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} refuses new data. `tracefold status` says why."
+          runbook_url: docs/guide/runbooks.md#tracefoldpushback
 
       - alert: TracefoldEdgeRefusing
         expr: tracefold_edge_refusing == 1
@@ -85,6 +95,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses new data for lack of disk. `tracefold status --edge` says why."
+          runbook_url: docs/guide/runbooks.md#tracefoldedgerefusing
 
       - alert: TracefoldRegionStalled
         expr: max by (region) (tracefold_edge_stalled) == 1
@@ -92,12 +103,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} makes no progress, as one of its nodes sees it. `tracefold status` says why."
+          runbook_url: docs/guide/runbooks.md#tracefoldregionstalled
 
       - alert: TracefoldDataRejected
         expr: sum by (region, reason) (increase(tracefold_intake_refused_total{reason=~"malformed|too_large|unsupported|unauthenticated|handshake"}[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.region }} rejected requests as {{ $labels.reason }}, and their senders drop them. The log has their addresses."
+          runbook_url: docs/guide/runbooks.md#tracefolddatarejected
 
       - alert: TracefoldSlowAcknowledgements
         expr: histogram_quantile(0.99, sum by (region, le) (rate(tracefold_edge_append_seconds_bucket[5m]))) > 0.25
@@ -105,6 +118,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Acknowledgements in {{ $labels.region }} take over 250 ms at p99."
+          runbook_url: docs/guide/runbooks.md#tracefoldslowacknowledgements
 
       - alert: TracefoldShardsLagging
         expr: tracefold_edge_shard_lag_seconds > 10
@@ -112,6 +126,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is over 10 s behind. The region is about to push back, or does."
+          runbook_url: docs/guide/runbooks.md#tracefoldshardslagging
 
       - alert: TracefoldDiskFilling
         expr: tracefold_edge_disk_used_ratio > 0.8
@@ -119,6 +134,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has used 80% of its disk budget."
+          runbook_url: docs/guide/runbooks.md#tracefolddiskfilling
 
       - alert: TracefoldSegmentsInDoubt
         expr: max by (region) (tracefold_edge_segments_in_doubt) > 0
@@ -126,6 +142,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Acknowledged data of {{ $labels.region }} may be on nodes that are away. Bring them back, or declare them lost."
+          runbook_url: docs/guide/runbooks.md#tracefoldsegmentsindoubt
 
   - name: tracefold-node
     rules:
@@ -135,12 +152,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+          runbook_url: docs/guide/runbooks.md#tracefoldnodedown
 
       - alert: TracefoldNodeRestarting
         expr: changes(tracefold_start_time_seconds[15m]) > 2
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps restarting or rejoining its group. Its log says why; its disk may be failing."
+          runbook_url: docs/guide/runbooks.md#tracefoldnoderestarting
 
       - alert: TracefoldNoQuorum
         expr: rate(tracefold_coord_failed_total[2m]) > 0
@@ -148,6 +167,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot reach a majority of its voters."
+          runbook_url: docs/guide/runbooks.md#tracefoldnoquorum
 
       - alert: TracefoldWaitingToJoin
         expr: tracefold_waiting_to_join == 1
@@ -155,18 +175,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot join its group. Its /readyz says what it waits for."
+          runbook_url: docs/guide/runbooks.md#tracefoldwaitingtojoin
 
       - alert: TracefoldClientCertificateExpiring
         expr: tracefold_client_certificate_expiry_seconds - time() < 60 * 86400
         labels: {severity: warning}
         annotations:
           summary: "A client of {{ $labels.instance }} uses a certificate that expires within 60 days. `tracefold init --renew` makes new ones."
+          runbook_url: docs/guide/runbooks.md#tracefoldclientcertificateexpiring
 
       - alert: TracefoldCertificateExpiring
         expr: tracefold_certificate_expiry_seconds - time() < 60 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 60 days. Renew it with `tracefold init --renew`."
+          runbook_url: docs/guide/runbooks.md#tracefoldcertificateexpiring
 
       - alert: TracefoldCopiesShort
         expr: max by (job, region) (tracefold_store_short_files) > 0
@@ -174,9 +197,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Stored files of {{ $labels.job }} {{ $labels.region }} are short of a copy. Replace no machine until they are not."
+          runbook_url: docs/guide/runbooks.md#tracefoldcopiesshort
 
       - alert: TracefoldDamagedFiles
         expr: increase(tracefold_store_damaged_total[30m]) + increase(tracefold_segment_damaged_copies_total[30m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged or missing files on its disk."
+          runbook_url: docs/guide/runbooks.md#tracefolddamagedfiles

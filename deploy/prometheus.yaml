@@ -1,5 +1,5 @@
 # Scrapes the nodes' own metrics. The alerts and the dashboard rely on these two
-# job names, and on the label region of an edge. See docs/reference/deploy.md.
+# job names, and on the label region of an edge. See docs/guide/operate.md.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -13,7 +13,7 @@ scrape_configs:
     authorization:
       credentials_file: monitor.token
     static_configs:
-      - targets: [center-1.example.net:7400, center-2.example.net:7400, center-3.example.net:7400]
+      - targets: [c1:7400, c2:7400, c3:7400]
 
   - job_name: tracefold-edge
     scheme: https
@@ -21,5 +21,7 @@ scrape_configs:
     authorization:
       credentials_file: monitor.token
     static_configs: # one for each region
-      - targets: [edge-1.example.net:4318, edge-2.example.net:4318, edge-3.example.net:4318]
-        labels: {region: r1}
+      - targets: [e1:4318, e2:4318, e3:4318]
+        labels: {region: oslo}
+      - targets: [e4:4318, e5:4318, e6:4318]
+        labels: {region: lima}

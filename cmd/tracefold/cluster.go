@@ -20,14 +20,14 @@ func init() {
 
 // settingsFlags are the settings that `cluster up` and `init` give to every node.
 type settingsFlags struct {
-	Window      time.Duration `default:"60s" help:"Length of a window."`
-	Grace       time.Duration `default:"20s" help:"How long after its end a window is sealed."`
+	Window      time.Duration `default:"60s" help:"Length of a window, the period that each model covers."`
+	Grace       time.Duration `default:"20s" help:"How long a region waits for a window's spans after it has ended."`
 	Link        config.Rate   `default:"20mbit" help:"Rate of each region's link."`
 	SpoolBytes  config.Bytes  `help:"Bound on each region's undelivered models (default: 15% of each disk)."`
 	DiskBytes   config.Bytes  `help:"Disk budget of each node (default: its whole disk)."`
 	MemoryBytes config.Bytes  `help:"Memory budget of each node (default: half the machine's, at most 2 GiB a core)."`
 	DropKeys    []string      `help:"Attribute keys to drop at intake."`
-	Dimension   []string      `placeholder:"KEY" help:"Split rows by this attribute too, such as a tenant."`
+	Dimension   []string      `placeholder:"KEY" help:"Keep exact counts and percentiles by this attribute too, such as a tenant."`
 }
 
 func (f settingsFlags) settings() config.Node {
@@ -45,7 +45,10 @@ type clusterUpCmd struct {
 	Delay    time.Duration `help:"Delay of each link, each way."`
 	Settings settingsFlags `embed:""`
 
-	ingest cluster.Host // see cluster.Local
+	// Only the demo sets these. See cluster.Local.
+	ingest          cluster.Host
+	ui              string
+	centerDiskBytes config.Bytes
 }
 
 // with runs fn while the cluster is up. A signal to stop is no error.
@@ -56,7 +59,7 @@ func (c *clusterUpCmd) with(ctx context.Context, fn func(context.Context, *clust
 	}
 	r, err := cluster.Local{
 		Dir: c.Dir, Binary: self, Regions: c.Regions, Edges: c.Edges, Centers: c.Centers,
-		Delay: c.Delay, Settings: c.Settings.settings(), Ingest: c.ingest,
+		Delay: c.Delay, Settings: c.Settings.settings(), Ingest: c.ingest, UI: c.ui, CenterDiskBytes: c.centerDiskBytes,
 	}.Up(ctx)
 	if err == nil {
 		defer r.Stop()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
 )
 
 // portsFile keeps a local cluster's ports, which its data depends on.
@@ -27,6 +28,10 @@ type Local struct {
 	Settings                config.Node
 	// Ingest has the HTTP and OTLPGRPC addresses that the first edge takes, each if it is free.
 	Ingest Host
+	// UI is the address that the first center takes for its pages and queries, if it is free.
+	UI string
+	// CenterDiskBytes, if set, is the centers' disk budget in place of the one in Settings.
+	CenterDiskBytes config.Bytes
 }
 
 // ports is the addresses of a local cluster.
@@ -48,7 +53,10 @@ func (l Local) prepare(ctx context.Context, claims *Claims) ([]Process, error) {
 	l.Settings.DataDir = "data"
 	nodes := Layout{p.Regions, p.Centers, l.Settings}.Nodes()
 	var list []Process
-	for _, n := range nodes {
+	for i, n := range nodes {
+		if n.Role == pki.Center {
+			nodes[i].DiskBytes = cmp.Or(l.CenterDiskBytes, n.DiskBytes)
+		}
 		home := filepath.Join(l.Dir, n.Name)
 		list = append(list, Process{
 			Name: n.Name, Role: n.Role, Region: n.Region, DataDir: filepath.Join(home, n.DataDir),
@@ -118,6 +126,7 @@ func (l Local) choosePorts(claims *Claims) (p ports, err error) {
 	}
 	first := &p.Regions[0].Edges[0]
 	first.HTTP, first.OTLPGRPC = cmp.Or(ifFree(l.Ingest.HTTP), first.HTTP), cmp.Or(ifFree(l.Ingest.OTLPGRPC), first.OTLPGRPC)
+	p.Centers[0].HTTP = cmp.Or(ifFree(l.UI), p.Centers[0].HTTP)
 	return p, err
 }
 
