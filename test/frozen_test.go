@@ -29,7 +29,7 @@ const frozen = "testdata/frozen/"
 // eachFrozen runs a test on the data of each release. Every build must read it alike, on any date.
 func eachFrozen(t *testing.T, test func(t *testing.T, dir string)) {
 	t.Parallel()
-	dirs := []string{frozen, "testdata/frozen-2416ff7/", "testdata/frozen-732badbd/", "testdata/frozen-c298602d/"}
+	dirs := []string{frozen, "testdata/frozen-2416ff7/", "testdata/frozen-732badbd/", "testdata/frozen-c298602d/", "testdata/frozen-1672ed94/"}
 	if *freeze != "" {
 		dirs = []string{freezeDir()}
 	}

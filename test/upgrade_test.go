@@ -21,7 +21,7 @@ import (
 )
 
 // releases are the commits that users may be running, the oldest first.
-var releases = []string{"2a0b32d", "2416ff7", "732badbd", "c298602d"}
+var releases = []string{"2a0b32d", "2416ff7", "732badbd", "c298602d", "1672ed94"}
 
 // spawn starts a program that is interrupted when the test ends.
 func spawn(t *testing.T, log, program string, args ...string) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +18,9 @@ import (
 func init() { register("Operate", "status", "Show nodes, windows, spool and link use.", &statusCmd{}) }
 
 type statusCmd struct {
-	Center  string      `xor:"source" required:"" placeholder:"URL" help:"Ask a center about every region."`
-	Edge    string      `xor:"source" required:"" placeholder:"URL" help:"Ask an edge's HTTP port about its region. This works while the link is cut."`
-	Cluster string      `xor:"source" required:"" placeholder:"PATH" help:"Ask the centers of a local cluster, given its directory or cluster.json."`
+	Center  string      `xor:"source" placeholder:"URL" help:"Ask a center about every region (default: the demo's, http://127.0.0.1:7400)."`
+	Edge    string      `xor:"source" placeholder:"URL" help:"Ask an edge's HTTP port about its region. This works while the link is cut."`
+	Cluster string      `xor:"source" placeholder:"PATH" help:"Ask the centers of a local cluster, given its directory or cluster.json."`
 	Client  clientFlags `embed:""`
 }
 
@@ -27,8 +28,8 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	switch {
 	case c.Edge != "":
 		return c.ask(ctx, c.Edge, status.Edge)
-	case c.Center != "":
-		return c.ask(ctx, c.Center, status.Center)
+	case c.Cluster == "":
+		return c.ask(ctx, cmp.Or(c.Center, "127.0.0.1:7400"), status.Center)
 	}
 	manifest, err := cluster.ReadManifest(c.Cluster)
 	if err != nil {
