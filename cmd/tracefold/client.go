@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 
+	"tracefold/internal/base/direct"
 	"tracefold/internal/node/access"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
@@ -89,5 +90,5 @@ func (f clientFlags) node(addr string) (access.Client, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = settings, 8
-	return access.Client{URL: f.url(addr), HTTP: &http.Client{Transport: transport}, Token: f.Token}, nil
+	return access.Client{URL: f.url(addr), HTTP: direct.Client(transport), Token: f.Token}, nil
 }

@@ -45,7 +45,13 @@ func (e Endpoint) client() (otlptrace.Client, error) {
 		if strings.Trim(u.Path, "/") == "" {
 			u.Path = "/v1/traces"
 		}
-		options := []otlptracehttp.Option{otlptracehttp.WithEndpointURL(u.String()), otlptracehttp.WithRetry(otlptracehttp.RetryConfig(retry))}
+		client, err := httpClient()
+		if err != nil {
+			return nil, err
+		}
+		options := []otlptracehttp.Option{
+			otlptracehttp.WithEndpointURL(u.String()), otlptracehttp.WithRetry(otlptracehttp.RetryConfig(retry)), otlptracehttp.WithHTTPClient(client),
+		}
 		if len(e.Headers) > 0 {
 			options = append(options, otlptracehttp.WithHeaders(e.Headers))
 		}

@@ -26,6 +26,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"tracefold/internal/base/direct"
 )
 
 // connections is how many gRPC connections go to each node. Real senders do not share one.
@@ -67,8 +69,8 @@ type connection struct {
 
 func dial(cfg *Config, addresses Node) (*node, error) {
 	n := &node{direct: cfg.direct(), conns: map[int]*connection{}, token: cfg.Security.Token, url: "http://" + addresses.HTTP,
-		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, TLSClientConfig: cfg.Security.TLS,
-			DialContext: (&net.Dialer{Timeout: attemptTimeout}).DialContext, TLSHandshakeTimeout: attemptTimeout}}} // both outlive their request
+		http: direct.Client(&http.Transport{MaxIdleConnsPerHost: 256, TLSClientConfig: cfg.Security.TLS,
+			DialContext: (&net.Dialer{Timeout: attemptTimeout}).DialContext, TLSHandshakeTimeout: attemptTimeout})} // both outlive their request
 	creds := insecure.NewCredentials()
 	if cfg.Security.TLS != nil {
 		n.url, creds = "https://"+addresses.HTTP, credentials.NewTLS(cfg.Security.TLS)
@@ -207,7 +209,9 @@ func (n *node) sendHTTP(ctx context.Context, req *request) error {
 		post.Header.Set("Authorization", "Bearer "+n.token)
 	}
 	resp, err := n.http.Do(post)
-	if err != nil {
+	if errors.Is(err, direct.ErrMisdirected) {
+		return &refusal{final: true, message: fmt.Sprintf("%s: %v", n.url, errors.Unwrap(err))}
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", n.url, errors.Unwrap(err)) // without the long query
 	}
 	defer resp.Body.Close()
