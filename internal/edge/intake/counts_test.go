@@ -60,7 +60,7 @@ func TestAPprofSaysWhatItsOwnCountsAre(t *testing.T) {
 		{"cpu", 0, true}, {"cpu-clock", 0, true}, {"cpu-cycles_sample", 0, true}, {"events", 1e7, true},
 		{"cpu_all_threads", 0, true}, {"cpu_per_goroutine", 0, true}, {"threadcreate", 1e7, false}, {"goroutines", 1e7, false},
 		{"cpu-cycles", 0, false}, {"cpu_migrations", 0, false}, {"cpu-cycles", 1e7, false}, {"alloc_samples", 1e7, false},
-		{"events", 0, false}, {"events", 1, false}, {"exception", 1e7, false},
+		{"events", 0, false}, {"exception", 1e7, false},
 	} {
 		body := pprofOf(c.sampleType, "count", 100)
 		if c.period > 0 {
@@ -71,5 +71,10 @@ func TestAPprofSaysWhatItsOwnCountsAre(t *testing.T) {
 		if got := describe(profiles); r.code != http.StatusOK || got != map[bool]string{true: "app@ 1800000010 1s"}[c.isTime] {
 			t.Errorf("%+v: answered %+v and stored %q", c, r, got)
 		}
+	}
+	// A period of 1 ns stands for none, so these are samples of CPU of an unknown length.
+	r := e.post("/ingest?name=app&format=pprof", "application/octet-stream", withCPUPeriod(pprofOf("events", "count", 100), 1))
+	if _, profiles := sink.drain(); r.code != http.StatusBadRequest || len(profiles) > 0 {
+		t.Errorf("answered %+v and stored %q", r, describe(profiles))
 	}
 }

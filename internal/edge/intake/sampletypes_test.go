@@ -23,7 +23,7 @@ func TestTheSampleTypeConfigSaysWhatAProfileCounts(t *testing.T) {
 		{"Samples", "count", 100, "\ufeff{\"Samples\": {\"units\": \"Objects\"}}\r\n", ""},
 		{"samples", "count", 100, `{"padding": {"display-name": "` + strings.Repeat("x", 8<<10) + `"}, "samples": {"units": "objects"}}`, ""},
 		{"goroutine", "count", 100, `{"goroutine": {"units": "samples"}, "cpu": {"units": "samples"}}`, ""},
-		{"ticks", "count", 100, `{"ticks": {"display-name": "cpu"}}`, ""},
+		{"ticks", "count", 100, `{"ticks": {"display-name": "cpu"}}`, second},
 		{"ticks", "count", 100, `{"ticks": {"units": "samples", "sampled": true}}`, second},
 		{"ticks", "milliseconds", 1000, `{"ticks": {"units": "samples"}}`, second},
 		{"ticks", "count", 100, `{"ticks": {"units": "samples", "display-name": "wall"}}`, second + " of wall"},

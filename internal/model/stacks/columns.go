@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
-
-	"tracefold/internal/span"
 )
 
 // columns says how to read a sample's values.
@@ -55,7 +53,6 @@ func (p *parser) columns(meta Meta) columns {
 		units = "samples"
 	}
 	preferred := strings.ToLower(p.shortText(p.numbers[fieldDefaultType]))
-	var names []string
 	shared := -1 // the column of counts that names no type
 	for i, message := range p.tables[fieldSampleType] {
 		sent, unit := p.valueType(message)
@@ -87,9 +84,6 @@ func (p *parser) columns(meta Meta) columns {
 		case isCount && timed && c.period > 1 && len(p.tables[fieldSampleType]) == 1: // the period is that of these counts
 			shared = i
 		}
-		if len(names) < 8 {
-			names = append(names, span.Shorten(sent, 64))
-		}
 	}
 	if c.scale == [2]uint64{} && isOtherUnit(units) {
 		p.fail(fmt.Errorf("%w: its units are %.32q", ErrNotCPU, meta.Units))
@@ -105,10 +99,10 @@ func (p *parser) columns(meta Meta) columns {
 	}
 	if c.scale == [2]uint64{} {
 		if shared < 0 || countType < 0 {
-			p.fail(fmt.Errorf("%w: its sample types are %q", ErrNotCPU, names))
+			p.unusualColumns(&c, meta, periodName, timed)
+		} else {
+			c.time[countType], c.scale[countType] = shared, perCount
 		}
-		t := max(countType, 0)
-		c.time[t], c.scale[t] = shared, perCount
 	}
 	for t := range c.count {
 		if areTimes {

@@ -76,6 +76,15 @@ func TestSampleTypes(t *testing.T) {
 		"fgprof":                    {oneSample(0, []int64{6, 60}, "samples/count", "time/nanoseconds", "/"), []total{{Wall, 6, 60}}},
 		"time of the period's type": {oneSample(10, []int64{6, 61}, "samples/count", "time/nanoseconds", "cpu/nanoseconds"), []total{{CPU, 6, 61}}},
 		"samples in a unit of time": {oneSample(10, []int64{30}, "samples/ms", "cpu/ms"), []total{{CPU, 3, 30e6}}},
+		"Julia":                     {preferring("events", oneSample(10, []int64{3, 7}, "events/count", "stack_depth/count", "cpu/ns")), []total{{CPU, 3, 30}}},
+		"Julia, with no default":    {oneSample(10, []int64{3, 7}, "events/count", "stack_depth/count", "cpu/ns"), []total{{CPU, 3, 30}}},
+		"the default of two counts": {preferring("hits", oneSample(10, []int64{7, 3}, "lines/count", "hits/count", "wall/ns")), []total{{Wall, 3, 30}}},
+		"counts beside allocations": {oneSample(10, []int64{3, 7}, "hits/count", "alloc_space/bytes", "cpu/ns"), []total{{CPU, 3, 30}}},
+		"perf's cycles":             {oneSample(0, []int64{3, 7e9}, "cycles:u_sample/count", "cycles:u_event/count", "/"), []total{{CPU, 3, 3e6}}},
+		"simpleperf":                {oneSample(0, []int64{3, 70}, "task-clock_samples/samples", "task-clock/nanoseconds", "/"), []total{{CPU, 3, 70}}},
+		"async-profiler's ctimer":   {oneSample(0, []int64{3e6}, "ctimer/nanoseconds", "/"), []total{{CPU, 3, 3e6}}},
+		"off the CPU":               {oneSample(0, []int64{3}, "off_cpu/nanoseconds", "/"), nil},
+		"a Go program's own":        {oneSample(1, []int64{3}, "open_files/count", "open_files/count"), nil},
 		"samples beside bytes":      {oneSample(0, []int64{1, 8}, "samples/count", "space/bytes", "/"), nil},
 		"heap":                      {oneSample(1, []int64{1, 8}, "alloc_objects/count", "alloc_space/bytes", "space/bytes"), nil},
 		"mutex":                     {oneSample(1, []int64{1, 8}, "contentions/count", "delay/nanoseconds", "contentions/count"), nil},
@@ -102,6 +111,20 @@ func TestSampleTypes(t *testing.T) {
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAProfileThatMayBeOfTimeIsNotPassedOver(t *testing.T) {
+	for _, p := range []*profile.Profile{
+		oneSample(0, []int64{3}, "hits/count", "/"),
+		oneSample(10, []int64{3, 7}, "hits/count", "lines/count", "cpu/ns"),
+		oneSample(0, []int64{3, 30}, "samples/count", "elapsed/nanoseconds", "/"),
+		oneSample(10, []int64{3}, "samples/count", "realtime/ms"),
+		oneSample(0, []int64{3}, "cpu/jiffies", "/"),
+	} {
+		if _, err := Compact(marshal(p), Meta{}); !errors.Is(err, ErrUnknownTypes) || !strings.Contains(err.Error(), p.SampleType[0].Type) {
+			t.Errorf("%v: got %v", p.SampleType[0], err)
 		}
 	}
 }

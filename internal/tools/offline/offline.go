@@ -155,7 +155,7 @@ func (in *Input) readProfile(r io.Reader, service string) error {
 		return fmt.Errorf("it is not OTLP/JSON, and a profile may have at most %d MiB", maxProfileBytes>>20)
 	}
 	c, err := stacks.Compact(pprof, stacks.Meta{Labels: map[string]string{"service_name": service}})
-	if errors.Is(err, stacks.ErrNotCPU) {
+	if errors.Is(err, stacks.ErrNotCPU) || errors.Is(err, stacks.ErrUnknownTypes) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("it is neither OTLP/JSON nor pprof: %w", err)
