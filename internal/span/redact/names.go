@@ -29,7 +29,15 @@ func Key(key string) bool {
 }
 
 // NamesCredential reports whether a map's entry says that the entry beside it is a credential, as in {name: "X-Api-Key", value: "x"}.
+// In a JSON Patch, the value goes under each part of its path.
 func NamesCredential(key, text string) bool {
+	if isOneOf(key, "path") && !strings.ContainsAny(text, spaces) {
+		for part := range strings.SplitSeq(text, "/") {
+			if Key(part) {
+				return true
+			}
+		}
+	}
 	return isOneOf(key, "name", "key", "header") && !strings.ContainsAny(text, spaces) && Key(text)
 }
 
@@ -165,15 +173,17 @@ type flag uint8
 const (
 	passwordFlag flag = iota + 1
 	loginFlag         // user:password
+	oracleFlag        // user/password, or another option of an Oracle tool
 )
 
 // program has the flags that take a credential only in one command.
 type program struct {
-	flags    map[string]flag
-	attached string   // the flag that its value may follow without a space
-	others   []string // the flags that only begin like that one
-	joins    string   // the letters of flags that may stand before another in one word, as in -su
-	first    *program // of the same command line
+	flags     map[string]flag
+	attached  string   // the flag that its value may follow without a space
+	others    []string // the flags that only begin like that one
+	joins     string   // the letters of flags that may stand before another in one word, as in -su
+	isOracles bool     // it takes a login as user/password
+	first     *program // of the same command line
 }
 
 // after returns p, which knows the flags of the line's first program too. Its name may only be a part of one of that one's arguments.
@@ -194,7 +204,8 @@ var (
 		"curl":      {flags: map[string]flag{"-u": loginFlag, "--user": loginFlag, "-U": loginFlag, "--proxy-user": loginFlag, "-b": passwordFlag}, attached: "-u", joins: "sSkLvfiIgGN"},
 		"sshpass":   {flags: dashP.flags, attached: "-p"},
 		"redis-cli": {flags: map[string]flag{"-a": passwordFlag}},
-		"sqlcmd":    {flags: map[string]flag{"-P": passwordFlag}, attached: "-P"},
+		"sqlplus":   oracleTool, "sqlldr": oracleTool, "expdp": oracleTool, "impdp": oracleTool, "rman": oracleTool, "dgmgrl": oracleTool,
+		"sqlcmd": {flags: map[string]flag{"-P": passwordFlag}, attached: "-P"},
 	}
 )
 

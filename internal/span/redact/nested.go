@@ -114,7 +114,7 @@ const field = `[,\s+]+["']?\w+["']?[\s+]*[:=][\s+]*(?:"[^"]*"|'[^']*'|\w+)`
 const valueKey = `[,\s+]+["']?values?["']?[\s+]*[:=][\s+]*`
 
 // valueThenName matches the middle of {"value":"x","name":"password"}, and any path before that name.
-var valueThenName = regexp.MustCompile(`^(?i)(?:` + field + `)*?,[\s+]*["'](?:name|key)["'][\s+]?:[\s+]?["'](?:[\w.-]*/)*`)
+var valueThenName = regexp.MustCompile(`^(?i)(?:` + field + `)*?,[\s+]*["'](?:name|key|path)["'][\s+]?:[\s+]?["'](?:[\w.-]*[/~])*`)
 
 // valueText is where a text in quotes starts, and its closing quote.
 type valueText struct {
@@ -148,7 +148,7 @@ var (
 	// fieldsThenValue is that with other fields between.
 	fieldsThenValue = regexp.MustCompile(`^(?i)(?:` + field + `)*?` + valueKey)
 	// keyThenName matches what lies between the key "name" and its value's last word.
-	keyThenName = regexp.MustCompile(`^["']?[\s+]*[:=][\s+]*["']?(?:[\w.-]*/)*`)
+	keyThenName = regexp.MustCompile(`^["']?[\s+]*[:=][\s+]*["']?(?:[\w.-]*[/~])*`)
 	// nameThenElement is that for XML. It ends before the ">" of the value's tag.
 	nameThenElement = regexp.MustCompile(`^(?i)(</(?:\w+:)?(?:name|key)>[\s+]*(?:(?:<[\w:]+>[^<]*</[\w:]+>[\s+]*)*?<(?:\w+:)?value(?:[\s+][^<>]*[^<>/])?|<string))>`)
 	// secondOfPair matches what follows the name in ('x-api-key', 'x').
@@ -158,11 +158,14 @@ var (
 // beside blanks the value that goes with a name which is itself a field's value, or ends a path that is. next and after are as for apart.
 func (s *scanner) beside(name string, next, after char) {
 	isName := s.key > 0 && s.match(keyThenName, s.key) == s.at-len(name)
+	if s.path > 0 && next.c == '/' && s.match(keyThenName, s.path) > s.at { // a patch puts the value into a list or a map of that name
+		isName, next = true, s.until(next.to, next.to+reach, quotes, deepest)
+	}
 	toValue := nameThenValue
 	if isName {
 		toValue = fieldsThenValue
 	}
-	switch inPath := s.before == '/' && s.kind != Name; {
+	switch inPath := (s.before == '/' || s.before == '~') && s.kind != Name; {
 	case next.in(quotes) && (s.before == next.c || inPath):
 		s.valueBefore(s.at - len(name))
 		if after.c == ',' && s.nesting == 0 && !s.sql.inside {

@@ -45,6 +45,7 @@ const (
 	Statement       // a database's, which may be a Redis command
 	Query           // a URL's, without the question mark
 	Argument        // one of a command's
+	Connection      // a connection string
 	Credential      // all of it
 )
 
@@ -66,6 +67,9 @@ func (k Kind) Under(key string) Kind {
 	}
 	if strings.HasSuffix(key, ".name") {
 		return Name
+	}
+	if hasEnding(key, connectionEndings) {
+		return Connection
 	}
 	return Ordinary
 }
@@ -104,8 +108,15 @@ func (l *List) Find(places []Place, k Kind, text string, most int) []Place {
 	case l.next == loginFlag:
 		s.userAndPassword(0, len(text))
 	default:
+		if l.next == oracleFlag {
+			s.toolsPassword(s.match(loginArgument, 0))
+		}
 		s.scan()
 	}
-	l.program, l.next = s.program, s.program.flag(text)
+	isOption := l.next == oracleFlag && (strings.HasPrefix(text, "-") || text == "target")
+	startsTool := s.program != l.program && s.program != nil && s.program.isOracles
+	if l.program, l.next = s.program, s.program.flag(text); l.next == 0 && (isOption || startsTool) {
+		l.next = oracleFlag
+	}
 	return s.places
 }

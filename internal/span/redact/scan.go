@@ -16,7 +16,8 @@ type scanner struct {
 
 	at   int // of the next character
 	done int // the end of the last credential
-	key  int // the end of the last word that ends in "name" or "key"
+	key  int // the end of the last word that ends in "name" or "key", or is "path"
+	path int // the end of the last that is "path"
 
 	values [3]valueText // the last that noteValue found, and those within it
 
@@ -30,6 +31,8 @@ type scanner struct {
 	column  int    // in the line, or in the quotes
 	quoteAt int    // the column of the last quote
 	inURL   bool
+	inPath  bool      // a slash has come since the last separator
+	words   [2]string // the last but one, and the last
 	sql     statement
 	row     row
 	program *program
@@ -75,6 +78,10 @@ func (s *scanner) scanTo(end int) {
 			if (s.before == '"' || s.before == '\'') && isOneOf(word, "value") {
 				s.noteValue()
 			}
+			s.words = [2]string{s.words[1], word}
+			if (s.before == '"' || s.before == '\'') && isOneOf(word, "path") { // as in a JSON Patch
+				s.key, s.path = from+len(word), from+len(word)
+			}
 			if n := len(word); isOneOf(word[max(n-4, 0):], "name") || isOneOf(word[max(n-3, 0):], "key") {
 				s.key = from + len(word)
 			}
@@ -95,6 +102,8 @@ func (s *scanner) scanTo(end int) {
 // mark takes a character that is no part of a word.
 func (s *scanner) mark(c char) {
 	afterWord := s.before == 'a'
+	mayEndUser := c.c == '/' && (afterWord || s.before == ']') && !s.inPath
+	s.inPath = c.c == '/' && (mayEndUser || !s.inURL) || s.inPath && !c.in(spaces+quotes+"+=,;>")
 	if c.c == '\'' && s.row.isCredential(s) && s.quoted(c) {
 		return
 	}
@@ -134,6 +143,9 @@ func (s *scanner) mark(c char) {
 		}
 	case '@':
 		s.mysqlLogin(c)
+	}
+	if mayEndUser {
+		s.slashLogin(c)
 	}
 	if s.lead = c.c; s.sql.mayBe {
 		s.sql.take(s)
@@ -196,7 +208,9 @@ func (s *scanner) word(word string, from int) {
 		if s.program == nil {
 			s.quoting, s.depth = s.open, s.nesting
 		}
-		s.program = p.after(s.program)
+		if s.program = p.after(s.program); p.isOracles {
+			s.toolsPassword(s.match(toolsLogin, s.at))
+		}
 	}
 	if k, ok := keywords[string(folded[:len(word)])]; ok {
 		s.afterKeyword(k, word)
