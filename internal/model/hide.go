@@ -136,7 +136,13 @@ func (m *Model) MayHave(key string) (has bool, err error) {
 }
 
 // SeriesWithout returns a profile's series without its version, if that may come from a dropped label, and else without any credential in it. at is when it was stored.
+// It also loses its operations if a label that names them is dropped.
 func SeriesWithout(dropped span.Dropped, at time.Time, s *stacks.Series) *stacks.Series {
+	for key := range dropped {
+		if stacks.NamesOperation(key) {
+			s = s.WithoutOperations()
+		}
+	}
 	version := redact.Value("version", s.Version)
 	if s.Version != "" && (dropped.Hides(span.DimVersion, at) || dropped.Before(at, stacks.GivesVersion)) {
 		version = stacks.DroppedVersion

@@ -17,7 +17,7 @@ import (
 )
 
 // Without returns a file with placeholders for the values of some keys, wherever it has them: as attributes, in rows, and as
-// profiles' versions. It loses its traits too, which are hashes of values, and is flagged for that. Rows, pieces and all counts stay as they are.
+// profiles' versions and operations. It loses its traits too, which are hashes of values, and is flagged for that. Rows, pieces and all counts stay as they are.
 // The result is nil if the file has no such value.
 func Without(file []byte, keys []string) ([]byte, error) {
 	m, err := Open(file)
@@ -37,12 +37,12 @@ type scrubber struct {
 	keys     []string
 	found    bool
 	callers  map[values.Caller]values.Caller // of the rows whose hashes change
-	profiles map[*Service][]byte
+	profiles map[*Service]stacks.Block
 }
 
 // find takes the values out of rows and profiles, and notes whether the model has any.
 func (s *scrubber) find() error {
-	s.profiles = map[*Service][]byte{}
+	s.profiles = map[*Service]stacks.Block{}
 	var shelf *openServiceRange
 	var inWords bool
 	for service, err := range s.services("") {
@@ -92,12 +92,20 @@ func (s *scrubber) scrubRows(service *Service, had []string) error {
 }
 
 func (s *scrubber) scrubProfiles(service *Service) error {
-	data, err := s.load(service.stackBlob)
-	if s.profiles[service] = data; err == nil && slices.ContainsFunc(s.keys, stacks.GivesVersion) {
-		if data, err = stacks.WithoutVersions(data); data != nil {
-			s.found, s.profiles[service] = true, data
+	symbols, err := s.load(service.symbolBlob)
+	data, dataErr := s.load(service.stackBlob)
+	block := stacks.Block{Symbols: symbols, Data: data}
+	if err = cmp.Or(err, dataErr); err == nil && slices.ContainsFunc(s.keys, stacks.NamesOperation) {
+		if symbols, data, err = stacks.DropOperations(block.Symbols, block.Data); data != nil {
+			s.found, block.Symbols, block.Data = true, symbols, data
 		}
 	}
+	if err == nil && slices.ContainsFunc(s.keys, stacks.GivesVersion) {
+		if data, err = stacks.WithoutVersions(block.Data); data != nil {
+			s.found, block.Data = true, data
+		}
+	}
+	s.profiles[service] = block
 	return err
 }
 
@@ -142,12 +150,9 @@ func (s *scrubber) scrubServiceRange(r int, sizes *[2]int) (sh serviceRange, _ e
 	sh.directory = put(codec.AppendBytes(nil, old.nameBlob), &sh.blobs, attrs.Words)
 	sizes[ofAttrs] += len(attrs.Words)
 	for i, service := range old.services {
-		symbols, err := s.load(service.symbolBlob)
-		if err != nil {
-			return sh, err
-		}
-		sh.add(&service.stored, service.timeline, attrs.Blocks[i], symbols, s.profiles[service])
-		sizes[ofAttrs], sizes[ofStacks] = sizes[ofAttrs]+len(attrs.Blocks[i]), sizes[ofStacks]+len(symbols)+len(s.profiles[service])
+		profiles := s.profiles[service]
+		sh.add(&service.stored, service.timeline, attrs.Blocks[i], profiles.Symbols, profiles.Data)
+		sizes[ofAttrs], sizes[ofStacks] = sizes[ofAttrs]+len(attrs.Blocks[i]), sizes[ofStacks]+len(profiles.Symbols)+len(profiles.Data)
 	}
 	return sh, nil
 }

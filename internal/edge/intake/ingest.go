@@ -47,7 +47,7 @@ func ingestDecoder(r *http.Request) (decoder, error) {
 	case format == "" || format == "folded" || format == "collapsed":
 		u.compact = stacks.ParseFolded
 	default:
-		return nil, unsupported.errorf("format=%.40s is not supported: send pprof or folded stacks", format)
+		return nil, unsupported.errorf("format=%.40s is not supported: send pprof, jfr or folded stacks", format)
 	}
 	return func(c *call, body []byte) (_ *record.Batch, err error) {
 		u.data = body

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"slices"
+	"strings"
 
 	"go.opentelemetry.io/collector/pdata/pprofile"
 
@@ -21,9 +23,14 @@ const (
 // protobufProfiles decodes OTLP's ExportProfilesServiceRequest.
 func protobufProfiles(c *call, body []byte) (*record.Batch, error) {
 	g := gathered{call: c}
-	err := topprof.OTLP(body, func(p topprof.Profile) error {
-		labels := map[string]string{"service.name": string(p.Service), "service.version": string(p.Version)}
-		labels = blanked(labels, redact.Value)
+	reserve := func(bytes int) error {
+		if err := c.charge(bytes); err != nil {
+			return elementError{err}
+		}
+		return nil
+	}
+	err := topprof.OTLP(body, reserve, func(p topprof.Profile) error {
+		labels := blanked(map[string]string{"service.name": serviceOf(p.Resource, c.dropKeys), "service.version": p.Resource["service.version"]}, redact.Value)
 		if err := g.add(upload{data: p.Pprof, compact: stacks.Compact, meta: stacks.Meta{Labels: labels}, formerLabels: labels, scopes: []uint64{p.Digest}, id: p.ID}); err != nil {
 			return elementError{err}
 		}
@@ -35,6 +42,20 @@ func protobufProfiles(c *call, body []byte) (*record.Batch, error) {
 		return nil, unreadable(err)
 	}
 	return record.ProfileBatch(g.profiles...), nil
+}
+
+// serviceOf names a profile's service. The eBPF profiler samples every process of a host, and most have no service.name.
+// Those are named after their executable, as OpenTelemetry's conventions have it, so that nginx and postgres stay apart.
+func serviceOf(resource map[string]string, dropped []string) string {
+	if name := resource["service.name"]; name != "" && name != stacks.UnknownService {
+		return name
+	}
+	for _, key := range []string{"process.executable.name", "process.executable.path"} {
+		if file := resource[key]; file != "" && !slices.Contains(dropped, key) {
+			return stacks.UnknownService + ":" + file[strings.LastIndexAny(file, `/\`)+1:]
+		}
+	}
+	return stacks.UnknownService
 }
 
 // jsonProfiles decodes the same in JSON. The Collector's decoder builds every object, so their number and depth are bounded first.

@@ -107,7 +107,7 @@ func TestBadOTLPProfilesAreRefusedWhole(t *testing.T) {
 func FuzzOTLPProfiles(f *testing.F) {
 	f.Add(profilesAsProtobuf(thirtySamples().Profiles))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		_ = topprof.OTLP(request, func(p topprof.Profile) error {
+		_ = topprof.OTLP(request, unlimited, func(p topprof.Profile) error {
 			_, err := stacks.Compact(p.Pprof, stacks.Meta{})
 			if err != nil && strings.Contains(err.Error(), "not a valid pprof") && !strings.Contains(err.Error(), "sample type") {
 				t.Errorf("the converter's output is %v", err)
@@ -134,10 +134,10 @@ func BenchmarkOTLPProfile(b *testing.B) {
 		_, err := stacks.Compact(pprof, stacks.Meta{})
 		return err
 	}
-	must(0, topprof.OTLP(request, compact))
+	must(0, topprof.OTLP(request, unlimited, compact))
 	b.Run("otlp", func(b *testing.B) {
 		for b.Loop() {
-			must(0, topprof.OTLP(request, compact))
+			must(0, topprof.OTLP(request, unlimited, compact))
 		}
 	})
 	b.Run("pprof", func(b *testing.B) {
@@ -145,4 +145,44 @@ func BenchmarkOTLPProfile(b *testing.B) {
 			must(0, compact(topprof.Profile{Pprof: pprof}))
 		}
 	})
+}
+
+func unlimited(int) error { return nil }
+
+func TestProcessesWithoutAServiceStayApart(t *testing.T) {
+	for _, c := range []struct{ service, key, value, dropped, want string }{
+		{"", "process.executable.name", "nginx", "", "unknown_service:nginx"},
+		{"unknown_service", "process.executable.path", "/usr/bin/postgres", "", "unknown_service:postgres"},
+		{"shop", "process.executable.name", "java", "", "shop"},
+		{"", "process.executable.name", "nginx", "process.executable.name", "unknown_service"},
+		{"https://a:b@shop", "host.name", "a", "", "https://REDACTED:REDACTED@shop"},
+	} {
+		r := otlptest.New(c.service, 18e17)
+		r.Resource.PutStr(c.key, c.value)
+		r.Add("", "main").Values().Append(1)
+		sink := newMemorySink()
+		answer := start(t, Config{DropKeys: []string{c.dropped}}, sink).post(profilesPath, typeProtobuf, profilesAsProtobuf(r.Profiles))
+		if _, profiles := sink.drain(); len(profiles) != 1 || !strings.HasPrefix(describe(profiles), c.want+"@ ") {
+			t.Errorf("%+v: answered %+v and stored %q", c, answer, describe(profiles))
+		}
+	}
+}
+
+func TestTheEBPFProfilersLabelsNameOperations(t *testing.T) {
+	const label = "process.context.label.span_name"
+	r := otlptest.New("shop", 18e17)
+	sample := r.Add("", "main")
+	sample.Values().Append(1)
+	r.Label(sample, label, "GET /cart?token=Zq7vKx9Lm2Pw")
+	for dropped, want := range map[string]string{"other": "GET /cart?token=REDACTED", label: "", "span_name": ""} {
+		must(0, topprof.OTLP(profilesAsProtobuf(r.Profiles), unlimited, func(p topprof.Profile) error {
+			table := stacks.NewTable(1 << 20)
+			must(0, table.Add("shop", 0, must(stacks.Compact(p.Pprof, stacks.Meta{}.Without([]string{dropped}))).Body))
+			block := table.Encode("shop", 0, stacks.Weight{})
+			if got := strings.Join(must(stacks.Decode(block.Symbols, block.Data, nil))[0].Operations(), ","); got != want {
+				t.Errorf("with %s dropped, the operations are %q", dropped, got)
+			}
+			return nil
+		}))
+	}
 }

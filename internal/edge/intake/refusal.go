@@ -86,10 +86,9 @@ func (r *reason) errorf(format string, args ...any) error {
 func (r *refusal) Error() string { return r.message }
 
 var (
-	errBusy         = unavailable.errorf("the edge has too many requests in progress")
-	errTooLarge     = tooLarge.errorf("the request is over %d MiB; send smaller batches", MaxRequestBytes>>20)
-	errOTLPProfiles = unknownSignal.errorf("OTLP profiles are not supported yet: send pprof to /ingest or to /push.v1.PusherService/Push")
-	errOtherSignal  = unknownSignal.errorf("tracefold takes traces and CPU profiles only")
+	errBusy        = unavailable.errorf("the edge has too many requests in progress")
+	errTooLarge    = tooLarge.errorf("the request is over %d MiB; send smaller batches", MaxRequestBytes>>20)
+	errOtherSignal = unknownSignal.errorf("tracefold takes traces and CPU profiles only")
 )
 
 // errCutOff is retryable, because it is the network that failed and not the request.

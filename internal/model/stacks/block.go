@@ -72,11 +72,16 @@ func pruneAll(whole []weighedSeries, level int, own, region Weight) (all []*Seri
 }
 
 func encode(all []*Series, own, region Weight) Block {
+	symbols, data := encodeSeries(all)
+	return Block{symbols, data, report(all, own, region)}
+}
+
+func encodeSeries(all []*Series) (symbols, data []byte) {
 	names := all[0].names
 	for _, s := range all[1:] {
 		names, _, _ = mergeNames(names, s.names)
 	}
-	data := binary.AppendUvarint(nil, uint64(len(all)))
+	data = binary.AppendUvarint(nil, uint64(len(all)))
 	w := writers.Get().(*entropy.Writer)
 	defer writers.Put(w)
 	for _, s := range all {
@@ -84,7 +89,7 @@ func encode(all []*Series, own, region Weight) Block {
 		data = appendTotals(data, s, unit)
 		writeTree(w, &s.tree, unit, names)
 	}
-	return Block{text.Append(nil, names), w.Finish(data), report(all, own, region)}
+	return text.Append(nil, names), w.Finish(data)
 }
 
 func appendTotals(dst []byte, s *Series, unit uint64) []byte {
@@ -112,6 +117,20 @@ func WithoutVersions(data []byte) ([]byte, error) {
 		return nil, err
 	}
 	return append(data, trees...), nil
+}
+
+// DropOperations returns a Block's Symbols and Data as if no sample had named its operation, or nil if none did.
+func DropOperations(symbols, data []byte) (newSymbols, newData []byte, _ error) {
+	all, err := Decode(symbols, data, nil)
+	found := false
+	for i, s := range all {
+		all[i] = s.WithoutOperations()
+		found = found || all[i] != s
+	}
+	if found {
+		newSymbols, newData = encodeSeries(all)
+	}
+	return newSymbols, newData, err
 }
 
 func report(all []*Series, own, region Weight) Report {

@@ -188,7 +188,7 @@ func (b *builder) addDraft(draft []byte) error {
 
 var errBadDraft = fmt.Errorf("%w: a profile's call tree", codec.ErrCorrupt)
 
-// addNames returns the builder's numbers for a draft's names. A raw name is normalized only the first time that it comes.
+// addNames returns the builder's numbers for a draft's names. A name is rewritten only the first time that it comes.
 func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
 	b.rank = reuse.Resize(b.rank, len(ends)-1)
 	numbers, first := b.rank, len(b.names)
@@ -196,13 +196,20 @@ func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
 		numbers[i] = b.copyName(text[ends[i]:ends[i+1]])
 	}
 	end := len(b.names)
-	if !raw || b.raw {
+	if b.raw {
 		return numbers
 	}
 	for fn := len(b.countedAs); fn < len(b.names); fn++ {
 		counted := uint32(fn)
 		if first <= fn && fn < end {
-			if name := Normalize(b.names[fn]); name != b.names[fn] {
+			name := b.names[fn]
+			if raw {
+				name = Normalize(name)
+			}
+			if !b.verbatim {
+				name = invariant(name)
+			}
+			if name != b.names[fn] {
 				counted = b.name(name)
 			}
 		}

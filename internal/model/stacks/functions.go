@@ -39,6 +39,7 @@ func (m *Merger) functions() *functions {
 	for _, m := range all {
 		m.each(func(g group, series *Series) {
 			for _, symbol := range series.names {
+				symbol = invariant(symbol)
 				s := sourceOf(symbol)
 				if _, file, _ := placeOf(s.name); file != "" {
 					s = source{file: file} // all of a file's anonymous functions go together
@@ -109,11 +110,11 @@ func (f *functions) of(s source) source {
 	return source{name: s.name, file: f.ends[source{name: s.name, file: s.file}]}
 }
 
-func (f *functions) symbol(symbol string) string { return f.of(sourceOf(symbol)).symbol() }
+func (f *functions) symbol(symbol string) string { return f.of(sourceOf(invariant(symbol))).symbol() }
 
 // title returns a function's name, followed by its file if another function has that name too.
 func (f *functions) title(symbol string) string {
-	s := sourceOf(symbol)
+	s := sourceOf(invariant(symbol))
 	if s.file != "" && f.files[s.name] == several && !f.fileless[s.name] {
 		return s.name + " " + f.of(s).file
 	}

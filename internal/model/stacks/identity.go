@@ -36,6 +36,7 @@ func Outline(identity uint64, end int64) uint64 {
 func sumOf(key Key, draft []byte) uint64 {
 	b := newBuilder()
 	defer b.release()
+	b.verbatim = true
 	if b.addDraft(draft) != nil {
 		return 0
 	}
@@ -77,9 +78,9 @@ func (m Meta) version() string {
 }
 
 // Without returns m without the version labels that are among some dropped keys. The key of the
-// attribute, service.version, stands for all of them. No other label is stored, but for the service's name.
+// attribute, service.version, stands for all of them. Likewise, any label that names an operation stands for all that do.
 func (m Meta) Without(dropped []string) Meta {
-	m.dropOperations = slices.ContainsFunc(dropped, func(key string) bool { return slices.Contains(OperationLabels, key) })
+	m.dropOperations = slices.ContainsFunc(dropped, NamesOperation)
 	for _, label := range versionLabels {
 		if slices.Contains(dropped, label) || slices.Contains(dropped, "service.version") {
 			m.Labels = maps.Clone(m.Labels)

@@ -112,7 +112,7 @@ func (m *Merger) Stacks(fn func(Stack)) { m.stacks(m.functions().title, fn) }
 func (m *Merger) stacks(title func(symbol string) string, fn func(Stack)) {
 	var frames, names []string
 	m.each(func(g group, s *Series) {
-		s, names = s.withoutOperations(), names[:0]
+		s, names = s.WithoutOperations(), names[:0]
 		for _, symbol := range s.names {
 			names = append(names, title(symbol))
 		}
@@ -171,7 +171,7 @@ func (m *Merger) Functions() []Function {
 		if s.Part == SamplesOnly {
 			return
 		}
-		s = s.withoutOperations().renamed(func(symbol string) string {
+		s = s.WithoutOperations().renamed(func(symbol string) string {
 			if isOverlap(symbol) {
 				return overlapMark
 			}

@@ -17,7 +17,7 @@ const (
 	maxName   = 1152
 )
 
-// generated lists the names that a runtime numbers anew in each process.
+// generated lists some names that a runtime numbers anew in each process. Stored fingerprints depend on it, so add new ones to generated.go.
 var generated = []numbering{
 	numbered("$$Lambda", ``, `\$\d+(?:[./](?:0x[0-9a-f]+|\d+))?|[./]0x[0-9a-f]+`),
 	numbered("LambdaForm$", `[A-Z]+`, `[./](?:0x[0-9a-f]+|\d+)`),
@@ -36,8 +36,8 @@ func numbered(prefix, kept, number string) numbering {
 	return numbering{prefix, regexp.MustCompile("(" + regexp.QuoteMeta(prefix) + kept + ")(?:" + number + ")")}
 }
 
-// Normalize returns the name under which a function is counted: valid UTF-8 of
-// at most maxName bytes, without the numbers that differ from process to process. A symbol keeps its file.
+// Normalize returns the name by which a function goes into a Fingerprint: valid UTF-8 of
+// at most maxName bytes, without the numbers that generated lists. A symbol keeps its file.
 func Normalize(symbol string) string {
 	s := sourceOf(symbol)
 	if normal := (source{normalize(s.name), normalize(s.file), s.depth}); normal != s {

@@ -14,8 +14,14 @@ import (
 // A Merger shows no such frame. operationMark starts its symbol.
 const operationMark = "\x01operation "
 
-// OperationLabels are the labels by which profilers name the span that a sample was taken in.
-var OperationLabels = []string{"span_name", "span.name", "trace endpoint"}
+// OperationLabel is the usual label by which profilers name the span that a sample was taken in.
+const OperationLabel = "span_name"
+
+// NamesOperation reports whether a sample's label does that. The eBPF profiler puts a prefix before the labels that a process has set.
+func NamesOperation(label string) bool {
+	label = strings.TrimPrefix(label, "process.context.label.")
+	return label == OperationLabel || label == "span.name" || label == "trace endpoint"
+}
 
 func isOperation(symbol string) bool { return strings.HasPrefix(symbol, operationMark) }
 
@@ -35,7 +41,7 @@ type operations struct {
 // readLabel sets p.operation if a sample's label names one.
 func (p *parser) readLabel(label extent) {
 	key := p.number(label, 1)
-	if key >= uint64(len(p.tables[fieldString])) || !slices.Contains(OperationLabels, p.text(key)) {
+	if key >= uint64(len(p.tables[fieldString])) || !NamesOperation(p.text(key)) {
 		return
 	}
 	value := p.number(label, 2)
@@ -47,7 +53,7 @@ func (p *parser) readLabel(label extent) {
 		if p.operationNames == nil {
 			p.operationNames = map[uint64]uint32{}
 		}
-		fn = p.name(operationSymbol(redact.Text(p.text(value))))
+		fn = p.name(operationSymbol(redact.Name.Redact(p.text(value))))
 		p.operationNames[value] = fn
 	}
 	p.operation = fn
@@ -97,11 +103,11 @@ func (s *Series) OfOperation(name string) *Series {
 		return nil
 	}
 	part.Samples, part.slack = s.samplesIn(part.Nanos), part.prunedTime()
-	return part.withoutOperations()
+	return part.WithoutOperations()
 }
 
-// withoutOperations returns s as if no sample had named its operation.
-func (s *Series) withoutOperations() *Series {
+// WithoutOperations returns s as if no sample had named its operation.
+func (s *Series) WithoutOperations() *Series {
 	if !slices.ContainsFunc(s.names, isOperation) {
 		return s
 	}

@@ -78,7 +78,7 @@ func TestAnOperationHasItsOwnStacksAndTheServiceIsAsBefore(t *testing.T) {
 	plain, _ := labelledProfile(t, "thread", 20)
 	plainRecord, _, plainSeries := shipped(t, plain, Meta{}, -1)
 	wantStacks, wantFunctions := shown(plainSeries)
-	for _, label := range OperationLabels {
+	for _, label := range []string{OperationLabel, "span.name", "trace endpoint"} {
 		pprof, want := labelledProfile(t, label, 20)
 		record, _, s := shipped(t, pprof, Meta{}, -1)
 		if stacks, functions := shown(s); !maps.Equal(stacks, wantStacks) || !slices.Equal(functions, wantFunctions) {

@@ -55,7 +55,7 @@ func (t *tally) addPprof(p *profile.Profile) {
 		for _, l := range s.Location {
 			l.Line = slices.DeleteFunc(l.Line, func(line profile.Line) bool { return line.Function.Name == "" })
 			for _, line := range l.Line {
-				frames = append(frames, Normalize(PlacedName(line.Function.Name, line.Function.Filename, line.Function.StartLine)))
+				frames = append(frames, CountedAs(PlacedName(line.Function.Name, line.Function.Filename, line.Function.StartLine)))
 			}
 			if m := l.Mapping; len(l.Line) == 0 && m != nil {
 				frames = append(frames, AddressName(l.Address, m.File, m.Start, m.Offset))

@@ -111,7 +111,7 @@ func (s *Stacks) framesOf(l *profile.Location) (frames []*function) {
 		names = append(names, stacks.AddressName(l.Address, "", 0, 0))
 	}
 	for _, name := range names {
-		name = stacks.Normalize(name)
+		name = stacks.CountedAs(name)
 		if s.functions[name] == nil {
 			s.functions[name] = &function{hash: xxh3.HashString(name)}
 		}

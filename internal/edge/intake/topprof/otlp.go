@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -14,9 +13,9 @@ import (
 
 // Profile is one profile of an OTLP request. Its bytes are valid only during the call that gets it.
 type Profile struct {
-	Pprof            []byte
-	Service, Version []byte
-	ID               []byte // nil if it has none
+	Pprof    []byte
+	Resource map[string]string // those of its attributes that are in resourceKeys
+	ID       []byte            // nil if it has none
 	// Digest covers what may tell two profiles apart and is not in the pprof: the resource, the scope,
 	// attributes, links and timestamps. It stays the same if a Collector orders the dictionary anew.
 	Digest uint64
@@ -41,9 +40,20 @@ const maxDictionaryUse = 256 << 20
 var errDictionaryUse = fmt.Errorf("%w: the dictionary's entries, counted at each use, are over %d MiB; send fewer profiles at once",
 	stacks.ErrTooLarge, maxDictionaryUse>>20)
 
+// entryBytes is the memory that an entry of the dictionary takes while a request is read: its place in a table that grows, and what it became.
+const entryBytes = 64
+
 // OTLP calls fn with each profile of a protobuf ExportProfilesServiceRequest, until it fails.
-func OTLP(request []byte, fn func(Profile) error) error {
+// It first calls reserve with the bytes that it holds between those calls, which for a dictionary of empty entries are many times the request's.
+func OTLP(request []byte, reserve func(bytes int) error, fn func(Profile) error) error {
 	o := &otlp{protobuf: protobuf{new(failure), "OTLP profiles of opentelemetry-proto 1.11"}, attributes: map[uint64]attribute{}}
+	entries := 0
+	for dictionary := range o.messages(request, 2) {
+		for range o.fields(dictionary) {
+			entries++
+		}
+	}
+	o.fail(reserve(min(entries, otlpStacks*stacks.MaxStacks) * entryBytes))
 	for dictionary := range o.messages(request, 2) {
 		for f := range o.fields(dictionary) {
 			if f.id > otlpStacks {
@@ -179,15 +189,16 @@ func (o *otlp) attribute(index uint64) attribute {
 	})
 }
 
+// resourceKeys are the attributes that can say which service and version a profile is of.
+var resourceKeys = map[string]bool{"service.name": true, "service.version": true, "process.executable.name": true, "process.executable.path": true}
+
 func (o *otlp) resource(resourceProfiles []byte) (p Profile) {
+	p.Resource = map[string]string{}
 	for resource := range o.messages(resourceProfiles, 1) {
 		for pair := range o.messages(resource, 1) {
 			a := o.keyValue(pair)
-			switch p.Digest += a.hash; string(a.key) {
-			case "service.name":
-				p.Service = a.text
-			case "service.version":
-				p.Version = a.text
+			if p.Digest += a.hash; resourceKeys[string(a.key)] {
+				p.Resource[string(a.key)] = string(a.text)
 			}
 		}
 	}
@@ -197,7 +208,9 @@ func (o *otlp) resource(resourceProfiles []byte) (p Profile) {
 func (o *otlp) profile(message []byte, p Profile) Profile {
 	o.profiles++
 	o.w = newWriter(o.failure, o.buf)
-	o.used += len(p.Service) + len(p.Version)
+	for _, text := range p.Resource {
+		o.used += len(text)
+	}
 	for f := range o.fields(message) {
 		switch f.id {
 		case 1:
@@ -283,5 +296,6 @@ func (o *otlp) sample(message []byte) (digest uint64) {
 }
 
 func namesOperation(label []byte) bool {
-	return slices.ContainsFunc(stacks.OperationLabels, func(name string) bool { return name == string(label) })
+	const longest = 64 // so that a long key is not copied for each sample
+	return len(label) <= longest && stacks.NamesOperation(string(label))
 }

@@ -57,7 +57,7 @@ type writer struct {
 func newWriter(f *failure, buf []byte) *writer {
 	w := &writer{failure: f, buf: buf[:0], operations: map[string]uint64{}}
 	w.text("")
-	w.operationKey = w.text(stacks.OperationLabels[0])
+	w.operationKey = w.text(stacks.OperationLabel)
 	return w
 }
 
