@@ -5,7 +5,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// Notable says why a trace would make a good exemplar. Zero means that it would not.
+// Candidate says why a trace would make a good exemplar. Zero means that it would not.
 type Candidate uint8
 
 // The reasons. Each is usually given a few times per entry operation and window.

@@ -15,7 +15,7 @@ import (
 // Ends is the two sides of the calls that a seal or a region's border cut.
 type Ends struct{ Callers, Callees []Boundary }
 
-// Cut is a span that a join bears on. The join is that of its Key, or for a fragment, of its Claim if that is set.
+// Boundary is a span that a join bears on. The join is that of its Key, or for a fragment, of its Claim if that is set.
 type Boundary struct {
 	Key   stitch.Key
 	Check stitch.Check

@@ -237,7 +237,7 @@ func (f file) readLinks(at blob, held *atomic.Int64) (*stitch.Links, error) {
 	return l, cmp.Or(err, in.Err())
 }
 
-// Guide makes the model's guide. See Tally.
+// QueryIndex makes the model's query index, from which the center answers without decoding the model.
 func (m *Model) QueryIndex() ([]byte, error) { return m.makeQueryIndex(true) }
 
 func (m *Model) makeQueryIndex(compress bool) ([]byte, error) {

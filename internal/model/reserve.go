@@ -143,7 +143,7 @@ func (f ReserveFile) join() ([]byte, error) {
 	return file, nil
 }
 
-// Reserve is the anchors that a model leaves out, since no fragment is known to want them. Its
+// SpanIndex is the anchors that a model leaves out, since no fragment is known to want them. Its
 // region keeps it, and answers the center's asks from it. The file has all keys' prefixes,
 // and then the rest of each anchor in pages, so an ask that finds little reads little.
 type SpanIndex struct {
@@ -161,7 +161,7 @@ type anchorPage struct {
 	firstPiece uint32 // of its slot
 }
 
-// OpenReserve reads the prefixes in a file of that size.
+// OpenSpanIndex reads the prefixes in a file of that size.
 func OpenSpanIndex(size int64, read func(offset, n int64) ([]byte, error)) (*SpanIndex, error) {
 	r := &SpanIndex{file: file{size, read}}
 	prefixes, err := r.readIndex()

@@ -129,7 +129,7 @@ func (m *Model) Arranged() (bool, error) {
 	return err == nil && len(x.arrangements) > 0, err
 }
 
-// Cards returns the table that the service's regenerated spans are dealt from, or nil in a model of version 2.
+// Tuples returns the table that the service's regenerated spans are dealt from, or nil in a model of version 2.
 func (s *Service) Tuples() (*values.Table, error) {
 	return s.cards.get(&s.model.spares, func(held *atomic.Int64) (*values.Table, error) {
 		read, err := s.Values()

@@ -15,7 +15,7 @@ type Target struct {
 	Op     int32      // the number that Merger.Add's index gave its operation
 }
 
-// Dealer deals values to regenerated spans. It holds on to every Table that it
+// Assigner deals values to regenerated spans. It holds on to every Table that it
 // sees. It is not safe for concurrent use.
 type Assigner struct {
 	exact  bool
@@ -29,7 +29,7 @@ type Assigner struct {
 	scarce []*slot // of the group at hand: those that may lack a value, each hand without stakes once
 }
 
-// NewDealer returns a Dealer. An exact one uses values up, so that once it has
+// NewAssigner returns an Assigner. An exact one uses values up, so that once it has
 // dealt to each span of a model, each value came as often as it was counted. Any
 // other draws in proportion, so a trace's values depend on nothing but the trace
 // and its seed.
@@ -56,7 +56,7 @@ type slot struct {
 
 var noResource = span.NewResource(nil)
 
-// Deal deals to one trace. Attrs is valid until the next call; what it points
+// Assign gives values to one trace. Attrs is valid until the next call; what it points
 // to, and Resource, may be kept. A placeholder is an Opaque pair.
 func (d *Assigner) Assign(trace []Target, seed uint64) {
 	d.rng, d.spans, d.slots = rng(mix(seed)), d.spans[:0], d.slots[:0]

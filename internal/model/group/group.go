@@ -65,7 +65,7 @@ func After(path, before int32, last bool) int32 {
 	return before
 }
 
-// Habit is where a path's spans usually start. See tree.Timing.
+// UsualStart is where a path's spans usually start. See tree.Timing.
 type UsualStart struct {
 	With []Junction // by After; those with no chance are left out
 	// Distance is 0 for a place outside the parent where it never is. Otherwise

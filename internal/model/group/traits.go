@@ -65,7 +65,7 @@ func (g *Group) AppendGrades(dst []byte) []byte {
 	return p.b
 }
 
-// ReadGrades reads what AppendGrades wrote, up to the end of r.
+// ReadCoarseDurations reads what AppendCoarseDurations wrote, up to the end of r.
 func (g *Group) ReadCoarseDurations(r *codec.Reader) {
 	if r.Len() > 0 {
 		(&plain{r: r}).grades(g)

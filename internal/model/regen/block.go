@@ -17,7 +17,7 @@ type Blocks struct {
 	tree     []Timed
 }
 
-// Deal calls fn with each tree of a block, in preorder. The tree is reused after fn returns.
+// Assign calls fn with each tree of a block, in preorder. The tree is reused after fn returns.
 func (b *Blocks) Assign(g *group.Group, block *group.Block, seed uint64, fn func([]Timed)) {
 	d := b.assigner.assign(g, block, nil, seed)
 	for _, top := range d.tops {

@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// Shelf finds the models that a trace may go on in. Its answers do not depend on the
+// ModelLookup finds the models that a trace may go on in. Its answers do not depend on the
 // query, so a trace is the same wherever it is met. A model always comes with one pointer.
 type ModelLookup interface {
 	// Holding returns a region's models that have data for a window, given as a number of windows since 1970.

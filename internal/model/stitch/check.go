@@ -23,7 +23,7 @@ const CheckBits = 24
 // Doubted is set in the Check of a fragment whose shard may have lost or forgotten its parent.
 const Doubted Check = 1 << CheckBits
 
-// Fosters is the same bit in the Check of an anchor whose key is a Key.Foster.
+// Fallbacks is the same bit in the Check of an anchor whose key is a Key.Fallback.
 const Fallbacks = Doubted
 
 // Names reports whether an anchor is known to have the key of its own span.

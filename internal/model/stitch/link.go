@@ -65,7 +65,7 @@ func KeyOf(trace, id uint64) Key {
 	return Key(Mix(Mix(id)^trace)>>(64-KeyBits))&^0xffff | Key(tagOf(trace))
 }
 
-// Foster returns the key of the anchor that takes a fragment with this key if no model has its parent: a
+// Fallback returns the key of the anchor that takes a fragment with this key if no model has its parent: a
 // span of another piece of its trace. It is its own inverse.
 func (k Key) Fallback() Key { return k ^ 1<<16 }
 

@@ -23,7 +23,7 @@ type Piece struct {
 	Fragment, Keep, claimed, twinned, local bool
 }
 
-// IsCut reports whether the piece has any cut edge.
+// IsSplit reports whether the piece has any cut edge.
 func (p *Piece) IsSplit() bool { return len(p.boundaries) > 0 }
 
 // HasChanges reports whether the piece has any traits.
@@ -34,7 +34,7 @@ func (p *Piece) AppendChanges(dst []trait.Change) []trait.Change {
 	return p.traits.Decode(dst, p.changes, len(p.Nodes))
 }
 
-// Cuts sets c, and reuses its memory.
+// Boundaries sets c, and reuses its memory.
 func (p *Piece) Boundaries(c *Boundaries) {
 	r := codec.NewReader(p.boundaries)
 	if c.Claimed, c.Local, c.Anchors = p.claimed, p.local, c.Anchors[:0]; p.claimed {

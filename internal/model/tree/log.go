@@ -24,7 +24,7 @@ type Head struct {
 	Rank  uint16
 }
 
-// Cuts are the ends of a piece's cut edges.
+// Boundaries are the ends of a piece's cut edges.
 type Boundaries struct {
 	Claimed   bool // a fragment names its parent by Claim, and by Key and Stamp only if it has a Check
 	Claim     stitch.Claim

@@ -16,13 +16,13 @@ type Sitter struct {
 	Recipient, Tree int32 // those of one tree must be together
 }
 
-// Cards is what a Hand holds. It keeps no Table alive.
+// Tuples is what a ValueSet holds. It keeps no Table alive.
 type Tuples [][]int32
 
-// Cards returns what the hand holds.
+// Tuples returns what the set holds.
 func (h *ValueSet) Tuples() Tuples { return h.tuples }
 
-// Hand returns the Hand of a class that held some cards.
+// ValueSet returns the set of a class that held some tuples.
 func (t *Table) ValueSet(class int, cards Tuples) *ValueSet {
 	h := t.Assign(class, nil, nil, nil)
 	h.tuples = cards

@@ -8,7 +8,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// Seat is a regenerated span's place in its class.
+// Recipient is a regenerated span's place in its class.
 type Recipient struct {
 	Band    int
 	Ordinal uint32 // among the class's spans in that band, in the whole model
@@ -21,7 +21,7 @@ type Home struct {
 	Ordinal uint32
 }
 
-// Hand is the values of some spans of one class, seat by seat.
+// ValueSet is the values of some spans of one class, seat by seat.
 type ValueSet struct {
 	table      *Table
 	class      *Class
@@ -29,7 +29,7 @@ type ValueSet struct {
 	columnBits uint64    // a bit for the hash of each of its columns, once a hand below has asked
 }
 
-// Deal returns the cards that some places have. Of a factor that is arranged, each seat gets the card of its home. Of any
+// Assign returns the cards that some places have. Of a factor that is arranged, each seat gets the card of its home. Of any
 // other, a card goes to a seat whose parent has the same values, wherever it can. homes and above may be nil.
 func (t *Table) Assign(class int, seats []Recipient, homes []Home, above *ValueSet) *ValueSet {
 	if class < 0 {

@@ -180,7 +180,7 @@ type Place struct {
 	Op  *span.Op
 }
 
-// Rungs is the number of steps of coarsening. Rung 0 is the default, and the last keeps no values.
+// Levels is the number of steps of coarsening. Level 0 is the default, and the last keeps no values.
 const Levels = 5
 
 // FirstFlagged is the first rung that gives up something that a gate depends on.

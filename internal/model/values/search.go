@@ -218,7 +218,7 @@ func (s *Search) notModelled(c *Class, key string) bool {
 // unconventional is the Value of a Tag that asks for any but span.ConventionalEvents. Like EmptyText, it is no attribute's text.
 const unconventional = "\xfe"
 
-// Dealt reports whether only some of the class's spans match, so that which ones is by chance.
+// Assigned reports whether only some of the class's spans match, so that which ones is by chance.
 func (v *Verdict) Assigned() bool { return v.Some && v.pool != nil }
 
 type located struct {

@@ -74,7 +74,9 @@ func inBothWays(t *testing.T, test func(t *testing.T, parse func([]byte) (*Batch
 	parser, encoder := NewParser(nil), NewEncoder()
 	t.Run("parsed", func(t *testing.T) { test(t, parser.Traces) })
 	t.Run("encoded", func(t *testing.T) {
-		test(t, func(request []byte) (*Batch, error) { return parser.Encoded(request, func(int) error { return nil }, encoder.Encode) })
+		test(t, func(request []byte) (*Batch, error) {
+			return parser.Encoded(request, func(int) error { return nil }, encoder.Encode)
+		})
 	})
 }
 
