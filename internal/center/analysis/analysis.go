@@ -54,7 +54,7 @@ func (s *Server) PageRoutes() map[string]api.Handler {
 		"status":     s.PageRoute(s.status, ""),
 		"windows":    s.PageRoute(s.windows, ""),
 		"services":   s.PageRoute(s.services, ""),
-		"changes":    s.PageRoute(s.changes, "compare since around"),
+		"changes":    s.PageRoute(s.changes, "compare since around around_in"),
 		"series":     s.PageRoute(s.series, ""),
 		"breakdown":  s.PageRoute(s.breakdown, "by"),
 		"trees":      s.PageRoute(s.trees, ""),

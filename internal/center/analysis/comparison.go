@@ -30,6 +30,8 @@ type wish struct {
 	since   time.Time // to split the range at
 	// around is when a change began on the page that led here. This subject's own may have begun at another time.
 	around time.Time
+	// aroundIn is the regions of that change, if it was this service's. Another region may have trouble of its own at that time.
+	aroundIn []string
 }
 
 // compare decides a page's comparison, given its changes.
@@ -83,7 +85,7 @@ func (w wish) choose(changes []*change, page interval, window time.Duration) (in
 	} else if !w.around.IsZero() {
 		split, index = ledger.Floor(w.around, window), -1
 		for i, c := range changes {
-			if (c.End.IsZero() || !c.End.Before(split)) && (index < 0 || c.Start.Sub(split).Abs() < changes[index].Start.Sub(split).Abs()) {
+			if c.sharesRegion(&change{Regions: w.aroundIn}) && (c.End.IsZero() || !c.End.Before(split)) && (index < 0 || c.Start.Sub(split).Abs() < changes[index].Start.Sub(split).Abs()) {
 				index = i
 			}
 		}

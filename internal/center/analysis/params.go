@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/center/api"
@@ -78,6 +79,11 @@ func parseWish(r *http.Request, f query.Filter) (w wish, _ error) {
 	base, err := baseline(r, f)
 	if w.nothing = r.Form.Get("compare") == "none"; base != nil && !w.nothing {
 		w.base = new(rangeOf(*base))
+	}
+	for region := range strings.SplitSeq(r.Form.Get("around_in"), ",") {
+		if region != "" && (len(f.Regions) == 0 || slices.Contains(f.Regions, region)) { // the operator may have turned to other regions since
+			w.aroundIn = append(w.aroundIn, region)
+		}
 	}
 	for name, t := range map[string]*time.Time{"since": &w.since, "around": &w.around} {
 		if err == nil && r.Form.Has(name) {
