@@ -95,7 +95,7 @@ func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings
 		}
 	}
 	if cfg.Role == pki.Edge {
-		background.Enable(2) // one slices segments, and one is free even in a Hurry; more would only lengthen the queue behind a collection
+		background.Enable(max(3-background.Cores(), 1)) // turns leave one free; more would only lengthen the queue behind a collection
 	} else {
 		background.Enable(background.Cores() + 4) // for decoding models, and for those that tally them or roll up
 	}

@@ -4,7 +4,7 @@ import "time"
 
 // Every member renews a lease with the voters, asks after them and watches their keys, so a voter's work grows with its group.
 // In a large group that takes much of a small machine. A voter that also did a node's usual work would answer late, leases
-// would lapse, and the recovery from that would be more work still. See journal/large-region.md.
+// would lapse, and the recovery from that would be more work still.
 const (
 	// LargeGroup is the number of members above which a group is large. Five voters are then a tenth of it at most.
 	LargeGroup = 48

@@ -26,7 +26,7 @@ const CopiedKey = "copied"
 const KeptDir = "kept"
 
 const (
-	bootstrapPrefix = ownPrefix + "opening/" // by number: an bootstrapRecord
+	bootstrapPrefix = ownPrefix + "opening/" // by number: a bootstrapRecord
 	unprovenPrefix  = ownPrefix + "unproven/"
 	unheardPrefix   = unprovenPrefix + "unheard/" // by voter: a Stretch with no end
 	lostPrefix      = unprovenPrefix + "lost/"    // by bootstrap: a Stretch
