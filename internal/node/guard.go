@@ -30,12 +30,24 @@ func (e Env) Guard() access.Guard {
 	return g
 }
 
-// SignInTokens follows the token files of a center's viewers and of its proxy. Each is nil if there is no such file.
-func (e Env) SignInTokens() (viewers, proxy func() []string) {
-	if p := e.Config.SignIn.Proxy; p != nil {
-		proxy = followTokens(e.Cluster.Context(), p.TokenFile, p.Token)
+// SignInTokens returns the present tokens of a center's viewers and of its proxy. Each is nil if there is no such file.
+func (e Env) SignInTokens() (viewers, proxy func() []string) { return e.viewerTokens, e.proxyTokens }
+
+// followTokenFiles keeps every kind of token up to date until ctx ends.
+func (e *Env) followTokenFiles(ctx context.Context) {
+	cfg := e.Config
+	e.tokens, e.monitorTokens = followTokens(ctx, cfg.TokenFile, cfg.Token), followTokens(ctx, cfg.MonitorTokenFile, cfg.MonitorToken)
+	e.viewerTokens = followTokens(ctx, cfg.ViewerTokenFile, cfg.ViewerToken)
+	if p := cfg.SignIn.Proxy; p != nil {
+		e.proxyTokens = followTokens(ctx, p.TokenFile, p.Token)
 	}
-	return followTokens(e.Cluster.Context(), e.Config.ViewerTokenFile, e.Config.ViewerToken), proxy
+}
+
+// refuseRetiredTokens leaves out of every kind the tokens that the node's group has retired.
+func (e *Env) refuseRetiredTokens() {
+	for kind, tokens := range map[string]*func() []string{"data": &e.tokens, "monitor": &e.monitorTokens, "viewer": &e.viewerTokens, "proxy": &e.proxyTokens} {
+		*tokens = withoutRetired(e.Cluster, kind, *tokens)
+	}
 }
 
 // MonitorGuard returns who may see the node's own metrics, profiles and status.

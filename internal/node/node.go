@@ -54,7 +54,7 @@ type Env struct {
 	custody *custody // set by Serve
 
 	// What the token files hold now. They outlive a rejoin, and are nil if no file is followed.
-	tokens, monitorTokens func() []string
+	tokens, monitorTokens, viewerTokens, proxyTokens func() []string
 }
 
 // Holdings lists some of a group's files from etcd.
@@ -85,7 +85,7 @@ func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings
 	prometheus.MustRegister(expiry)
 	defer prometheus.Unregister(expiry)
 	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCPOn(cfg.Listen), Now: time.Now, Holdings: holdings, refuse: refuse}
-	env.tokens, env.monitorTokens = followTokens(ctx, cfg.TokenFile, cfg.Token), followTokens(ctx, cfg.MonitorTokenFile, cfg.MonitorToken)
+	env.followTokenFiles(ctx)
 	for err := env.size(); err != nil; err = env.size() {
 		if !vfs.MayMend(err) {
 			return err
@@ -249,7 +249,7 @@ func (e Env) Voters() int { return cmp.Or(len(e.Cluster.Voters()), len(e.Config.
 // until it fails or the node leaves its group.
 func (e Env) Serve(serve func(context.Context, Env) error) error {
 	e.Peer.SetTerm(e.Cluster.Term)
-	e.tokens, e.monitorTokens = withoutRetired(e.Cluster, "data", e.tokens), withoutRetired(e.Cluster, "monitor", e.monitorTokens)
+	e.refuseRetiredTokens()
 	e.Store = store.New(e.FS, e.Cluster, e.Peer)
 	if e.owners != nil {
 		e.Store.SetOwner(e.owners.own, e.owners.has)

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 )
 
@@ -82,5 +83,38 @@ func TestANewDiskRefusesATokenThatWasRetiredAMomentAgo(t *testing.T) {
 		if got := admitted(); len(got) > 0 || time.Since(began) > 2*time.Second {
 			t.Errorf("it admits %q after %s", got, time.Since(began))
 		}
+	})
+}
+
+func TestARemovedTokenOfAViewerOrAProxyNeverReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd := coord.NewMem(3)
+		boot := func() (env Env, file string) {
+			file = filepath.Join(t.TempDir(), "token")
+			env.Config = config.Node{ViewerTokenFile: file, ViewerToken: "old", SignIn: config.SignIn{Proxy: &config.Proxy{TokenFile: file, Token: "old"}}}
+			env.followTokenFiles(t.Context())
+			return env, file
+		}
+		join := func(ctx context.Context, env Env, name, want string) {
+			t.Helper()
+			env.Cluster = etcd.Join(ctx, coord.Member{Name: name, ID: name})
+			env.refuseRetiredTokens()
+			viewers, proxy := env.SignInTokens()
+			if v, p := strings.Join(viewers(), " "), strings.Join(proxy(), " "); v != want || p != want {
+				t.Errorf("%s admits the viewer %q and the proxy %q, not %q", name, v, p, want)
+			}
+		}
+		a, file := boot()
+		first, leave := context.WithCancel(t.Context())
+		join(first, a, "a", "old")
+		if err := os.WriteFile(file, []byte("new"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(10 * time.Second)
+		leave()
+		time.Sleep(10 * time.Second)
+		join(t.Context(), a, "a", "new")
+		replacement, _ := boot()
+		join(t.Context(), replacement, "b", "")
 	})
 }
