@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -125,6 +126,8 @@ func refusal(v Voter, err error) string {
 		return v.Name + " refuses this node's certificate, which may be withdrawn or expired"
 	} else if errors.Is(err, pki.ErrWithdrawn) {
 		return "the certificate of " + v.Name + " has been withdrawn"
+	} else if answer, ok := errors.AsType[*peer.Error](err); ok && errors.Is(answer, peer.ErrOtherRelease) {
+		return v.Name + strings.TrimPrefix(answer.Error(), "it")
 	}
 	return ""
 }

@@ -220,6 +220,9 @@ func (n *node) survey(ctx context.Context) survey {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.otherRelease = slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, peer.ErrOtherRelease) }); n.otherRelease {
+		ignored += "; " + peer.OneRelease
+	}
 	n.ignored, n.refused = ignored, refused
 	return s
 }

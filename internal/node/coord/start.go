@@ -83,7 +83,8 @@ type node struct {
 	testified        int64             // the bootstrap that it has last compared its memory with
 	watched          map[string]report // each voter's last report since it joined
 	ignored          string            // which answers of the last survey did not count, and why
-	refused          bool              // one of those was for a certificate
+	refused          bool              // one of those was for a certificate or a release
+	otherRelease     bool              // one of those was for a release
 }
 
 // Start joins the group, and returns once this node is live in it. It waits for as

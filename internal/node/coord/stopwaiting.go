@@ -56,9 +56,14 @@ func (n *node) serveStopWaiting(ctx context.Context, remove []string) (GivenUp, 
 	kept := voterList{Voters: slices.DeleteFunc(slices.Clone(l.Voters), func(v Voter) bool {
 		return slices.Contains(given.Voters, v.Name) && slices.Contains(remove, v.Name)
 	})}
+	n.mu.Lock()
+	otherRelease, ignored := n.otherRelease, n.ignored
+	n.mu.Unlock()
 	switch {
 	case !l.has(n.Name):
 		return given, errors.New("it is no voter")
+	case otherRelease: // those voters run, so to go on without them would split the group
+		return given, errors.New("the voters that it waits for are not all gone" + ignored)
 	case s.any(func(r report) bool { return r.Leading || r.Led && given.Removed }) || n.report().Phase != stopped && !given.Removed:
 		return given, errors.New("it is not waiting for other voters")
 	case len(s) < kept.majority():

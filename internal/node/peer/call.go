@@ -3,6 +3,7 @@ package peer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -20,9 +21,7 @@ import (
 )
 
 const (
-	versionHeader   = "Tracefold-Peer"
-	protocolVersion = "6"
-	causeHeader     = "Tracefold-Cause"
+	causeHeader = "Tracefold-Cause"
 
 	// MaxMessage is the most bytes of one request or answer.
 	MaxMessage = 1 << 30
@@ -219,7 +218,8 @@ func (n *Node) call(ctx context.Context, addr, path string, request []byte, data
 
 func readError(resp *http.Response) error {
 	message, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
-	return &Error{strings.TrimSpace(string(message)), resp.Header.Get(causeHeader)}
+	text := strings.TrimSpace(string(message))
+	return cmp.Or(asOtherRelease(resp.StatusCode, text), &Error{text, resp.Header.Get(causeHeader)})
 }
 
 func readBody(r io.Reader, length int64) ([]byte, error) {

@@ -18,6 +18,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tracefold/internal/base/batched"
 	"tracefold/internal/node/pki"
 )
@@ -37,6 +39,8 @@ type Node struct {
 	stop    context.CancelFunc
 	turns   chan struct{} // to send large answers
 
+	complaints rate.Sometimes // about callers of another release
+
 	mu      sync.RWMutex
 	addr    string
 	term    func() int64 // see SetTerm
@@ -50,7 +54,7 @@ func New(network Network, creds *pki.Credentials) *Node {
 	if _, simulated := network.(memHost); creds == nil && !simulated {
 		panic("peer: a real network needs credentials")
 	}
-	n := &Node{network: network, creds: creds, turns: make(chan struct{}, bulkAnswers),
+	n := &Node{network: network, creds: creds, turns: make(chan struct{}, bulkAnswers), complaints: rate.Sometimes{Interval: 30 * time.Second},
 		calls: map[string]callHandler{}, streams: map[string]func(context.Context, net.Conn){}}
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.client = &http.Client{Transport: &http.Transport{
@@ -139,18 +143,22 @@ func (n *Node) handlers(path string) (callHandler, func(context.Context, net.Con
 }
 
 func (n *Node) route(w http.ResponseWriter, r *http.Request) {
+	if n.creds.Withdrawn(r.TLS) {
+		w.Header().Set("Connection", "close")
+		http.Error(w, "the caller's certificate has been withdrawn", http.StatusForbidden)
+		return
+	}
+	if r.Header.Get(versionHeader) != protocolVersion { // before the path, which another release may not share
+		n.refuseVersion(w, r)
+		return
+	}
 	call, stream := n.handlers(r.URL.Path)
 	if call == nil && stream == nil && r.ContentLength == 0 { // a call has a body
 		stream = n.awaitStream(r.Context(), r.URL.Path)
 	}
-	switch version := r.Header.Get(versionHeader); {
-	case n.creds.Withdrawn(r.TLS):
-		w.Header().Set("Connection", "close")
-		http.Error(w, "the caller's certificate has been withdrawn", http.StatusForbidden)
+	switch {
 	case call == nil && stream == nil:
 		http.NotFound(w, r)
-	case version != protocolVersion:
-		http.Error(w, "this node speaks peer protocol "+protocolVersion+", not "+version, http.StatusBadRequest)
 	case !n.sameTerm(r.URL.Path, r.Header.Get(termHeader)):
 		http.Error(w, errOtherTerm.Error(), http.StatusConflict)
 	case call != nil:

@@ -72,7 +72,7 @@ func TestANodeOfTheLastReleaseIsRefused(t *testing.T) {
 	n := New(NewMem().Host("a"), nil)
 	HandleJSON(n, "/same", func(_ context.Context, v int) (int, error) { return v, nil })
 	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/same", nil)
-	r.Header.Set(versionHeader, "4")
+	r.Header.Set(versionHeader, "5")
 	if n.route(w, r); !bytes.Contains(w.Body.Bytes(), []byte("peer protocol")) {
 		t.Errorf("it answers %d %q", w.Code, w.Body)
 	}
