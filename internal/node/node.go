@@ -194,7 +194,7 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	defer stop()
 	room := &waitingRoom{env: e}
 	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Listen: cfg.Listen, Peer: e.Peer,
-		Seed: voters(cfg), Peers: cfg.Peers, RaftAddr: cfg.RaftAddr(), Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
+		Seed: voters(cfg), Peers: cfg.Peers, Note: cfg.VotersNote, RaftAddr: cfg.RaftAddr(), Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
 	if cfg.Role == pki.Edge { // the center keeps its nameless files by itself, and takes each region's window from its models
 		group.Keep = []string{"segments", "store"}
 		group.DropKeys = cfg.DropKeys

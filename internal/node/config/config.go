@@ -44,7 +44,8 @@ type Node struct {
 	Listen string `yaml:"listen,omitempty"`
 	// The first 1, 3 or 5 voters, each with `name`, `peer` and `raft`. Give every node of a new group the same list.
 	// After the first start it only says where to find the group.
-	Voters []Voter `yaml:"voters"`
+	Voters     []Voter `yaml:"voters"`
+	VotersNote string  `yaml:"-"` // where Load says that the node notes its later voters: beside its file, which may outlive its disk
 	// The `host:port` for etcd's traffic, if this node becomes a voter that `voters` does not list.
 	// Default: its own host, and the first voter's raft port.
 	Raft string `yaml:"raft,omitempty"`
@@ -212,6 +213,7 @@ func load(path string) (Node, error) {
 	if err != nil {
 		return n, err
 	}
+	n.VotersNote = filepath.Join(dir, "known", n.Name+".voters")
 	for _, p := range []*string{&n.DataDir, &n.TLS.CA, &n.TLS.Cert, &n.TLS.Key, &n.TokenFile, &n.MonitorTokenFile} {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(dir, *p)

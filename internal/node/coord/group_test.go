@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -34,6 +35,8 @@ type group struct {
 	refused   chan error        // if set, gets the errors of nodes that cannot start
 	peers     map[string]string // that nodes are configured with
 	settings  string            // that nodes are started with
+	notes     string            // the folder for each node's Config.Note, or ""
+	waiting   sync.Map          // each node's last reason for not joining, by name
 
 	mu    sync.Mutex
 	nodes map[string]*process
@@ -123,6 +126,10 @@ func (g *group) launch(names ...string) {
 		serving.Go(func() { _ = node.Serve(peerCtx, name+":1") })
 		p := &process{stop: func() { stopPeer(); serving.Wait(); cancel(); tasks.Wait() }} // no farewell, as in a crash
 		cfg := Config{Name: name, Dir: g.dataDir(name), Addr: name + ":1", RaftAddr: g.raftAddr(name), Seed: slices.Clone(g.voters), Peer: node, Keep: []string{"segments"}, Settings: g.settings, Peers: g.peers}
+		cfg.Waiting = func(reason error) { g.waiting.Store(name, reason) }
+		if g.notes != "" {
+			cfg.Note = filepath.Join(g.notes, name)
+		}
 		tasks.Go(func() {
 			for ctx.Err() == nil {
 				c, err := Start(ctx, cfg)
@@ -174,6 +181,12 @@ func (g *group) node(name string) (c *Cluster) {
 	g.t.Helper()
 	eventually(g.t, name+" joins", func() bool { c = g.joined(name); return c != nil })
 	return c
+}
+
+// says reports whether a node's last reason for not joining has some text.
+func (g *group) says(name, text string) bool {
+	reason, _ := g.waiting.Load(name)
+	return strings.Contains(fmt.Sprint(reason), text)
 }
 
 func (g *group) server(name string) *server { return g.node(name).node.running() }

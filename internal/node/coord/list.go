@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -113,11 +114,15 @@ func (n *node) keepList(l voterList) error {
 	if !isNews(n.disk.get()) {
 		return nil
 	}
-	return n.disk.update(func(s *state) {
+	err := n.disk.update(func(s *state) {
 		if isNews(*s) {
 			s.List = l
 		}
 	})
+	if err == nil {
+		n.keepNote()
+	}
+	return err
 }
 
 // standing is what a node tells others about its directory and its voters.
@@ -215,7 +220,9 @@ func (n *node) spreadList(ctx context.Context) {
 				others.add(f.Voter)
 			}
 		}
-		for name, addr := range n.Peers {
+		starting := n.mayKnowMore()
+		maps.Copy(starting, n.Peers)
+		for name, addr := range starting {
 			if n.cluster.Self().Session == "" && !others.has(name) {
 				others.add(Voter{Name: name, Addr: addr})
 			}
@@ -223,7 +230,11 @@ func (n *node) spreadList(ctx context.Context) {
 		var asks sync.WaitGroup
 		for _, v := range others.Voters {
 			if !l.has(v.Name) && v.Name != n.Name {
-				asks.Go(func() { _, _ = n.ask(ctx, v) }) // most are gone for good
+				asks.Go(func() {
+					if r, _ := n.ask(ctx, v); r.Name == v.Name { // most are gone for good
+						n.heardFrom(r)
+					}
+				})
 			}
 		}
 		asks.Wait()

@@ -271,6 +271,7 @@ func (n *node) beat(ctx context.Context) {
 			n.disk.reserve(server)
 		}
 		_, _ = n.keepWithdrawn() // a failing disk is reported below
+		n.keepNote()
 		// Starting from the time keeps the beats rising even if everybody forgets them.
 		err := n.disk.update(func(s *state) {
 			s.Seen, s.Authority = seen, n.Peer.Credentials().Issuer()

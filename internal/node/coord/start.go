@@ -36,6 +36,8 @@ type Config struct {
 	Seed []Voter
 	// Peers is the addresses of other nodes by name. They tell a new node its voters, if those of Seed are gone.
 	Peers map[string]string
+	// Note is a file outside Dir in which the node notes its group's voters, in case Dir is lost. It may be "".
+	Note string
 	// RaftAddr is this node's, should it become a voter that Seed does not list.
 	RaftAddr string
 	// Settings describes, for people, whatever else must be the same on every member.
@@ -60,6 +62,8 @@ type node struct {
 	disk    *disk
 	cluster *Cluster
 	saved   atomic.Int64 // the latest version of the list that a majority of its voters are known to have
+
+	growth growth
 
 	suspected atomic.Pointer[time.Time] // see suspectLeader
 	surveyed  atomic.Pointer[survey]    // by the last beat
@@ -119,6 +123,7 @@ func start(ctx context.Context, cfg Config) (*Cluster, error) {
 		d.close()
 		return nil, err
 	}
+	n.readNote()
 	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat, Settings: cfg.Settings, Seen: map[string]int64{}}
 	maps.Copy(n.self.Seen, d.get().Seen)
 	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, DropKeys: strings.Join(cfg.DropKeys, "\n"), Settings: cfg.Settings}, 0)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -75,6 +76,7 @@ func (n *node) serveStopWaiting(ctx context.Context, remove []string) (GivenUp, 
 			return given, err
 		}
 	}
+	given.Voters = append(given.Voters, slices.Sorted(maps.Keys(n.mayKnowMore()))...)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.self.Forced = true

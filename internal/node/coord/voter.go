@@ -93,8 +93,8 @@ func (n *node) enter(ctx context.Context) error {
 		return err
 	}
 	a := n.decide(s)
-	if a.verb == open && n.listening() {
-		return errors.New("the group may have other voters than this one knows of")
+	if err := n.checkGrowth(s); a.verb == open && err != nil {
+		return err
 	}
 	if a.verb == wait && n.unread != nil {
 		return n.readAgain(s)
