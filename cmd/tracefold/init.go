@@ -24,7 +24,7 @@ type initCmd struct {
 	Dir      string        `required:"" help:"Where to write. It gets one directory for each node, to copy to that host."`
 	Center   []string      `placeholder:"HOST,..." help:"The center's hosts: one, or three or more."`
 	Region   []string      `sep:"none" placeholder:"NAME=HOST,..." help:"A region and its edge hosts. Repeat it for each region."`
-	DataDir  string        `help:"Where each node keeps its data (default: as its group does, or /var/lib/tracefold)."`
+	DataDir  string        `help:"Where each node keeps its data (default: as its group or the other regions do, or /var/lib/tracefold)."`
 	ServeTLS *bool         `name:"serve-tls" negatable:"" help:"Put ingest and queries behind TLS on loopback hosts too. Other hosts always use TLS."`
 	Listen   string        `placeholder:"IP" help:"Where nodes whose hosts are given by name listen, such as 0.0.0.0 (default: where the name resolves to on that host)."`
 	Shared   []string      `name:"shared-name" sep:"none" placeholder:"REGION=NAME" help:"A DNS name for all edges of a region, or with center=NAME for the center, to put in their certificates."`

@@ -2,6 +2,7 @@ package config
 
 import (
 	"errors"
+	"maps"
 	"net"
 	"net/url"
 	"path/filepath"
@@ -53,8 +54,19 @@ func (n Node) HasRoles() bool {
 	return n.ViewerTokenFile != "" || n.SignIn.OIDC != nil || n.SignIn.Proxy != nil
 }
 
-// readSignInSecrets reads the files, whose paths may be relative to dir. An empty one holds no token.
-func (n *Node) readSignInSecrets(dir string) error {
+// Clone returns a copy whose provider and proxy can be changed.
+func (s SignIn) Clone() SignIn {
+	if s.OIDC != nil {
+		s.OIDC = new(*s.OIDC)
+	}
+	if s.Proxy != nil {
+		s.Proxy = new(*s.Proxy)
+	}
+	return s
+}
+
+// SignInFiles maps each secret of signing in that has a file to that file's path.
+func (n *Node) SignInFiles() map[*string]*string {
 	files := map[*string]*string{&n.ViewerToken: &n.ViewerTokenFile}
 	if o := n.SignIn.OIDC; o != nil {
 		files[&o.ClientSecret] = &o.ClientSecretFile
@@ -62,10 +74,13 @@ func (n *Node) readSignInSecrets(dir string) error {
 	if p := n.SignIn.Proxy; p != nil {
 		files[&p.Token] = &p.TokenFile
 	}
-	for secret, file := range files {
-		if *file == "" {
-			continue
-		}
+	maps.DeleteFunc(files, func(_, file *string) bool { return *file == "" })
+	return files
+}
+
+// readSignInSecrets reads the files, whose paths may be relative to dir. An empty one holds no token.
+func (n *Node) readSignInSecrets(dir string) error {
+	for secret, file := range n.SignInFiles() {
 		if !filepath.IsAbs(*file) {
 			*file = filepath.Join(dir, *file)
 		}

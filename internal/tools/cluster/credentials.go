@@ -62,7 +62,7 @@ func Write(dir string, nodes []config.Node) (err error) {
 		if err := s.certify(written{n, home}); err != nil {
 			return err
 		}
-		if err := s.copyTokens(written{n, home}); err != nil {
+		if err := errors.Join(s.copyTokens(written{n, home}), writeSignInFiles(written{n, home})); err != nil {
 			return err
 		}
 		n.TLS.Serve = n.TLS.Serve || !config.Loopback(n.HTTP) // as loading makes it, so that the file says what the node does
@@ -216,4 +216,15 @@ func (s issuer) copyToken(name, home, to string) error {
 		return err
 	}
 	return os.WriteFile(filepath.Join(home, to), token, 0o600)
+}
+
+// writeSignInFiles gives a center node the secrets that its group keeps in its nodes' directories.
+func writeSignInFiles(n written) (err error) {
+	for secret, file := range n.SignInFiles() {
+		if filepath.IsLocal(*file) {
+			path := filepath.Join(n.home, *file)
+			err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(*secret+"\n"), 0o600))
+		}
+	}
+	return err
 }

@@ -1,7 +1,7 @@
 package cluster
 
 import (
-	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,7 +48,7 @@ func existing(dir string) (nodes []written, err error) {
 
 // Missing returns the nodes that dir does not have yet. One that joins a group
 // takes that group's voters and settings, which may have been edited.
-// A new region takes the window and grace of the others, and their protections.
+// A new region takes the other regions' values for the flags of `init`, and their protections.
 func Missing(dir string, nodes []config.Node) (missing []config.Node, err error) {
 	have, err := existing(dir)
 	if err != nil {
@@ -93,7 +93,8 @@ func typical(n config.Node, nodes []written) (like config.Node) {
 	for i := range settings.NumField() {
 		votes, most := map[string]int{}, 0
 		for _, example := range examples {
-			text := fmt.Sprintf("%#v", example.Field(i))
+			encoded, _ := json.Marshal(example.Field(i).Interface()) // plain values
+			text := string(encoded)
 			if votes[text]++; votes[text] >= most {
 				most = votes[text]
 				settings.Field(i).Set(example.Field(i))
@@ -118,8 +119,11 @@ func joining(n config.Node, like written) config.Node {
 		old.Listen = ""
 	}
 	n.TLS.Serve = old.TLS.Serve
-	if inHome, err := filepath.Rel(like.home, old.DataDir); err == nil && filepath.IsLocal(inHome) {
-		old.DataDir = inHome // as it was written
+	old.SignIn = old.SignIn.Clone()
+	for _, path := range append(slices.Collect(maps.Values(old.SignInFiles())), &old.DataDir) {
+		if inHome, err := filepath.Rel(like.home, *path); err == nil && filepath.IsLocal(inHome) {
+			*path = inHome // as it was written
+		}
 	}
 	old.TLS = n.TLS
 	// A group that uses TLS and has no token takes only certificates, and so does its new node.
@@ -132,16 +136,24 @@ func joining(n config.Node, like written) config.Node {
 	return old
 }
 
-// founding returns a node of a new group, with what all groups share.
+// founding returns a node of a new group, which is set up like the nodes of its role in the other groups.
 func founding(n config.Node, have []written) config.Node {
-	usual := typical(n, have)
-	n.Window, n.Grace = cmp.Or(usual.Window, n.Window), cmp.Or(usual.Grace, n.Grace)
+	if alike := slices.DeleteFunc(slices.Clone(have), func(old written) bool { return old.Role != n.Role }); len(alike) > 0 {
+		usual := typical(n, alike)
+		for _, s := range settings {
+			s.apply(&n, usual)
+		}
+	}
+	if len(have) > 0 { // every node has these two
+		usual := typical(n, have)
+		n.Window, n.Grace = usual.Window, usual.Grace
+	}
 	for _, old := range have {
 		n.TLS.Serve = n.TLS.Serve || old.TLS.Serve
 		n.DropKeys = union(n.DropKeys, old.DropKeys)
 		n.Dimensions = union(n.Dimensions, old.Dimensions)
 	}
-	return n
+	return withTokens(n)
 }
 
 // grown returns the voters for the files of like's group. A running group chooses its own, and one with a single voter takes

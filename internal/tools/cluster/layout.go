@@ -93,10 +93,15 @@ func group(template config.Node, prefix string, hosts []Host) (nodes []config.No
 		} else {
 			n.Link = h.Link
 		}
-		if n.TLS.Serve || !config.Loopback(n.HTTP) {
-			n.TokenFile, n.MonitorTokenFile = tokenFile, monitorTokenFile
-		}
-		nodes = append(nodes, n)
+		nodes = append(nodes, withTokens(n))
 	}
 	return nodes
+}
+
+// withTokens gives a node token files if it serves TLS, since it would otherwise take only certificates.
+func withTokens(n config.Node) config.Node {
+	if n.TLS.Serve || !config.Loopback(n.HTTP) {
+		n.TokenFile, n.MonitorTokenFile = tokenFile, monitorTokenFile
+	}
+	return n
 }
