@@ -18,7 +18,7 @@ certManager:
   dnsNames: []  # by which clients reach the group, besides the Service's own
 
 storage:
-  size: 200Gi
+  size: 200Gi # which is also the node's disk_bytes
   className: ""
 service:
   type: ClusterIP
@@ -29,10 +29,9 @@ updateStrategy: OnDelete
 # The longest that a pod may take to drain when the group shrinks. Any other stop takes seconds.
 drainSeconds: 3600
 
-# A node sizes itself by its memory limit.
+# A node sizes itself, and measures its load, by its limits. A limit that is not given equals the request.
 resources:
   requests: {cpu: 2, memory: 8Gi}
-  limits: {memory: 8Gi}
 env: []
 podAnnotations: {}
 # Further fields of the pods' spec, such as nodeSelector, tolerations or imagePullSecrets. They replace the chart's own.

@@ -4,6 +4,8 @@ role: {{ .Values.role }}
 name: ${POD_NAME}
 peer: ${POD_NAME}.{{ $domain }}:7401
 data_dir: /var/lib/tracefold
+{{- /* A volume on a host's path or on NFS reports the size of the whole file system, and not of the claim. */}}
+disk_bytes: {{ quote .Values.storage.size }}
 voters:
 {{- range until 3 }}
 {{- $name := printf "%s-%d" $.Release.Name . }}

@@ -37,7 +37,9 @@ containers:
       httpGet: {path: /readyz, port: http, scheme: HTTPS}
       periodSeconds: 2
       timeoutSeconds: 2
-    resources: {{ toJson .Values.resources }}
+    {{- /* A node sees only limits. Without one it would take all the host's cores for its own, and understate its load. */}}
+    {{- $limits := merge (deepCopy (.Values.resources.limits | default dict)) (pick (.Values.resources.requests | default dict) "cpu" "memory") }}
+    resources: {{ merge (dict "limits" $limits) .Values.resources | toJson }}
     securityContext:
       allowPrivilegeEscalation: false
       readOnlyRootFilesystem: true
