@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"tracefold/internal/center"
-	"tracefold/internal/node"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
 )
@@ -22,8 +21,5 @@ func (c *centerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, cfg, nil, nil, func(ctx context.Context, env node.Env) error {
-		go env.WatchDrains(ctx, nil)
-		return center.Serve(ctx, env)
-	})
+	return center.RunNode(ctx, cfg)
 }

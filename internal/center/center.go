@@ -34,7 +34,10 @@ type center struct {
 }
 
 // Serve runs a center node until ctx ends.
-func Serve(ctx context.Context, env node.Env) error {
+func Serve(ctx context.Context, env node.Env) error { return serve(ctx, ctx, env) }
+
+// serve is Serve for a node that turns its clients away once stopping ends.
+func serve(ctx, stopping context.Context, env node.Env) error {
 	c := newCenter(env)
 	regions, err := env.Network.Listen(env.Config.Link)
 	if err != nil {
@@ -53,7 +56,7 @@ func Serve(ctx context.Context, env node.Env) error {
 	g.Go(func() error { c.watchRoom(ctx); return nil })
 	g.Go(func() error { c.publishMetrics(ctx); return nil })
 	g.Go(func() error { return c.link.Serve(ctx, regions) })
-	g.Go(func() error { return node.ServeHTTP(ctx, public, env.Shield(c.handler())) })
+	g.Go(func() error { return node.ServeHTTP(ctx, public, env.Shield(leaving(stopping, c.handler()))) })
 	return g.Wait()
 }
 

@@ -52,7 +52,7 @@ type Node struct {
 	// `ca`, `cert` and `key` name PEM files, which are read again when they change. `http` and `otlp_grpc` use TLS
 	// if either is beyond loopback, or with `serve: true`.
 	TLS TLS `yaml:"tls"`
-	// The `peer` of other nodes by name, for a new node whose `voters` may be gone.
+	// The `peer` of other nodes by name, for a new node whose `voters` may be gone or out of date.
 	Peers map[string]string `yaml:"peers,omitempty"`
 	// The id that `init` gives to all its nodes. A node refuses data that has another.
 	// Default: from the certificate authority.
@@ -68,6 +68,10 @@ type Node struct {
 	Token, MonitorToken string `yaml:"-"` // what Load read there
 	// DNS names of the whole group, which `init` puts in the node's certificate.
 	SharedNames []string `yaml:"shared_names,omitempty"`
+
+	// How long the node goes on serving after SIGTERM, while it fails `/readyz`. `0s` or a negative time means not at all.
+	// Default: `[s edge.defaultStopDelay]`, but none for a center on loopback.
+	StopDelay time.Duration `yaml:"stop_delay,omitempty"`
 
 	// The node's disk budget, such as `500GiB`.
 	// Default: the whole disk.
@@ -98,14 +102,11 @@ type Node struct {
 	DropKeys []string `yaml:"drop_keys,omitempty" role:"edge"`
 	// Up to [span.maxAddedDimensions] attribute keys to use as dimensions, besides the default ones.
 	Dimensions []string `yaml:"dimensions,omitempty" role:"edge"`
-	// How long the edge goes on taking data after SIGTERM. `0s` or a negative time means not at all.
-	// Default: `[s edge.defaultStopDelay]`.
-	StopDelay time.Duration `yaml:"stop_delay,omitempty" role:"edge"`
 	// How far coarsening may widen the error of percentiles before it gives up call trees.
-	// Default: [model.defaultMaxError].
+	// Default: 0.05.
 	MaxError float64 `yaml:"max_error,omitempty" role:"edge"`
 	// A limit on the size of the ring. With `0` there is no recall, no search and no exemplar.
-	// Default: [edge.recallShare]% of `disk_bytes`, and what other uses leave free.
+	// Default: [edge.recallShare]% of `disk_bytes`.
 	RecallBytes Bytes `yaml:"recall_bytes,omitempty" role:"edge"`
 	// The sample of real traces keeps at most one in so many, rounded up to a power of two. A negative number turns it off.
 	// Default: [supply.DefaultOneIn].
@@ -118,10 +119,10 @@ type Node struct {
 	// Regions to show even before they report.
 	Regions []string `yaml:"regions,omitempty" role:"center"`
 	// How long models and real traces are kept.
-	// Default: `[h ledger.keepModels]`.
+	// Default: `[h center.defaultRetainModels]`.
 	RetainModels time.Duration `yaml:"retain_models,omitempty" role:"center"`
 	// How long sums are kept.
-	// Default: `[h ledger.keepHistory]`.
+	// Default: `[h center.defaultRetainSums]`.
 	RetainSums time.Duration `yaml:"retain_sums,omitempty" role:"center"`
 	// If a model cannot be decoded, show its window as lost and go on. Otherwise its region makes the model again,
 	// or waits if the raw data is gone.
