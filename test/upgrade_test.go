@@ -70,8 +70,8 @@ func TestUpgradeFromEachReleaseUnderLoad(t *testing.T) {
 	}
 }
 
-func upgradeUnderLoad(t *testing.T, released string) {
-	t.Parallel()
+// upReleased starts a cluster of a released build, with three edges and three center nodes.
+func upReleased(t *testing.T, released string) *system {
 	old, dir := testenv.BuildRelease(t, "..", released), t.TempDir()
 	spawn(t, filepath.Join(dir, "up.log"), old, "cluster", "up", "--dir", dir, "--regions=1", "--edges=3", "--centers=3", "--window", window.String(), "--grace", grace.String())
 	s := &system{Running: new(cluster.Running), t: t}
@@ -85,7 +85,12 @@ func upgradeUnderLoad(t *testing.T, released string) {
 		t.Fatal(err)
 	}
 	s.regions, s.center = regions, centers[0]
+	return s
+}
 
+func upgradeUnderLoad(t *testing.T, released string) {
+	t.Parallel()
+	s := upReleased(t, released)
 	s.send(load.Config{Duration: window, Workload: lightLoad})
 	_, from, to := s.recorded()
 	earlier := period{from, to}
@@ -115,5 +120,25 @@ func upgradeUnderLoad(t *testing.T, released string) {
 	}
 	if diff := gocmp.Diff(before, answers()); diff != "" {
 		t.Errorf("the earlier answers changed (-before +after):\n%s", diff)
+	}
+}
+
+// The center is upgraded first, so it must take the last release's deliveries. A node that is upgraded out of turn must say so (Y131).
+func TestAnUpgradeThatIsHalfDone(t *testing.T) {
+	t.Parallel()
+	s := upReleased(t, releases[len(releases)-1])
+	s.replaceBuild(s.centers()...)
+	s.underLoad(3*window, func() {})
+
+	early := s.edges()[0]
+	s.must(syscall.Kill(early.PID, syscall.SIGTERM))
+	await(t, early.Name+" to end", func() bool { return errors.Is(syscall.Kill(early.PID, 0), syscall.ESRCH) })
+	spawn(t, early.Log, binary, early.Command[1:]...)
+	s.awaitLog(early, "runs another release of tracefold")
+	s.awaitLog(early, "of another release of tracefold was refused")
+	log, err := os.ReadFile(early.Log)
+	_, sinceStop, _ := strings.Cut(string(log), "Stopped")
+	if s.must(err); strings.Contains(sinceStop, "empty disk") {
+		t.Errorf("it advises an empty disk:\n%s", sinceStop)
 	}
 }
