@@ -55,6 +55,8 @@ func stageWith(t *testing.T, cfg ledger.Config) *stage {
 			mux.ServeHTTP(w, r)
 		case r.URL.Path == "/ui/api/real":
 			api.WriteJSON(w, http.StatusOK, map[string][]string{"traces": {}, "notes": {}})
+		case r.URL.Path == "/tracefold/v1/search":
+			api.WriteJSON(w, http.StatusOK, map[string]any{"traces": []any{}, "regions": []any{}, "notes": []any{}, "done": true})
 		case r.URL.Path == "/ui/api/trace" && strings.Contains(r.FormValue("id"), "feed"):
 			s.recalls.Add(1)
 			api.WriteJSON(w, http.StatusNotFound, api.Failure{Error: "asked for " + strings.ReplaceAll(r.FormValue("id"), ",", " then ")})

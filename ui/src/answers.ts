@@ -1,4 +1,4 @@
-// What the routes of internal/center/webui answer.
+// What the routes of internal/center/analysis and internal/center/webui answer.
 
 /** RFC 3339. */
 export type Time = string;
@@ -356,6 +356,10 @@ export interface Profile {
   root: Frame;
   functions: FunctionTime[];
   versions: string[];
+  /** Empty if the whole service is shown, as when its samples name no operation. */
+  operation: string;
+  operations: string[];
+  caveats: string[];
 }
 
 export interface Answers {

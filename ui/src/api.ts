@@ -1,17 +1,36 @@
 import { useEffect, useState } from "preact/hooks";
+import parameters from "../../internal/center/webui/parameters.json";
 import type { Answers } from "./answers";
 import { encode, type Params } from "./url";
 import { useView } from "./view";
 
-export async function get<T>(url: string, signal: AbortSignal): Promise<T> {
+async function request(url: string, signal: AbortSignal): Promise<Response> {
   // A page opened as user:password@host may not fetch relative to that address.
-  const absolute = new URL(`ui/api/${url}`, location.origin + location.pathname);
+  const absolute = new URL(url, location.origin + location.pathname);
   const response = await fetch(absolute, { signal }).catch(() => {
     throw new Error("The center does not answer.");
   });
-  if (response.ok) return (await response.json()) as T;
+  if (response.ok) return response;
   const failure = (await response.json().catch(() => ({}))) as { error?: string };
   throw new Error(failure.error ?? `The center answered ${response.status} ${response.statusText}.`);
+}
+
+export const get = async <T>(url: string, signal: AbortSignal) =>
+  (await (await request(`ui/api/${url}`, signal)).json()) as T;
+
+/** Passes on each line of JSON in an answer as it comes, until take returns true for the last. */
+export async function lines<T>(url: string, signal: AbortSignal, take: (line: T) => boolean) {
+  const text = (await request(url, signal)).body!.pipeThrough(new TextDecoderStream()).getReader();
+  for (let rest = ""; ;) {
+    const { value } = await text.read().catch(() => ({ value: undefined }));
+    if (value === undefined) throw new Error("The center stopped answering.");
+    const whole = (rest + value).split("\n");
+    rest = whole.pop()!;
+    for (const line of whole.map((line) => JSON.parse(line) as T & { error?: string })) {
+      if (line.error) throw new Error(line.error);
+      if (take(line)) return;
+    }
+  }
 }
 
 export interface Answer<T> {
@@ -65,6 +84,10 @@ export const isBusy = () => waits.size > 0;
 /** Seconds that the slowest of those answers has taken so far. */
 export const longestWait = () => Math.max(0, ...[...waits].map((w) => (performance.now() - w.since) / 1000));
 
+/** The part of a page's state that a route takes. It refuses any other parameter. */
+const takenBy = (route: keyof Answers, state: Params): Params =>
+  Object.fromEntries(Object.entries(state).filter(([name]) => parameters[route].split(" ").includes(name)));
+
 /** Fetches a route, unless params is undefined. With once, only windows that come late make it fetch again. */
 export function useApi<R extends keyof Answers>(
   route: R,
@@ -72,7 +95,7 @@ export function useApi<R extends keyof Answers>(
   once = false,
 ): Answer<Answers[R]> {
   const { stamp, refreshes, backlog } = useView();
-  const url = params && route + encode(params);
+  const url = params && route + encode(takenBy(route, params));
   const key = `${url} ${once ? refreshes : stamp} ${params?.to ? backlog : ""}`;
   const [state, setState] = useState<{ key: string; question?: string; data?: Answers[R]; error?: string }>();
   useEffect(() => {

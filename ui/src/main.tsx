@@ -6,6 +6,7 @@ import { clock, seconds } from "./format";
 import { AttributesPage } from "./pages/attributes";
 import { Overview } from "./pages/overview";
 import { ProfilePage } from "./pages/profile";
+import { SearchPage } from "./pages/search";
 import { ServicePage } from "./pages/service";
 import { TracePage } from "./pages/trace";
 import { Traces } from "./pages/traces";
@@ -28,6 +29,7 @@ const pages: Record<Page, { title: string; Body: FunctionComponent; live?: boole
   values: { title: "By value", Body: ValuesPage },
   profile: { title: "Profile", Body: ProfilePage },
   traces: { title: "Traces", Body: Traces },
+  search: { title: "Search", Body: SearchPage },
   trace: { title: "Trace", Body: TracePage },
 };
 

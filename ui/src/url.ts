@@ -1,7 +1,7 @@
 // The URL holds everything that decides what a page shows.
 import { useEffect, useState } from "preact/hooks";
 
-export type Page = "" | "service" | "trees" | "attributes" | "values" | "traces" | "trace" | "profile";
+export type Page = "" | "service" | "trees" | "attributes" | "values" | "traces" | "search" | "trace" | "profile";
 
 /** Parameters. One that is undefined or empty is left out, and a list is repeated. */
 export type Params = Record<string, string | string[] | number | undefined>;

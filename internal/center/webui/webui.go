@@ -29,7 +29,7 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 	"base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
 
 // pages are one level deep, so that their relative links also work behind a proxy's prefix.
-var pages = []string{"{$}", "service", "trees", "attributes", "values", "traces", "trace", "profile"}
+var pages = []string{"{$}", "service", "trees", "attributes", "values", "traces", "search", "trace", "profile"}
 
 // server answers the pages' routes for traces.
 type server struct {

@@ -16,14 +16,15 @@ export const ProfilePage = () => (
 
 function Profiles({ c }: { c: Comparison }) {
   const [version, other, type, find] = [param("version"), param("base_version"), param("type"), param("find")];
-  const answer = useApi("profile", { ...compared(c), operation: "", version, base_version: other, type });
-  const download = encode({ ...within(c, c.focus), operation: "", role: "", where: "", version, type });
-  const versions = (name: string, label: string, none: string) => (
+  const answer = useApi("profile", { ...compared(c), version, base_version: other, type });
+  const operation = answer.data?.operation ?? "";
+  const download = encode({ ...within(c, c.focus), operation, role: "", where: "", version, type });
+  const select = (name: string, label: string, none: string, values = answer.data?.versions ?? []) => (
     <label>
       {label}{" "}
       <select name={name} value={param(name)} onChange={(e) => go(here({ [name]: e.currentTarget.value }))}>
         <option value="">{none}</option>
-        {[...new Set([...(answer.data?.versions ?? []), param(name)])].filter(Boolean).map((v) => (
+        {[...new Set([...values, param(name)])].filter(Boolean).map((v) => (
           <option value={v}>{v}</option>
         ))}
       </select>
@@ -36,8 +37,9 @@ function Profiles({ c }: { c: Comparison }) {
           name="type"
           options={{ "": answer.data?.type === "wall" && !type ? "Default" : "CPU", wall: "Wall time" }}
         />
-        {versions("version", "Version", "all")}
-        {versions("base_version", "against", c.base ? "the same" : "none")}
+        {!!answer.data?.operations.length && select("operation", "Operation", "all", answer.data.operations)}
+        {select("version", "Version", "all")}
+        {select("base_version", "against", c.base ? "the same" : "none")}
         <span class="grow" />
         <Filter what="functions" text={find} set={(text) => go(here({ find: text }), true)} />
         <a href={`tracefold/v1/profile${download}`} download="profile.pb.gz">
@@ -52,7 +54,10 @@ function Profiles({ c }: { c: Comparison }) {
       <Await answer={answer}>
         {(p) =>
           p.root.value === 0 ? (
-            <Empty>No such profiles of this service in {caption(c)}.</Empty>
+            <Empty>
+              {p.operation ? "No sample names this operation" : "No such profiles of this service"} in {caption(c)}.{" "}
+              {p.caveats.map((text) => `But ${text}.`)}
+            </Empty>
           ) : (
             <>
               {(c.base ?? other) && !p.root.before && (
@@ -65,14 +70,7 @@ function Profiles({ c }: { c: Comparison }) {
               <Panel
                 id="flame"
                 title="Flame graph"
-                note={[
-                  caption(c),
-                  lacking(p),
-                  usage(p),
-                  (param("operation") || param("where")) && "of the whole service",
-                ]
-                  .filter(Boolean)
-                  .join(" · ")}
+                note={[caption(c), lacking(p), usage(p), scope(p), ...p.caveats].filter(Boolean).join(" · ")}
                 tools={
                   p.root.before > 0 && (
                     <span>
@@ -89,6 +87,20 @@ function Profiles({ c }: { c: Comparison }) {
       </Await>
     </>
   );
+}
+
+/** Says which of the page's filters the profile could not follow. */
+function scope({ operation }: Profile): string {
+  if (operation) return param("where") && "of the whole operation";
+  if (param("operation")) return "of the whole service, as its profiler names no operation (span_name)";
+  return param("where") && "of the whole service";
+}
+
+/** Says what the functions' shares are of. */
+function basis({ operation }: Profile): string {
+  const version = param("version");
+  if (operation) return `the operation's time${version && ` in version ${version}`}`;
+  return version ? `the time of version ${version}` : "the whole service's time";
 }
 
 function usage({ type, root, cores, cores_before }: Profile): string {
@@ -111,13 +123,7 @@ function Functions({ profile, find }: { profile: Profile; find: string }) {
       ),
     };
   return (
-    <Panel
-      id="functions"
-      title="Top functions"
-      note={
-        param("version") ? `Shares of the time of version ${param("version")}` : "Shares of the whole service's time"
-      }
-    >
+    <Panel id="functions" title="Top functions" note={`Shares of ${basis(profile)}`}>
       <Table
         rows={profile.functions.filter((f) => matches(f.name))}
         size={6}

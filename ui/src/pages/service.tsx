@@ -160,11 +160,16 @@ interface BreakdownProps {
 }
 
 function Breakdown({ c, id, by, title, href, keep }: BreakdownProps) {
-  const answer = useApi("breakdown", { ...compared(c), by, ...(by === "operation" && { role: "all" }) });
+  const calls = by === "caller" || by === "callee";
+  const answer = useApi("breakdown", {
+    ...compared(c),
+    by,
+    ...(by === "operation" && { role: "all" }),
+    ...(calls && { operation: "", role: "", where: params("where").filter(spansServices) }),
+  });
   const [filter, setFilter] = useState("");
   const rows = byHarm(answer.data?.rows.filter(keep ?? Boolean) ?? []);
   if (keep && answer.data && rows.length === 0) return null;
-  const calls = by === "caller" || by === "callee";
   const matches = matcher(filter);
   const unfiltered = calls && (param("operation") || !params("where").every(spansServices));
   const note = [

@@ -4,6 +4,7 @@ import type { Detail, Span, Trace } from "../answers";
 import { useApi } from "../api";
 import { clock, dateTime, duration, hue, nanoseconds, percent, plural, seconds, valueText, whole } from "../format";
 import { Fold, toggled, unfolded } from "../parts/fold";
+import { Found } from "../parts/found";
 import { Await, Badge, Name, Notice, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { aboutReal, aboutRegenerated, Origin } from "../parts/tracelist";
@@ -12,7 +13,18 @@ import { chosenRegions, useView, type View } from "../view";
 
 export function TracePage() {
   const answer = useApi("trace", { id: [param("id"), ...params("or")].join(), where: params("where") }, true);
-  return <Await answer={answer}>{(trace) => <Waterfall trace={trace} />}</Await>;
+  // An order's id can look like a trace's.
+  const value = { value: param("id") };
+  return (
+    <>
+      {answer.error && param("pasted") && (
+        <Panel id="found" title={`Spans with the value ${param("id")}`} note="No trace was found with this id">
+          <Found search={value} filter={value} opens />
+        </Panel>
+      )}
+      <Await answer={answer}>{(trace) => <Waterfall trace={trace} />}</Await>
+    </>
+  );
 }
 
 /** All that a span says besides its names. */
@@ -44,7 +56,8 @@ function sought(trace: Trace, view: View): (s: Span) => boolean {
     (!operation || s.operation === operation) &&
     (!errors || !!s.failed) &&
     !(s.duration_ns < nanoseconds(least) || s.duration_ns > nanoseconds(most)) &&
-    (!key || detailsOf(s, trace).some(([k, v]) => k === key && ((!value && !param("empty")) || v === value)));
+    ((!key && !value) ||
+      detailsOf(s, trace).some(([k, v]) => (!key || k === key) && ((!value && !param("empty")) || v === value)));
 }
 
 function Waterfall({ trace }: { trace: Trace }) {

@@ -23,6 +23,9 @@ export function Header({ all, asOf, refresh }: Props) {
         Overview
       </a>
       <a href={link("traces", about(""))}>Traces</a>
+      <a href={link("search", about(""))} aria-current={page() === "search" ? "page" : undefined}>
+        Search
+      </a>
       <Search />
       <Freshness regions={all} />
       <Regions all={all} />

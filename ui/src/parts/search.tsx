@@ -13,6 +13,12 @@ export function matcher(search: string): (name: string) => boolean {
 
 const maxChoices = 12;
 
+/** Reads a value, or KEY=VALUE, as a log has it. Base64 may end in an equals sign. */
+function sought(text: string) {
+  const [, key = "", value = text] = /^([\w.:-]+)\s*=\s*([^=].*)$/.exec(text) ?? [];
+  return { key, value: value.replace(/^"(.+)"$/, "$1") };
+}
+
 function choices(text: string, names: string[]) {
   const rank = (name: string) => (name === text ? 0 : name.startsWith(text) ? 1 : 2);
   const services = names.filter(matcher(text)).sort((a, b) => rank(a) - rank(b));
@@ -25,8 +31,21 @@ function choices(text: string, names: string[]) {
       href: link("", { ...about(""), region: "", find: text }),
     });
   }
-  if (id) found.push({ label: `Trace ${[id, ...or].join(" or ")}`, href: link("trace", { ...about(""), id, or }) });
-  return found.length || !text ? found : [{ ...service(text), label: `Open the service “${text}”` }];
+  if (id)
+    found.push({
+      label: `Trace ${[id, ...or].join(" or ")}`,
+      href: link("trace", { ...about(""), id, or, pasted: id === text ? 1 : "" }),
+    });
+  if (!text) return found;
+  const unknown = found.length ? [] : [{ ...service(text), label: `Open the service “${text}”` }];
+  return [
+    ...found,
+    {
+      label: `Find “${text}” in every span`,
+      href: link("search", { ...about(""), ...sought(text), where: "", region: "", anytime: 1, open: 1 }),
+    },
+    ...unknown,
+  ];
 }
 
 export function Search() {
@@ -75,8 +94,8 @@ export function Search() {
       <input
         id="search"
         ref={input}
-        placeholder="Service, or trace id  ( / )"
-        aria-label="Find a service or a trace id"
+        placeholder="Service, or any id  ( / )"
+        aria-label="Find a service, a trace id, or a value such as an order id"
         autocomplete="off"
         value={text}
         onInput={(e) => (setText(e.currentTarget.value), setAt(0))}

@@ -1,0 +1,41 @@
+package test
+
+import (
+	"testing"
+
+	"tracefold/internal/center/archive"
+	"tracefold/internal/node/config"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
+)
+
+func TestAFailedOrderIsFoundInABrowser(t *testing.T) {
+	const order = load.FailedOrder
+	b := newBrowser(t)
+	s := up(t, cluster.Local{Regions: 2, Edges: 1, Centers: 1, Settings: config.Node{SampleOneIn: -1}})
+	s.must(load.SendFailedOrder(t.Context(), s.regions))
+	s.await("both regions answer searches", func() bool {
+		var found archive.RingResults
+		s.get(archive.SearchPath+"?value="+order, &found)
+		return len(found.Traces) == 1 && len(found.Traces[0].Regions) == 2
+	})
+
+	b.open(s.center)
+	const customer = "70412" // which could also be a trace's id
+	for typed, offered := range map[string]string{order: "in every span", `order.id="` + order + `"`: "in every span", customer: "Trace"} {
+		b.search(typed, offered)
+		b.awaits(".span-row.selected", "POST /orders")
+		b.sees("main", order, "card-payments", "did not answer within 2 s", "real")
+		b.picture("order")
+		b.click("header a", "Overview")
+	}
+	b.search(order[:6], "in every span")
+	b.sees("#found", "No span matches", "r1Finished", "r2Finished")
+	b.click("#found a", "inside longer values")
+	b.awaits("#found", "storefront POST /orders")
+	b.open(s.center + "/search?service=card-payments&errors=1&min_duration=1+s")
+	b.sees("#found", "storefront POST /orders", "r1, r2")
+	b.picture("search")
+	b.open(s.center + "/traces?key=payment.amount&value=184.5")
+	b.sees("#real", "storefront POST /orders")
+}
