@@ -22,6 +22,7 @@ type block struct {
 	first  uint64
 	offset int64
 	size   int
+	filter *filter // of its hashes, if an Index has made or read the block lately
 }
 
 // inRun reports whether a run of blocks has fp. It calls load for those that may.
@@ -38,7 +39,7 @@ func inRun(run []block, fp span.Fingerprint, load func(i int) (list, error)) (bo
 	return false, nil
 }
 
-// list is some fingerprints, in order of their hashes. Those of a narrow File have no checks.
+// list is some fingerprints, in order of their hashes. Those of a legacy File have no checks.
 type list struct {
 	hashes []uint64
 	checks []uint16

@@ -25,8 +25,8 @@ func (d disk) read(name string, offset int64, size int) ([]byte, error) {
 }
 
 func (d disk) save(s *Sealed) File {
-	data, f := s.Encode(fmt.Sprint(s.set.window))
-	d[f.Name] = data
+	content, f := s.Encode(fmt.Sprint(s.window))
+	d[f.Name], _ = content.Bytes() // or else the file is gone
 	return f
 }
 

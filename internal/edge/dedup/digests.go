@@ -34,7 +34,11 @@ func EncodeDigests(name string, lists ...Digests) ([]byte, File) {
 			s.append(SpanKey(Tick(binary.LittleEndian.Uint32(b[10:])).End()-1, fp))
 		}
 	}
-	return (&Sealed{set: s}).Encode(name)
+	d := newDraft(nil)
+	d.addRun(s, new(filters))
+	content, file := d.seal(0).Encode(name)
+	data, _ := content.Bytes() // which is in memory
+	return data, file
 }
 
 // MayHoldEnd reports whether the file may have the digest of a request with that end.

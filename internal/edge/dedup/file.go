@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/span"
 )
 
 // A file is runs of blocks and then a directory; see docs/internals/formats/fingerprints.md.
@@ -29,13 +28,13 @@ type File struct {
 	Until time.Duration `json:"-"`
 	// Old says that the region is past that time.
 	Old bool `json:"-"`
-	// Latest is a time after which nothing in a narrow file ends, but for bad clocks.
+	// Latest is a time after which nothing in a legacy file ends, but for bad clocks.
 	Latest int64 `json:"-"`
 	// Own is the window, if this Index made the file of it.
 	Own *int64 `json:"-"`
 }
 
-// Narrow reports whether the file is of a release up to 2416ff7, which stored only hashes, and no ticks.
+// Legacy reports whether the file is of a release up to 2416ff7, which stored only hashes, and no ticks.
 func (f *File) Legacy() bool { return len(f.Ends) == 0 }
 
 // mayHold goes by k's group and tick.
@@ -69,66 +68,17 @@ func (f *File) readDirectory(read ReadFunc) (directory, error) {
 	return decodeDirectory(data)
 }
 
-// directory lists each group's runs of blocks. Those of a run are in rising order.
-type directory map[Group][][]block
+// directory lists each group's runs.
+type directory map[Group][]run
+
+// run is the fingerprints of one group that were sorted together.
+type run struct {
+	blocks []block // in rising order
+	number int     // of the run in its file, if this Index made that
+}
 
 // endOfRun takes the place of a group in a stored directory.
 const endOfRun = groups
-
-// draft is the runs of a file that have been made so far.
-type draft struct {
-	pages       int // of the set, that it has
-	blocks, dir []byte
-	groups      [groups/8 + 1]byte
-	profiles    []span.Fingerprint
-}
-
-// addRun adds the first n fingerprints of a set, but for the pages that the draft has.
-func (d *draft) addRun(pages []*page, n int) {
-	const bytesEach = BytesEach - 1 // in a large file
-	var body []byte
-	n -= d.pages * pageKeys
-	if cap(d.blocks)-len(d.blocks) < bytesEach*n {
-		d.blocks = append(make([]byte, 0, len(d.blocks)+bytesEach*(n+n/4)), d.blocks...)
-	}
-	sorted(pages[d.pages:], n, func(g Group, sorted []span.Fingerprint) {
-		d.groups[g/8] |= 1 << (g % 8)
-		for fps := range slices.Chunk(sorted, blockEntries) {
-			body = appendBlock(body[:0], fps)
-			d.blocks = blockFormat.Wrap(d.blocks, body)
-			d.dir = binary.LittleEndian.AppendUint64(binary.AppendUvarint(d.dir, uint64(g)), fps[0].Hash)
-			d.dir = binary.AppendUvarint(d.dir, uint64(len(body)+codec.Overhead))
-		}
-		if g == profileGroup {
-			d.profiles = append(d.profiles, sorted...)
-		}
-	})
-	d.pages, d.dir = len(pages), binary.AppendUvarint(d.dir, endOfRun)
-}
-
-// Prepare does most of Sealed.Encode's work ahead of the seal, once a window. It changes no verdict.
-func (x *Index) Prepare() {
-	const least = 16 // pages, for a second run to be worth the reads that it may cost
-	if s := x.sets[len(x.sets)-1]; s.draft.pages == 0 && s.n/pageKeys >= least {
-		s.draft.addRun(s.pages[:s.n/pageKeys], s.n/pageKeys*pageKeys)
-	}
-}
-
-// Encode returns the file's content, and a File that names it. It keeps neither, as they would take
-// nearly as much memory again as the fingerprints do. It may be called from any one goroutine at a time.
-func (s *Sealed) Encode(name string) ([]byte, File) {
-	d := s.draft
-	s.draft = draft{}
-	d.addRun(s.set.pages, s.set.n)
-	data := directoryFormat.Wrap(d.blocks, d.dir)
-	file := File{Name: name, Directory: int64(len(d.blocks)), Size: int64(len(data)), Groups: slices.Clone(d.groups[:]), Ends: s.set.ends}
-	if slices.SortFunc(d.profiles, byHash); len(d.profiles) <= s.MostProfiles {
-		for _, fp := range d.profiles {
-			file.Profiles = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(file.Profiles, fp.Hash), fp.Check)
-		}
-	}
-	return data, file
-}
 
 func decodeDirectory(b []byte) (directory, error) {
 	body, err := directoryFormat.Unwrap(b)
@@ -150,10 +100,10 @@ func decodeDirectory(b []byte) (directory, error) {
 			break
 		}
 		if !begun[g] {
-			begun[g], dir[g] = true, append(dir[g], nil)
+			begun[g], dir[g] = true, append(dir[g], run{})
 		}
-		run := &dir[g][len(dir[g])-1]
-		*run, offset = append(*run, block{first, offset, int(size)}), offset+int64(size)
+		last := &dir[g][len(dir[g])-1]
+		last.blocks, offset = append(last.blocks, block{first: first, offset: offset, size: int(size)}), offset+int64(size)
 	}
 	if r.Err() != nil {
 		return nil, r.Err()

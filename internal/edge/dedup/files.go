@@ -15,18 +15,17 @@ type file struct {
 	used     bool      // since the last SetFiles
 	broken   error
 	profiles list // File.Profiles
-	// traces is those of the set that the newest file was made of. The next window's first spans are
-	// in its ticks, and nearly all of them are of other traces.
-	traces *table[stretch]
+	read     ReadFunc
+	traces   traceFilters // until the commit after its own
 }
 
 // SetFiles says that files, the oldest first, hold all that must be remembered of the
 // windows before next. Files that could not be read are tried again.
 func (x *Index) SetFiles(next int64, files []File) {
-	open, committed := x.sets[len(x.sets)-1], (*set)(nil)
-	for x.sets[0] != open && x.sets[0].window < next {
-		committed = x.sets[0]
-		x.sets = slices.Delete(x.sets, 0, 1)
+	committed := map[int64]*draft{}
+	for ; len(x.drafts) > 1 && x.drafts[0].window < next; x.drafts = slices.Delete(x.drafts, 0, 1) {
+		committed[x.drafts[0].window] = x.drafts[0]
+		x.drafts[0].scratch.Close()
 	}
 	known := make(map[string]*file, len(x.files))
 	for _, f := range x.files {
@@ -38,7 +37,11 @@ func (x *Index) SetFiles(next int64, files []File) {
 	for _, loc := range files {
 		f := known[loc.Name]
 		if f == nil {
-			f = new(file)
+			if f = (&file{read: x.read}); loc.Own != nil && committed[*loc.Own] != nil {
+				f.dir, f.traces = committed[*loc.Own].dir, committed[*loc.Own].traces
+			}
+		} else if len(committed) > 0 {
+			f.traces = traceFilters{}
 		}
 		if len(f.Profiles) != len(loc.Profiles) {
 			f.profiles = loc.profiles()
@@ -46,20 +49,12 @@ func (x *Index) SetFiles(next int64, files []File) {
 		// An old file's directory is in memory only while it is needed.
 		needed := !loc.Old || f.broken != nil && mayMend(f.broken)
 		if f.broken != nil || !needed && !f.used {
-			f.dir = nil
+			f.dir, f.traces = nil, traceFilters{}
 		}
 		if f.File, f.used, f.broken = loc, false, nil; needed {
 			x.open(f)
 		}
-		if committed != nil {
-			const most = 1 << 20 // slots; more are not worth their memory
-			if f.traces = nil; loc.Own != nil && *loc.Own == committed.window && len(committed.traces.slots) <= most {
-				f.traces = new(committed.traces)
-			}
-		}
-		if f.traces != nil {
-			x.tracesBytes += int64(len(f.traces.slots) * 16)
-		}
+		x.tracesBytes += f.traces.bytes()
 		if x.files = append(x.files, f); f.Legacy() {
 			x.legacy = append(x.legacy, f)
 		}
@@ -88,6 +83,7 @@ func (x *Index) fail(f *file, err error) {
 	}
 }
 
+// has must follow f.traces.mayHave for the trace of k.
 func (x *Index) has(f *file, k Key) (bool, error) {
 	if k.group == profileGroup && f.profiles.hashes != nil {
 		return f.profiles.has(k.fingerprint), nil
@@ -97,8 +93,11 @@ func (x *Index) has(f *file, k Key) (bool, error) {
 		return false, f.broken
 	}
 	var failure error
-	for _, run := range f.dir[k.group] {
-		found, err := inRun(run, k.fingerprint, func(i int) (list, error) { return x.block(f, run, i, k.fingerprint.Hash) })
+	for _, r := range f.dir[k.group] {
+		if f.traces.rulesOut(r) {
+			continue
+		}
+		found, err := inRun(r.blocks, k.fingerprint, func(i int) (list, error) { return x.block(f, r.blocks, i, k.fingerprint.Hash) })
 		if found {
 			return true, nil
 		}
@@ -111,7 +110,7 @@ func (x *Index) has(f *file, k Key) (bool, error) {
 
 // block returns one of a run's blocks, or an empty list if that is known to lack a hash.
 func (x *Index) block(f *file, run []block, i int, hash uint64) (list, error) {
-	if filter := x.filters.of[&run[i]]; filter != nil && !filter.mayHave(hash) {
+	if filter := run[i].filter; filter != nil && !filter.mayHave(hash) {
 		return list{}, nil
 	}
 	l, ok := x.cache.Get(&run[i])
@@ -120,7 +119,7 @@ func (x *Index) block(f *file, run []block, i int, hash uint64) (list, error) {
 	}
 	if f.broken == nil {
 		var err error
-		l, err = x.load(f.Name, run, i)
+		l, err = x.load(f, run, i)
 		if x.fail(f, err); err == nil {
 			x.cache.Add(&run[i], l)
 		}
@@ -129,11 +128,11 @@ func (x *Index) block(f *file, run []block, i int, hash uint64) (list, error) {
 }
 
 // load reads one of a run's blocks, and caches its neighbours. A replay needs them all, and each read is a round trip.
-func (x *Index) load(name string, run []block, wanted int) (list, error) {
+func (x *Index) load(f *file, run []block, wanted int) (list, error) {
 	first := wanted / blocksTogether * blocksTogether
 	near := run[first:min(first+blocksTogether, len(run))]
 	from, last := near[0].offset, near[len(near)-1]
-	data, err := x.read(name, from, int(last.offset-from)+last.size)
+	data, err := f.read(f.Name, from, int(last.offset-from)+last.size)
 	if err != nil {
 		return list{}, err
 	}

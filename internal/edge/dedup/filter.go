@@ -1,13 +1,12 @@
 package dedup
 
 import (
-	"maps"
 	"math/bits"
 	"slices"
 )
 
 // Under overload nearly every span is late, and is looked for in more blocks than the cache holds. Nearly all of those are
-// new. So a block that leaves the cache leaves a filter, an eighth of its size, which can tell that without reading it again.
+// new. So a block that is written, or that leaves the cache, gets a filter. That is an eighth of its size, and can tell so without a read.
 const (
 	mostFilterBytes = 64 << 20
 	placeBits       = 9
@@ -16,7 +15,7 @@ const (
 // Allow bounds the memory of the blocks and filters that are kept for late spans. With more than they can use, it changes nothing.
 func (x *Index) Allow(bytes int64) {
 	blocks := min(max(bytes*2/5/blockBytes, 2*blocksTogether), cachedBlocks)
-	x.filters.most = min(bytes-blocks*blockBytes, mostFilterBytes)
+	x.filters.limit(min(bytes-blocks*blockBytes, mostFilterBytes))
 	x.cache.Resize(int(blocks))
 }
 
@@ -54,27 +53,31 @@ func (f *filter) bytes() int64 { return int64(2 * (len(f.starts) + len(f.lows)))
 
 // filters has those of an Index.
 type filters struct {
-	of          map[*block]*filter
+	of          []*block
 	bytes, most int64
 }
 
 // add makes a block's filter, if there is room. Look-ups go through the blocks in turn, so to replace the oldest would keep none for long enough.
 func (fs *filters) add(b *block, l list) {
-	if fs.of == nil {
-		fs.of = map[*block]*filter{}
+	if b.filter == nil && fs.bytes < fs.most {
+		b.filter = newFilter(l)
+		fs.of, fs.bytes = append(fs.of, b), fs.bytes+b.filter.bytes()
 	}
-	if fs.of[b] == nil && fs.bytes < fs.most {
-		fs.of[b] = newFilter(l)
-		fs.bytes += fs.of[b].bytes()
+}
+
+// limit sets the bound, and forgets the oldest filters that add would not have made under it.
+func (fs *filters) limit(most int64) {
+	for fs.most = most; len(fs.of) > 0 && fs.bytes-fs.of[0].filter.bytes() >= most; fs.of = fs.of[1:] {
+		fs.bytes, fs.of[0].filter = fs.bytes-fs.of[0].filter.bytes(), nil
 	}
 }
 
 // prune forgets those that were not used since its last call.
 func (fs *filters) prune() {
-	maps.DeleteFunc(fs.of, func(_ *block, f *filter) bool {
-		unused := !f.used
-		if f.used = false; unused {
-			fs.bytes -= f.bytes()
+	fs.of = slices.DeleteFunc(fs.of, func(b *block) bool {
+		unused := !b.filter.used
+		if b.filter.used = false; unused {
+			fs.bytes, b.filter = fs.bytes-b.filter.bytes(), nil
 		}
 		return unused
 	})

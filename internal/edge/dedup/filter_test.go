@@ -37,7 +37,7 @@ func TestLateSpansDoNotReadAFileAgainAndAgain(t *testing.T) {
 	for range 2 {
 		x.SetFiles(1, []File{file})
 	}
-	if _, held := x.Bytes(); held != 0 {
+	if _, _, held := x.Bytes(); held != 0 {
 		t.Errorf("%d bytes outlast the late spans", held)
 	}
 }

@@ -31,7 +31,8 @@ func (f *Finder) Has(read ReadFunc, loc *File, k Key) (bool, error) {
 		}
 		f.directories.Add(loc.Name, dir)
 	}
-	for _, run := range dir[k.group] {
+	for _, r := range dir[k.group] {
+		run := r.blocks
 		found, err := inRun(run, k.fingerprint, func(i int) (list, error) {
 			data, err := read(loc.Name, run[i].offset, run[i].size)
 			if err != nil {

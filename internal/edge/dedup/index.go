@@ -1,19 +1,24 @@
 package dedup
 
 import (
+	"cmp"
 	"errors"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/span"
 )
 
 // An Index keeps at most cachedBlocks, of blockBytes each, and reads blocksTogether.
 const cachedBlocks, blockBytes, blocksTogether = 2048, 20 << 10, 16
+
+// The latest fingerprints of a window are sorted into a run once they take between leastRun and mostRun bytes.
+const leastRun, mostRun = 256 << 10, 16 << 20
 
 // ErrLater is how a ReadFunc says that the file may become readable again.
 var ErrLater = errors.New("the fingerprint file cannot be read for now")
@@ -39,18 +44,21 @@ type ReadFunc func(name string, offset int64, size int) ([]byte, error)
 // Index answers whether a fingerprint was counted before. It is for one goroutine.
 type Index struct {
 	read        ReadFunc
-	sets        []*set  // of the windows that are not committed; the last is open
-	files       []*file // the oldest first
-	legacy      []*file // some of those
+	space       *scratch.Space
+	recent      set
+	runSize     int64    // the weight at which recent becomes a run
+	drafts      []*draft // of the windows that are not committed; the last is open
+	files       []*file  // the oldest first
+	legacy      []*file  // some of those
 	holders     [2 * timeGroups]holders
 	cache       *simplelru.LRU[*block, list]
-	filters     filters  // of blocks that have left the cache
+	filters     filters
 	missing     []string // see Missing
-	tracesBytes int64    // of the files' tables
+	tracesBytes int64    // of the files' filters of traces
 	doubts      Doubts   // of the open window
 	effort      effort
-	reads       int    // so far
-	loaded      uint64 // keeps Warm's loads from being optimised away
+	reads       int   // so far
+	lost        error // see Lost
 }
 
 // holders is the files that may hold the spans, or the profiles, of one tick.
@@ -70,19 +78,37 @@ type Doubts struct {
 	Unchecked Ticks
 }
 
-// NewIndex returns an empty index that reads files through read.
+// NewIndex returns an empty index that reads files through read. It keeps uncommitted windows in memory, unless UseDisk is called.
 func NewIndex(read ReadFunc) *Index {
-	x := &Index{sets: []*set{{}}, filters: filters{most: mostFilterBytes}}
+	x := &Index{filters: filters{most: mostFilterBytes}}
+	x.UseDisk(nil, mostRun)
 	x.cache, _ = simplelru.NewLRU(cachedBlocks, x.filters.add) // fails only for a size of zero
 	x.read = func(name string, offset int64, size int) ([]byte, error) { x.reads++; return read(name, offset, size) }
 	return x
 }
 
-// Warm loads what AddTrace will look at for some traces. In one short loop the cache misses overlap.
-func (x *Index) Warm(traces []uint64) {
-	for _, s := range x.sets {
-		for i := 0; i < len(traces) && s.traces.n > 0; i++ {
-			x.loaded += s.traces.slots[s.traces.home(traces[i])].key
+// UseDisk has an empty index keep uncommitted windows in space, but for about so many bytes of the latest fingerprints. It must then be closed.
+func (x *Index) UseDisk(space *scratch.Space, memory int64) {
+	x.space, x.drafts, x.runSize = space, []*draft{newDraft(space)}, min(max(memory, leastRun), mostRun)
+}
+
+// Close gives up the windows that are not committed.
+func (x *Index) Close() {
+	for _, d := range x.drafts {
+		d.scratch.Close()
+	}
+}
+
+// Lost returns an error once fingerprints of an uncommitted window could not be read back from the disk.
+// The open window must not be sealed then, and only a replay into a new Index can count it.
+func (x *Index) Lost() error { return x.lost }
+
+// Prefetch begins to load what AddTrace will look at for a trace.
+func (x *Index) Prefetch(trace uint64) {
+	prefetch.At(x.recent.traces.slots, x.recent.traces.home(trace))
+	for _, d := range x.drafts {
+		for _, f := range d.traces.runs {
+			prefetch.At(f.buckets, f.bucketOf(trace))
 		}
 	}
 }
@@ -100,14 +126,13 @@ func (x *Index) Add(k Key, arrival time.Duration) Verdict {
 // is gone for good is taken not to hold them, and Sealed.Failure says so.
 func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.Duration, verdicts []Verdict) (fresh int) {
 	trace = max(trace, 1) // zero marks an empty slot
-	open, again := x.sets[len(x.sets)-1], !distinct
-	for _, s := range x.sets {
-		again = s.recall(trace) || again
-	}
+	open := &x.recent
+	again := open.recall(trace) || !distinct
+	inRuns := slices.ContainsFunc(x.drafts, func(d *draft) bool { return d.n > 0 && d.traces.mayHave(trace) })
 	from := open.n
 	for i, k := range keys {
 		verdicts[i] = New
-		if again && slices.ContainsFunc(x.sets, func(s *set) bool { return s.has(k) }) {
+		if again && open.has(k) || inRuns && x.inDrafts(trace, k) {
 			verdicts[i] = Duplicate
 		} else if files := x.holdersOf(k); len(files) > 0 {
 			verdicts[i] = x.inFiles(files, trace, k, arrival)
@@ -126,10 +151,38 @@ func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.D
 	case open.traces.find(trace) == nil:
 		open.traces.insert(entry[stretch]{key: trace})
 	}
-	return open.n - from
+	if fresh = open.n - from; open.weight() >= x.runSize {
+		x.flush()
+	}
+	return fresh
 }
 
-// FindNarrow looks in the narrow files for a key that only the release that wrote them took. It passes
+// flush moves the recent fingerprints to a run of the open window's file.
+func (x *Index) flush() {
+	if x.recent.n > 0 {
+		x.drafts[len(x.drafts)-1].addRun(&x.recent, &x.filters)
+		x.recent.empty()
+	}
+}
+
+// uncommitted reports whether a window that is not committed has k.
+func (x *Index) uncommitted(trace uint64, k Key) bool {
+	return x.recent.recall(trace) && x.recent.has(k) || x.inDrafts(trace, k)
+}
+
+// inDrafts reports whether a run of an uncommitted window has k.
+func (x *Index) inDrafts(trace uint64, k Key) bool {
+	return slices.ContainsFunc(x.drafts, func(d *draft) bool {
+		if !d.traces.mayHave(trace) || !d.mayHold(k) {
+			return false
+		}
+		found, err := x.has(&d.file, k)
+		x.lost = cmp.Or(x.lost, err)
+		return found
+	})
+}
+
+// FindLegacy looks in the legacy files for a key that only the release that wrote them took. It passes
 // over those that have nothing that ends as late as end, and records nothing.
 func (x *Index) FindLegacy(k Key, end int64, arrival time.Duration) Verdict {
 	var files []*file
@@ -143,7 +196,7 @@ func (x *Index) FindLegacy(k Key, end int64, arrival time.Duration) Verdict {
 
 // Find is Add that records nothing, and looks only within the horizon.
 func (x *Index) Find(k Key, arrival time.Duration) Verdict {
-	if slices.ContainsFunc(x.sets, func(s *set) bool { return s.recall(k.fingerprint.Hash) && s.has(k) }) {
+	if x.uncommitted(k.fingerprint.Hash, k) {
 		return Duplicate
 	}
 	young := slices.DeleteFunc(slices.Clone(x.holdersOf(k)), func(f *file) bool { return arrival > f.Until })
@@ -151,7 +204,7 @@ func (x *Index) Find(k Key, arrival time.Duration) Verdict {
 }
 
 // MayFollowRelease reports whether data that an earlier release took may still be unread. That release's
-// narrow files are kept while it is, unless it left none.
+// legacy files are kept while it is, unless it left none.
 func (x *Index) MayFollowRelease() bool { return len(x.legacy) > 0 || len(x.files) == 0 }
 
 // holdersOf returns the files that may hold k.
@@ -173,7 +226,7 @@ func (x *Index) inFiles(files []*file, trace uint64, k Key, arrival time.Duratio
 	old, skipped := 0, false
 	for i := 0; i < len(files); i++ {
 		f := files[i]
-		if arrival > f.Until && f.Legacy() || f.traces != nil && f.traces.find(trace) == nil {
+		if arrival > f.Until && f.Legacy() || !f.traces.mayHave(trace) {
 			continue
 		}
 		if arrival > f.Until {
@@ -215,35 +268,24 @@ func (x *Index) InFiles(end int64) bool {
 	return len(x.holdersOf(SpanKey(end, span.Fingerprint{}))) > 0
 }
 
-// Sealed is the fingerprints of one window that takes no more.
-type Sealed struct {
-	Doubts
-	// MostProfiles is the most fingerprints that Encode puts in File.Profiles.
-	MostProfiles int
-
-	set   *set
-	draft draft // until it is encoded
-}
-
-// Len is the number of fingerprints.
-func (s *Sealed) Len() int { return s.set.n }
-
-// Seal closes the open window, and keeps answering for it from memory until
+// Seal closes the open window, and keeps answering for it from its scratch file until
 // SetFiles says that it is committed.
 func (x *Index) Seal(window int64) *Sealed {
-	s := &Sealed{Doubts: x.doubts, set: x.sets[len(x.sets)-1]}
-	s.set.window, s.draft, s.set.draft = window, s.set.draft, draft{}
-	next := new(set)
-	next.traces.slots = make([]entry[stretch], 1<<bits.Len(uint(s.set.traces.n*8/5+8)))
-	x.sets, x.doubts = append(x.sets, next), Doubts{}
+	x.flush()
+	s := x.drafts[len(x.drafts)-1].seal(window)
+	s.Doubts, x.doubts, x.recent.ends = x.doubts, Doubts{}, nil
+	x.drafts = append(x.drafts, newDraft(x.space))
 	return s
 }
 
-// Bytes is about the memory that the fingerprints of the open window take, and those of the sealed ones.
-func (x *Index) Bytes() (open, sealed int64) {
-	for _, s := range x.sets {
-		sealed += open
-		open = int64(len(s.pages)*pageKeys*12 + len(s.traces.slots)*16 + len(s.index.slots)*16 + cap(s.draft.blocks))
+// OpenSize is about the size of the open window's file so far.
+func (x *Index) OpenSize() int64 { return x.drafts[len(x.drafts)-1].size() }
+
+// Bytes is about the memory that the index holds, beside its cache of blocks. UseDisk bounds recent. Only open grows
+// with the open window, and hardly does while the disk takes its runs. The rest is for earlier windows and for late spans.
+func (x *Index) Bytes() (recent, open, rest int64) {
+	for _, d := range x.drafts {
+		open, rest = d.inMemory(), rest+open
 	}
-	return open, sealed + x.tracesBytes + x.filters.bytes
+	return x.recent.bytes(), open, rest + x.tracesBytes + x.filters.bytes
 }

@@ -1,9 +1,12 @@
 // Package dedup is the duplicate index: the fingerprints of everything that a
-// shard has counted, in memory for windows that are not yet committed and in
-// immutable files for those that are.
+// shard has counted, in scratch files for windows that are not yet committed
+// and in stored, immutable files for those that are.
 //
 // A resend has the end time of its original, and each file says which end
 // times it has. So fresh data is looked for in no old file, and costs no read.
+//
+// A window's file is named by the same transaction that commits its model, so a span has a stored fingerprint only if it
+// has been counted. The other fingerprints are lost in a crash, and the replay makes them again.
 package dedup
 
 import (

@@ -18,7 +18,9 @@ func TestAReplayReadsManyBlocksAtOnce(t *testing.T) {
 	}
 	first := NewIndex(nil)
 	each(first, New)
-	data, file := first.Seal(0).Encode("f")
+	d := disk{}
+	file := d.save(first.Seal(0))
+	data := d[file.Name]
 	file.Until = time.Hour
 	reads := 0
 	second := NewIndex(func(_ string, offset int64, size int) ([]byte, error) { reads++; return data[offset:][:size], nil })

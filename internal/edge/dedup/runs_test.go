@@ -5,17 +5,17 @@ import (
 	"testing"
 )
 
-func TestAFileHasWhatCameBeforeAndAfterItWasPrepared(t *testing.T) {
+func TestAFileHasAllItsRuns(t *testing.T) {
 	rng, d := rand.New(rand.NewPCG(1, 2)), disk{}
 	x, keys := NewIndex(d.read), make([]Key, 100_000)
 	for i := range keys {
 		keys[i] = []Key{key(3, rng.Uint64()), key(4, rng.Uint64()), ProfileKey(0, 1, rng.Uint64())}[rng.IntN(3)]
-		if x.Add(keys[i], 0); i%30_000 == 0 {
-			x.Prepare()
+		if x.Add(keys[i], 0); i == 90_000 {
+			x.flush()
 		}
 	}
-	for _, mostProfiles := range []int{0, len(keys)} {
-		sealed := &Sealed{set: x.sets[0], draft: x.sets[0].draft, MostProfiles: mostProfiles}
+	sealed := x.Seal(0)
+	for _, sealed.MostProfiles = range []int{0, len(keys)} {
 		next := NewIndex(d.read)
 		if next.SetFiles(1, []File{d.save(sealed)}); len(next.files[0].dir[3]) != 2 {
 			t.Fatalf("%d runs", len(next.files[0].dir[3]))

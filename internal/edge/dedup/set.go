@@ -10,17 +10,16 @@ import (
 	"tracefold/internal/span"
 )
 
-// set holds the fingerprints of one window, in the order that they came. A span can only be a duplicate of
+// set holds the latest fingerprints of the open window, in the order that they came. A span can only be a duplicate of
 // one that is here if its trace is here too, so most need no look-up: only a trace that comes again has its spans indexed.
 type set struct {
-	window int64 // once it is sealed
 	pages  []*page
 	n      int
-	traces table[stretch] // by the hash of a trace's id: its first spans, or none once they are indexed
-	index  table[uint32]  // by hash: see Key.rest
-	ends   Ticks
-	last   Tick // of the last that came
-	draft  draft
+	traces table[stretch]     // by the hash of a trace's id: its first spans, or none once they are indexed
+	index  table[uint32]      // by hash: see Key.rest
+	ends   Ticks              // of the whole window
+	last   Tick               // of the last that came
+	some   []span.Fingerprint // the memory of sorted
 }
 
 const pageKeys = 1 << 12
@@ -41,7 +40,9 @@ type stretch struct{ from, to uint32 }
 func (s *set) append(k Key) {
 	at := uint(s.n) % pageKeys
 	if at == 0 {
-		s.pages = append(s.pages, new(page))
+		if s.pages = slices.Grow(s.pages, 1)[:len(s.pages)+1]; s.pages[len(s.pages)-1] == nil {
+			s.pages[len(s.pages)-1] = new(page)
+		}
 	}
 	p := s.pages[len(s.pages)-1]
 	p.hashes[at], p.checks[at], p.groups[at] = k.fingerprint.Hash, k.fingerprint.Check, k.group
@@ -49,6 +50,20 @@ func (s *set) append(k Key) {
 		s.ends, s.last = s.ends.add(k.tick), k.tick
 	}
 	s.n++
+}
+
+// empty forgets all but the ends, and keeps the memory that the next fingerprints will probably need.
+func (s *set) empty() {
+	clear(s.traces.slots)
+	s.pages, s.n, s.traces.n, s.index = s.pages[:0], 0, 0, table[uint32]{}
+}
+
+// weight is about the most memory that the fingerprints need, given how tables grow.
+func (s *set) weight() int64 { return int64(12*s.n + 48*(s.traces.n+s.index.n)) }
+
+// bytes is the memory that the set holds.
+func (s *set) bytes() int64 {
+	return int64(12*pageKeys*cap(s.pages) + 16*(len(s.traces.slots)+len(s.index.slots)+cap(s.some)))
 }
 
 // rest is what the index has under a key's hash.
@@ -87,9 +102,10 @@ func (p *page) bucket(i int) int {
 	return int(p.groups[i])<<bucketBits + int(p.hashes[i]>>(64-bucketBits))
 }
 
-// sorted calls fn with each group that has fingerprints among the first n of some pages, and those in rising order.
+// sorted calls fn with each group that has fingerprints, and those in rising order.
 // They are valid only during the call. It sorts a few groups at a time, so as to need little memory.
-func sorted(pages []*page, n int, fn func(g Group, fingerprints []span.Fingerprint)) {
+func (s *set) sorted(fn func(g Group, fingerprints []span.Fingerprint)) {
+	pages, n := s.pages, s.n
 	starts := make([]int, groups<<bucketBits+1)
 	lowest, highest := make([]Group, len(pages)), make([]Group, len(pages))
 	for k, p := range pages {
@@ -104,14 +120,14 @@ func sorted(pages []*page, n int, fn func(g Group, fingerprints []span.Fingerpri
 	}
 	start := func(g Group) int { return starts[int(g)<<bucketBits] }
 	next := slices.Clone(starts)
-	var some []span.Fingerprint
 	var sorter sorter
 	for from, to := Group(0), Group(0); from < groups; from = to {
 		for to++; to < groups && start(to+1)-start(from) <= n/4; {
 			to++
 		}
 		base := start(from)
-		some = reuse.Resize(some, start(to)-base)
+		s.some = reuse.Resize(s.some, start(to)-base)
+		some := s.some
 		for k, p := range pages {
 			if lowest[k] >= to || highest[k] < from {
 				continue

@@ -18,6 +18,8 @@ type Checkpoint struct {
 	Name       string    `json:"name"`
 	Chunks     [][]int64 `json:"chunks"` // their sizes, by slot. They begin the file, in that order
 	Size       int64     `json:"size"`
+	// Fingerprints is the size of the fingerprint file, which follows the chunks.
+	Fingerprints int64 `json:"fingerprints,omitempty"`
 }
 
 // Checkpoint returns a tenure's checkpoint of the next window, or nil.

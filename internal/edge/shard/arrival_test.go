@@ -30,7 +30,7 @@ func TestBadClocksKeepTheirArrivalWhileSetAside(t *testing.T) {
 	r := newRig(t)
 	r.at(1, sent{1, 1, 0, year})
 	r.at(30)
-	data, file := r.a.index.Seal(epoch).Encode("f")
+	data, file := encoded(r.a.index.Seal(epoch), "f")
 	file.Until = time.Hour
 	err := dedup.ErrLater
 	r.a.index = dedup.NewIndex(func(_ string, offset int64, size int) ([]byte, error) { return data[offset:][:size], err })

@@ -235,3 +235,10 @@ func TestMemoryIsBoundedAndCountsStayExact(t *testing.T) {
 		}
 	}
 }
+
+// encoded returns the stored file of a window whose fingerprints are in memory.
+func encoded(s *dedup.Sealed, name string) ([]byte, dedup.File) {
+	content, file := s.Encode(name)
+	data, _ := content.Bytes()
+	return data, file
+}

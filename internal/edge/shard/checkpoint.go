@@ -3,15 +3,14 @@ package shard
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
-	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -25,7 +24,7 @@ import (
 // ErrCheckpoint means that a tenure's partitions must be replayed after all.
 var ErrCheckpoint = peer.Sentinel("shard/checkpoint", "a checkpoint cannot be used")
 
-var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 2}
+var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 3}
 
 // keepCheckpoints stores each window that the leader wants a checkpoint of, until ctx ends.
 func (w *worker) keepCheckpoints(ctx context.Context) {
@@ -55,35 +54,25 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 		return err
 	}
 	c := &position.Checkpoint{Assignment: w.assignment.ID, Window: window, SealAt: n.cfg.Schedule.SealAt(window), Name: "checkpoints/" + fileName(window, w.assignment.ID), Chunks: make([][]int64, len(s.chunks))}
-	var pieces [][]byte
+	var file scratch.Content
 	for slot, chunks := range s.chunks {
 		for _, chunk := range chunks {
-			data, err := w.awaitChunk(ctx, chunk)
-			if err != nil {
+			if err := w.awaitMade(ctx, chunk); err != nil {
 				return err
 			}
-			pieces, c.Chunks[slot], c.Size = append(pieces, data), append(c.Chunks[slot], int64(len(data))), c.Size+int64(len(data))
+			file, c.Chunks[slot] = append(file, chunk.data), append(c.Chunks[slot], int64(chunk.data.Len()))
 		}
 	}
-	o, err := s.outcome(ctx)
-	if err != nil {
-		return err
+	o := s.outcome()
+	file = slices.Concat(file, o.fingerprints, scratch.Content{scratch.Of(o.encode())})
+	c.Size, c.Fingerprints = file.Len(), o.fingerprints.Len()
+	// Each node will hold replicas of about three checkpoints. The commit must fit as well, and takes less room than those.
+	if 6*c.Size > n.cfg.DiskRoom() {
+		return fmt.Errorf("the disk has too little room for %d MiB", c.Size>>20)
 	}
-	// Each node gets the copies of about three, and the commit must still fit, which takes less than those.
-	size := c.Size + int64(len(o.fingerprints)+len(o.deferred))
-	if 6*size > n.cfg.DiskRoom() {
-		return fmt.Errorf("the disk has too little room for %d MiB", size>>20)
-	}
-	if w.accounts.windows.Short() {
-		return errors.New("the node is short of memory")
-	}
-	var file []byte
-	if err := background.With(ctx, background.Merging, func() { file = slices.Concat(append(pieces, o.encode())...) }); err != nil {
-		return err
-	}
-	c.Size = int64(len(file))
 	var ref store.Ref
-	if err := persist(ctx, func() (err error) { ref, err = n.store.Stage(ctx, c.Name, file); return err }); err != nil {
+	if err := persist(ctx, func() (err error) { ref, err = n.store.StageContent(ctx, c.Name, file, nil); return err }); err != nil {
+		w.checkScratch(err)
 		return err
 	}
 	return n.name(ctx, c, ref)
@@ -126,7 +115,7 @@ func (n *Node) name(ctx context.Context, c *position.Checkpoint, ref store.Ref) 
 
 func (o outcome) encode() []byte {
 	result, _ := json.Marshal(o.result) // it is plain data
-	return checkpointFormat.Wrap(nil, codec.AppendBytes(codec.AppendBytes(nil, result), o.deferred), o.fingerprints)
+	return checkpointFormat.Wrap(nil, codec.AppendBytes(codec.AppendBytes(nil, result), o.deferred))
 }
 
 // ShareOf returns the part of a Manifest that a checkpoint stands for. It has no address, as any node can read it.
@@ -154,16 +143,20 @@ func (n *Node) StoredChunk(ctx context.Context, id ChunkID) ([]byte, error) {
 }
 
 func (n *Node) storedOutcome(ctx context.Context, ref Ref) (o outcome, _ error) {
+	var prints int64
 	data, err := n.readCheckpoint(ctx, ref.Assignment, ref.Window, func(c *position.Checkpoint) (offset, size int64) {
+		prints = c.Fingerprints
 		return sum(c.Chunks...), c.Size - sum(c.Chunks...)
 	})
 	if err != nil {
 		return o, err
 	}
-	if data, err = checkpointFormat.Unwrap(data); err == nil {
+	prints = min(prints, int64(len(data)))
+	o.fingerprints = scratch.Content{scratch.Of(data[:prints])}
+	if data, err = checkpointFormat.Unwrap(data[prints:]); err == nil {
 		r := codec.NewReader(data)
 		err = json.Unmarshal(r.Bytes(), &o.result)
-		o.deferred, o.fingerprints = r.Bytes(), r.Peek()
+		o.deferred = r.Bytes()
 	}
 	if err != nil {
 		return o, fmt.Errorf("%w: %w", ErrCheckpoint, err)

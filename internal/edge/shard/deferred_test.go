@@ -17,7 +17,7 @@ func TestRecordsWaitAsideWhileTheirFingerprintsAreAway(t *testing.T) {
 	r.addProfile(7, epoch, []byte("counted"))
 	sealed := r.a.index.Seal(epoch)
 	sealed.MostProfiles = 1
-	data, file := sealed.Encode("f")
+	data, file := encoded(sealed, "f")
 	file.Until = time.Hour
 	away := true
 	r.a.index = dedup.NewIndex(func(_ string, offset int64, size int) ([]byte, error) {

@@ -101,7 +101,7 @@ func TestASpanWithoutIDsInAFingerprintFileOf732badbdIsADuplicate(t *testing.T) {
 	key = append(key, 0)
 	release := dedup.NewIndex(nil)
 	release.Add(dedup.SpanKey(end, span.Fingerprint{Hash: xxh3.HashSeed(key, op.Hash), Check: uint16(xxh3.HashSeed(key, ^op.Hash))}), 0)
-	data, file := release.Seal(epoch - 60*second).Encode("file")
+	data, file := encoded(release.Seal(epoch-60*second), "file")
 	file.Until = time.Hour
 
 	r := newRig(t)

@@ -1,7 +1,13 @@
 package shard
 
 import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/memory"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/node/store"
 )
@@ -43,16 +49,16 @@ func (w *worker) fitMemory() (full, crowded bool) {
 	a.budget = int(w.accounts.traces.Allowed())
 
 	a.index.Allow(w.node.cfg.Model.MemoryBytes / 3) // not by its partitions, as the files that it reads may be of a larger tenure
-	prints, sealed := a.index.Bytes()
+	recent, prints, sealed := a.index.Bytes()
 	for _, s := range w.sealed { // which only this goroutine changes
 		sealed += max(s.bytes-s.scratch.OnDisk(), 0)
 	}
 	open, allowed := fitter.Bytes()+prints, w.accounts.windows.Allowed()
-	held := max(open-w.fit.scratch.OnDisk(), 0) + sealed // chunks on the disk still count against the window's room, which also bounds its merge
+	held := max(open-w.fit.scratch.OnDisk(), 0) + recent + sealed // chunks on the disk still count against the window's room, which also bounds its merge
 	w.accounts.windows.Set(held)
-	fitter.Allow(allowed/100*loggedPercent - open)
+	fitter.Allow(allowed/100*loggedPercent - open - recent)
 	most := allowed / 2 * 3
-	overflows := fitter.Bytes() > most || fitter.Full() || a.deferred.bytes > min(a.budget/2, store.MaxSize/4)
+	overflows := fitter.Bytes() > most || fitter.Full() || a.deferred.bytes > min(a.budget/2, store.MaxSize/4) || a.index.OpenSize() > store.MaxSize/2
 	w.overflows.Store(overflows)
 	return open > most || overflows, held > allowed && w.accounts.windows.Short()
 }
@@ -66,8 +72,31 @@ func (w *worker) memoryLimit(snap *position.Snapshot) int64 {
 	return limit
 }
 
-// closeScratch gives up the chunks of a worker that has ended.
+// awaitDisk waits while the disk is far behind with the node's scratch data. So a slow disk costs time, and not detail.
+func (w *worker) awaitDisk(ctx context.Context) {
+	for w.node.cfg.Scratch.Behind() && ctx.Err() == nil {
+		w.offCore(ctx, func() { clock.Sleep(ctx, retryEvery/10) })
+	}
+}
+
+// checkScratch calls loseWork if err says that the disk has damaged scratch data.
+func (w *worker) checkScratch(err error) {
+	if errors.Is(err, scratch.ErrDamaged) {
+		w.loseWork(err)
+	}
+}
+
+// loseWork has the assignment replaced, since only a replay can make its chunks and fingerprints again.
+func (w *worker) loseWork(cause error) {
+	slog.Error("A shard's work cannot be read back, so the shard will be replaced", "tenure", w.assignment.ID, "error", cause)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failure = &Failure{Assignment: w.assignment.ID, Disk: true}
+}
+
+// closeScratch gives up the chunks and fingerprints of a worker that has ended.
 func (w *worker) closeScratch() {
+	w.assembler.index.Close()
 	w.fit.scratch.Close()
 	for _, s := range w.sealed {
 		s.scratch.Close()

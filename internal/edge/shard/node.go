@@ -41,7 +41,7 @@ type Config struct {
 	Schedule    position.Schedule
 	Model       model.Config
 	Memory      *memory.Budget // may be nil
-	Scratch     *scratch.Space // for chunks; it may be nil
+	Scratch     *scratch.Space // for chunks and fingerprints; it may be nil
 	MostThreads int            // workers that the node has cores and memory for
 	// DiskRoom returns the bytes that the node's disk can still take, even if intake pushes back.
 	DiskRoom func() int64
@@ -149,7 +149,7 @@ func (n *Node) note(did effort, worked time.Duration) {
 	n.control.cost.add(did, time.Now())
 }
 
-// Failure is a tenure whose worker has ended, as the model's code failed on its data, or its disk lost a chunk.
+// Failure is a tenure whose worker has ended, as the model's code failed on its data, or its disk lost some of its work.
 type Failure struct {
 	Assignment uint64              `json:"tenure"`
 	CountsOnly position.CountsOnly `json:"plain"`          // what may get its successor through

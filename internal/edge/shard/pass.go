@@ -42,7 +42,6 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 	for b := a.batch; len(slots) > 0; {
 		a.loaded, slots = a.pending.load(slots)
 		a.unpack()
-		a.index.Warm(a.hashes)
 		runs, fresh := a.runs, 0
 		for k := range b.Traces {
 			t, l, n := &b.Traces[k], &a.loaded[k], 0
@@ -114,6 +113,7 @@ func (a *assembler) unpack() {
 	a.keys, a.verdicts = reuse.Resize(a.keys, len(b.Spans)), reuse.Resize(a.verdicts, len(b.Spans))
 	for _, t := range b.Traces {
 		a.hashes = append(a.hashes, xxh3.Hash(t.ID[:]))
+		a.index.Prefetch(a.hashes[len(a.hashes)-1])
 		for i := t.From; i < t.To; i++ {
 			a.keys[i] = dedup.SpanKey(b.Spans[i].End, b.Spans[i].Fingerprint(t.ID, b.Content(i)))
 		}

@@ -21,7 +21,7 @@ func TestScatteredResendsReadEachBlockOnce(t *testing.T) {
 		}
 		r.at(w+1, all[len(all)-seconds:]...)
 		r.a.finish()
-		data, file := r.a.index.Seal(w).Encode(fmt.Sprint(w))
+		data, file := encoded(r.a.index.Seal(w), fmt.Sprint(w))
 		file.Until = time.Hour
 		stored[file.Name], files = data, append(files, file)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"tracefold/internal/base/background"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/position"
 )
@@ -22,8 +22,9 @@ const (
 
 // outcome is a Result whose files are not yet named or staged, and their contents.
 type outcome struct {
-	result                 Result
-	fingerprints, deferred []byte
+	result       Result
+	fingerprints scratch.Content
+	deferred     []byte
 }
 
 // stagedResult is a Result that a leader has asked for. Later attempts at the commit get the same.
@@ -40,20 +41,13 @@ func fileName(window int64, tenure uint64) string {
 	return filePrefix(window, tenure) + rand.Text()[:8]
 }
 
-func (s *sealed) outcome(ctx context.Context) (outcome, error) {
-	o := &outcome{result: s.result, deferred: s.deferred} // which a call that outlives ctx may still write
+func (s *sealed) outcome() outcome {
+	o := outcome{result: s.result, deferred: s.deferred}
 	if s.fingerprints.Len() > 0 {
-		err := background.With(ctx, background.Due, func() {
-			s.encoding.Lock()
-			defer s.encoding.Unlock()
-			o.result.Fingerprints = new(dedup.File)
-			o.fingerprints, *o.result.Fingerprints = s.fingerprints.Encode("")
-		})
-		if err != nil {
-			return outcome{}, err
-		}
+		o.result.Fingerprints = new(dedup.File)
+		o.fingerprints, *o.result.Fingerprints = s.fingerprints.Encode("")
 	}
-	return *o, nil
+	return o
 }
 
 // serveResult answers for one of the node's tenures, or from any tenure's checkpoint.
@@ -72,17 +66,19 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	if time.Since(staged.at) < restage {
 		return staged.result, nil
 	}
-	o, staging, err := n.outcome(ctx, ref)
+	o, w, err := n.outcome(ctx, ref)
 	if err != nil {
 		return Result{}, err
 	}
+	staging := &w.staging
 	defer staging.rest()
 	r, name := o.result, fileName(ref.Window, ref.Assignment)
 	if r.Fingerprints != nil {
 		staging.begin()
 		r.Fingerprints.Name = fingerprintsDir + name
 		// Any label keeps the file if it loses its name. The leader's receipt says what it is.
-		if r.Stored, err = n.store.StageLabelled(ctx, r.Fingerprints.Name, o.fingerprints, []byte{}); err != nil {
+		if r.Stored, err = n.store.StageContent(ctx, r.Fingerprints.Name, o.fingerprints, []byte{}); err != nil {
+			w.checkScratch(err)
 			return Result{}, BlameDeferred(err, r)
 		}
 	}
@@ -98,18 +94,18 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	return r, nil
 }
 
-// outcome also returns what shows the leader that staging it has stalled.
-func (n *Node) outcome(ctx context.Context, ref Ref) (outcome, *activity, error) {
+// outcome returns an assignment's work on a window, and the worker through which the leader hears that staging it has
+// stalled or failed. For a checkpoint, that worker belongs to no assignment.
+func (n *Node) outcome(ctx context.Context, ref Ref) (outcome, *worker, error) {
 	if ref.FromCheckpoint {
 		o, err := n.storedOutcome(ctx, ref)
-		return o, new(activity), err
+		return o, new(worker), err
 	}
 	w, s, err := n.sealed(ctx, ref.Assignment, ref.Window)
 	if err != nil {
 		return outcome{}, nil, err
 	}
-	o, err := s.outcome(ctx)
-	return o, &w.staging, err
+	return s.outcome(), w, nil
 }
 
 // void reports whether st, which may be out of date, shows that no commit can ever take r's work: its tenure has ended first.

@@ -3,8 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"sync"
 
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/dedup"
@@ -30,8 +28,6 @@ type sealed struct {
 	fingerprints *dedup.Sealed
 	deferred     []byte // the file of what was set aside, if anything was
 	result       Result // without its files
-
-	encoding sync.Mutex // of fingerprints
 }
 
 // chunk is some of a slot's data. It never changes once it is made.
@@ -170,29 +166,27 @@ func (n *Node) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
 	if c == nil {
 		return nil, errors.New("the tenure made no such chunk")
 	}
-	return w.awaitChunk(ctx, c)
+	if err := w.awaitMade(ctx, c); err != nil {
+		return nil, err
+	}
+	return w.readChunk(c)
 }
 
-func (w *worker) awaitChunk(ctx context.Context, c *chunk) ([]byte, error) {
+// awaitMade returns once a chunk has its data.
+func (w *worker) awaitMade(ctx context.Context, c *chunk) error {
 	select {
 	case <-c.made:
-		return w.readChunk(c)
+		return nil
 	case <-w.ended:
-		return nil, errNotOwner
+		return errNotOwner
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 }
 
-// readChunk has the tenure replaced if the disk has lost a chunk, since only a replay can make that again.
 func (w *worker) readChunk(c *chunk) ([]byte, error) {
 	data, err := c.data.Bytes()
-	if errors.Is(err, scratch.ErrDamaged) {
-		slog.Error("A shard's chunk cannot be read, so the shard will be replaced", "tenure", w.assignment.ID, "error", err)
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.failure = &Failure{Assignment: w.assignment.ID, Disk: true}
-	}
+	w.checkScratch(err)
 	return data, err
 }
 

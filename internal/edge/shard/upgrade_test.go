@@ -10,7 +10,7 @@ import (
 
 // commit puts the open window's fingerprints in the index's only file.
 func (r *rig) commit() {
-	data, file := r.a.index.Seal(r.a.window).Encode("file")
+	data, file := encoded(r.a.index.Seal(r.a.window), "file")
 	file.Until = time.Hour
 	r.a.index = dedup.NewIndex(func(_ string, offset int64, size int) ([]byte, error) { return data[offset:][:size], nil })
 	r.a.index.SetFiles(epoch, []dedup.File{file})

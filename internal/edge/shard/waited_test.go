@@ -13,7 +13,7 @@ func TestRecordsThatWaitedADayKeepTheirWindowWhenSetAside(t *testing.T) {
 	const end = -30 * 3600
 	earlier := dedup.NewIndex(nil)
 	earlier.Add(dedup.SpanKey(epoch+end*second, span.Fingerprint{}), 0)
-	data, file := earlier.Seal(0).Encode("earlier")
+	data, file := encoded(earlier.Seal(0), "earlier")
 	file.Until = time.Hour
 	r, away := newRig(t), true
 	r.a.index = dedup.NewIndex(func(_ string, offset int64, size int) ([]byte, error) {

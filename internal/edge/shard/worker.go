@@ -107,6 +107,7 @@ func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *positi
 		schedule: n.cfg.Schedule, window: snap.State.Next, replayed: snap.State.Replayed,
 		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
+	w.assembler.index.UseDisk(cfg.Scratch, cfg.Model.MemoryBytes/24)
 	if slices.ContainsFunc(snap.Fingerprints, func(f *position.Fingerprints) bool { return len(f.Files) > 0 }) {
 		w.assembler.resumed, w.assembler.omitted = snap.State.Next, map[uint64]bool{}
 	}
@@ -121,7 +122,7 @@ func (w *worker) run(ctx context.Context, s state) {
 	defer w.working.rest()
 	defer w.turn.Give()
 	err := model.Guard(func() error {
-		for act := (action{}); act.verb != stop && ctx.Err() == nil; {
+		for act := (action{}); act.verb != stop && ctx.Err() == nil && w.assembler.index.Lost() == nil; {
 			w.takeTurn(ctx)
 			obs := w.observe()
 			s, act = step(s, obs)
@@ -129,7 +130,9 @@ func (w *worker) run(ctx context.Context, s state) {
 		}
 		return nil
 	})
-	if err != nil {
+	if lost := w.assembler.index.Lost(); lost != nil {
+		w.loseWork(lost)
+	} else if err != nil {
 		slog.Error("A shard failed, and will be replaced", "tenure", w.assignment.ID, "error", err)
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -274,9 +277,7 @@ func (w *worker) read(ctx context.Context, act action) {
 	w.fit.drain(c.Time)
 	w.showChunks()
 	w.fit.prepare(c.Time)
-	if s := a.schedule; c.Time >= s.End(a.window)+int64(s.Grace)*3/4 { // by when few traces are left
-		a.index.Prepare()
-	}
+	w.awaitDisk(ctx)
 	if rate := w.node.cfg.Rate; rate > 0 {
 		w.working.rest()
 		w.turn.Give()
@@ -324,7 +325,9 @@ func (w *worker) resume(ctx context.Context, file *position.Deferred) {
 
 func (w *worker) seal() {
 	a := &w.assembler
-	a.finish()
+	if a.finish(); a.index.Lost() != nil {
+		return
+	}
 	w.asking = 0
 	w.full.Store(false) // its next look at its memory may be a whole merge away
 	a.batch.Prune(w.fit.fitter.Values())
