@@ -25,15 +25,21 @@ type block struct {
 	filter *filter // of its hashes, if an Index has made or read the block lately
 }
 
+// blocksOf returns the range of a run's blocks that may have a hash. It is several if a block ends with the hash that begins the next.
+func blocksOf(run []block, hash uint64) (from, to int) {
+	to = sort.Search(len(run), func(i int) bool { return run[i].first > hash })
+	for from = max(to-1, 0); from > 0 && run[from].first == hash; {
+		from--
+	}
+	return from, to
+}
+
 // inRun reports whether a run of blocks has fp. It calls load for those that may.
 func inRun(run []block, fp span.Fingerprint, load func(i int) (list, error)) (bool, error) {
-	for i := sort.Search(len(run), func(i int) bool { return run[i].first > fp.Hash }) - 1; i >= 0; i-- {
-		l, err := load(i)
-		if err != nil || l.has(fp) {
+	from, to := blocksOf(run, fp.Hash)
+	for i := to - 1; i >= from; i-- {
+		if l, err := load(i); err != nil || l.has(fp) {
 			return err == nil, err
-		}
-		if run[i].first != fp.Hash { // else the block before may end with that hash
-			break
 		}
 	}
 	return false, nil
@@ -45,22 +51,29 @@ type list struct {
 	checks []uint16
 }
 
-// has searches from a guess, as hashes are spread evenly.
-func (l list) has(fp span.Fingerprint) bool {
-	if len(l.hashes) == 0 {
-		return false
+// search returns the place of the first hash that is not below one. It starts from a guess, as hashes are spread evenly.
+func (l list) search(hash uint64) int {
+	if len(l.hashes) == 0 || hash <= l.hashes[0] {
+		return 0
 	}
 	first, last := l.hashes[0], l.hashes[len(l.hashes)-1]
-	if fp.Hash < first || fp.Hash > last {
-		return false
+	if hash > last {
+		return len(l.hashes)
 	}
-	hi, lo := bits.Mul64(fp.Hash-first, uint64(len(l.hashes)-1))
-	i, _ := bits.Div64(hi, lo, max(last-first, 1))
-	for i > 0 && l.hashes[i] >= fp.Hash {
+	hi, lo := bits.Mul64(hash-first, uint64(len(l.hashes)-1))
+	i, _ := bits.Div64(hi, lo, last-first)
+	for l.hashes[i] >= hash {
 		i--
 	}
-	for ; i < uint64(len(l.hashes)) && l.hashes[i] <= fp.Hash; i++ {
-		if l.hashes[i] == fp.Hash && (l.checks == nil || l.checks[i] == fp.Check) {
+	for l.hashes[i] < hash {
+		i++
+	}
+	return int(i)
+}
+
+func (l list) has(fp span.Fingerprint) bool {
+	for i := l.search(fp.Hash); i < len(l.hashes) && l.hashes[i] == fp.Hash; i++ {
+		if l.checks == nil || l.checks[i] == fp.Check {
 			return true
 		}
 	}

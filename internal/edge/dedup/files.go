@@ -17,6 +17,9 @@ type file struct {
 	profiles list // File.Profiles
 	read     ReadFunc
 	traces   traceFilters // until the commit after its own
+	merged   groupSet     // those that are in a mergedRun
+	sparse   bool         // its look-ups are too far apart to need the neighbours of a block
+	gone     bool         // the Index no longer has it
 }
 
 // SetFiles says that files, the oldest first, hold all that must be remembered of the
@@ -36,7 +39,7 @@ func (x *Index) SetFiles(next int64, files []File) {
 	x.filters.prune()
 	for _, loc := range files {
 		f := known[loc.Name]
-		if f == nil {
+		if delete(known, loc.Name); f == nil {
 			if f = (&file{read: x.read}); loc.Own != nil && committed[*loc.Own] != nil {
 				f.dir, f.traces = committed[*loc.Own].dir, committed[*loc.Own].traces
 			}
@@ -59,6 +62,13 @@ func (x *Index) SetFiles(next int64, files []File) {
 			x.legacy = append(x.legacy, f)
 		}
 	}
+	for _, f := range known {
+		*f = file{gone: true}
+	}
+	for g := range x.merged {
+		x.dropMerged(Group(g), (*mergedRun).stale)
+	}
+	x.mergesWait = false
 }
 
 // Missing returns the files that cannot be read for now. The caller must not change the list.
@@ -129,16 +139,15 @@ func (x *Index) block(f *file, run []block, i int, hash uint64) (list, error) {
 
 // load reads one of a run's blocks, and caches its neighbours. A replay needs them all, and each read is a round trip.
 func (x *Index) load(f *file, run []block, wanted int) (list, error) {
-	first := wanted / blocksTogether * blocksTogether
-	near := run[first:min(first+blocksTogether, len(run))]
-	from, last := near[0].offset, near[len(near)-1]
-	data, err := f.read(f.Name, from, int(last.offset-from)+last.size)
+	together := blocksTogether
+	if f.sparse {
+		together = 1
+	}
+	first := wanted / together * together
+	near := run[first:min(first+together, len(run))]
+	decode, err := f.readBlocks(near)
 	if err != nil {
 		return list{}, err
-	}
-	decode := func(b *block) (list, error) {
-		start := min(int(b.offset-from), len(data))
-		return decodeBlock(data[start:min(start+b.size, len(data))], b.first)
 	}
 	for i := range near {
 		if b := &near[i]; first+i != wanted && !x.cache.Contains(b) {
@@ -148,4 +157,14 @@ func (x *Index) load(f *file, run []block, wanted int) (list, error) {
 		}
 	}
 	return decode(&run[wanted])
+}
+
+// readBlocks reads consecutive blocks at once, and returns what decodes each.
+func (f *file) readBlocks(near []block) (decode func(*block) (list, error), _ error) {
+	from, last := near[0].offset, near[len(near)-1]
+	data, err := f.read(f.Name, from, int(last.offset-from)+last.size)
+	return func(b *block) (list, error) {
+		start := min(int(b.offset-from), len(data))
+		return decodeBlock(data[start:min(start+b.size, len(data))], b.first)
+	}, err
 }

@@ -43,6 +43,9 @@ type ReadFunc func(name string, offset int64, size int) ([]byte, error)
 
 // Index answers whether a fingerprint was counted before. It is for one goroutine.
 type Index struct {
+	// Breathe is called every few milliseconds while a look-up merges old files, which can take long.
+	Breathe func()
+
 	read        ReadFunc
 	space       *scratch.Space
 	recent      set
@@ -53,12 +56,12 @@ type Index struct {
 	holders     [2 * timeGroups]holders
 	cache       *simplelru.LRU[*block, list]
 	filters     filters
-	missing     []string // see Missing
-	tracesBytes int64    // of the files' filters of traces
-	doubts      Doubts   // of the open window
-	effort      effort
-	reads       int   // so far
-	lost        error // see Lost
+	missing     []string             // see Missing
+	tracesBytes int64                // of the files' filters of traces
+	doubts      Doubts               // of the open window
+	merged      [groups][]*mergedRun // the oldest first
+	mergesWait  bool                 // for the next SetFiles, as one has lacked room or was lost
+	lost        error                // see Lost
 }
 
 // holders is the files that may hold the spans, or the profiles, of one tick.
@@ -66,6 +69,9 @@ type holders struct {
 	known bool
 	tick  Tick
 	files []*file // the newest first
+	// If they are many, unmerged has those that no mergedRun answers for, once they are divided.
+	divided  bool
+	unmerged []*file
 }
 
 // Doubts is what an Index could not check in one window.
@@ -74,16 +80,13 @@ type Doubts struct {
 	Failure error
 	// Awaits names the files for which Add gave Unknown.
 	Awaits []string
-	// Unchecked has the ticks of what Add took as new, though more old files might have held it.
-	Unchecked Ticks
 }
 
 // NewIndex returns an empty index that reads files through read. It keeps uncommitted windows in memory, unless UseDisk is called.
 func NewIndex(read ReadFunc) *Index {
-	x := &Index{filters: filters{most: mostFilterBytes}}
+	x := &Index{Breathe: func() {}, read: read, filters: filters{most: mostFilterBytes}}
 	x.UseDisk(nil, mostRun)
 	x.cache, _ = simplelru.NewLRU(cachedBlocks, x.filters.add) // fails only for a size of zero
-	x.read = func(name string, offset int64, size int) ([]byte, error) { x.reads++; return read(name, offset, size) }
 	return x
 }
 
@@ -92,8 +95,11 @@ func (x *Index) UseDisk(space *scratch.Space, memory int64) {
 	x.space, x.drafts, x.runSize = space, []*draft{newDraft(space)}, min(max(memory, leastRun), mostRun)
 }
 
-// Close gives up the windows that are not committed.
+// Close gives up the merged runs, and the windows that are not committed.
 func (x *Index) Close() {
+	for g := range x.merged {
+		x.dropMerged(Group(g), func(*mergedRun) bool { return true })
+	}
 	for _, d := range x.drafts {
 		d.scratch.Close()
 	}
@@ -134,8 +140,8 @@ func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.D
 		verdicts[i] = New
 		if again && open.has(k) || inRuns && x.inDrafts(trace, k) {
 			verdicts[i] = Duplicate
-		} else if files := x.holdersOf(k); len(files) > 0 {
-			verdicts[i] = x.inFiles(files, trace, k, arrival)
+		} else if h := x.holdersOf(k); len(h.files) > 0 {
+			verdicts[i] = x.inHolders(h, trace, k, arrival)
 		}
 		if verdicts[i] != New {
 			continue
@@ -199,7 +205,7 @@ func (x *Index) Find(k Key, arrival time.Duration) Verdict {
 	if x.uncommitted(k.fingerprint.Hash, k) {
 		return Duplicate
 	}
-	young := slices.DeleteFunc(slices.Clone(x.holdersOf(k)), func(f *file) bool { return arrival > f.Until })
+	young := slices.DeleteFunc(slices.Clone(x.holdersOf(k).files), func(f *file) bool { return arrival > f.Until })
 	return x.inFiles(young, k.fingerprint.Hash, k, arrival)
 }
 
@@ -208,39 +214,26 @@ func (x *Index) Find(k Key, arrival time.Duration) Verdict {
 func (x *Index) MayFollowRelease() bool { return len(x.legacy) > 0 || len(x.files) == 0 }
 
 // holdersOf returns the files that may hold k.
-func (x *Index) holdersOf(k Key) []*file {
+func (x *Index) holdersOf(k Key) *holders {
 	h := &x.holders[uint(k.tick)%timeGroups+uint(k.group&profileGroup)]
 	if !h.known || h.tick != k.tick {
-		h.known, h.tick, h.files = true, k.tick, h.files[:0]
+		*h = holders{known: true, tick: k.tick, files: h.files[:0]}
 		for _, f := range slices.Backward(x.files) {
 			if f.mayHold(k) {
 				h.files = append(h.files, f)
 			}
 		}
 	}
-	return h.files
+	return h
 }
 
 func (x *Index) inFiles(files []*file, trace uint64, k Key, arrival time.Duration) Verdict {
 	var unread *file
-	old, skipped := 0, false
-	for i := 0; i < len(files); i++ {
-		f := files[i]
+	for _, f := range files {
 		if arrival > f.Until && f.Legacy() || !f.traces.mayHave(trace) {
 			continue
 		}
-		if arrival > f.Until {
-			old++
-		}
-		between, reads := old > newestOld && i < len(files)-oldestOld, x.reads
-		if between && !x.effort.allows(arrival) {
-			i, skipped = len(files)-oldestOld-1, true
-			continue
-		}
 		found, err := x.has(f, k)
-		if between {
-			x.effort.add(x.reads - reads)
-		}
 		if found {
 			return Duplicate
 		}
@@ -257,15 +250,12 @@ func (x *Index) inFiles(files []*file, trace uint64, k Key, arrival time.Duratio
 	if unread != nil {
 		x.doubts.Failure = unread.broken
 	}
-	if skipped {
-		x.doubts.Unchecked = x.doubts.Unchecked.add(k.tick)
-	}
 	return New
 }
 
 // InFiles reports whether a look-up of a span with that end may have to read a file.
 func (x *Index) InFiles(end int64) bool {
-	return len(x.holdersOf(SpanKey(end, span.Fingerprint{}))) > 0
+	return len(x.holdersOf(SpanKey(end, span.Fingerprint{})).files) > 0
 }
 
 // Seal closes the open window, and keeps answering for it from its scratch file until
@@ -287,5 +277,5 @@ func (x *Index) Bytes() (recent, open, rest int64) {
 	for _, d := range x.drafts {
 		open, rest = d.inMemory(), rest+open
 	}
-	return x.recent.bytes(), open, rest + x.tracesBytes + x.filters.bytes
+	return x.recent.bytes(), open, rest + x.tracesBytes + x.filters.bytes + x.mergedInMemory()
 }

@@ -87,15 +87,3 @@ func (ts Ticks) add(t Tick) Ticks {
 	}
 	return ts
 }
-
-// Last returns the latest tick that is in a range of times, if there is one.
-func (ts Ticks) Last(from, to int64) (Tick, bool) {
-	i, found := ts.find(TickOf(to))
-	switch {
-	case found:
-		return TickOf(to), true
-	case i > 0 && ts[i-1][1] >= TickOf(from):
-		return ts[i-1][1], true
-	}
-	return 0, false
-}

@@ -3,10 +3,8 @@ package dedup
 import (
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"tracefold/internal/span"
-	"tracefold/internal/testenv"
 )
 
 // Some of them lie on each side of a block's end.
@@ -75,7 +73,7 @@ func TestADayOfFilesCostsReadsOnlyForLateData(t *testing.T) {
 			t.Fatalf("%v is forgotten", k)
 		}
 	}
-	if doubts := x.Seal(day).Doubts; *reads > 50 || doubts.Unchecked != nil {
+	if doubts := x.Seal(day).Doubts; *reads > 50 || doubts.Failure != nil {
 		t.Errorf("a minute of resends cost %d reads, and left %+v", *reads, doubts)
 	}
 }
@@ -88,7 +86,7 @@ func TestADuplicateIsFoundAnywhereInADayOfLateSpans(t *testing.T) {
 			t.Fatalf("that of minute %d is forgotten", minute)
 		}
 	}
-	if x.Add(key(7, 2*day), 1) != New || x.Seal(day).Unchecked != nil {
+	if x.Add(key(7, 2*day), 1) != New || x.Seal(day).Failure != nil {
 		t.Error("a late span that comes once is in doubt")
 	}
 }
@@ -96,20 +94,19 @@ func TestADuplicateIsFoundAnywhereInADayOfLateSpans(t *testing.T) {
 func TestAClockThatStandsStillCostsBoundedReads(t *testing.T) {
 	const files = 3 * cachedBlocks
 	x, reads := oldFiles(files, func(minute int64) []Key { return []Key{key(7, uint64(minute+1))} })
-	if x.Add(key(7, files-newestOld+1), 1) != Duplicate || x.doubts.Unchecked != nil {
-		t.Error("a recent one is forgotten")
+	if x.Add(key(7, 2*files), 1) != New || *reads > 2*files {
+		t.Errorf("the first cost %d reads, which is more than each directory and block", *reads)
 	}
-	if x.Add(key(7, 2*files), 1) != New || *reads > int(mostEffort/readCost)+2*(newestOld+oldestOld) {
-		t.Errorf("the first cost %d reads", *reads)
+	*reads = 0
+	for hash := range uint64(files) {
+		if x.Add(key(7, 2*files+1+hash), 1) != New || *reads > 0 {
+			t.Fatalf("the next cost %d reads", *reads)
+		}
 	}
-	if *reads = 0; x.Add(key(7, 2*files+1), 1) != New || x.Add(key(7, 1), 1) != Duplicate || *reads > 2*newestOld {
-		t.Errorf("the next two cost %d reads, or the oldest is forgotten", *reads)
-	}
-	if *reads = 0; x.Add(key(7, 2*files+2), 10*time.Second) != New || *reads < 900 || *reads > 1100 {
-		t.Errorf("ten seconds paid for %d reads", *reads)
-	}
-	if tick, ok := x.Seal(files).Unchecked.Last(0, int64(time.Hour)); !ok || tick != 7 {
-		t.Error("no doubt is reported")
+	for minute := range uint64(files) {
+		if *reads = 0; x.Add(key(7, minute+1), 1) != Duplicate || *reads > 1 {
+			t.Fatalf("that of minute %d is forgotten, or cost %d reads", minute, *reads)
+		}
 	}
 }
 
@@ -125,14 +122,5 @@ func TestTicksKeepAllThatWereAdded(t *testing.T) {
 				t.Fatalf("%d in %v", tick, ticks)
 			}
 		}
-	}
-}
-
-func TestADuplicateIsFoundInAFloodOfLateSpans(t *testing.T) {
-	testenv.KnownBug(t, "Y30", `it counts twice`)
-	x, _ := oldFiles(100, func(minute int64) []Key { return []Key{key(7, uint64(minute+1))} })
-	x.effort.spent = mostEffort // as other late spans leave it
-	if x.Add(key(7, 50), 1) != Duplicate {
-		t.Error("it counts twice")
 	}
 }

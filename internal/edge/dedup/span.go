@@ -8,5 +8,5 @@ func (x *Index) FindSpan(trace uint64, k Key, arrival time.Duration) Verdict {
 	if x.uncommitted(trace, k) {
 		return Duplicate
 	}
-	return x.inFiles(x.holdersOf(k), trace, k, arrival)
+	return x.inHolders(x.holdersOf(k), trace, k, arrival)
 }

@@ -31,9 +31,6 @@ func (c *commit) markForgotten() {
 		if r.Blind {
 			before = max(before, c.schedule.End(c.added.Newest))
 		}
-		if tick, ok := r.Unchecked.Last(c.window-int64(span.MaxLate), c.window-int64(spool.Horizon-span.MaxEarly)); ok {
-			before = max(before, tick.End())
-		}
 	}
 	if before > 0 {
 		c.marks.Forgotten = time.Unix(0, before)
@@ -48,7 +45,7 @@ func (c *commit) markBadClocks() {
 			c.note(p.From, p.To+1, spool.Unchecked)
 		}
 		for _, r := range result.BadClocks {
-			if _, unchecked := result.Unchecked.Last(r.Ends.From, r.Ends.To); unchecked || result.Blind {
+			if result.Blind {
 				c.note(r.Arrived.From, r.Arrived.To+1, spool.Unchecked)
 			}
 		}

@@ -7,7 +7,6 @@ import (
 
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/position"
-	"tracefold/internal/edge/shard"
 )
 
 func minutes(n int) int64 { return int64(n) * int64(time.Minute) }
@@ -56,17 +55,6 @@ func TestFingerprintsThatDataWaitsForLeaveOthersToMakeRoom(t *testing.T) {
 	snap.Last().Crowded, snap.Last().UnknownLength = 100, []position.UnknownLength{{Since: minutes(1)}}
 	if gone := newCommit(schedule, snap, nil, nil, nil).forget; len(gone) != 1 || gone[0].Window < minutes(16) {
 		t.Errorf("%+v go", gone)
-	}
-}
-
-func TestLateSpansThatWereNotLookedForEverywhereAreMarked(t *testing.T) {
-	for end, want := range map[int64]bool{minutes(2000): true, minutes(2490): true, minutes(2499): false, 0: false} {
-		tick := dedup.TickOf(end)
-		snap := remembering(2500, 1)
-		got := newCommit(schedule, snap, []shard.Result{{Unchecked: dedup.Ticks{{tick, tick}}}}, nil, nil).marks.Forgotten
-		if got.IsZero() == want || want && got.UnixNano() != tick.End() {
-			t.Errorf("for an end at %v, it has forgotten up to %v", time.Duration(end), got)
-		}
 	}
 }
 

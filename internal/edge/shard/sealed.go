@@ -98,7 +98,6 @@ type Result struct {
 	Fingerprints *dedup.File         `json:"fingerprints"` // nil if there are none
 	Stored       store.Ref           `json:"stored"`       // that file, staged
 	Blind        bool                `json:"blind"`        // duplicates may have been counted
-	Unchecked    dedup.Ticks         `json:"unchecked"`    // likewise, among what ends at these times
 	BadClocks    []position.Reading  `json:"bad_clocks"`
 	Digests      dedup.Digests       `json:"digests,omitempty"`  // of the requests that it read
 	Repeated     *position.Period    `json:"repeated,omitempty"` // when data counts that a bad clock may hide as a resend; it includes its end

@@ -108,6 +108,7 @@ func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *positi
 		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
 	w.assembler.index.UseDisk(cfg.Scratch, cfg.Model.MemoryBytes/24)
+	w.assembler.index.Breathe = func() { w.breathe(ctx); w.awaitDisk(ctx) }
 	if slices.ContainsFunc(snap.Fingerprints, func(f *position.Fingerprints) bool { return len(f.Files) > 0 }) {
 		w.assembler.resumed, w.assembler.omitted = snap.State.Next, map[uint64]bool{}
 	}
@@ -334,7 +335,7 @@ func (w *worker) seal() {
 	const mostProfiles = 32 << 10 // whose fingerprints a region keeps in etcd for one window
 	s := &sealed{window: a.window, fingerprints: a.index.Seal(a.window), result: w.fit.result}
 	s.fingerprints.MostProfiles = mostProfiles * w.assignment.Partitions.Len() / record.Partitions
-	s.result.Blind, s.result.Unchecked = s.fingerprints.Failure != nil, s.fingerprints.Unchecked
+	s.result.Blind = s.fingerprints.Failure != nil
 	s.result.Writers = a.takeWriters()
 	a.moveTo(&s.result, a.window, w.assignment.Share())
 	if writers := a.deferred.writers; w.noRoom {
