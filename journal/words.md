@@ -13,29 +13,49 @@ who knows *replica* and *offset* learn a private word for each.
 A word stayed if users see it in a setting, a metric or JSON, or if the field has no word for the thing (*slot*, *row*, *seal*, *sums*).
 The review proposed *series* for *row* and *label* for *dimension*. Both were declined, as PromQL here already uses them for something else.
 
-## What to write in place of the others
+## What was renamed
 
-| Not | But |
+Few packages were rebuilt in the end, so the words were swept in one change of 588 files, and a small second one.
+
+| Was | Is |
 |---|---|
-| holder; frame; spare | replica; log entry; pre-opened segment |
-| cut (of the log); cut (of a trace); cut (of a link); cut (of a name) | log position; split trace; link outage; truncated name |
-| tenure; lane; owner | assignment; worker thread; merge worker |
-| duplicate horizon; young, old, narrow (fingerprints) | deduplication period; recent, past that period, legacy |
-| set aside; skip; unsure | deferred; unread range; length not yet known |
-| held (segments); held (a region); withdrawn; plain | retained until confirmed; behind; replaced; counts-only |
-| apart; shun; strike | quarantined; excluded; failed attempt |
-| witness; testimony | availability log; availability report |
-| quota; pace; ceiling | rate limit, with what it protects: CPU, disk or memory |
-| beat; pulse | poll interval; heartbeat |
-| piece; group (of trees); block; cell | partial trace; trees of one entry point; duration band; a call path's histogram |
-| card, deck, hand, deal, trade | value, values to assign, a path's values, assign, swap |
-| trait; grade; stand; culprit | trace-wide attribute; coarse duration; position in the parent; dominant span |
-| flat; rung; offender; payer | without trees; coarsening level; high-cardinality service; service that is charged |
-| key, anchor, foster, twin | span reference, parent reference, fallback parent, server with its client's id |
-| reserve; ask; answer | span index; parent lookup; lookup result |
-| guide; shelf | query index; model lookup |
-| opening; epoch (of voters); pledge; suspect; sound | bootstrap; generation; promise; possibly stale; trusted |
-| keeper | segment repairer, or the center's maintenance job |
-| room; booking; salvage; parcel; moment | capacity; ledger transaction; rebuild from files; delivered window; snapshot |
-| flag; note | mark |
-| supply; courier; notable; lapse; board | real-trace sender; sample uploader; exemplar candidate; gap; long poll |
+| cut (of the log), and the package `edge/cut` | log position, `edge/position` |
+| cut (of a trace); `model.Cut`; cut (of a profile's branch); cut (of a name) | split; `Boundary`; pruned; truncated |
+| held (segments, an expired model); held (a voter); held (a span); `query.Held` | retained; stopped; awaited; `Reservation` |
+| manifest (of the center's history) | block index |
+| tenure; lane (of a shard); owner (of a slot) | assignment; thread; merge worker |
+| set aside; skip; unsure; plain | deferred; unread range; unknown length; counts-only |
+| young, narrow (fingerprints) | recent, legacy |
+| apart; shun; strike | quarantined; exclude; failed attempt |
+| witness; testimony; keeper (of segments) | availability log; availability; repairer |
+| quota; pace | rate limiter; disk limit |
+| gist; sieve; sift | `attrInfo`; `attrTable`, and key filter in `stitch`; dedupe |
+| card; deck; hand; seat; pile | tuple, and draw for a duration; pool; value set; recipient; subset or accumulator |
+| deal; trade; toll | assign; swap; penalty |
+| grade; habit; rung; payer; foster | coarse duration; usual start; level; charged service; fallback |
+| reserve; guide; shelf | span index; query index; model lookup, and service range in the model's file |
+| opening; pledge; sound | bootstrap; promise; trusted |
+| parcel; pulse; relief; booking; remains; moment (of the ledger) | sent window; heartbeat; handover; transaction; orphan files; snapshot |
+| courier; notable; lapse; board | uploader; candidate; gap; long polls |
+
+Stored keys, JSON fields and routes keep the old words, such as `region/cut/` and `"Reserve"`. Where a renamed field had no tag, it got one with its old name.
+
+## What was not
+
+| Word | Why it stays |
+|---|---|
+| holder | It is the node, and `replica` already names the copy. Stored records and a metric's help have it |
+| piece, anchor, twin, offender, ask, flat, cell, block | The proposed names were phrases, or misled: "parent reference" sounds like the child's end of a join, and an anchor is the parent's |
+| spare, salvage, withdraw, room, suspect | They have their everyday meaning |
+| beat, supply, lane (of the link), stretch, moment (of a window), junction, misfit | Not done |
+
+*Cut* is still used of a link and of power, *held* of memory and locks, and both remain in some local names and tests.
+
+## How it was done
+
+A throwaway program renamed by type information, across all packages and tests at once. It refused a rename that would shadow or collide with another name, and listed every
+exported field without a JSON tag, since renaming one changes a stored format without any error. That list had the ledger's `Held`, `Reserve` and `Decks`, and the voters' `Opening` and `Pledged`.
+
+- **The first guess was wrong:** that packages could be renamed one at a time. An exported name such as `cut.Cut` reaches a dozen packages, and some file among them was always being edited. It took a pause of all other edits, which lasted far longer than planned.
+- **Replacing words in comments by pattern made nonsense** where a word had a further meaning. A `reserve` in the link was the bytes expected in a reply. Only reading found that.
+- Assembly names Go's fields and arguments, and the program did not see it. `go vet` did.

@@ -14,7 +14,7 @@ After the crash in this test, one cut seals two windows. The first commit adds t
 Of 40 runs, 13 failed. They had removed 14 files with 20 spans, and the center counted each of the 20 exactly once.
 
 **Fix.** `shardsCommitted` in `custodian_test.go` also accepts a commit with the same seal, if it moves `Next` and is not one of the empty commits of a long outage.
-The test's seeds, workload, timing and limits are unchanged.
+The test's seeds, workload, timing and limits are unchanged. It then passed 40 of 40 runs.
 
 | Other rule | Why not |
 |---|---|
