@@ -73,10 +73,14 @@ func (c *drainCmd) Run(ctx context.Context) error {
 		if err := r.Drain(ctx, c.Node, true); err != nil {
 			return err
 		}
-		files, err := r.Left(ctx, c.Node)
-		if files > 0 {
-			fmt.Printf("%s is draining, and %d files still depend on it. Keep it running, and repeat this command to see how many are left.\n", c.Node, files)
-		} else if err == nil {
+		d, err := r.Duties(ctx, c.Node)
+		switch {
+		case err != nil:
+		case d.Files > 0:
+			fmt.Printf("%s is draining, and %d files still depend on it. Keep it running, and repeat this command to see how many are left.\n", c.Node, d.Files)
+		case d.Unlisted:
+			fmt.Printf("%s is draining, and has yet to list what it holds. Keep it running, and repeat this command.\n", c.Node)
+		default:
 			fmt.Printf("%s is draining, and the nodes that stay have all its data, so it may go.\n", c.Node)
 		}
 		return err
@@ -118,7 +122,7 @@ func (c *stopWaitingCmd) Run(ctx context.Context) error {
 			fmt.Printf("The voters start without %v. Whatever only those have is lost, and its windows are marked as incomplete.\n", given.Voters)
 		}
 		if given.Removed {
-			fmt.Println("Those are no longer voters. Run `tracefold forget` for each that is gone for good. One that returns must find the group running, or have an empty data directory.")
+			fmt.Println("Those are no longer voters. Run `tracefold forget --accept-loss` for each that is gone for good. One that returns must find the group running, or have an empty data directory.")
 		}
 		return err
 	})

@@ -4,21 +4,26 @@ import (
 	"context"
 
 	"tracefold/internal/edge/position"
-	"tracefold/internal/node"
+	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/coord"
 )
 
-// duties counts what the region still needs a draining edge for, besides its stored files.
-func (e *Edge) duties(ctx context.Context, m coord.Member, staying int) (d node.Duties, _ error) {
-	snap, err := e.view.Await(ctx, func(s *position.Snapshot) bool { return s.State != nil })
+// duties is what a region needs an edge for, besides its stored files. It implements node.Role.
+type duties struct {
+	*segment.Node
+	view *position.View
+}
+
+// Partitions counts those that are assigned to m.
+func (d duties) Partitions(ctx context.Context, m coord.Member) (partitions int, _ error) {
+	snap, err := d.view.Await(ctx, func(s *position.Snapshot) bool { return s.State != nil })
 	if err != nil {
-		return d, err
+		return 0, err
 	}
 	for _, t := range snap.State.Assignments {
 		if t.Node == m.Name {
-			d.Partitions += t.Partitions.Len()
+			partitions += t.Partitions.Len()
 		}
 	}
-	d.Segments, err = e.segments.Needs(ctx, m.ID, staying)
-	return d, err
+	return partitions, nil
 }

@@ -57,7 +57,7 @@ func RunNode(stopping context.Context, cfg config.Node) error {
 		e := New(env)
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { return e.Run(ctx) })
-		g.Go(func() error { env.WatchDrains(ctx, e.duties); return nil })
+		g.Go(func() error { env.WatchDrains(ctx, duties{e.segments, e.view}); return nil })
 		g.Go(func() error {
 			defer stopIfClosed() // only now, so that the last requests can still be stored
 			serving.Store(true)

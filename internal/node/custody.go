@@ -1,4 +1,217 @@
 package node
 
-// custody decides whether a member may go.
-type custody struct{}
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/node/store"
+)
+
+// A node may go only when every byte that it holds is counted, or readable elsewhere. etcd lists most of what it
+// holds, and the node lists the rest in its inventory. dependents judges both, for readiness, drain, forget and leave.
+
+const (
+	// safeCopies is how many holders a file needs to outlast the loss of a disk.
+	safeCopies = 2
+	// vouchWithin is how long one command has copies read. It is well within the command's own limit.
+	vouchWithin = 20 * time.Second
+	// reviewEvery is how often a node renews its inventory.
+	reviewEvery = time.Second / 2
+	// absentFor is how long another node must have been away before this one stops waiting for copies that may need it.
+	absentFor = 10 * time.Second
+)
+
+// Role is what an edge has beside its stored files. The center has nothing of the kind.
+type Role interface {
+	// Partitions counts those that a member works on.
+	Partitions(ctx context.Context, m coord.Member) (int, error)
+	// Unlisted is like store.Store.Unlisted, for the role's own files.
+	Unlisted(ctx context.Context) ([]coord.Holding, error)
+	// Vouch has a member read its copy of one of the role's files.
+	Vouch(ctx context.Context, m coord.Member, file string) error
+	// FormerSize returns how many members the group has, or had before it lost etcd's data.
+	FormerSize() int
+}
+
+// custody keeps this node's inventory, and judges whether a member may go.
+type custody struct {
+	Env
+	role    Role          // nil at the center
+	hasRole chan struct{} // closed once role is set
+	resumed chan struct{} // closed once saved is set
+	// unready says why the node is not ready, or is nil.
+	unready atomic.Pointer[unreadiness]
+
+	mu    sync.Mutex // held while the inventory is renewed
+	saved inventory
+}
+
+// unreadiness is why a node that is new to its group is not ready.
+type unreadiness struct {
+	reason error
+	// size is how many members the group should have, if some have long been absent, and otherwise 0.
+	size int
+}
+
+func newCustody(e Env) *custody {
+	c := &custody{Env: e, hasRole: make(chan struct{}), resumed: make(chan struct{})}
+	c.unready.Store(&unreadiness{reason: errors.New("this node has yet to list what it holds")})
+	if e.Config.Role != pki.Edge {
+		close(c.hasRole)
+	}
+	return c
+}
+
+// Ready says why no machine may be replaced yet, or returns nil.
+//
+// An operator waits until every node is ready. While one is absent that wait goes on anyway, and the copies may
+// have to wait for that node, so this one serves meanwhile.
+func (c *custody) Ready() error {
+	if u := c.unready.Load(); u != nil && len(c.Cluster.Live()) >= u.size {
+		return u.reason
+	}
+	return nil
+}
+
+// run keeps the inventory up to date until ctx ends. A disk that is new to the group, or that the group has forgotten
+// along with etcd's data, is not ready until the group could lose any one node. An ordinary restart waits for nothing.
+func (c *custody) run(ctx context.Context) {
+	if untilDone(ctx, func() error { return c.resume(ctx) }) != nil {
+		return
+	}
+	complete := time.Now() // when every node was last live
+	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = reviewEvery {
+		own, err := c.renew(ctx, false)
+		if err != nil || own.Settled {
+			continue
+		}
+		s, err := c.survey(ctx, "")
+		if err != nil {
+			complete = time.Now()
+			continue
+		}
+		u := &unreadiness{}
+		if len(c.Cluster.Live()) >= s.size {
+			complete = time.Now()
+		} else if time.Since(complete) > absentFor {
+			u.size = s.size
+		}
+		if files := c.dependents(ctx, s, s.anyLoss(c.Cluster.Self())) + own.Unreadable; files > 0 {
+			u.reason = fmt.Errorf("this node is catching up: %d files would be lost with one node", files)
+			c.unready.Store(u)
+		} else if _, err := c.renew(ctx, true); err == nil {
+			c.unready.Store(nil)
+		}
+	}
+}
+
+// departure is one way for a member to go.
+type departure struct {
+	leaver  string         // its Member.ID, or "" for whichever member is worst to lose
+	staying []coord.Member // whose copies count
+	copies  int            // that each file needs on those
+	proof   bool           // a file's only other copy counts once its holder has read it
+}
+
+// anyLoss is the replacement of any one machine. A node that is the only one to stay has nobody to wait for.
+func (s survey) anyLoss(self coord.Member) departure {
+	if !slices.ContainsFunc(s.members, func(m coord.Member) bool { return m.ID != self.ID && !m.Draining }) && !self.Draining || len(s.members) == 1 {
+		return departure{}
+	}
+	return departure{staying: s.members, copies: 1}
+}
+
+// loss is the end of a member that is away. Others that are away may return.
+func (s survey) loss(leaver coord.Member) departure {
+	return departure{leaver: leaver.ID, staying: s.members, copies: 1, proof: true}
+}
+
+// drain is a planned departure, after which the rest can still lose a disk. A member that is down
+// counts towards the number that stay, but its copies do not count.
+func (s survey) drain(leaver coord.Member) departure {
+	staying := slices.DeleteFunc(slices.Clone(s.members), func(m coord.Member) bool { return m.Draining })
+	copies := min(safeCopies, len(staying))
+	return departure{leaver: leaver.ID, staying: slices.DeleteFunc(staying, func(m coord.Member) bool { return m.Session == "" }), copies: copies, proof: true}
+}
+
+// dependents counts the files that forbid a departure. One whose proof is cut short by ctx counts too.
+func (c *custody) dependents(ctx context.Context, s survey, d departure) (files int) {
+	for _, h := range s.holdings {
+		others := slices.DeleteFunc(slices.Clone(d.staying), func(m coord.Member) bool { return m.ID == d.leaver || !slices.Contains(h.Holders, m.ID) })
+		switch {
+		case h.Needs <= 0:
+			continue
+		case d.leaver == "" && len(others) > 0:
+			others = others[1:]
+		case !slices.Contains(h.Holders, d.leaver):
+			continue
+		}
+		if len(others) < max(h.Needs, d.copies) || d.proof && len(others) == 1 && !c.readable(ctx, others[0], h.Holding) {
+			files += h.files
+		}
+	}
+	return files
+}
+
+// readable has m read its copy of a file. A member that is away cannot be asked, and
+// the copies in an inventory were read when they were handed over.
+func (c *custody) readable(ctx context.Context, m coord.Member, h coord.Holding) bool {
+	switch {
+	case m.Session == "" || h.File == "":
+		return true
+	case h.Name == "":
+		return awaitClosed(ctx, c.hasRole) == nil && (c.role == nil || c.role.Vouch(ctx, m, h.File) == nil)
+	}
+	err := c.Store.Vouch(ctx, m, h.Name)
+	return err == nil || errors.Is(err, store.ErrNotFound)
+}
+
+func awaitClosed(ctx context.Context, c <-chan struct{}) error {
+	select {
+	case <-c:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Duties is what a group still needs a member for. The member is drained when there are none.
+type Duties struct {
+	Partitions int
+	Files      int // stored files and segments
+	// Unlisted is set if the member has yet to list what it holds.
+	Unlisted bool
+	// Unproven is set if some of the Files count only as there was no time to read their other copies.
+	Unproven bool
+}
+
+func (d Duties) String() string {
+	if d.Unlisted {
+		return "the files that it has yet to list"
+	}
+	return fmt.Sprintf("%d partitions and %d files", d.Partitions, d.Files)
+}
+
+// duties judges the departure of the member called name.
+func (c *custody) duties(ctx context.Context, name string, how func(survey, coord.Member) departure) (m coord.Member, d Duties, _ error) {
+	s, err := c.survey(ctx, name)
+	i := slices.IndexFunc(s.members, func(m coord.Member) bool { return m.Name == name })
+	if err != nil || i < 0 {
+		return m, d, err
+	}
+	m = s.members[i]
+	own, listed := s.inventories[m.ID]
+	reading, cancel := context.WithTimeout(ctx, vouchWithin)
+	defer cancel()
+	d = Duties{Files: c.dependents(reading, s, how(s, m)) + own.Unreadable, Unlisted: !listed}
+	d.Unproven = d.Files > 0 && reading.Err() != nil
+	return m, d, nil
+}

@@ -2,41 +2,22 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/node/coord"
-	"tracefold/internal/node/peer"
 )
 
-const (
-	dutiesPath = "/node/duties"
-	leavePath  = "/node/leave"
-)
-
-// Duties is what a group still needs a draining member for. The member is drained when there are none.
-type Duties struct{ Partitions, Segments, Files int }
-
-func (d Duties) String() string {
-	return fmt.Sprintf("%d partitions, %d segments and %d stored files", d.Partitions, d.Segments, d.Files)
-}
-
-// DutyCounter counts the duties that only one role has. staying is how many members are not draining.
-type DutyCounter func(ctx context.Context, m coord.Member, staying int) (Duties, error)
-
-// WatchDrains tells commands how far a member has drained, and removes the members that have left, until ctx ends. ofRole may be nil.
+// WatchDrains says when this node is drained, and removes the members that have left, until ctx ends. role is nil at the center.
 //
 // A leaving member is removed only once it has stopped and has no duties. So one that was killed
 // half way stays a member, and is waited for, until the others have made its copies again.
-func (e Env) WatchDrains(ctx context.Context, ofRole DutyCounter) {
-	peer.HandleJSON(e.Peer, dutiesPath, func(ctx context.Context, name string) (Duties, error) { return e.duties(ctx, name, ofRole) })
-	peer.HandleJSON(e.Peer, leavePath, func(ctx context.Context, name string) (struct{}, error) {
-		return struct{}{}, e.Cluster.SetLeaving(ctx, name)
-	})
+func (e Env) WatchDrains(ctx context.Context, role Role) {
+	if role != nil {
+		e.custody.role = role
+		close(e.custody.hasRole)
+	}
 	for told := false; clock.Sleep(ctx, time.Second); {
 		self := e.Cluster.Self()
 		told = told && self.Draining
@@ -45,7 +26,7 @@ func (e Env) WatchDrains(ctx context.Context, ofRole DutyCounter) {
 			if watched := hasLeft || m.ID == self.ID && m.Draining && !told; !watched {
 				continue
 			}
-			switch d, err := e.duties(ctx, m.Name, ofRole); {
+			switch d, err := e.custody.drainDuties(ctx, m.Name); {
 			case err != nil || d != Duties{}:
 			case m.ID == self.ID:
 				slog.Info("This node is drained, and may be stopped for good")
@@ -57,41 +38,37 @@ func (e Env) WatchDrains(ctx context.Context, ofRole DutyCounter) {
 	}
 }
 
-func (e Env) duties(ctx context.Context, name string, ofRole DutyCounter) (d Duties, err error) {
-	members, err := e.Cluster.Members(ctx)
+// drainDuties returns what the group still needs a draining member for.
+func (c *custody) drainDuties(ctx context.Context, name string) (Duties, error) {
+	m, d, err := c.duties(ctx, name, survey.drain)
 	if err != nil {
 		return d, err
 	}
-	i := slices.IndexFunc(members, func(m coord.Member) bool { return m.Name == name })
-	if i < 0 || !members[i].Draining {
+	if !m.Draining {
 		return d, fmt.Errorf("the group has no draining node %q", name)
 	}
-	m := members[i]
-	staying := len(slices.DeleteFunc(members, func(m coord.Member) bool { return m.Draining }))
-	if staying == 0 {
-		return d, errors.New("every node of the group is draining, so none can take over")
-	}
-	if ofRole != nil {
-		d, err = ofRole(ctx, m, staying)
-	}
-	if err == nil {
-		d.Files, err = e.Store.Needs(ctx, m.ID, staying)
-	}
-	if err == nil && d == (Duties{}) { // a record of a copy is no proof of it
-		if d.Files, err = e.dependents(ctx, name, true); errors.Is(err, errUnproven) && d.Files > 0 {
-			err = nil
-		}
+	if err = awaitClosed(ctx, c.hasRole); err == nil && c.role != nil {
+		d.Partitions, err = c.role.Partitions(ctx, m)
 	}
 	return d, err
 }
 
-// Leave drains a member, which the group then removes once it has stopped.
-func (r Remote) Leave(ctx context.Context, name string) error {
-	_, err := peer.CallJSON[string, struct{}](ctx, r.Peer, r.addr, leavePath, name)
-	return err
-}
-
-// Duties returns what the group still needs a draining member for.
-func (r Remote) Duties(ctx context.Context, name string) (Duties, error) {
-	return peer.CallJSON[string, Duties](ctx, r.Peer, r.addr, dutiesPath, name)
+// forget forgets a member, unless data would go with it.
+func (c *custody) forget(ctx context.Context, name string) error {
+	unchanged, err := c.Cluster.SameMembers(ctx) // or two members could each be forgotten for the other's copies
+	if err != nil {
+		return err
+	}
+	const advice = "Start it, and stop it only once `tracefold drain %[1]s` says that it may go. If its disk is gone for good, run `tracefold forget --accept-loss %[1]s`"
+	switch _, d, err := c.duties(ctx, name, survey.loss); {
+	case err != nil:
+		return err
+	case d.Unproven:
+		return fmt.Errorf("the node that has the only other copy of some of %s's files has yet to read them all; repeat this command", name)
+	case d.Files > 0:
+		return fmt.Errorf("%[1]s has data that no other node has, in %[2]d files. "+advice, name, d.Files)
+	case d.Unlisted:
+		return fmt.Errorf("%[1]s has not told the group what it holds, so it may have data that no other node has. "+advice, name)
+	}
+	return c.Cluster.Forget(ctx, name, unchanged...)
 }

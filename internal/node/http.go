@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -83,7 +84,7 @@ func (e Env) Routes(ready func(context.Context) error) *http.ServeMux {
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		err := ready(r.Context())
 		if err == nil {
-			err = e.Store.Filled()
+			err = cmp.Or(e.Store.Filled(), e.custody.Ready())
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

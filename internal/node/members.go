@@ -3,20 +3,17 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"time"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
-	"tracefold/internal/node/store"
 )
 
 const (
 	drainPath       = "/node/drain"
 	writeOffPath    = "/node/write-off"
-	leftPath        = "/node/left"
+	dutiesPath      = "/node/duties"
+	leavePath       = "/node/leave"
 	forgetPath      = "/node/forget"
 	readmitPath     = "/node/readmit"
 	holderPath      = "/node/holder"
@@ -30,22 +27,23 @@ type drainRequest struct {
 	Draining bool   `json:"draining"`
 }
 
-func (e Env) serveMembers() {
+// serveMembers answers the operator's commands, and keeps this node's inventory for as long as it is a member.
+func (e *Env) serveMembers() {
+	e.custody = newCustody(*e)
+	go e.custody.run(e.Cluster.Context())
+	peer.HandleJSON(e.Peer, inventoryPath, e.custody.serveInventory)
+	peer.HandleJSON(e.Peer, dutiesPath, e.custody.drainDuties)
 	peer.HandleJSON(e.Peer, drainPath, func(ctx context.Context, r drainRequest) (struct{}, error) {
 		return struct{}{}, e.Cluster.SetDraining(ctx, r.Name, r.Draining)
 	})
 	peer.HandleJSON(e.Peer, forgetPath, func(ctx context.Context, name string) (struct{}, error) {
-		return struct{}{}, e.forget(ctx, name)
+		return struct{}{}, e.custody.forget(ctx, name)
 	})
 	peer.HandleJSON(e.Peer, writeOffPath, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, e.Cluster.Forget(ctx, name)
 	})
-	peer.HandleJSON(e.Peer, leftPath, func(ctx context.Context, name string) (int, error) {
-		files, err := e.dependents(ctx, name, true)
-		if errors.Is(err, errUnproven) {
-			return files, nil
-		}
-		return files, err
+	peer.HandleJSON(e.Peer, leavePath, func(ctx context.Context, name string) (struct{}, error) {
+		return struct{}{}, e.Cluster.SetLeaving(ctx, name)
 	})
 	peer.HandleJSON(e.Peer, readmitPath, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, e.Cluster.Readmit(ctx, name)
@@ -64,68 +62,6 @@ func (e Env) serveMembers() {
 		}
 		return m.Addr, nil
 	})
-}
-
-// forget forgets a member, unless data would go with it.
-func (e Env) forget(ctx context.Context, name string) error {
-	unchanged, err := e.Cluster.SameMembers(ctx) // or two members could each be forgotten for the other's copies
-	if err != nil {
-		return err
-	}
-	files, err := e.dependents(ctx, name, false)
-	if err != nil {
-		return err
-	}
-	if files > 0 {
-		return fmt.Errorf("%s has data that no other node has, in %d files. Start it, and stop it only once `tracefold drain %[1]s` says that it may go. "+
-			"If its disk is gone for good, run `tracefold forget --accept-loss %[1]s`", name, files)
-	}
-	return e.Cluster.Forget(ctx, name, unchanged...)
-}
-
-// safeCopies is how many holders a file needs to outlast the loss of a disk.
-const safeCopies = 2
-
-// vouchWithin is how long one command has copies read. It is well within the command's own limit.
-const vouchWithin = 20 * time.Second
-
-var errUnproven = errors.New("the node that has the only other copy of some files has yet to read them all; repeat this command")
-
-// dependents counts the files that a member holds, and that have too few holders among the others to be read.
-// For a drain only live ones count that are not draining, and a file needs safeCopies if so many members stay, live or not.
-// A stored file's only other copy counts once its holder has read it.
-func (e Env) dependents(ctx context.Context, name string, drain bool) (files int, _ error) {
-	members, err := e.Cluster.Members(ctx)
-	i := slices.IndexFunc(members, func(m coord.Member) bool { return m.Name == name })
-	if err != nil || i < 0 {
-		return 0, err
-	}
-	leaver, copies := members[i].ID, 1
-	staying := slices.DeleteFunc(members, func(m coord.Member) bool { return m.Name == name || drain && m.Draining })
-	if drain {
-		copies = min(safeCopies, len(staying))
-		staying = slices.DeleteFunc(staying, func(m coord.Member) bool { return m.Session == "" })
-	}
-	holdings, err := e.holdings(ctx)
-	reading, cancel := context.WithTimeout(ctx, vouchWithin)
-	defer cancel()
-	for _, h := range holdings {
-		if !slices.Contains(h.Holders, leaver) || h.Needs <= 0 {
-			continue
-		}
-		others := slices.DeleteFunc(slices.Clone(staying), func(m coord.Member) bool { return !slices.Contains(h.Holders, m.ID) })
-		if len(others) < max(h.Needs, copies) {
-			files++
-		} else if len(others) == 1 && others[0].Session != "" && h.Name != "" {
-			if failure := e.Store.Vouch(reading, others[0], h.Name); failure != nil && !errors.Is(failure, store.ErrNotFound) {
-				files++
-			}
-		}
-	}
-	if err == nil && files > 0 && reading.Err() != nil {
-		err = errUnproven
-	}
-	return files, err
 }
 
 // Remote gives commands to a group through one of its running nodes, with that
@@ -165,9 +101,15 @@ func (r Remote) Drain(ctx context.Context, name string, draining bool) error {
 	return err
 }
 
-// Left returns how many of a member's files are not yet safe on the live nodes that are not draining.
-func (r Remote) Left(ctx context.Context, name string) (int, error) {
-	return peer.CallJSON[string, int](ctx, r.Peer, r.addr, leftPath, name)
+// Leave drains a member, which the group then removes once it has stopped.
+func (r Remote) Leave(ctx context.Context, name string) error {
+	_, err := peer.CallJSON[string, struct{}](ctx, r.Peer, r.addr, leavePath, name)
+	return err
+}
+
+// Duties returns what the group still needs a draining member for.
+func (r Remote) Duties(ctx context.Context, name string) (Duties, error) {
+	return peer.CallJSON[string, Duties](ctx, r.Peer, r.addr, dutiesPath, name)
 }
 
 // WriteOff is Forget, even if data goes with the member.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -29,6 +30,18 @@ func newGroup(t *testing.T) func(name string, disk vfs.FS) (running Env, stop fu
 	}
 }
 
+// filesLeft does what the command drain does, and returns how many files depend on the member.
+func filesLeft(ctx context.Context, r Remote, name string) (int, error) {
+	if err := r.Drain(ctx, name, true); err != nil {
+		return 0, err
+	}
+	d, err := r.Duties(ctx, name)
+	if d.Unlisted {
+		err = errors.New("it has not listed what it holds")
+	}
+	return d.Files, err
+}
+
 func TestANodeIsForgottenOnlyOnceAnotherHasItsData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, start := t.Context(), newGroup(t)
@@ -48,7 +61,7 @@ func TestANodeIsForgottenOnlyOnceAnotherHasItsData(t *testing.T) {
 		next, _ := start("new", vfs.NewMem())
 		remote := Remote{Peer: next.Peer, addr: "new"}
 		check(remote.Drain(ctx, "old", true))
-		if left, err := remote.Left(ctx, "old"); left != 1 {
+		if left, err := filesLeft(ctx, remote, "old"); left != 1 {
 			t.Fatalf("%d files are left to copy: %v", left, err)
 		}
 		stop()
@@ -58,7 +71,7 @@ func TestANodeIsForgottenOnlyOnceAnotherHasItsData(t *testing.T) {
 
 		_, stop = start("old", oldDisk)
 		time.Sleep(time.Minute)
-		if left, err := remote.Left(ctx, "old"); left != 0 || err != nil {
+		if left, err := filesLeft(ctx, remote, "old"); left != 0 || err != nil {
 			t.Fatalf("%d files are left to copy: %v", left, err)
 		}
 		stop()
@@ -85,7 +98,7 @@ func TestADrainedNodeMayGoOnlyOnceTheRestCanLoseADisk(t *testing.T) {
 			t.Fatal(err)
 		}
 		for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-			left, err := remote.Left(ctx, "old")
+			left, err := filesLeft(ctx, remote, "old")
 			if err != nil || time.Since(began) > time.Minute {
 				t.Fatalf("%d files are left to copy: %v", left, err)
 			}
@@ -124,7 +137,7 @@ func TestADrainAsksForAsManyCopiesWhileANodeIsDown(t *testing.T) {
 		storeHistory(t, old)
 		remote := Remote{Peer: old.Peer, addr: "old"}
 		err := remote.Drain(ctx, "old", true)
-		if left, failure := remote.Left(ctx, "old"); left != 1 {
+		if left, failure := filesLeft(ctx, remote, "old"); left != 1 {
 			t.Errorf("%d files are left to copy: %v", left, cmp.Or(err, failure))
 		}
 	})
@@ -143,7 +156,7 @@ func TestADamagedCopyLetsNoOtherHolderGo(t *testing.T) {
 			disk.Flip(name, int64(bytes.Index(data, []byte("history"))))
 		}
 		remote := Remote{Peer: next.Peer, addr: "new"}
-		if left, err := remote.Left(ctx, "old"); left != 1 {
+		if left, err := filesLeft(ctx, remote, "old"); left != 1 {
 			t.Errorf("%d files are left to copy: %v", left, err)
 		}
 		if err := remote.Forget(ctx, "old"); err == nil || !strings.Contains(err.Error(), "--accept-loss") {

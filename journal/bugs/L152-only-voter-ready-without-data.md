@@ -17,4 +17,6 @@ A node that is no voter, in a group of one voter, and most of whose files have n
 So `/readyz` asked too, and the script passed. An independent test of that, run by a model, lost all 2,910 spans when the other node joined over a minute later, or the voter had restarted once. To ask for ever would have let one stale disk make a whole group unready.
 The holder needs no request and no memory of who has answered. Its minute at first ran on while the voter was away, and a third such test lost every span after a pause of 70 s. It now begins anew whenever the voter does not answer.
 
-**Tests.** `TestANodeIsFilledOnlyOnceItsNewVoterHasItsFiles` in `internal/node/store` failed before.
+**Since then.** [L160](L160-drain-ignores-nameless-files.md) to L162 showed what this fix left, and [one rule](../when-a-node-may-go.md) has replaced it.
+
+**Tests.** `TestTheOnlyHolderOfNamelessFilesIsNotReadyHoweverLongItWaits` and `TestMachinesReplacedInTurnKeepNamelessFiles` in `internal/node`. They took the place of `TestANodeIsFilledOnlyOnceItsNewVoterHasItsFiles`, which also required that the holder stop waiting after a minute.

@@ -39,6 +39,7 @@ type localCopy struct {
 	id ID
 	// doubted is set, before the holder is ready, if the segment's record may have been lost. See status.Doubted.
 	doubted        bool
+	inherited      bool // an earlier run left it; set before the holder is ready
 	began, resumed atomic.Int64
 
 	turn      chan struct{} // held while the file changes; unlike mu, across I/O
@@ -197,7 +198,6 @@ func (c *localCopy) read(from, to int64) iter.Seq2[[]byte, error] {
 			return
 		}
 		defer f.Close()
-		f.Direct()
 		readRuns(f, c.id, from, to)(yield)
 	}
 }

@@ -16,7 +16,7 @@ import (
 // mostSpent bounds the spent records, which every Poll reads. A node holds about ten segments at a time.
 const mostSpent = 1024
 
-// SetUnread gives the Keeper a function that describes what is not committed of a lost segment: its offset, and the earliest that it can have arrived.
+// SetUnread gives the Repairer a function that describes what is not committed of a lost segment: its offset, and the earliest that it can have arrived.
 func (k *Repairer) SetUnread(unread func(ID) (from, since int64)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

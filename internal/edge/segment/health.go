@@ -60,7 +60,7 @@ func (n *Node) survey(ctx context.Context) (records []record, members []coord.Me
 }
 
 // canGainCopy reports whether the segment has fewer live holders than there could be,
-// and the Keeper can mend that without a node that is away.
+// and the Repairer can mend that without a node that is away.
 func (r record) canGainCopy(members []coord.Member) bool {
 	var live, away, room int
 	for _, m := range members {

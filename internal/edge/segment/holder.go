@@ -68,6 +68,7 @@ func (h *holder) load() error {
 			continue
 		}
 		c, _ := h.add(ID(id))
+		c.inherited = true
 		if err := c.exclusive(context.Background(), func() error { return c.takeOver(file.Size) }); err != nil {
 			return fmt.Errorf("load segment %s: %w", id, err)
 		}

@@ -23,13 +23,13 @@ const (
 var errAwaited = errors.New("too few of its holders answer")
 
 // mend is one attempt to close or repair a segment. It works on a snapshot,
-// outside the Keeper's lock.
+// outside the Repairer's lock.
 type mend struct {
 	*env
 	fence coord.Cond
 	record
 	id        ID
-	reported  int64                // the most that this Keeper has called its Length
+	reported  int64                // the most that this Repairer has called its Length
 	present   []coord.Member       // holders that answer
 	copies    map[string]copyState // theirs
 	gone      []string             // holders that will never answer
@@ -179,7 +179,7 @@ func (m *mend) hopeless(ctx context.Context, spread error) error {
 	if spread != nil || m.awaited() {
 		return cmp.Or(spread, errAwaited)
 	}
-	members, err := m.cluster.Members(ctx) // the Keeper went by a cache
+	members, err := m.cluster.Members(ctx) // the Repairer went by a cache
 	if !m.Abandoned && slices.ContainsFunc(members, func(h coord.Member) bool { return slices.Contains(m.gone, h.ID) }) {
 		return errAwaited
 	}

@@ -24,7 +24,7 @@ type Options struct {
 	Beat      time.Duration // least time between two group commits: 15 ms
 	RollAfter time.Duration // a segment ends this long after its first frame: 15 s
 	RollBytes int64         // or at this size: 128 MiB
-	Patience  time.Duration // how long a Keeper waits before Stuck, Away or Lost: 20 s
+	Patience  time.Duration // how long a Repairer waits before Stuck, Away or Lost: 20 s
 	Scrub     time.Duration // how often a finished copy is verified: 5 min
 	MaxBytes  int64         // the node takes no appends while its copies fill this much: no limit
 	Reserve   int64         // nor while its disk has less than this free: none
@@ -149,7 +149,7 @@ func (n *Node) Append(ctx context.Context, encode func(dst []byte, fresh bool) [
 
 // Frames yields the payloads in [from, to) of the local copy, verified. Each
 // is valid until the next, and must not be changed. from and to are 0 or a State.Length. It ends with an
-// error if the copy is absent, short or damaged, or at a hole; the Keeper repairs damage.
+// error if the copy is absent, short or damaged, or at a hole; the Repairer repairs damage.
 func (n *Node) Frames(id ID, from, to int64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for payload, err := range n.frames(id, from, to) {

@@ -36,7 +36,7 @@ type sent struct {
 }
 
 type consumed struct {
-	length   int64    // the most that any Keeper reported
+	length   int64    // the most that any Repairer reported
 	read     int64    // of that
 	counted  int64    // of that, before it last returned
 	frames   []uint64 // in what was read
@@ -112,7 +112,7 @@ func (o *oracle) lead(ctx context.Context, k *Repairer) {
 		}
 		for _, s := range states {
 			if !o.returns(s) && s.Length < reported[s.ID] && !s.Lost { // observe judges a loss
-				o.r.Errorf("one Keeper's length shrank from %d: %+v", reported[s.ID], s)
+				o.r.Errorf("one Repairer's length shrank from %d: %+v", reported[s.ID], s)
 			}
 			reported[s.ID] = s.Length
 		}

@@ -167,7 +167,7 @@ func TestADeletedDirectoryIsMadeAgain(t *testing.T) {
 	f.Close()
 }
 
-// The Keeper last heard of the copies when they were empty.
+// The Repairer last heard of the copies when they were empty.
 func TestFramesThatCameAfterTheLastPollOutliveBeingGivenUp(t *testing.T) {
 	simulate(t, 4, Options{}, func(r *region) {
 		leader, holders := r.leader()

@@ -18,7 +18,7 @@ const (
 )
 
 // record is a segment's entry in etcd. The writer creates it, each holder adds itself
-// to Started, and otherwise only the Keeper changes it.
+// to Started, and otherwise only the Repairer changes it.
 type record struct {
 	Writer  string   `json:"writer"`
 	Seq     uint64   `json:"seq"`

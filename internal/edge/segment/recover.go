@@ -18,7 +18,7 @@ import (
 )
 
 // A copy without a record is of a segment that was dropped, unless etcd has lost data since it was made. Then
-// nobody can tell, so the Keeper registers it again. It is read like any other, and its duplicates are removed.
+// nobody can tell, so the Repairer registers it again. It is read like any other, and its duplicates are removed.
 
 // findDoubted notes the copies whose records may have been lost: those of earlier epochs,
 // and those that the node kept when the group passed over what it had seen committed.
@@ -107,7 +107,8 @@ func (k *Repairer) SetHorizon(t int64, former Register) {
 	k.horizon, k.former = t, former
 }
 
-// HeardAll reports whether every live node has answered, so that the last Poll has all segments that they hold.
+// HeardAll reports whether the last Poll has all the region's segments. Every live node must have answered,
+// and none may know of further nodes, as a voter with an empty disk does of those that have yet to join it.
 func (k *Repairer) HeardAll() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -147,7 +148,9 @@ func (k *Repairer) hasRead(n *watched, id ID) bool {
 
 // recover starts to register the segments that have lost their records, and returns their states meanwhile.
 func (k *Repairer) recover() (states []State) {
-	k.heardAll = !slices.ContainsFunc(k.cluster.Live(), func(m coord.Member) bool { return k.node(m.ID).round == 0 })
+	live := k.cluster.Live()
+	heardLive := !slices.ContainsFunc(live, func(m coord.Member) bool { return k.node(m.ID).round == 0 })
+	k.heardAll = heardLive && len(live) >= k.formerSize()
 	found := map[ID]record{}
 	for _, holder := range slices.Sorted(maps.Keys(k.nodes)) {
 		n := k.nodes[holder]
@@ -173,7 +176,7 @@ func (k *Repairer) recover() (states []State) {
 	for id, r := range found {
 		states = append(states, State{ID: id, Writer: r.Writer, Seq: r.Seq, Holders: r.Holders, Closing: true, Since: r.Since})
 	}
-	if len(found) == 0 || k.registering || !k.heardAll && k.clock < silentFor {
+	if len(found) == 0 || k.registering || !heardLive && k.clock < silentFor {
 		return states
 	}
 	k.registering = true

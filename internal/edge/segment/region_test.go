@@ -27,7 +27,7 @@ func TestMain(m *testing.M) {
 }
 
 // region is a group of nodes on memory disks, network and etcd, in virtual time.
-// Its leader polls a Keeper and hands the results to the oracle.
+// Its leader polls a Repairer and hands the results to the oracle.
 type region struct {
 	*testing.T
 	opts     Options
@@ -216,7 +216,7 @@ func (r *region) machineOf(holder string) *machine {
 	return nil
 }
 
-// leader returns the machine that runs the Keeper, and the others.
+// leader returns the machine that runs the Repairer, and the others.
 func (r *region) leader() (leader *machine, others []*machine) {
 	leader = r.machineOf(r.oracle.repairer().cluster.Self().ID)
 	for _, m := range r.machines {

@@ -22,8 +22,8 @@ const (
 	maxPollGap = 1500 * time.Millisecond
 )
 
-// Keeper watches over a region's segments. Only the leader runs one. It keeps
-// nothing that a successor needs, and its writes are fenced, so an old Keeper
+// Repairer watches over a region's segments. Only the leader runs one. It keeps
+// nothing that a successor needs, and its writes are fenced, so an old Repairer
 // that still runs does no harm. Its methods are safe for concurrent use, but
 // Poll must not overlap itself.
 type Repairer struct {
@@ -39,7 +39,7 @@ type Repairer struct {
 	nodes    map[string]*watched
 	segments map[ID]*tracked
 	repairs  int // under way
-	// inherited has the segments with doubted copies that this Keeper has seen listed, each with the length up to which a copy has nothing new.
+	// inherited has the segments with doubted copies that this Repairer has seen listed, each with the length up to which a copy has nothing new.
 	inherited   map[ID]int64
 	spent       map[ID]record // see givenup.go
 	unread      func(ID) (from, since int64)
@@ -76,7 +76,7 @@ type tracked struct {
 	warned   bool
 }
 
-// Keeper returns a Keeper whose writes to etcd are conditioned on fence. It
+// Repairer returns a Repairer whose writes to etcd are conditioned on fence. It
 // works only while it is polled and n runs, so it needs no stopping.
 func (n *Node) Repairer(fence coord.Cond) *Repairer {
 	return &Repairer{env: n.env, fence: fence, nodes: map[string]*watched{}, segments: map[ID]*tracked{}, inherited: map[ID]int64{},
@@ -121,7 +121,7 @@ func (k *Repairer) Poll(ctx context.Context) ([]State, error) {
 	return states, nil
 }
 
-// track brings the Keeper's segments in line with etcd's.
+// track brings the Repairer's segments in line with etcd's.
 func (k *Repairer) track(began time.Time, entries []coord.Entry) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -251,7 +251,7 @@ func (k *Repairer) assess(t *tracked, began time.Time) State {
 	if !t.Closed {
 		synced, bound = k.bounds(t)
 	}
-	if t.Lost { // what is left counts, under this Keeper as under the next
+	if t.Lost { // what is left counts, under this Repairer as under the next
 		t.length = t.Length
 	}
 	if t.length = max(t.length, synced); t.length >= bound {

@@ -42,7 +42,7 @@ func (r *region) intactCopies(s State) int {
 }
 
 // written returns a segment whose last frames are on its first two holders
-// only, and which the Keeper has not yet heard of.
+// only, and which the Repairer has not yet heard of.
 func (r *region) written(m *machine) (ID, []*machine) {
 	r.Helper()
 	r.mustSend(m, 1)

@@ -34,7 +34,7 @@ type status struct {
 	Doubted map[ID]int64 `json:"doubted,omitempty"`
 	// Resumed has those of them whose first frame is damaged, with the arrival of the first sound one.
 	Resumed map[ID]int64 `json:"resumed,omitempty"`
-	// Size is how many members the node remembers its region to have.
+	// Size is how many members the node remembers its region to have, or expects.
 	Size int `json:"size,omitempty"`
 }
 
@@ -93,7 +93,7 @@ func (n *Node) serveStatus(ctx context.Context, req statusRequest) (status, erro
 			n.removeAll(ctx, req.Unlisted, true)
 		})
 	}
-	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}, Doubted: map[ID]int64{}, Resumed: map[ID]int64{}, Size: int(n.size.Load())}
+	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}, Doubted: map[ID]int64{}, Resumed: map[ID]int64{}, Size: max(int(n.size.Load()), n.cluster.Size())}
 	for id, c := range n.holder.all() {
 		if s.Copies[id], _ = c.snapshot(); c.doubted {
 			if s.Doubted[id] = c.began.Load(); s.Doubted[id] == 0 && c.resumed.Load() != 0 {
@@ -104,7 +104,7 @@ func (n *Node) serveStatus(ctx context.Context, req statusRequest) (status, erro
 	return s, nil
 }
 
-// removeAll gives up on a busy copy soon, as the Keeper will ask again.
+// removeAll gives up on a busy copy soon, as the Repairer will ask again.
 func (n *Node) removeAll(ctx context.Context, ids []ID, keep bool) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()

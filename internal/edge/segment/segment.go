@@ -5,7 +5,7 @@
 // is acknowledged once two of its segment's holders have synced it. Segments
 // are registered in etcd before use, and the writer keeps spares, so an append
 // waits neither for etcd nor for a dead peer. The region's leader runs a
-// Keeper, which reports each segment's length, closes the segments whose
+// Repairer, which reports each segment's length, closes the segments whose
 // writer is gone, and repairs copies.
 //
 // All copies of a segment are prefixes of one byte string, and offsets mean the
@@ -26,7 +26,7 @@ func (id ID) Writer() string {
 	return writer
 }
 
-// State is what a Keeper knows of one segment.
+// State is what a Repairer knows of one segment.
 type State struct {
 	ID      ID
 	Writer  string   // one run of one process; it does not change when a lease is lost
@@ -42,7 +42,7 @@ type State struct {
 	Dropped []string
 
 	// Length is a frame boundary up to which the segment was synced on two
-	// nodes. It shrinks only to what is left of a Lost segment. A new Keeper
+	// nodes. It shrinks only to what is left of a Lost segment. A new Repairer
 	// may also report less than its predecessor did, until Current is true.
 	Length int64
 	// Readable is how much of Length a reachable holder has intact.
@@ -61,7 +61,7 @@ type State struct {
 	Covers time.Time
 
 	// Stuck and Away are set only once their cause has lasted Options.Patience,
-	// which a new Keeper counts afresh. So Stuck has ended only when the segment
+	// which a new Repairer counts afresh. So Stuck has ended only when the segment
 	// is Closed or no longer listed, and Away only when Readable reaches Length.
 	Stuck bool // the writer is gone, and too few holders answer to close the segment
 	Away  bool // no reachable holder has all of Length

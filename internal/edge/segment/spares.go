@@ -82,7 +82,7 @@ func (w *writer) addSpare(ctx context.Context, seq uint64, holders []coord.Membe
 	}
 	s := &openSegment{w: w, id: r.id(), quorum: r.quorum()}
 	w.mu.Lock()
-	w.open[s.id] = s // or the Keeper would take it for an orphan
+	w.open[s.id] = s // or the Repairer would take it for an orphan
 	w.mu.Unlock()
 	attempt, cancel := context.WithTimeout(ctx, replyTimeout/2)
 	err := r.put(attempt, w.cluster)

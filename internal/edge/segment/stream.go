@@ -121,7 +121,7 @@ func (n *Node) hold(ctx context.Context, t target, stream feed) {
 }
 
 // startCopy makes the file and then has the record say so, unless that is fenced.
-// So a Keeper that has fenced the record knows every holder that can have confirmed a frame.
+// So a Repairer that has fenced the record knows every holder that can have confirmed a frame.
 func (n *Node) startCopy(ctx context.Context, c *localCopy, stream feed) (f vfs.File, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()

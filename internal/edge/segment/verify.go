@@ -75,7 +75,7 @@ func (c *localCopy) load() error {
 }
 
 // verify reads the whole copy and brings its state up to date. A copy that is
-// damaged or unread becomes final, and the Keeper has it rewritten from another.
+// damaged or unread becomes final, and the Repairer has it rewritten from another.
 func (c *localCopy) verify() error {
 	unread := c.load()
 	state, synced := c.snapshot()

@@ -373,7 +373,7 @@ func TestCutOffWriterRefusesQuickly(t *testing.T) {
 	}
 }
 
-// An election leaves the Keeper with a gap in its polls, in which nobody was asked.
+// An election leaves the Repairer with a gap in its polls, in which nobody was asked.
 func TestPauseOfEtcdFencesNoWriter(t *testing.T) {
 	simulate(t, 3, Options{RollAfter: time.Hour}, func(r *region) {
 		m := r.machines[0]

@@ -27,7 +27,7 @@ var shortGauge = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "tracefold_store_short_files", Help: "Stored files of the group with fewer copies on live nodes than they should have."})
 
 // Filled says why this node's disk cannot yet stand in for another's, or returns nil. That is so while a disk
-// that started empty or old lacks files that the group needs it to have, and during a handOver. The next machine must not be replaced until then.
+// that started empty or old lacks files that the group needs it to have. The next machine must not be replaced until then.
 func (s *Store) Filled() error {
 	if n := s.lacking.Load(); n < 0 {
 		return errors.New("this node has yet to list its stored files")
@@ -42,11 +42,8 @@ func (s *Store) Short() int { return int(s.short.Load()) }
 
 // watchHealth keeps Filled and Short up to date.
 func (s *Store) watchHealth(ctx context.Context) {
-	awaited, marked, giving := s.toCatchUp(), s.copies.filling, s.beginHandOver()
+	awaited, marked := s.toCatchUp(), s.copies.filling
 	for {
-		if giving != nil {
-			giving.allowForAbsence(ctx, s.cluster)
-		}
 		g, lacking := s.group(nil), 0
 		s.mu.Lock()
 		awaited = slices.DeleteFunc(awaited, func(name string) bool {
@@ -62,18 +59,12 @@ func (s *Store) watchHealth(ctx context.Context) {
 			}
 			return done
 		})
-		if giving != nil {
-			left := giving.left(s, g)
-			if lacking += left; left == 0 {
-				giving = nil
-			}
-		}
 		s.short.Store(s.countShort(g))
 		s.mu.Unlock()
 		s.lacking.Store(int64(lacking))
 		shortGauge.Set(float64(s.Short()))
 		pause := healthEvery
-		if len(awaited) > 0 || giving != nil {
+		if len(awaited) > 0 {
 			pause, marked = reviewPeriod, marked || vfs.WriteAtomic(s.copies.disk, fillingFile, nil) == nil
 		} else if marked {
 			marked = errors.Join(s.copies.disk.Remove(fillingFile), s.copies.disk.SyncDir(dir)) != nil

@@ -61,12 +61,10 @@ func (s *Store) readLabels() (failure error) {
 	s.mu.RUnlock()
 	for _, id := range ids {
 		o, err := s.findOrphan(id)
-		if err != nil {
-			failure = cmp.Or(failure, err)
-			continue
-		}
 		s.mu.Lock()
-		if _, still := s.orphans[id]; still && o.LabelSize > 0 {
+		if _, still := s.orphans[id]; err != nil {
+			failure, s.labelErrors[id] = cmp.Or(failure, err), err
+		} else if still && o.LabelSize > 0 {
 			s.orphans[id] = o
 		} else {
 			delete(s.orphans, id)
@@ -144,6 +142,7 @@ func (s *Store) Abandon(o Orphan) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.orphans, o.ID)
+	s.abandoned.Add(o.ID, struct{}{})
 	s.deleted = append(s.deleted, o.ID)
 }
 

@@ -24,6 +24,15 @@ const vouchPath = "/store/vouch"
 // verify reads the whole local copy from the disk, and rests after each piece. A copy that reads is no longer suspect.
 func (s *Store) verify(ctx context.Context, name string, o Object, rest func(bytes int) time.Duration) error {
 	_ = vfs.Evict(s.copies.disk, path(o.ID)) // the reads below judge the file
+	err := s.readAll(ctx, name, o, rest)
+	if err == nil && s.copies.setFailure(o.ID, nil) {
+		s.markDirty(name)
+	}
+	return err
+}
+
+// readAll reads the local copy a piece at a time, perhaps from the page cache. rest may be nil.
+func (s *Store) readAll(ctx context.Context, name string, o Object, rest func(bytes int) time.Duration) error {
 	for offset := int64(0); offset == 0 || offset < o.Size; offset += scrubChunk {
 		b, err := s.serveRead(ctx, newReadRequest(name, o, offset, scrubChunk))
 		if err != nil {
@@ -32,9 +41,6 @@ func (s *Store) verify(ctx context.Context, name string, o Object, rest func(byt
 		if rest != nil && !clock.Sleep(ctx, rest(len(b))) {
 			return ctx.Err()
 		}
-	}
-	if s.copies.setFailure(o.ID, nil) {
-		s.markDirty(name)
 	}
 	return nil
 }

@@ -70,15 +70,6 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset, n int64) ([]byt
 	return b, nil
 }
 
-// ReadStaged is ReadAt for a file that need not have its name yet.
-func (s *Store) ReadStaged(ctx context.Context, ref Ref, offset, n int64) ([]byte, error) {
-	req := ref.request(ref.Name, offset, n)
-	if b, err := s.askLive(ctx, req, ref.Holders); err == nil {
-		return b, nil
-	}
-	return s.askAll(ctx, req, ref.Holders)
-}
-
 // askLive tries this node, and then the holders that the cache says are live.
 // It may leave holders unasked, so its error is never ErrLost.
 func (s *Store) askLive(ctx context.Context, req readRequest, holders []string) ([]byte, error) {

@@ -211,8 +211,7 @@ func (r *repairer) prepare(ctx context.Context, t *task) (err error) {
 // obtain makes sure of a sound local copy.
 func (r *repairer) obtain(ctx context.Context, t task) error {
 	if r.copies.has(t.ID) {
-		err := r.verify(ctx, t)
-		return err
+		return r.readAll(ctx, t.name, t.Object, nil)
 	}
 	if err := checkRoom(r.copies.disk, t.diskSize()); err != nil {
 		return err
@@ -223,14 +222,6 @@ func (r *repairer) obtain(ctx context.Context, t task) error {
 	}
 	if err = r.copies.write(t.Object, Ticket{}, bytes.NewReader(content)); err == nil {
 		fetchedTotal.Inc()
-	}
-	return err
-}
-
-// verify reads the local copy, a piece at a time: every new file's third copy comes this way.
-func (r *repairer) verify(ctx context.Context, t task) (err error) {
-	for at := int64(0); at < max(t.Size, 1) && err == nil; at += scrubChunk {
-		_, err = r.serveRead(ctx, newReadRequest(t.name, t.Object, at, min(scrubChunk, t.Size-at)))
 	}
 	return err
 }

@@ -24,13 +24,19 @@ func (s *Store) fits(more int64) bool {
 	return share == 0 || s.Bytes()+more <= share
 }
 
-// leavesRoom reports whether repair may take this node so much further past its share, for a needed copy. It leaves
+// hasRoomFor reports whether this node may take so many more bytes for a needed copy, even past its share. It leaves
 // half of the room there to new files, or a node that is too small for all that the others held could confirm none.
+func (s *Store) hasRoomFor(more int64) bool {
+	free, _ := freeRoom(s.copies.disk) // an error leaves none
+	return s.fits(more) || s.Bytes()+more-s.share.Load() <= free-more
+}
+
+// leavesRoom is hasRoomFor, and tells the operator if there is none.
 func (r *repairer) leavesRoom(more int64) bool {
-	free, _ := freeRoom(r.copies.disk) // an error leaves none
-	if r.Bytes()+more-r.share.Load() <= free-more {
+	if r.hasRoomFor(more) {
 		return true
 	}
+	free, _ := freeRoom(r.copies.disk)
 	r.complain.Do(func() {
 		slog.Warn("Some stored files stay short of a second copy, as this node keeps its remaining room for new ones. It awaits another node or more disk, or `tracefold forget` for a node that is gone, after which history expires to fit", "free_bytes", free)
 	})

@@ -41,7 +41,7 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 
 // StageContent is StageLabelled for data that need not be in memory. The label may be nil.
 func (s *Store) StageContent(ctx context.Context, name string, data scratch.Content, label []byte) (Ref, error) {
-	return s.stage(ctx, name, data, label, rand.Uint64(), group.targets, nil)
+	return s.stage(ctx, name, data, label, rand.Uint64(), group.targets)
 }
 
 // StageBeside stores only a label, on disks that have another staged file, unless that is nil. While it has a name,
@@ -52,24 +52,19 @@ func (s *Store) StageBeside(ctx context.Context, name string, label []byte, othe
 	}
 	return s.stage(ctx, name, nil, label, other.ID+1, func(g group, object uint64) []coord.Member { // see Store.other
 		return slices.DeleteFunc(g.targets(object), func(m coord.Member) bool { return !slices.Contains(other.Holders, m.ID) })
-	}, nil)
-}
-
-// StageWith is StageLabelled for an empty file that must not outlast some others, unless it gets its name.
-func (s *Store) StageWith(ctx context.Context, name string, label []byte, others []Ref) (Ref, error) {
-	return s.stage(ctx, name, nil, label, rand.Uint64(), group.targets, others)
+	})
 }
 
 // StageOnVoter is StageLabelled with one copy on a voter. So the file outlives all other nodes, as the group does.
 func (s *Store) StageOnVoter(ctx context.Context, name string, data, label []byte) (Ref, error) {
-	return s.stage(ctx, name, scratch.Content{scratch.Of(data)}, label, rand.Uint64(), group.voterFirst, nil)
+	return s.stage(ctx, name, scratch.Content{scratch.Of(data)}, label, rand.Uint64(), group.voterFirst)
 }
 
 // KeepOrder has the staging of a labelled file wait a moment for its third copy.
 // A healthy disk then has its copies of all earlier files before it gets one of the next.
 func (s *Store) KeepOrder() { s.inOrder.Store(true) }
 
-func (s *Store) stage(ctx context.Context, name string, data scratch.Content, label []byte, object uint64, place func(group, uint64) []coord.Member, beside []Ref) (Ref, error) {
+func (s *Store) stage(ctx context.Context, name string, data scratch.Content, label []byte, object uint64, place func(group, uint64) []coord.Member) (Ref, error) {
 	if label != nil {
 		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
 		if s.owner != "" {
@@ -87,17 +82,8 @@ func (s *Store) stage(ctx context.Context, name string, data scratch.Content, la
 		return Ref{}, fmt.Errorf("storing %s: %w", name, err)
 	}
 	s.mu.RLock()
-	tickets := s.tickets
+	ref := Ref{Name: name, Object: Object{object, data.Len(), sum, int64(len(label))}, Ticket: s.tickets.newest()}
 	s.mu.RUnlock()
-	ref := Ref{Name: name, Object: Object{object, data.Len(), sum, int64(len(label))}, Ticket: tickets.newest()}
-	for _, other := range beside {
-		if other.Ticket.Rev < ref.Ticket.Rev {
-			ref.Ticket = other.Ticket
-		}
-	}
-	if tickets.expired(ref.Ticket) {
-		return Ref{}, fmt.Errorf("storing %s: the files that it goes with were staged too long ago", name)
-	}
 
 	need := min(syncedCopies, s.cluster.Size())
 	awaited, targets := need, place(s.group(nil), object)
@@ -166,19 +152,6 @@ func (s *Store) Discard(ref Ref) {
 		drops.Go(func() { s.drop(m, ref.ID) })
 	}
 	drops.Wait()
-}
-
-// DiscardUnnamed is Discard for a file that a transaction may have named, but that none can name any more. It spares the file if one has.
-func (s *Store) DiscardUnnamed(ctx context.Context, ref Ref) {
-	s.mu.RLock()
-	named := s.named[ref.ID]
-	s.mu.RUnlock()
-	if named {
-		return
-	}
-	if _, err := s.lookup(ctx, ref.Name); errors.Is(err, ErrNotFound) { // the cache may lag
-		s.Discard(ref)
-	}
 }
 
 // drop has a node delete its copy of an object. If that fails, the ticket sees to it.

@@ -62,6 +62,7 @@ type Store struct {
 	lacking, short atomic.Int64 // see Filled and Short
 	share          atomic.Int64 // see SetShare
 	inOrder        atomic.Bool  // see KeepOrder
+	doubting       atomic.Bool  // see DoubtOrphans
 
 	cluster *coord.Cluster
 	node    *peer.Node
@@ -71,6 +72,8 @@ type Store struct {
 	ours    func(owner string) bool
 	// discarded has the objects that this node has discarded lately.
 	discarded *lru.Cache[uint64, struct{}]
+	// abandoned has the orphans that it has abandoned lately, so that no other node hands them back.
+	abandoned *lru.Cache[uint64, struct{}]
 
 	life     context.Context // ends with Run
 	stop     context.CancelFunc
@@ -87,6 +90,9 @@ type Store struct {
 	deleted []uint64              // objects whose names went
 	orphans map[uint64]Orphan     // by object
 	vouched map[vouched]time.Time // see Vouch
+	// keepers has the Member.IDs that each orphan was handed over to, and labelErrors why an orphan's label could not be read.
+	keepers     map[uint64][]string
+	labelErrors map[uint64]error
 	// unreadable counts records that did not decode. Any copy might be theirs.
 	unreadable map[string]bool
 }
@@ -98,13 +104,17 @@ func New(disk vfs.FS, cluster *coord.Cluster, node *peer.Node) *Store {
 		searched: make(chan struct{}), started: time.Now(), orphans: map[uint64]Orphan{},
 		records: map[string]record{}, named: map[uint64]bool{}, dirty: map[string]time.Time{}, unreadable: map[string]bool{}}
 	s.fresh, s.vouched = map[uint64]time.Time{}, map[vouched]time.Time{}
-	s.discarded, _ = lru.New[uint64, struct{}](4096) // a window has at most 768 files of slots
+	s.discarded, _ = lru.New[uint64, struct{}](4096) // which fails only for a size below 1
+	s.abandoned, _ = lru.New[uint64, struct{}](1 << 16)
+	s.keepers, s.labelErrors = map[uint64][]string{}, map[uint64]error{}
 	s.lacking.Store(-1)
 	s.life, s.stop = context.WithCancel(context.Background())
 	peer.HandleUpload(node, putPath, s.servePut)
 	peer.HandleJSON(node, dropPath, s.serveDrop)
 	peer.HandleBytes(node, readPath, s.serveRead)
 	peer.HandleBytes(node, vouchPath, s.serveVouch)
+	peer.HandleJSON(node, hasPath, s.serveHas)
+	peer.HandleJSON(node, keepPath, s.serveKeep)
 	peer.HandleJSON(node, orphansPath, func(ctx context.Context, prefixes []string) ([]Orphan, error) { return s.OwnOrphans(ctx, prefixes...) })
 	return s
 }
@@ -126,6 +136,7 @@ func (s *Store) Run(ctx context.Context) error {
 	if s.wait(ctx) == nil {
 		tasks.Go(func() { s.cluster.Lead(ctx, "store-tickets", s.rotateTickets) })
 		tasks.Go(func() { s.findOrphans(ctx) })
+		tasks.Go(func() { s.handOver(ctx) })
 		tasks.Go(func() { s.watchHealth(ctx) })
 		tasks.Go(func() { s.repair(ctx) })
 		tasks.Go(func() { s.collect(ctx) })
@@ -263,6 +274,7 @@ func (s *Store) observeName(name string, e coord.Entry) {
 	if existed && !s.named[old.ID] {
 		if s.deleted = append(s.deleted, old.ID); old.LabelSize > 0 && s.copies.denied(old.ID) {
 			s.orphans[old.ID] = Orphan{} // its owner may have given it up only for that
+			s.DoubtOrphans()
 		}
 	}
 }
