@@ -17,6 +17,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"tracefold/internal/node/access"
+	"tracefold/internal/node/config"
 )
 
 const (
@@ -185,7 +186,9 @@ func (p *provider) verify(ctx context.Context, idToken, nonce string) (said clai
 // Okta, for one, leaves both out of the token.
 func (p *provider) complete(ctx context.Context, said claims, accessToken *oauth2.Token) error {
 	found, groupsClaim := p.discovered.Load(), p.groupsClaim()
-	if found.UserInfoEndpoint() == "" || said[groupsClaim] != nil && said.address() != "" {
+	isGroup := func(entry string) bool { return strings.HasPrefix(entry, config.GroupPrefix) }
+	lacksGroups := said[groupsClaim] == nil && slices.ContainsFunc(slices.Concat(p.Viewers, p.Investigators), isGroup)
+	if found.UserInfoEndpoint() == "" || !lacksGroups && said.address() != "" {
 		return nil
 	}
 	info, err := found.UserInfo(oidc.ClientContext(ctx, p.client), oauth2.StaticTokenSource(accessToken))

@@ -225,7 +225,7 @@ func load(path string) (Node, error) {
 			continue
 		}
 		// An empty file ends every token. Only a node that would then admit nobody does not start.
-		if *token, err = ReadTokens(file); err != nil && (!errors.Is(err, errNoTokens) || token == &n.Token && !n.TLS.Serve) {
+		if *token, err = ReadTokens(file); err != nil && (!errors.Is(err, errNoTokens) || token == &n.Token && !n.TLS.Serve && !n.HasRoles()) {
 			return n, err
 		}
 	}

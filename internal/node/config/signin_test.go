@@ -29,10 +29,11 @@ func TestMistakesInSignInAreNamed(t *testing.T) {
 		listing("'group: sre'"):           "right after the colon",
 		listing("sre"):                    "group:NAME",
 		"viewers: ['*', a], proxy: {user_header: User, token_file: long}": "<nil>",
-		"viewers: [a]": "needs oidc or proxy",
-		"viewers: [a], proxy: {user_header: User}": "needs token_file",
+		good + "}, token_file: empty, peers: {":                           "<nil>", // J9: it still admits those who sign in
+		"viewers: [a]":                                                    "needs oidc or proxy",
+		"viewers: [a], proxy: {user_header: User}":                        "needs token_file",
 	} {
-		if err := errors.Join(write("long", "\ufeff0123456789abcdef\r\n"), write("short", "abc"), write("node.yaml", fmt.Sprintf(center, signIn))); err != nil {
+		if err := errors.Join(write("long", "\ufeff0123456789abcdef\r\n"), write("short", "abc"), write("empty", ""), write("node.yaml", fmt.Sprintf(center, signIn))); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := Load(filepath.Join(dir, "node.yaml"), ""); !strings.Contains(fmt.Sprint(err), want) {
