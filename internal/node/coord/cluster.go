@@ -38,6 +38,8 @@ type Member struct {
 	DropKeys string `json:",omitempty"` // those of its Config, a line each
 	Draining bool   // it should be given no new work or copies
 	Leaving  bool   `json:",omitempty"` // see SetLeaving
+	// Lists is set if it last joined with a release that keeps an inventory of its files, which those up to 1672ed94 do not.
+	Lists bool `json:",omitempty"`
 	// Dedicated says that it is a voter of a large group, and should get work only if no other node can. See large.go.
 	Dedicated bool `json:"-"`
 }
