@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/values"
@@ -51,7 +52,43 @@ func (s *Server) attributes(r *http.Request, f query.Filter) (any, error) {
 		slices.SortStableFunc(found, func(a, b suspect) int { return a.Tier() - b.Tier() })
 		return first(found, maxFindings)
 	}
-	return map[string]any{"failing": ranked(served.Failing, all.Failing), "slow": ranked(served.Slow, all.Slow), "read": all.Read, "models": all.Models}, nil
+	answer := &causes{ranked(served.Failing, all.Failing), ranked(served.Slow, all.Slow), all.Read, all.Models}
+	if base == nil {
+		return answer, nil
+	}
+	return answer, s.addDeploy(r.Context(), answer, selection{Filter: f, operation: q.Operation, role: role}, *base)
+}
+
+// causes is the values that go with a service's failures and with its slowness, the likeliest cause first.
+type causes struct {
+	Failing []suspect `json:"failing"`
+	Slow    []suspect `json:"slow"`
+	Read    int       `json:"read"` // of the range's Models
+	Models  int       `json:"models"`
+}
+
+// addDeploy judges a version that has taken over most spans since the baseline. Its pods and hosts are
+// as new as it is, and say nothing more, so it stands for all the values that are.
+func (s *Server) addDeploy(ctx context.Context, to *causes, q selection, base query.Filter) error {
+	regions, err := s.regions(ctx, q.Filter)
+	if err != nil || base.To.After(q.From) {
+		return err
+	}
+	window := longestWindow(regions)
+	// A change's baseline ends a window before the change.
+	all, err := s.deploys(ctx, q, interval{base.From, clock.Earlier(base.To.Add(window), q.From)}, rangeOf(q.Filter), window)
+	if len(all) == 0 || all[0].share < 0.5 || all[0].usual.Count == 0 {
+		return err
+	}
+	with := func(found, deployed []suspect) []suspect {
+		found = slices.DeleteFunc(found, func(f suspect) bool {
+			return f.New && !f.Symptom || len(deployed) > 0 && f.Key == span.DimVersion && f.Value == all[0].version
+		})
+		return first(slices.Concat(deployed, found), maxFindings)
+	}
+	failing, slow := all[0].findings()
+	to.Failing, to.Slow = with(to.Failing, failing), with(to.Slow, slow)
+	return err
 }
 
 // suspect is a value that goes with failures, or with slowness.

@@ -106,7 +106,7 @@ func TestAQuietServicesCulpritIsFound(t *testing.T) {
 	s.playWindows(40, func(minute int) []flow {
 		return []flow{tenant(fmt.Sprint("t", minute%4), 6, when(float64(minute%4), 0, 1, 1.0, 0))}
 	})
-	if failing, _ := s.suspects(40); len(failing) != 1 || failing[0].Value != "t0" || failing[0].UsualErrorRate != 0.25 {
+	if failing, _ := s.suspects(40); len(failing) != 1 || failing[0].Value != "t0" || failing[0].UsualErrorRate != 0 {
 		t.Errorf("the failing values are %+v", failing)
 	}
 }
@@ -114,9 +114,10 @@ func TestAQuietServicesCulpritIsFound(t *testing.T) {
 func TestTheUsualErrorRateIsOfTheWholeRange(t *testing.T) {
 	s := newSite(t)
 	s.playWindows(10, func(minute int) []flow {
-		return []flow{tenant("good", 200, 0), tenant("bad", when(float64(minute), 5, 6, 50.0, 0), 1)}
+		// The other tenant fails a little, but not in the window that has the bad one.
+		return []flow{tenant("good", 200, 0), tenant("good", when(float64(minute), 0, 2, 10.0, 0), 1), tenant("bad", when(float64(minute), 5, 6, 50.0, 0), 1)}
 	})
-	if failing, _ := s.suspects(10); len(failing) != 1 || !near(failing[0].UsualErrorRate, 50.0/2050, 1e-9) {
+	if failing, _ := s.suspects(10); len(failing) != 1 || !near(failing[0].UsualErrorRate, 20.0/2020, 1e-9) {
 		t.Errorf("the failing values are %+v", failing)
 	}
 }

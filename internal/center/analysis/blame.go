@@ -90,7 +90,7 @@ func pool(regions []valueTrack) valueTrack {
 		for _, s := range v.own {
 			i := sum.index(v.starts[s.window])
 			mean, weight := samples{own[i], s}.mean()
-			own[i] = sample{window: i, value: mean, weight: weight}
+			own[i] = sample{window: i, value: mean, weight: weight, guessed: own[i].guessed || s.guessed}
 		}
 	}
 	sum.own = slices.DeleteFunc(own, func(s sample) bool { return s.weight == 0 })
@@ -135,6 +135,10 @@ func (v valueTrack) judge() (f finding, ok bool) {
 		return f, false
 	}
 	f = finding{track: v.track, measure: errorMeasure, born: all[0].window, before: run[0].window - 1, first: run[0].window, last: len(v.starts) - 1}
+	// If the sums name the value in only some windows of its trouble, they may have missed the first ones too.
+	if usual[len(usual)-1].guessed && slices.ContainsFunc(first(run, firstWindows), func(s sample) bool { return s.guessed }) {
+		f.before = max(f.before-leastBefore, f.born)
+	}
 	for _, n := range checkpoints {
 		if n <= len(run) {
 			f.t = max(f.t, v.evidence(all, usual, run[:n]))
@@ -157,16 +161,18 @@ func (v valueTrack) judge() (f finding, ok bool) {
 	return f, f.t >= tentativeT
 }
 
+// likelihood is the logarithm of that of so many failures among all spans, at the error rate that they have.
+func likelihood(failed, all float64) float64 {
+	if failed < 1e-9 || all-failed < 1e-9 {
+		return 0
+	}
+	return failed*math.Log(failed/all) + (all-failed)*math.Log(1-failed/all)
+}
+
 // onset returns from which sample on a series most likely fails more, or 0. One failure by chance just before
 // the trouble would draw the start back to it, so of the starts that are nearly as likely it takes the latest.
 func onset(series samples) (from int) {
 	const nearly = 1 // in nats
-	likelihood := func(failed, all float64) float64 {
-		if failed < 1e-9 || all-failed < 1e-9 {
-			return 0
-		}
-		return failed*math.Log(failed/all) + (all-failed)*math.Log(1-failed/all)
-	}
 	mean, all := series.mean()
 	best, failed, spans := math.Inf(-1), 0.0, 0.0
 	for i := 1; i < len(series); i++ {

@@ -25,9 +25,10 @@ func (s *Server) parseSplit(r *http.Request, f query.Filter) (split, error) {
 	q, err := serviceQuery(r, f)
 	switch r.Form.Get("by") {
 	case "operation":
-		q.By = query.ByName | byRole
+		q.By = query.ByName | byRole | query.ByRefused
 		return split{q, s.points, func(l query.Labels) rowKey { return rowKey{Name: l.Name, Role: roleOf(l)} }}, err
 	case "region":
+		q.By = query.ByRefused
 		return split{q, s.points, nil}, err
 	case "caller":
 		return s.splitCalls(f, sums.Callers), err
@@ -204,14 +205,14 @@ func compareRow(key rowKey, now, before []part, keep func(part) bool) row {
 	return r
 }
 
-// harmed counts the spans that failed, or were slow, beyond the baseline's share. Counting them, not
+// harmed counts the spans that failed, were refused or were slow, beyond the baseline's share. Counting them, not
 // adding up their time, keeps one very long span from outweighing thousands.
 func harmed(shifts []shift, was, is *tally) (n float64) {
 	var slow float64
 	for _, s := range shifts {
 		switch {
 		case s.After < s.Before:
-		case s.Measure == errorShare:
+		case s.Measure == errorShare || s.Measure == refusedShare:
 			n += s.After - s.Before
 		case s.isLatency():
 			limit := hist.Index(int64(s.Before * slower.ratio))

@@ -12,7 +12,8 @@ import (
 	"tracefold/internal/center/query"
 )
 
-// maxChanges is how many are listed. The overview works out only the first maxSettled as a service's own page does, as each takes reads of its own.
+// maxChanges is how many are listed. Working one out as its service's page does takes reads of its own. So after
+// the first maxSettled, the overview does that only for those whose windows it has merely sampled.
 const maxChanges, maxSettled = 100, 24
 
 // change is a time in which a service, or one of its operations, was not as usual.
@@ -21,7 +22,9 @@ type change struct {
 	Operation string    `json:"operation,omitempty"` // if it shows only there
 	Served    bool      `json:"served"`              // it is about requests served, as there are some
 	Start     time.Time `json:"start"`
-	Cause     cause     `json:"cause,omitzero"` // the value that the shift in errors is about, if one explains it
+	Cause     cause     `json:"cause,omitzero"` // the value that explains it, if one does; a shift in errors is then of that value's spans
+	// New means that its subject has failed since its first requests, so that Base has no spans of it.
+	New bool `json:"new,omitempty"`
 	// Roughly means that windows before Start were not read, or not delivered. It began after Base.
 	Roughly bool      `json:"roughly,omitempty"`
 	End     time.Time `json:"end,omitzero"` // if it is over
@@ -80,7 +83,7 @@ func (s *Server) sharedVerdict(ctx context.Context, q selection) (*verdict, erro
 		return nil, err
 	}
 	for _, r := range regions { // which depends on those that are not selected too
-		version += strconv.FormatBool(overtaken(r, regions, q.To))
+		version += strconv.FormatBool(overtaken(r, regions, q.To) || cutOff(r, s.engine.Now(), q.To))
 	}
 	return shared(ctx, s.engine, s.turnsFor(q.Filter), "verdict "+version, func() (*verdict, error) { return s.verdict(ctx, q) })
 }
@@ -142,12 +145,26 @@ func (s *Server) finish(ctx context.Context, all []delivery, q selection, found 
 	found = first(found, maxChanges)
 	var rough []*change
 	if q.Service == "" && len(found) > maxSettled {
-		found, rough = found[:maxSettled], slices.DeleteFunc(found[maxSettled:], func(c *change) bool { return !c.clear || !c.Start.Before(q.To) })
+		rest := slices.DeleteFunc(slices.Clone(found[maxSettled:]), func(c *change) bool { return !c.clear || !c.Start.Before(q.To) })
+		found = found[:maxSettled]
+		for _, c := range rest {
+			if c.Roughly || c.roughEnd { // its service's page may date it quite otherwise, or find that it was chance
+				found = append(found, c)
+			} else {
+				rough = append(rough, c)
+			}
+		}
 	}
 	for _, c := range rough {
 		c.Unknown = c.unknown(all, q.To)
 	}
-	settled, err := inFew(ctx, found, func(ctx context.Context, c *change) ([]*change, error) { return s.settleEach(ctx, q, c) })
+	settled, err := inFew(ctx, found, func(ctx context.Context, c *change) ([]*change, error) {
+		each, err := s.settleEach(ctx, q, c)
+		for i := 0; i < len(each) && err == nil; i++ {
+			err = s.blameDeploy(ctx, q, each[i])
+		}
+		return each, err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -206,40 +223,6 @@ func distinct(all []*change, repeats func(earlier, later *change) bool) (kept []
 		}
 	}
 	return kept
-}
-
-// judgeOperations looks at each operation that has a part in the service's requests. The others can hide its trouble.
-func (s *Server) judgeOperations(ctx context.Context, all []delivery, page selection) ([]*change, error) {
-	const leastPart = 0.01
-	q := page.sums()
-	q.By, q.CountsOnly = query.ByName|query.ByServed, true
-	answer, err := s.engine.Sums(ctx, q)
-	if err != nil {
-		return nil, err
-	}
-	operations := slices.DeleteFunc(slices.Clone(answer.Series), func(s *query.Series) bool { return !s.Kind.Serves() })
-	var total uint64
-	for _, o := range operations {
-		total += o.Points[0].Count
-	}
-	parts := map[string]float64{}
-	for _, o := range operations {
-		if part := share(o.Points[0].Count, total); part >= leastPart {
-			parts[o.Name] = part
-		}
-	}
-	if len(operations) < 2 || len(parts) == 0 {
-		return nil, nil
-	}
-	page.among = func(name string) bool { return parts[name] > 0 }
-	found, err := s.judge(ctx, all, page, page.To)
-	// Requests that move from one name to another are no trouble.
-	found = slices.DeleteFunc(found, func(c *change) bool {
-		c.harm *= parts[c.Operation]
-		c.Shifts = slices.DeleteFunc(c.Shifts, func(s shift) bool { return s.Measure == traffic })
-		return len(c.Shifts) == 0
-	})
-	return found, err
 }
 
 // judge returns the changes in the history of q's range, the foremost first. What is over only at until or later is grouped as if it lasted.
@@ -352,7 +335,7 @@ func (c *change) unknown(all []delivery, to time.Time) []string {
 	return list(slices.DeleteFunc(slices.Clone(c.present), func(region string) bool { return !slices.Contains(names, region) }))
 }
 
-// behind names the regions that have none of the last two windows whole, of those before a time that any region has.
+// behind names the regions that have none of the last two windows whole, of those before a time that any region has or should have.
 func behind(all []delivery, to time.Time) []string {
 	var end time.Time
 	var window time.Duration
@@ -361,7 +344,7 @@ func behind(all []delivery, to time.Time) []string {
 	}
 	names := unrated(all, interval{end.Add(-2 * window), end})
 	for _, d := range all {
-		if overtaken(d.Region, d.peers, to) {
+		if overtaken(d.Region, d.peers, to) || cutOff(d.Region, d.now, to) {
 			names = append(names, d.Name)
 		}
 	}
@@ -373,4 +356,19 @@ func overtaken(r query.Region, all []query.Region, to time.Time) bool {
 	return r.Epoch > 0 && slices.ContainsFunc(all, func(o query.Region) bool {
 		return clock.Earlier(o.Next, to).Sub(r.Next) >= 2*max(r.Window, o.Window)
 	})
+}
+
+const (
+	// patience is how long a region may go without a heartbeat before its link counts as silent.
+	patience = 20 * time.Second
+	// deliveryTime is how long a window may take to arrive once it has ended: the grace, the seal and the link.
+	deliveryTime = 75 * time.Second
+)
+
+// cutOff reports whether a region lacks windows before a time that are not about to come. It goes by the
+// center's clock, since regions that are all cut off at once are not behind one another.
+func cutOff(r query.Region, now, to time.Time) bool {
+	silent := r.Heartbeat != nil && now.Sub(r.Heartbeat.At) > patience
+	overdue := now.Sub(r.Next) > r.Window+deliveryTime && to.Sub(r.Next) >= 2*r.Window
+	return r.Epoch > 0 && to.After(r.Next) && (silent || overdue)
 }

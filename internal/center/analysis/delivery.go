@@ -71,6 +71,7 @@ type delivery struct {
 	filled time.Time
 	// peers is all regions, selected or not.
 	peers []query.Region
+	now   time.Time // by the center's clock
 }
 
 // deliveries returns those of the regions that a filter selects.
@@ -88,7 +89,7 @@ func (s *Server) deliveries(ctx context.Context, f query.Filter) ([]delivery, er
 	for i, r := range regions {
 		applied := intervals{}.and(ledger.Floor(f.From, r.Window), clock.Earlier(ledger.Ceil(f.To, r.Window), r.Next))
 		applied = without(applied, r.Name, coverage.Gaps)
-		d := delivery{r, without(applied.within(interval{r.First, r.Next}), r.Name, coverage.Incomplete), applied, nil, r.Next, peers}
+		d := delivery{r, without(applied.within(interval{r.First, r.Next}), r.Name, coverage.Incomplete), applied, nil, r.Next, peers, s.engine.Now()}
 		for _, gap := range coverage.Gaps {
 			if gap.Region == r.Name && gap.State == ledger.Lost {
 				d.lost = d.lost.and(gap.Start, gap.End)

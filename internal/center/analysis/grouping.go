@@ -30,7 +30,7 @@ func changesOf(who subject, tracks []*track, ofValues []finding, until time.Time
 		lead := rest[0]
 		c := &change{Service: who.service, Operation: who.operation, Served: who.served, harm: lead.harm}
 		c.window, c.tentative, c.open = lead.window, lead.tentative(), lead.over == 0 && lead.last == len(lead.starts)-1
-		c.clear = lead.clear || lead.cause == cause{}
+		c.clear, c.New = lead.clear || lead.cause == cause{}, lead.newborn
 		// Another region has the same change only in the measures that the worst one has it in.
 		kinds := slices.DeleteFunc(slices.Clone(rest), func(f finding) bool { return !f.samePlace(lead) || !f.accompanies(lead, until) })
 		var group []finding
@@ -249,16 +249,27 @@ func usualBefore(group, others []finding) interval {
 	}
 	born := group[0].starts[group[0].born]
 	plain := interval{clock.Later(end.Add(-leastDense*window), born), clock.Later(end, born.Add(window))}
-	usual := intervals{plain}
+	usual, beforeAny := intervals{plain}, plain
 	for _, f := range others {
+		lasting := interval{clock.Earlier(f.starts[f.before], plain.To), plain.To}
 		switch {
 		case f.over > 0 && !f.starts[f.over].After(group[0].start().Add(window)):
 			usual = usual.without(interval{f.starts[f.before], f.starts[f.over].Add(f.window)})
 		case slices.ContainsFunc(group, func(o finding) bool { return f.samePlace(o) && f.isLike(o.shift) }): // other trouble that lasts is in both ranges alike
-			usual = usual.without(interval{clock.Earlier(f.starts[f.before], plain.To), plain.To})
+			usual = usual.without(lasting)
+		case f.isLikeAny(group):
+			beforeAny.To = clock.Earlier(beforeAny.To, lasting.From)
 		}
 	}
-	for _, i := range slices.Backward(usual) {
+	// Trouble that spreads is best compared with the time before it began anywhere, as a page's tables may add up all regions.
+	// But a few windows from then are a poorer baseline than many in which only other regions had it.
+	best := slices.Clone(usual)
+	for _, i := range usual.within(beforeAny) {
+		if i.To.Sub(i.From) >= leastBefore*window {
+			best = append(best, i)
+		}
+	}
+	for _, i := range slices.Backward(best) {
 		if i.To.Sub(i.From) >= 2*window {
 			return i
 		}

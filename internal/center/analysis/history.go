@@ -3,7 +3,6 @@ package analysis
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -103,8 +102,8 @@ func (r *reading) add(o *reading) {
 	r.count, r.errors, r.refused, r.received = r.count+o.count, r.errors+o.errors, r.refused+o.refused, r.received+o.received
 }
 
-func readingOf(v *tally, refused float64) reading {
-	r := reading{count: float32(v.Spans), errors: float32(v.Failures), refused: float32(refused), received: float32(v.Count)}
+func readingOf(v *tally) reading {
+	r := reading{count: float32(v.Spans), errors: float32(v.Failures), refused: float32(v.refused), received: float32(v.Count)}
 	for i, p := range percentiles {
 		if lo, hi, ok := windowSigmas.percentileBounds(v, p.q); ok {
 			l, bucket := &r.latency[i], hist.Index(v.Durations.Quantile(p.q))
@@ -126,7 +125,8 @@ func (who subject) bytes() int64 { return int64(64 + len(who.service) + len(who.
 type entry struct {
 	subject unique.Handle[subject]
 	reading
-	values []valueReading // its versions, if it has several, and its suspects
+	values []valueReading       // its versions, if it has several, and its suspects
+	alone  unique.Handle[cause] // its version, if it has only one
 }
 
 // history is one region's sampled windows. A subject that is absent from one had no spans in it.
@@ -276,19 +276,23 @@ func (s *Server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 		window int
 	}
 	windowOf := func(p *point) int { return min(max(int(p.start.Sub(from)/length), 0), n-1) }
-	tallies, refused, values := map[cell]*tally{}, map[cell]float64{}, map[cell]valueReadings{}
+	tallies, values := map[cell]*tally{}, map[cell]valueReadings{}
 	for i, p := range points {
 		c := cell{subject{p.Service, p.Name, p.Kind.Serves()}, windowOf(&p)}
-		if values[c] = values[c].with(cause{span.DimVersion, p.Dimensions.Value(span.DimVersion)}, &p); p.Refused {
-			refused[c] += p.Spans
-		}
+		values[c] = values[c].with(cause{span.DimVersion, p.Dimensions.Value(span.DimVersion)}, &p)
 		if tallies[c] == nil {
 			tallies[c] = &points[i].tally
 		} else {
 			tallies[c].add(&p.tally)
 		}
 	}
-	maps.DeleteFunc(values, func(_ cell, versions valueReadings) bool { return len(versions.list) < 2 })
+	alone := map[cell]unique.Handle[cause]{}
+	for c, versions := range values {
+		if len(versions.list) == 1 {
+			alone[c] = versions.list[0].cause
+			delete(values, c)
+		}
+	}
 	for _, p := range suspects {
 		key, value := sums.SuspectOf(p.Name)
 		c := cell{subject{service: p.Service, served: true}, windowOf(&p)}
@@ -297,7 +301,7 @@ func (s *Server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 	}
 	windows := make([][]entry, n)
 	for c, t := range tallies {
-		windows[c.window] = append(windows[c.window], entry{unique.Make(c.subject), readingOf(t, refused[c]), values[c].list})
+		windows[c.window] = append(windows[c.window], entry{unique.Make(c.subject), readingOf(t), values[c].list, alone[c]})
 	}
 	return windows, err
 }
@@ -329,7 +333,14 @@ func (t *track) busiest(from, to time.Time) (rate float64) {
 
 // tracks returns those of the requests that each service serves, and if it is not among those that serve any, of its other spans.
 func (h *history) tracks(serves map[string]bool) map[subject]*track {
-	all := map[subject]*track{}
+	all, varied := map[subject]*track{}, map[unique.Handle[subject]]bool{}
+	for _, entries := range h.windows {
+		for _, e := range entries {
+			if e.alone == (unique.Handle[cause]{}) {
+				varied[e.subject] = true
+			}
+		}
+	}
 	for i, entries := range h.windows {
 		for _, e := range entries {
 			who := e.subject.Value()
@@ -345,6 +356,10 @@ func (h *history) tracks(serves map[string]bool) map[subject]*track {
 			if i < len(t.readings) {
 				t.readings[i] = e.reading
 				t.addValues(i, e.values)
+				// Without these samples, a version that has replaced the others would seem to have been removed.
+				if e.alone != (unique.Handle[cause]{}) && varied[e.subject] {
+					t.addValues(i, []valueReading{{e.alone, e.count, e.errors, e.received}})
+				}
 			}
 		}
 	}

@@ -125,7 +125,7 @@ func BenchmarkJudging(b *testing.B) {
 				for i := range r.latency {
 					r.latency[i].bucket, r.latency[i].known = uint16(900+20*i+random.IntN(6)), true
 				}
-				entries = append(entries, entry{unique.Make(subject{service: fmt.Sprint(service), served: true}), r, nil})
+				entries = append(entries, entry{subject: unique.Make(subject{service: fmt.Sprint(service), served: true}), reading: r})
 			}
 			h.starts, h.windows = append(h.starts, at(minute)), append(h.windows, entries)
 		}

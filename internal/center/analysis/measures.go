@@ -16,6 +16,8 @@ type measure struct {
 	harm func(usual, run samples, window float64) (shift, float64)
 	// early means that one usual window will do, as in a service that has just started. Few ask for much more evidence.
 	early bool
+	// ofShare means that a sample is a share of requests, so that its noise by chance is known.
+	ofShare bool
 	// mayReturn means that to come back to the level at which the track began is no change.
 	mayReturn bool
 }
@@ -49,11 +51,11 @@ func shareMeasure(name string, least threshold, gravity float64, of func(*readin
 		sample: func(r *reading) sample {
 			return sample{value: float64(of(r)) / float64(max(r.count, 1)), weight: float64(r.received)}
 		},
-		noise: func(share float64) float64 { return share * (1 - share) },
+		noise: func(share float64) float64 { return share * (1 - share) }, ofShare: true,
 		harm: func(usual, run samples, _ float64) (shift, float64) {
 			before, _ := usual.mean()
 			after, _ := run.mean()
-			if !least.passed(before, after) || support(usual, run, after-before) < leastEvidence {
+			if !least.passed(before, after) || supportOfShare(usual, run, after-before) < leastEvidence {
 				return shift{}, 0
 			}
 			return shift{name, before, after}, gravity * (after - before)

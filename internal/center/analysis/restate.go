@@ -3,7 +3,6 @@ package analysis
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -114,12 +113,13 @@ func (c *contrast) restated(old shift) (s shift, known, shows bool) {
 		shows = s.isLike(old)
 	case errorShare:
 		s.Before, s.After = was.failing, is.failing
-		if was.failing < 0 { // the value is new, and is compared with its service
+		// A value that is new, or a bad canary that has been rolled out, is compared with its service.
+		if was.failing < 0 || !moreErrors.passed(was.failing, is.failing) {
 			s.Before = was.errorShare()
 		}
 		known, shows = known && is.failing >= 0, moreErrors.passed(s.Before, s.After)
 	case refusedShare:
-		s.Before, s.After = share(was.refused, was.Spans), share(is.refused, is.Spans)
+		s.Before, s.After = was.refusedShare(), is.refusedShare()
 		shows = moreRefused.passed(s.Before, s.After)
 	default:
 		s, shows = c.slowdown(old)
@@ -144,13 +144,12 @@ func (c *contrast) slowdown(old shift) (s shift, shows bool) {
 // totals is some spans in one range.
 type totals struct {
 	tally
-	refused float64
 	failing float64 // the error share, or that of the spans with a change's cause; -1 if none has it
 }
 
 func (s *Server) totalsOf(ctx context.Context, q selection, f query.Filter, c cause) (sum totals, _ error) {
 	by := split{q.sums(), s.points, func(l query.Labels) rowKey {
-		return rowKey{Name: l.Dimensions.Value(span.DimVersion), Role: fmt.Sprint(l.Refused)}
+		return rowKey{Name: l.Dimensions.Value(span.DimVersion)}
 	}}
 	by.By = query.ByRefused | query.ByVersion
 	parts, err := s.parts(ctx, by, f)
@@ -158,10 +157,7 @@ func (s *Server) totalsOf(ctx context.Context, q selection, f query.Filter, c ca
 	for _, p := range parts {
 		sum.seconds = max(sum.seconds, p.whole.seconds())
 		for key, t := range p.rows {
-			if sum.add(t); key.Role == fmt.Sprint(true) {
-				sum.refused += t.Spans
-			}
-			if c == (cause{span.DimVersion, key.Name}) {
+			if sum.add(t); c == (cause{span.DimVersion, key.Name}) {
 				own = append(own, sample{value: t.errorShare(), weight: t.Spans})
 			}
 		}

@@ -30,6 +30,7 @@ type sample struct {
 	below, above  float64 // how far from its value a percentile may truly be
 	stands        float64 // for a value, how many spans it is of, with those that were not sampled
 	bursts        float64 // how many independent requests it rests on
+	guessed       bool    // for a value, the window has no model, so these are not the value's own counts
 }
 
 type samples []sample
@@ -148,7 +149,7 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 	}
 	runs, usual = m.runs(rest, window, most-1)
 	// Few windows tell little of the noise. Where there are very few, the run's own jitter tells as much as some.
-	least := max(leastT, 4+15/float64(max(len(usual), min(len(run)-2, leastBefore))))
+	least := leastTFor(float64(max(len(usual), min(len(run)-2, leastBefore))))
 	if len(run) == 1 { // one burst is seldom news
 		least *= 2
 	}
@@ -167,7 +168,7 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 		}
 		t = min(t, max(bySum, byFactor))
 	}
-	if t < least {
+	if t < least && !(m.ofShare && m.standsOutFromBoth(usual, run)) {
 		if len(run) == 1 && to == len(all) && 2*t >= least { // it may be how another change begins, and no part of the noise
 			return runs, usual
 		}
@@ -177,6 +178,48 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 		return runs, usual
 	}
 	return append(runs, run), usual
+}
+
+// leastTFor is leastT for a noise that was estimated from so many windows.
+func leastTFor(windows float64) float64 { return max(leastT, 4+15/windows) }
+
+// dispersion returns how many times more a share varies, within the usual windows and within a run, than it would if each
+// request failed by itself. It also returns the degrees of freedom. A run's first window may have only a part of it, and is left out.
+func dispersion(usual, run samples) (factor, freedom float64) {
+	for _, level := range []samples{usual, run[1:]} {
+		mean, _ := level.mean()
+		if len(level) < 2 || mean <= 0 || mean >= 1 {
+			continue
+		}
+		for _, s := range level {
+			factor += s.weight * (s.value - mean) * (s.value - mean) / (mean * (1 - mean))
+		}
+		freedom += float64(len(level) - 1)
+	}
+	return max(factor/max(freedom, 1), 1), freedom
+}
+
+// leastFreedom is from how many degrees of freedom a dispersion says anything.
+const leastFreedom = 4
+
+// standsOutFromBoth judges a share by the noise of the usual windows and of the run together. A
+// service that is a few windows old has too few usual ones to tell its noise, but its run adds more.
+func (m *measure) standsOutFromBoth(usual, run samples) bool {
+	factor, freedom := dispersion(usual, run)
+	few := len(usual) < firstWindows && min(len(usual), len(run)) >= leastBefore
+	return few && freedom >= leastFreedom && m.t(0, usual, run)/math.Sqrt(factor) >= leastTFor(freedom)
+}
+
+// supportOfShare is support, unless the share's own noise shows that requests fail in smaller bursts than they
+// come in. The size of those is taken from how the traffic varies, and that has other causes too.
+func supportOfShare(usual, run samples, share float64) float64 {
+	bursts := support(usual, run, share)
+	if factor, freedom := dispersion(usual, run); len(run) >= leastBefore && freedom >= leastFreedom {
+		_, before := usual.mean()
+		_, after := run.mean()
+		return max(bursts, min(before, after)*share/(factor*(2+4/math.Sqrt(freedom)))) // which errs on the high side
+	}
+	return bursts
 }
 
 // flaps reports whether so many of a run's windows stand out that some of the usual ones would too, if that were their noise.
@@ -243,6 +286,7 @@ type finding struct {
 	cause   cause
 	regions []string
 	clear   bool // see clearT
+	newborn bool // see failsFromBirth
 	// These are windows of the track. born is the subject's first whole one, before the last usual one, and over the first usual one again, or 0.
 	born, before, first, last, over int
 	// doubt is how many windows before first are not clearly below it.
@@ -254,7 +298,38 @@ func (t *track) findings() (found []finding) {
 	for i := range measures {
 		found = append(found, measures[i].findings(t)...)
 	}
+	if f, ok := t.failsFromBirth(); ok {
+		found = append(found, f)
+	}
 	return found
+}
+
+// failsFromBirth finds a subject that began within the track, and has failed most requests from its first.
+// It has no usual time to differ from, but it needs none.
+func (t *track) failsFromBirth() (f finding, ok bool) {
+	const most = 0.5
+	birth := slices.IndexFunc(t.readings, func(r reading) bool { return r.count > 0 })
+	if birth < leastBefore || t.readings[birth].errors == 0 {
+		return f, false
+	}
+	all := errorMeasure.samples(t)
+	from, to := above(all, most)
+	if from > 0 || to < leastBefore {
+		return f, false
+	}
+	run, later := all[:to], all[to:]
+	failing, _ := run.mean()
+	last := run[to-1].window
+	// A job that runs now and then is absent from some windows by chance.
+	if perWindow := run.bursts() / float64(last-birth); min(perWindow*float64(birth), failing*run.bursts()) < 2*leastEvidence {
+		return f, false
+	}
+	f = finding{track: t, measure: errorMeasure, shift: shift{errorShare, 0, failing}, harm: failing, rise: failing, t: clearT, newborn: true}
+	f.before, f.first, f.last = birth-1, birth, all[len(all)-1].window
+	if len(later) > 0 && rise(later, run) > failing/2 && (len(later) >= leastAfter || errorMeasure.t(run.jitter(), later, run) >= edgeT) {
+		f.last, f.over = last, later[0].window
+	}
+	return f, true
 }
 
 // findings returns a track's changes in one measure. Runs in a row are the levels of one incident, which lasts from

@@ -73,7 +73,8 @@ func (z sigmas) shifts(before, after *tally) []shift {
 	if before.Count == 0 || after.Count == 0 {
 		return all
 	}
-	add(errorShare, before.errorShare(), after.errorShare(), z.failsMore)
+	add(errorShare, before.errorShare(), after.errorShare(), z.moreOften((*tally).errorShare, moreErrors))
+	add(refusedShare, before.refusedShare(), after.refusedShare(), z.moreOften((*tally).refusedShare, moreRefused))
 	for _, p := range percentiles {
 		add(p.name, float64(before.Durations.Quantile(p.q)), float64(after.Durations.Quantile(p.q)), func(low, high *tally) bool {
 			_, most, known := z.percentileBounds(low, p.q)
@@ -84,10 +85,13 @@ func (z sigmas) shifts(before, after *tally) []shift {
 	return all
 }
 
-func (z sigmas) failsMore(low, high *tally) bool {
-	_, most := z.shareBounds(low.errorShare(), float64(low.Count))
-	least, _ := z.shareBounds(high.errorShare(), float64(high.Count))
-	return least > most && moreErrors.passed(low.errorShare(), high.errorShare())
+// moreOften returns a test of whether some share of the spans rose.
+func (z sigmas) moreOften(shareOf func(*tally) float64, by threshold) func(low, high *tally) bool {
+	return func(low, high *tally) bool {
+		_, most := z.shareBounds(shareOf(low), float64(low.Count))
+		least, _ := z.shareBounds(shareOf(high), float64(high.Count))
+		return least > most && by.passed(shareOf(low), shareOf(high))
+	}
 }
 
 // burst is about how many spans come at once, so that a count varies more than Poisson's would.

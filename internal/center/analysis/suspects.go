@@ -225,11 +225,41 @@ func (s *Server) readValue(ctx context.Context, q selection, c cause, t *track, 
 		if err != nil {
 			return v, err
 		}
-		if one.window = i; one.weight > 0 {
+		if one.window = i; one.weight > 0 || one.guessed {
 			v.own = append(v.own, one)
 		}
 	}
+	v.fillIn(c, q.operation == "" && q.Kind == "" && len(q.Dimensions) == 0)
 	return v, nil
+}
+
+// fillIn gives a value samples for the windows whose models have expired. Without any, it would pass for a value that came with
+// the oldest model. The sums have its counts in the windows in which it was a suspect, and in the others it failed about as its
+// service did. But those counts are of whole services, and not weighted. If the track is not, it begins with the oldest model.
+func (v *valueTrack) fillIn(c cause, wholeService bool) {
+	last, sampled := -1, false
+	var spans, among float64
+	for i := range v.own {
+		s, r := &v.own[i], &v.readings[v.own[i].window]
+		if s.guessed {
+			last, sampled = i, sampled || r.count > 1.01*r.received
+			if named := v.values[c].between(s.window, s.window+1); len(named) > 0 {
+				s.value, s.weight, s.stands, s.guessed = named[0].value, named[0].weight, named[0].weight, false
+			}
+		}
+		if !s.guessed {
+			spans, among = spans+s.weight, among+float64(r.received)
+		}
+	}
+	if last >= 0 && (sampled || !wholeService || spans == 0) {
+		v.own, v.from = v.own[last+1:], v.own[last].window+1
+	}
+	for i := range v.own {
+		if s, r := &v.own[i], &v.readings[v.own[i].window]; s.guessed {
+			s.value, s.weight = float64(r.errors/r.count), float64(r.received)*min(spans/among, 1)
+			s.stands = s.weight
+		}
+	}
 }
 
 func (s *Server) valueSample(ctx context.Context, f query.Filter, operation string, c cause) (sample, error) {
@@ -245,6 +275,9 @@ func sampleOf(ctx context.Context, read valueCounter, f query.Filter, operation 
 	counts, err := read(ctx, f, operation, c.Key)
 	if err != nil {
 		return one, err
+	}
+	if len(counts.Gaps) > 0 { // later models may have a few late spans of it
+		return sample{guessed: true}, nil
 	}
 	var spans, errors float64
 	for _, m := range counts.Models {

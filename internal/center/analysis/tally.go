@@ -17,14 +17,19 @@ type tally struct {
 	seconds       float64 // the longest that a region's rate was measured over; 0 if there is no rate
 	// shortRate is the rate of regions that have only incomplete windows. They may have had more, so nothing is compared with it.
 	shortRate float64
+	// refused is how many of Spans were refused with a status such as 429, if the query was by that.
+	refused float64
 }
 
 func (t *tally) add(o *tally) {
 	t.Add(&o.Estimate)
+	t.refused += o.refused
 	t.rate, t.shortRate, t.seconds = t.rate+o.rate, t.shortRate+o.shortRate, max(t.seconds, o.seconds)
 }
 
 func (t *tally) errorShare() float64 { return share(t.Failures, t.Spans) }
+
+func (t *tally) refusedShare() float64 { return share(t.refused, t.Spans) }
 
 // weight is how many spans each that was received stands for.
 func (t *tally) weight() float64 { return max(share(t.Spans, float64(t.Count)), 1) }
@@ -69,7 +74,11 @@ type source func(context.Context, query.SumsQuery) ([]point, error)
 func (s *Server) points(ctx context.Context, q query.SumsQuery) (all []point, _ error) {
 	estimates, err := s.engine.Estimates(ctx, q)
 	for _, e := range estimates {
-		all = append(all, point{e.Labels, e.Start, tally{Estimate: e.Estimate}})
+		t := tally{Estimate: e.Estimate}
+		if e.Refused {
+			t.refused = t.Spans
+		}
+		all = append(all, point{e.Labels, e.Start, t})
 	}
 	return all, err
 }

@@ -14,7 +14,10 @@ import (
 	"tracefold/internal/testenv"
 )
 
-var truthSeeds = flag.Uint64("truth.seeds", 1, "how many draws TestChangesAreTheTruthOfTheirRegionsAndTime makes")
+var (
+	truthSeeds = flag.Uint64("truth.seeds", 1, "how many draws the tests of drawn incidents make")
+	firstSeed  = flag.Uint64("truth.first", 0, "the seed of their first draw")
+)
 
 // trouble is a level of one measure in some minutes of a region. A later one takes an earlier one's place.
 type trouble struct {
@@ -237,7 +240,7 @@ func (how load) check(t *testing.T, random *rand.Rand) {
 
 func TestChangesAreTheTruthOfTheirRegionsAndTime(t *testing.T) {
 	testenv.Long(t)
-	for seed := range *truthSeeds {
+	for seed := *firstSeed; seed < *firstSeed+*truthSeeds; seed++ {
 		for i, how := range []load{{errorShare, 150, false}, {errorShare, 50, false}, {errorShare, 80, true}, {"p", 60, false}, {traffic, 150, true}, {"p", 600, true}} {
 			t.Run(fmt.Sprint(seed, how), func(t *testing.T) {
 				t.Parallel()

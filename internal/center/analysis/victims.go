@@ -21,7 +21,7 @@ const (
 	maxLead, maxLag = 6, leastDense
 )
 
-// callGraph has the services that each one calls.
+// callGraph has the services that each one calls. In a graph across regions, each is named as located does.
 type callGraph struct {
 	callees map[string][]string
 	reached map[string]map[string]bool // as far as asked for
@@ -49,10 +49,15 @@ func (g *callGraph) reaches(from, to string) bool {
 	return seen[to]
 }
 
+func lastMinuteOfCalls(i interval, regions []string) query.SumsQuery {
+	f := interval{clock.Later(i.From, i.To.Add(-time.Minute)), i.To}.in(query.Filter{Regions: regions})
+	return query.SumsQuery{Filter: f, Table: sums.Calls, By: query.ByService | query.ByName, CountsOnly: true}
+}
+
 // lastCalls returns those of the last minute of a range, in some regions, by caller and callee.
 func (s *Server) lastCalls(ctx context.Context, i interval, regions []string) (_ map[[2]string]*sums.Value, seconds float64, _ error) {
-	f := interval{clock.Later(i.From, i.To.Add(-time.Minute)), i.To}.in(query.Filter{Regions: regions})
-	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, Table: sums.Calls, By: query.ByService | query.ByName, CountsOnly: true})
+	q := lastMinuteOfCalls(i, regions)
+	answer, err := s.engine.Sums(ctx, q)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -60,7 +65,7 @@ func (s *Server) lastCalls(ctx context.Context, i interval, regions []string) (_
 	for _, series := range answer.Series {
 		all[[2]string{series.Service, series.Name}] = &series.Points[0].Value
 	}
-	return all, f.To.Sub(f.From).Seconds(), nil
+	return all, q.To.Sub(q.From).Seconds(), nil
 }
 
 func newCallGraph() *callGraph {
@@ -75,6 +80,31 @@ func (s *Server) usualCalls(ctx context.Context, c *change) (*callGraph, error) 
 		g.callees[call[0]] = append(g.callees[call[0]], call[1])
 	}
 	return g, err
+}
+
+// callsAcross returns the calls at the end of a change's baseline in all regions, with the region of each end.
+func (s *Server) callsAcross(ctx context.Context, c *change) (*callGraph, error) {
+	q := lastMinuteOfCalls(c.Base, nil)
+	q.By, q.ByDimensions = q.By|query.ByRegion, []string{sums.CallerRegion}
+	answer, err := s.engine.Sums(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	g := newCallGraph()
+	for _, call := range answer.Series {
+		caller := located(call.Service, call.Dimensions.Value(sums.CallerRegion))
+		g.callees[caller] = append(g.callees[caller], located(call.Name, call.Region))
+	}
+	return g, nil
+}
+
+func located(service, region string) string { return region + "\x00" + service }
+
+// leads reports whether calls lead from one change's service, in one of its regions, to another's in one of that one's.
+func (g *callGraph) leads(from, to *change) bool {
+	return slices.ContainsFunc(from.Regions, func(here string) bool {
+		return slices.ContainsFunc(to.Regions, func(there string) bool { return g.reaches(located(from.Service, here), located(to.Service, there)) })
+	})
 }
 
 // failingCalls returns the calls that fail more than usual just after a change began. A call to a dead service counts in its caller's region.
@@ -118,10 +148,10 @@ func (s *Server) servesOthers(ctx context.Context, c *change, failing *callGraph
 	return spared >= leastEvidence && 4*spared >= all, nil
 }
 
-// coincides reports whether another service's change is at the time and place to explain this one.
+// coincides reports whether another service's change is at the time to explain this one.
 func (c *change) coincides(o *change) bool {
 	lag := c.Start.Sub(o.Start)
-	return c.Service != o.Service && -maxLead*c.window <= lag && lag <= maxLag*c.window && c.End.IsZero() == o.End.IsZero() && c.sharesRegion(o)
+	return c.Service != o.Service && -maxLead*c.window <= lag && lag <= maxLag*c.window && c.End.IsZero() == o.End.IsZero()
 }
 
 // sharesShift reports whether another change could have passed one of its shifts on to this one.
@@ -144,7 +174,7 @@ func (c *change) harmed() float64 { return c.harm * c.rate }
 func (s *Server) culprits(ctx context.Context, changes []*change, n int) (map[*change]*change, error) {
 	const maxGraphs = 8
 	var err error
-	usual, failing := map[time.Time]*callGraph{}, map[time.Time]*callGraph{}
+	usual, across, failing := map[time.Time]*callGraph{}, map[time.Time]*callGraph{}, map[time.Time]*callGraph{}
 	graph := func(kept map[time.Time]*callGraph, at time.Time, o *change, read func(context.Context, *change) (*callGraph, error)) *callGraph {
 		if kept[at] == nil && len(kept) < maxGraphs && err == nil {
 			kept[at], err = read(ctx, o)
@@ -162,18 +192,21 @@ func (s *Server) culprits(ctx context.Context, changes []*change, n int) (map[*c
 		if !c.coincides(o) {
 			return false
 		}
-		from, to := c.Service, o.Service
+		from, to := c, o
 		if which.Measure == traffic { // which flows from callers to callees
 			from, to = to, from
 		}
-		if c.sharesShift(o, which) && graph(usual, o.Base.To, o, s.usualCalls).reaches(from, to) {
+		// Most calls stay in their region, and one region's are much quicker to read than those of all.
+		calledAcross := func() bool { return graph(across, o.Base.To, o, s.callsAcross).leads(from, to) }
+		near := c.sharesRegion(o)
+		if c.sharesShift(o, which) && (near && graph(usual, o.Base.To, o, s.usualCalls).reaches(from.Service, to.Service) || calledAcross()) {
 			return true
 		}
 		if which.Measure == traffic || c.Cause != (cause{}) || !o.mayNotAnswer() || !slices.ContainsFunc(c.Shifts, func(s shift) bool { return s.Measure == errorShare }) {
 			return false
 		}
 		g := graph(failing, o.Start, o, s.failingCalls)
-		return g.reaches(from, to) && c.isExplainedBy(g.failed[to]) && !servesOthers(o, g)
+		return g.reaches(c.Service, o.Service) && c.isExplainedBy(g.failed[o.Service]) && (near || calledAcross()) && !servesOthers(o, g)
 	}
 	isSource := func(o, c *change, which shift) bool {
 		// Calls can go round in a circle. The change that hurts more requests is then the culprit.

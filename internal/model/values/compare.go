@@ -2,6 +2,7 @@ package values
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -21,7 +22,9 @@ type Finding struct {
 	Spans    uint64  `json:"spans"`
 	Share    float64 `json:"share"` // of all the spans compared
 	Errors   uint64  `json:"errors"`
-	// ErrorRate is that of the value's spans, and UsualErrorRate that of all spans of the same operations.
+	// New means that it came after the baseline, and that the spans which it is compared with include the baseline's.
+	New bool `json:"new,omitempty"`
+	// ErrorRate is that of the value's spans, and UsualErrorRate that of the other spans of the same operations.
 	ErrorRate      float64 `json:"error_rate"`
 	UsualErrorRate float64 `json:"usual_error_rate"`
 	// Estimated means that Share and the rates count sampled spans as all those that they stand for.
@@ -43,12 +46,12 @@ type Comparison struct {
 	// Baseline, if set, is the same service at an earlier time.
 	Baseline *Comparison
 
-	spans   float64 // weighted
-	sampled bool
-	values  map[comparedID]*compared
-	keys    map[comparedID]*comparedKey
-	ops     map[uint64]*outcomes // weighted
-	quiet   quietModels
+	weighted, received outcomes // all spans
+	sampled            bool
+	values             map[comparedID]*compared
+	keys               map[comparedID]*comparedKey
+	ops                map[uint64]outcomes // weighted
+	quiet              quietModels
 }
 
 // comparedKey is all of a key's values together.
@@ -64,12 +67,13 @@ type comparedID struct {
 }
 
 type compared struct {
+	id   comparedID
 	pair *span.Pair
 	key  *comparedKey
-	// Its spans and errors, and the errors that it would have by chance, all weighted by sampling rates.
-	spans, errors, expected float64
-	// These are by whether a span failed: those received, and their part in the variance of errors if each weighed 1.
-	received, variance [2]float64
+	// These are its spans, weighted by their sampling rates and as received.
+	weighted, received outcomes
+	// inModels compares them with the others of the same operation and model.
+	inModels contrast
 
 	// ops has its weighted spans in each operation, in the order of their hashes.
 	ops   []opSpans
@@ -81,14 +85,15 @@ type compared struct {
 }
 
 type opSpans struct {
-	op    uint64
-	spans float64
+	op      uint64
+	spans   outcomes
+	inModel outcomes // those of the model that is being added
 }
 
 // NewComparison returns an empty Comparison.
 func NewComparison() *Comparison {
 	return &Comparison{
-		values: map[comparedID]*compared{}, keys: map[comparedID]*comparedKey{}, ops: map[uint64]*outcomes{},
+		values: map[comparedID]*compared{}, keys: map[comparedID]*comparedKey{}, ops: map[uint64]outcomes{},
 		quiet: quietModels{cells: map[outcome][]*quietCell{}, ops: map[uint64]outcomes{}},
 	}
 }
@@ -99,7 +104,7 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
 	of := make([]*outcomes, len(rows))
 	for i, row := range rows {
 		if op := row.Op.Hash; only == nil || only.Wanted(row) {
-			ops[op], c.ops[op] = cmp.Or(ops[op], new(outcomes)), cmp.Or(c.ops[op], new(outcomes))
+			ops[op] = cmp.Or(ops[op], new(outcomes))
 			of[i] = ops[op]
 		}
 	}
@@ -108,14 +113,16 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
 	c.quiet.models += bit(quiet)
 	r.Tally(func(row int, status span.Status, p *span.Pair, _ bool, spans float64) {
 		if p == nil && takes(row) {
-			weight := rows[row].Weight()
-			of[row][bit(status == span.StatusError)] += weight * spans
-			c.ops[rows[row].Op.Hash][bit(status == span.StatusError)] += weight * spans
-			if c.spans, c.sampled = c.spans+weight*spans, c.sampled || weight > 1; quiet && spans > 0 {
+			weight, failed := rows[row].Weight(), bit(status == span.StatusError)
+			of[row][failed] += weight * spans
+			if c.received[failed], c.sampled = c.received[failed]+spans, c.sampled || weight > 1; quiet && spans > 0 {
 				c.quiet.addRow(rows[row], status, spans, only)
 			}
 		}
 	})
+	for _, op := range slices.Sorted(maps.Keys(ops)) { // in order, so that sums round alike each time
+		c.ops[op], c.weighted = c.ops[op].plus(*ops[op]), c.weighted.plus(*ops[op])
+	}
 	var slow []Cause
 	if t, ok := r.(*Table); ok && only != nil {
 		slow = t.causesAmong(rows, *only, !slices.Contains(of, nil))
@@ -127,16 +134,30 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
 	for i, cause := range slow {
 		earlier[i] = c.value(cause.Pair, cause.Resource).count()
 	}
+	type valueInOp struct {
+		*compared
+		op uint64
+	}
+	var seen []valueInOp
 	tallyWithRoutes(r, rows, func(row int, status span.Status, p *span.Pair, resource bool, spans float64) {
 		if p == nil {
 			return
 		}
 		if v := c.value(p, resource); takes(row) {
-			if v.add(rows[row], status, spans, of[row][1]/(of[row][0]+of[row][1])); quiet && spans > 0 {
+			if v.add(rows[row], status, spans) {
+				seen = append(seen, valueInOp{v, rows[row].Op.Hash})
+			}
+			if quiet && spans > 0 {
 				v.quiet = c.quiet.addValue(v.quiet, rows[row], status, spans)
 			}
 		}
 	})
+	for _, v := range seen {
+		i, _ := v.find(v.op)
+		o := &v.ops[i]
+		v.inModels.add(o.inModel, ops[v.op].minus(o.inModel))
+		o.inModel = outcomes{}
+	}
 	for i, cause := range slow {
 		v := c.value(cause.Pair, cause.Resource)
 		spans := v.count() - earlier[i]
@@ -164,63 +185,41 @@ func IsQuiet(r Reader) bool {
 	return all <= quietSpans
 }
 
-// add adds some of a value's spans, whose operation has an error rate in their model.
-func (v *compared) add(row *span.Row, status span.Status, spans, rate float64) {
-	v.received[bit(status == span.StatusError)] += spans
+// add adds some of a value's spans in the latest model. It reports whether they are its first there in their operation.
+func (v *compared) add(row *span.Row, status span.Status, spans float64) (first bool) {
+	failed := bit(status == span.StatusError)
+	v.received[failed] += spans
 	if v.key.received += spans; v.slowModels > 0 {
 		v.key.everSlow += spans
 	}
-	spans *= row.Weight()
-	v.spans += spans
-	v.errors += spans * float64(bit(status == span.StatusError))
-	v.expected += spans * rate
-	v.variance[0] += spans * (1 - rate) * rate * rate
-	v.variance[1] += spans * rate * (1 - rate) * (1 - rate)
-	i, found := slices.BinarySearchFunc(v.ops, row.Op.Hash, func(o opSpans, op uint64) int { return cmp.Compare(o.op, op) })
+	i, found := v.find(row.Op.Hash)
 	if !found {
 		v.ops = slices.Insert(v.ops, i, opSpans{op: row.Op.Hash})
 	}
-	v.ops[i].spans += spans
+	o, weighted := &v.ops[i], spans*row.Weight()
+	first = o.inModel.total() == 0
+	v.weighted[failed], o.spans[failed], o.inModel[failed] = v.weighted[failed]+weighted, o.spans[failed]+weighted, o.inModel[failed]+weighted
+	return first
+}
+
+// find returns where an operation is, or belongs, in v.ops.
+func (v *compared) find(op uint64) (int, bool) {
+	return slices.BinarySearchFunc(v.ops, op, func(o opSpans, op uint64) int { return cmp.Compare(o.op, op) })
 }
 
 // count is its spans that were received.
-func (v *compared) count() float64 { return v.received[0] + v.received[1] }
+func (v *compared) count() float64 { return v.received.total() }
 
 func (c *Comparison) value(p *span.Pair, resource bool) *compared {
 	v := c.values[comparedID{p.Hash, resource}]
 	if v == nil {
 		key := comparedID{p.KeyHash, resource}
 		c.keys[key] = cmp.Or(c.keys[key], &comparedKey{})
-		v = &compared{pair: p, key: c.keys[key]}
-		c.values[comparedID{p.Hash, resource}] = v
+		v = &compared{id: comparedID{p.Hash, resource}, pair: p, key: c.keys[key]}
+		c.values[v.id] = v
 		v.key.choices += 1 + gatedValues*bit(p.Opaque)
 	}
 	return v
-}
-
-// Failing returns the values that go with errors, the likeliest cause first.
-func (c *Comparison) Failing() []Finding {
-	return c.rank(func(c *Comparison, v *compared, f *Finding) float64 {
-		if v.errors >= 1.1*v.expected {
-			// Certainty rests on the spans received, so the excess is in units of one failure's weight.
-			passed, failed := max((v.spans-v.errors)/max(v.received[0], 1), 1), max(v.errors/max(v.received[1], 1), 1)
-			f.Evidence = surprise((v.errors-v.expected)/failed, (passed*v.variance[0]+failed*v.variance[1])/(failed*failed), 1)
-		}
-		if between := c.quiet.failing(v.quiet); between > f.Evidence {
-			f.Evidence = between
-			return v.errors/v.spans - c.usualErrorRate(v)
-		}
-		return (v.errors - v.expected) / v.spans
-	})
-}
-
-// usualErrorRate is that of a value's operations, over all models.
-func (c *Comparison) usualErrorRate(v *compared) (rate float64) {
-	for _, o := range v.ops {
-		all := c.ops[o.op]
-		rate += o.spans / v.spans * all[1] / (all[0] + all[1])
-	}
-	return rate
 }
 
 // Slow returns the values that go with long durations, the likeliest cause first.
@@ -268,6 +267,8 @@ func (v *compared) mostlyQuiet() bool {
 	return 2*spans > v.count()
 }
 
+func (c *Comparison) share(v *compared) float64 { return v.weighted.total() / c.weighted.total() }
+
 // Tier puts new findings before standing ones, and symptoms last.
 func (f *Finding) Tier() int {
 	switch {
@@ -289,15 +290,18 @@ func (c *Comparison) rank(judge func(*Comparison, *compared, *Finding) float64) 
 	for id, v := range c.values {
 		var f, before Finding
 		effect := judge(c, v, &f)
-		if f.Evidence < leastEvidence || v.spans < 0.5 || v.pair.Opaque {
+		if f.Evidence < leastEvidence || v.weighted.total() < 0.5 || v.pair.Opaque {
 			continue
 		}
+		f.Share = c.share(v)
 		if c.Baseline != nil && c.Baseline.values[id] != nil {
-			f.Standing = effect < 2*judge(c.Baseline, c.Baseline.values[id], &before) && before.Evidence >= leastEvidence/2
+			// A canary that was bad all along is news when it is rolled out.
+			was := c.Baseline.values[id]
+			f.Standing = effect < 2*judge(c.Baseline, was, &before) && before.Evidence >= leastEvidence/2 && f.Share < 2*c.Baseline.share(was)
 		}
 		f.Key, f.Value, f.Resource, f.Symptom = v.pair.Key, Text(v.pair), id.resource, isSymptom(v.pair.Key)
-		f.Spans, f.Errors, f.Estimated = uint64(math.Round(v.received[0]+v.received[1])), uint64(math.Round(v.received[1])), c.sampled
-		f.Share, f.ErrorRate, f.UsualErrorRate = v.spans/c.spans, v.errors/v.spans, c.usualErrorRate(v)
+		f.Spans, f.Errors, f.Estimated = uint64(math.Round(v.count())), uint64(math.Round(v.received[1])), c.sampled
+		f.ErrorRate, f.UsualErrorRate = v.weighted.rate(), c.usualErrorRate(v, f.New)
 		all = append(all, ranked{f, v.key.choices})
 	}
 	slices.SortFunc(all, func(a, b ranked) int {

@@ -78,12 +78,17 @@ func (q *quietModels) addValue(shares []quietShare, row *span.Row, status span.S
 	return append(shares, quietShare{cell, spans, spans * row.Weight()})
 }
 
-// failing returns the evidence that a value fails more than its operations do in all quiet models.
+// failing returns the evidence that a value fails more than the other spans of its operations do in all quiet models.
 // The failures of one model may have one cause, so they count as one, and the first such is only what drew attention.
 func (q *quietModels) failing(shares []quietShare) float64 {
 	var spans, errors, expected, squares, inModel float64
+	var all outcomes // of its operations
+	counted := map[uint64]bool{}
 	for i, s := range shares {
 		op := q.ops[s.cell.op]
+		if !counted[s.cell.op] {
+			all, counted[s.cell.op] = all.plus(op), true
+		}
 		if spans, expected = spans+s.weighted, expected+s.weighted*op[1]/(op[0]+op[1]); s.cell.status == span.StatusError {
 			errors, inModel = errors+s.weighted, inModel+s.weighted
 		}
@@ -91,12 +96,16 @@ func (q *quietModels) failing(shares []quietShare) float64 {
 			squares, inModel = squares+inModel*inModel, 0
 		}
 	}
-	if errors <= 1.1*expected {
+	own, byChance := outcomes{spans - errors, errors}, outcomes{spans - expected, expected}
+	others, othersByChance := all.minus(own), all.minus(byChance)
+	if errors*othersByChance[1] <= leastRatio*others[1]*expected {
 		return 0
 	}
-	nats := errors * math.Log(errors/expected) // Chernoff's bound
-	if passed := spans - errors; passed > 1e-9 {
-		nats += passed * math.Log(passed/(spans-expected))
+	var nats float64 // the logarithm of the likelihood ratio
+	for _, cell := range [][2]float64{{own[0], byChance[0]}, {own[1], byChance[1]}, {others[0], othersByChance[0]}, {others[1], othersByChance[1]}} {
+		if min(cell[0], cell[1]) > 1e-9 {
+			nats += cell[0] * math.Log(cell[0]/cell[1])
+		}
 	}
 	together := squares / errors
 	return nats / together * (1 - together/errors)

@@ -27,6 +27,7 @@ type Flow struct {
 	Failing            float64       // a share
 	Attrs              map[string]string
 	Calls              []Flow
+	Region             string // in which it and its calls run, for MinuteIn
 	// A flow with a Stack is no spans, but so many Cores of profile. Frames have semicolons between them.
 	Stack, Version string
 	Cores          float64
@@ -38,8 +39,14 @@ type Script func(minute float64) []Flow
 // Minute returns a window of a script that began at start. The name seeds its chance.
 func (script Script) Minute(t testing.TB, name string, start time.Time, minute int) spool.Window {
 	t.Helper()
+	return script.MinuteIn(t, "", name, start, minute)
+}
+
+// MinuteIn is Minute for the flows of one region. With the same name, all regions' parts of a trace fit together.
+func (script Script) MinuteIn(t testing.TB, region, name string, start time.Time, minute int) spool.Window {
+	t.Helper()
 	cfg := model.Config{Window: time.Minute, CrossRegion: true}
-	p := player{Rand: rand.New(rand.NewPCG(xxh3.HashString(name), uint64(minute))), Fitter: model.NewFitter(cfg)}
+	p := player{region: region, Rand: rand.New(rand.NewPCG(xxh3.HashString(name), uint64(minute))), Fitter: model.NewFitter(cfg)}
 	start = start.Add(time.Duration(minute) * time.Minute)
 	for second := range 60 {
 		end := start.Add(time.Duration(second)*time.Second + time.Second/2).UnixNano()
@@ -77,7 +84,8 @@ func (c *Center) Outage(region string, start time.Time, from, to int) {
 type player struct {
 	*rand.Rand
 	*model.Fitter
-	spans []span.Span
+	region string
+	spans  []span.Span
 }
 
 var noResource = span.NewResource(nil)
@@ -97,7 +105,9 @@ func (p *player) play(f Flow, end int64) error {
 		p.add(f, 0, end)
 		var id span.TraceID
 		binary.BigEndian.PutUint64(id[8:], p.Uint64())
-		p.AddTrace(id, p.spans)
+		if len(p.spans) > 0 {
+			p.AddTrace(id, p.spans)
+		}
 	}
 	return nil
 }
@@ -106,7 +116,9 @@ func (p *player) play(f Flow, end int64) error {
 func (p *player) add(f Flow, parent uint64, end int64) int64 {
 	s := span.Span{ID: p.Uint64(), Parent: parent, Start: end, End: end, Op: span.NewOp(f.Service, f.Operation, cmp.Or(f.Kind, span.KindServer)), Resource: noResource}
 	for i := range f.Calls {
-		s.Start = p.add(f.Calls[len(f.Calls)-1-i], s.ID, s.Start)
+		call := f.Calls[len(f.Calls)-1-i]
+		call.Region = cmp.Or(call.Region, f.Region)
+		s.Start = p.add(call, s.ID, s.Start)
 	}
 	s.Start -= int64(float64(f.Takes) * math.Exp(p.NormFloat64()/10))
 	if p.Float64() < f.Failing {
@@ -115,7 +127,9 @@ func (p *player) add(f Flow, parent uint64, end int64) int64 {
 	for key, value := range f.Attrs {
 		s.Attrs = append(s.Attrs, span.Attr{Pair: span.NewPair(key, span.TypeString, value)})
 	}
-	s.Derive()
-	p.spans = append(p.spans, s)
+	if f.Region == p.region {
+		s.Derive()
+		p.spans = append(p.spans, s)
+	}
 	return s.Start
 }
