@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"tracefold/internal/center/analysis"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/grafana"
 	"tracefold/internal/center/grafana/pyroscope"
@@ -21,6 +22,7 @@ func OperatorRoutes() *http.ServeMux { return new(center).operatorRoutes() }
 func (c *center) operatorRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
 	api.Mount(routes, c.engine)
+	analysis.New(c.engine).Mount(routes) // it has turns of its own, so that scripts cannot take all those of the pages
 	webui.Mount(routes, c.engine, c.archive)
 	metrics := prom.New(c.engine, prom.Config{Window: c.Config.Window, Grace: c.Config.Grace, Runs: c.runs, Examples: c.archive.Examples, MaxSamples: int(c.Config.MemoryBytes / 512)})
 	metrics.Mount(routes)

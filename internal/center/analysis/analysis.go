@@ -4,13 +4,15 @@
 //
 // A change is found in four steps. history.go reads each service's figures, window by window. runs.go looks in them for
 // runs of unusual windows. suspects.go and blame.go look for one attribute value that explains such a run. changes.go
-// joins the runs of all measures and regions into changes, and victims.go puts a callee's change before its callers'.
+// joins the runs of all measures and regions into changes. deploys.go names a new version that brought one, and
+// victims.go puts a callee's change before its callers'.
 //
 // # Invariants
 //
 //   - A window that a region has not delivered is unknown, and never counts as a window without traffic. Rates are
 //     taken over whole windows only, and each answer names the regions that it lacks (delivery.go).
 //   - Two ranges are compared only over the regions that have data in both.
+//   - The stable API (stable.go) and the pages share one implementation and the engine's cache, so they always agree.
 //   - No answer reads a real trace, so every signed-in role may see every answer.
 package analysis
 

@@ -26,7 +26,7 @@ func TestEstimatesAreNeitherRoundedNorWrapped(t *testing.T) {
 			t.Errorf("at %s, the chart has %v a second, of which %v fail", threshold, *total.Rate[2], *total.Errors[2])
 		}
 		for _, path := range []string{route("services", 2, 3), route("breakdown", 2, 3, "service", "shop", "by", "operation")} {
-			if r := get[table](s, path).Rows[0]; !near(r.ErrorShare, 1.0/3, 1e-9) || !near(*r.Rate, rate, 1e-9) || !near(float64(r.P50), 1e6, 0.2) {
+			if r := get[table](s, path).Rows[0]; !near(r.ErrorShare, 1.0/3, 1e-9) || !near(*r.Rate, rate, 1e-9) || !near(float64(*r.P50), 1e6, 0.2) {
 				t.Errorf("at %s, %s has %+v", threshold, path, r)
 			}
 		}
@@ -42,7 +42,7 @@ func TestAnEstimatesPercentileHasTheRightRank(t *testing.T) {
 		api.Mount(s.mux, s.Engine)
 		s.play("r1", 1, func(m float64) []flow { return when(m, 0.5, 0.51, flows, nil) })
 		inAPI := get[api.Operations](s, "/tracefold/v1/operations?from=0").Operations[0].Estimate.P99
-		inTable := get[table](s, route("services", 0, 1)).Rows[0].P99
+		inTable := *get[table](s, route("services", 0, 1)).Rows[0].P99
 		if !near(float64(inAPI), float64(want), 0.5) || inTable != inAPI {
 			t.Errorf("a p99 of about %v is %v in the API, and %v in the table", want, time.Duration(inAPI), time.Duration(inTable))
 		}

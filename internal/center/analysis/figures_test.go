@@ -207,7 +207,7 @@ func TestCallsThatNoSpanAnsweredHaveTheirCallersDurations(t *testing.T) {
 		}
 		return []flow{{Service: "shop", Operation: "GET /", PerSecond: 2, Takes: ms, Calls: []flow{call}}}
 	})
-	if r := get[table](s, against("breakdown", 4, 8, "by", "callee")).Rows[0]; r.Name != "pay" || r.Role != "" || !near(float64(r.P50), 400e6, 0.1) {
+	if r := get[table](s, against("breakdown", 4, 8, "by", "callee")).Rows[0]; r.Name != "pay" || r.Role != "" || !near(float64(*r.P50), 400e6, 0.1) {
 		t.Errorf("timeouts of 400 ms read as %+v", r)
 	}
 	if r := get[table](s, route("breakdown", 0, 8, "service", "shop", "by", "callee")).Rows[0]; r.Untimed != 0.5 {

@@ -63,6 +63,7 @@ func newSite(t testing.TB) *site { return siteOf(t, querytest.New(t, ledger.Conf
 func siteOf(t testing.TB, c *querytest.Center) *site {
 	s := &site{c, t, http.NewServeMux()}
 	MountPages(s.mux, s.Engine)
+	New(s.Engine).Mount(s.mux)
 	return s
 }
 

@@ -134,7 +134,7 @@ func TestCallTreesOfKnownTraffic(t *testing.T) {
 	for i, want := range []shape{{Share: 0.59, ShareBefore: 1}, {Share: 0.4, novelty: novelty{New: true}}, {Share: 0.01}} {
 		one := got.Shapes[i]
 		if one.Share != want.Share || one.ShareBefore != want.ShareBefore || one.New != want.New ||
-			!near(float64(one.Paths[0].Now.P50), 20*time.Millisecond) || !near(one.Paths[1].Now.Own, 10*time.Millisecond) {
+			!near(float64(*one.Paths[0].Now.P50), 20*time.Millisecond) || !near(one.Paths[1].Now.Own, 10*time.Millisecond) {
 			t.Errorf("shape %d is %+v, want %+v", i, one, want)
 		}
 	}

@@ -18,13 +18,13 @@ const pageParameters = "where kind operation role base_from base_to "
 // checked returns h, which refuses an unknown role, and a range that has only its end.
 func checked(h handler) handler {
 	return func(r *http.Request, f query.Filter) (any, error) {
-		if !slices.Contains([]string{"", servedSpans, madeSpans, allSpans}, r.Form.Get("role")) {
-			return nil, fmt.Errorf("%w: role must be served, made or all", query.ErrInvalid)
-		}
-		for _, name := range []string{"base", "focus"} {
-			if r.Form.Has(name+"_to") && !r.Form.Has(name+"_from") {
-				return nil, fmt.Errorf("%w: %s_to needs %[2]s_from", query.ErrInvalid, name)
-			}
+		err := api.CheckParameters(r.Form, []api.Rule{
+			{Name: "role", Values: []string{servedSpans, madeSpans, allSpans}},
+			{Name: "base_to", Needs: "base_from"},
+			{Name: "focus_to", Needs: "focus_from"},
+		})
+		if err != nil {
+			return nil, err
 		}
 		return h(r, f)
 	}
@@ -93,6 +93,12 @@ func parseWish(r *http.Request, f query.Filter) (w wish, _ error) {
 	return w, err
 }
 
+// serviceVerdict is one service's verdict, with what its pages compare.
+type serviceVerdict struct {
+	*verdict
+	Comparison comparison `json:"comparison"`
+}
+
 // changes answers with a verdict and, for one service, with what its pages compare.
 func (s *Server) changes(r *http.Request, f query.Filter) (any, error) {
 	q, w := selection{Filter: f, role: allSpans}, wish{}
@@ -107,10 +113,7 @@ func (s *Server) changes(r *http.Request, f query.Filter) (any, error) {
 	if err != nil || f.Service == "" {
 		return v, err
 	}
-	answer := struct {
-		*verdict
-		Comparison comparison `json:"comparison"`
-	}{verdict: v}
+	answer := serviceVerdict{verdict: v}
 	answer.Comparison, err = s.compare(r.Context(), f, answer.Changes, w)
 	return answer, err
 }

@@ -25,8 +25,8 @@ type timing struct {
 	Count    uint64  `json:"count"`
 	Errors   uint64  `json:"errors"`
 	Calls    float64 `json:"calls"` // for each span of its parent
-	P50      int64   `json:"p50_ns"`
-	P99      int64   `json:"p99_ns"`
+	P50      *int64  `json:"p50_ns,omitempty"`
+	P99      *int64  `json:"p99_ns,omitempty"`
 	Timed    bool    `json:"timed"` // false for a shape of which no tree was dealt
 	Own      float64 `json:"own_ns"`
 	Critical float64 `json:"critical_ns"` // with all that is below it
@@ -124,8 +124,8 @@ func (o *outliner) timing(p, parent *query.Path, trees uint64) timing {
 		Count:    p.Count,
 		Errors:   p.Errors,
 		Calls:    share(p.Count, cmp.Or(parent.Count, trees)),
-		P50:      p.Durations.Quantile(0.5),
-		P99:      p.Durations.Quantile(0.99),
+		P50:      quantile(p.Durations, 0.5),
+		P99:      quantile(p.Durations, 0.99),
 		Timed:    len(p.Durations) > 0,
 		Own:      p.Critical / n,
 		Critical: o.critical[p] / n,

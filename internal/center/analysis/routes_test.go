@@ -133,7 +133,7 @@ func TestEveryViewAgreesWithANaiveCount(t *testing.T) {
 		t.Fatalf("%d operations, want %d; the API has %d", len(rows), len(byOperation), len(public))
 	}
 	for i, r := range rows {
-		if r.Count != byOperation[r.Name] || r.Spans != public[i].Spans {
+		if r.Spans.P50, r.Spans.P99 = *r.P50, *r.P99; r.Count != byOperation[r.Name] || r.Spans != public[i].Spans {
 			t.Errorf("%.20s is %+v, want %d spans and %+v", r.Name, r.Spans, byOperation[r.Name], public[i].Spans)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
+	"tracefold/internal/model/hist"
 )
 
 // tally adds up spans from regions that may have delivered for different times.
@@ -41,6 +42,9 @@ func share[N uint64 | float64](part, whole N) float64 {
 // stats sums up a tally. Its counts are exact, and the rest are estimates if it says so.
 type stats struct {
 	api.Spans
+	// These take the place of the percentiles of Spans, which are 0 where no durations are known.
+	P50        *int64   `json:"p50_ns,omitempty"`
+	P99        *int64   `json:"p99_ns,omitempty"`
 	Rate       *float64 `json:"rate"`            // null if no window is whole, and the others have no spans
 	Short      bool     `json:"short,omitempty"` // some of its counts and rate are of a region with no whole window, or of calls with one that lacks many
 	ErrorShare float64  `json:"error_share"`
@@ -51,6 +55,7 @@ type stats struct {
 
 func (t *tally) stats() stats {
 	s := stats{Spans: api.SpansOf(&t.Value), ErrorShare: t.errorShare(), Estimated: t.Sampled}
+	s.P50, s.P99 = quantile(t.Durations, 0.5), quantile(t.Durations, 0.99)
 	if untimed := share(t.Spans-t.SpansIn(t.Durations), t.Spans); untimed > 1e-5 {
 		s.Untimed = untimed
 	}
@@ -58,6 +63,14 @@ func (t *tally) stats() stats {
 		s.Rate = new(t.rate + t.shortRate)
 	}
 	return s
+}
+
+// quantile is nil if there are no durations.
+func quantile(durations hist.Histogram, q float64) *int64 {
+	if len(durations) == 0 {
+		return nil
+	}
+	return new(durations.Quantile(q))
 }
 
 // point is the spans of one series in one step.

@@ -100,8 +100,13 @@ func (s *Server) innerDimensions(ctx context.Context, q query.SumsQuery) ([]stri
 // byValue is a service's spans by their values of one key.
 type byValue struct {
 	grid
-	table
+	valueTable
 	Curves []curve `json:"curves"` // of the first rows
+}
+
+// valueTable has a row for each value of one key.
+type valueTable struct {
+	table
 	// Dimension means that the key is one, and not only of nested spans. Only then are there durations.
 	Dimension bool `json:"dimension"`
 	Omitted   int  `json:"omitted,omitempty"` // rows past maxValues

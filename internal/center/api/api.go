@@ -1,5 +1,9 @@
-// Package api serves the center's own routes, under /tracefold/v1/.
-// docs/reference/api.md describes them.
+// Package api is the base of the center's stable API, under /tracefold/v1/. It serves the routes for windows, counts,
+// profiles and exports, and has the handling of parameters and errors that packages analysis and archive use for theirs.
+// openapi.yaml describes every route, and docs/reference/api.md explains them.
+//
+// A route refuses a parameter that it does not take, since an answer that ignored a filter would mislead. Released routes
+// and fields keep their names and meanings. The package keeps no state.
 package api
 
 import (
@@ -33,6 +37,7 @@ func Mount(mux *http.ServeMux, e *query.Engine) {
 	} {
 		mux.Handle("GET /tracefold/v1/"+route, h.OwnKeys(e))
 	}
+	mux.Handle("GET /tracefold/v1/openapi.yaml", Handler(serveDescription).Taking())
 }
 
 // Handler is a route that takes the parameters of query.ParseFilter. It
@@ -40,8 +45,7 @@ func Mount(mux *http.ServeMux, e *query.Engine) {
 type Handler func(w http.ResponseWriter, r *http.Request, f query.Filter) error
 
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Cache-Control", "no-store")
+	SetHeaders(w)
 	if err := query.ParseForm(r); err != nil {
 		writeError(w, err)
 		return
