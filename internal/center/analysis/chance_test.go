@@ -89,3 +89,29 @@ func TestChanceNeverHidesAQuietServicesIncident(t *testing.T) {
 func TestAQuietServicesFirstTroubleIsFoundInEveryDraw(t *testing.T) {
 	load{errorShare, 80, true}.check(t, rand.New(rand.NewPCG(1, 2)))
 }
+
+// Q30. The service is four windows old when its errors step from 10% to 30%, and its traffic varies by a fifth.
+func TestChanceSeldomHidesAStepInAYoungServicesErrors(t *testing.T) {
+	const before, after = 4, 10
+	random, found := rand.New(rand.NewPCG(1, 1)), map[float64]int{}
+	for _, then := range []float64{0.1, 0.3} {
+		for range 1000 {
+			d := drawing{"": {"r1": make([]sent, 1)}}
+			for minute := range before + after {
+				w := sent{weight: 1, spans: int(100 + 20*random.NormFloat64())}
+				for range w.spans {
+					if random.Float64() < when(float64(minute), before, never, then, 0.1) {
+						w.failed++
+					}
+				}
+				d[""]["r1"] = append(d[""]["r1"], w)
+			}
+			if len(d.judged("", []string{"r1"}, 1+before+after)) > 0 {
+				found[then]++
+			}
+		}
+	}
+	if found[0.3] < 980 || found[0.1] > 1 {
+		t.Errorf("of 1,000 steps %d are found, and %d of 1,000 steady services are listed", found[0.3], found[0.1])
+	}
+}

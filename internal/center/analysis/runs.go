@@ -168,7 +168,7 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 		}
 		t = min(t, max(bySum, byFactor))
 	}
-	if t < least && !(m.ofShare && m.standsOutFromBoth(usual, run)) {
+	if t < least && !m.standsOutFromBoth(usual, run) {
 		if len(run) == 1 && to == len(all) && 2*t >= least { // it may be how another change begins, and no part of the noise
 			return runs, usual
 		}
@@ -207,7 +207,7 @@ const leastFreedom = 4
 func (m *measure) standsOutFromBoth(usual, run samples) bool {
 	factor, freedom := dispersion(usual, run)
 	few := len(usual) < firstWindows && min(len(usual), len(run)) >= leastBefore
-	return few && freedom >= leastFreedom && m.t(0, usual, run)/math.Sqrt(factor) >= leastTFor(freedom)
+	return m.ofShare && few && freedom >= leastFreedom && m.t(0, usual, run)/math.Sqrt(factor) >= leastTFor(freedom)
 }
 
 // supportOfShare is support, unless the share's own noise shows that requests fail in smaller bursts than they
