@@ -68,6 +68,7 @@ type Cluster struct {
 var _ KV = (*Cluster)(nil)
 
 func newCluster(ctx context.Context, b backend, self Member, size int) *Cluster {
+	self.Lists = true
 	c := &Cluster{backend: b, size: size, self: self, view: view{}, changed: make(chan struct{})}
 	c.life, c.end = context.WithCancelCause(ctx)
 	return c

@@ -124,7 +124,6 @@ func (c *Cluster) register(first bool) (*session, error) {
 		record.Draining, record.Leaving = false, false
 	}
 	self.Session, self.Draining, self.Leaving = "", record.Draining, record.Leaving
-	self.Lists = true
 	rev, err := c.backend.txn(ctx, []Cond{Unchanged(known.Key, known.Rev), Unchanged(live.Key, 0)},
 		[]Op{Put(known.Key, encode(self)), s.put(live.Key)})
 	if rev == 0 {
