@@ -134,6 +134,7 @@ func TestAnOrderIsFoundThroughEachAPI(t *testing.T) {
 	orders := s.sellWithGo(s.tap(1, new(searchtest.Sent)), 100)
 	for _, asked := range []string{
 		"value=ORD-41", "value=+ORD-41%0A", "value=9041", "contains=RD-41", "value=PAY-41", "attr=order.id=ORD-41", "attr=order.id+=+ORD-41", "attr=order.total=10.25&attr=order.gift=false",
+		"attr=order.counts=[41,-41]&attr=otel.scope.attribute.shop.edition=7",
 		"attr=order.counts=-41&service=checkout&operation=order&kind=server&region=r2&max_duration=1h", "attr=order.weights=41.5&attr=order.items",
 	} {
 		var found archive.RingResults

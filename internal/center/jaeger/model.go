@@ -68,14 +68,14 @@ type (
 		Fields []tag  `json:"fields"`
 	}
 	tag struct {
-		Key   string   `json:"key"`
-		Type  string   `json:"type"`
-		Value any      `json:"value"`
-		texts []string // what a search compares: the value, and the elements of an array
+		Key   string        `json:"key"`
+		Type  string        `json:"type"`
+		Value any           `json:"value"`
+		sent  pcommon.Value // what a search compares
 	}
 )
 
-func textTag(key, value string) tag { return tag{key, "string", value, []string{value}} }
+func textTag(key, value string) tag { return tag{key, "string", value, pcommon.NewValueStr(value)} }
 
 func appendTags(tags []tag, m pcommon.Map, except string) []tag {
 	const exactInJavaScript = 1<<53 - 1
@@ -83,7 +83,7 @@ func appendTags(tags []tag, m pcommon.Map, except string) []tag {
 		if key == except && except != "" {
 			continue
 		}
-		t := textTag(key, v.AsString())
+		t := tag{key, "string", v.AsString(), v}
 		switch v.Type() {
 		case pcommon.ValueTypeBool:
 			t.Type, t.Value = "bool", v.Bool()
@@ -95,10 +95,6 @@ func appendTags(tags []tag, m pcommon.Map, except string) []tag {
 		case pcommon.ValueTypeDouble:
 			if !math.IsNaN(v.Double()) && !math.IsInf(v.Double(), 0) { // which JSON has no numbers for
 				t.Type, t.Value = "float64", v.Double()
-			}
-		case pcommon.ValueTypeSlice:
-			for _, element := range v.Slice().All() {
-				t.texts = append(t.texts, element.AsString())
 			}
 		case pcommon.ValueTypeBytes:
 			t.Type = "binary"
@@ -122,7 +118,7 @@ func (at located) tags() []tag {
 		}
 	}
 	if at.failed() {
-		tags = append(tags, tag{keyError, "bool", true, []string{"true"}})
+		tags = append(tags, tag{keyError, "bool", true, pcommon.NewValueBool(true)})
 	}
 	return tags
 }

@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
+	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 	spans "tracefold/internal/span/search"
 )
@@ -34,14 +35,18 @@ func (q *search) realLimit(from source) int {
 }
 
 // addFromRings adds what the regions find to the center's own real traces. It reports whether they left some of the range unsearched.
-func (s *server) addFromRings(ctx context.Context, q search, from source, stored *archive.Results) (unsure bool, _ error) {
-	all := archive.Conditions(q.TraceQuery)
-	for _, key := range slices.Sorted(maps.Keys(q.tags)) {
-		all = append(all, tagCondition(key, q.tags[key]))
+func (s *server) addFromRings(ctx context.Context, readings []search, from source, stored *archive.Results) (unsure bool, _ error) {
+	var ways []spans.Condition
+	for _, q := range readings {
+		all := archive.Conditions(q.TraceQuery)
+		for _, key := range slices.Sorted(maps.Keys(q.tags)) {
+			all = append(all, tagCondition(key, q.tags[key]))
+		}
+		ways = append(ways, spans.Condition{All: all})
 	}
+	q := readings[0]
 	found, err := s.real.SearchRings(ctx, archive.RingQuery{
-		Query: spans.Spans(all...), From: q.From, To: q.To, Regions: q.Regions, Limit: q.realLimit(from), Budget: ringTime,
-		Match: func(t *archive.Trace) bool { return q.matches(fromArchive(t)) },
+		Query: spans.Spans(spans.Condition{Any: ways}), From: q.From, To: q.To, Regions: q.Regions, Limit: q.realLimit(from), Budget: ringTime, Match: matchesAny(readings),
 	})
 	if errors.Is(err, query.ErrInvalid) { // as for very long tags, with which the rest of the search can cope
 		stored.Notes = append(stored.Notes, "the regions were not searched: "+err.Error())
@@ -64,14 +69,15 @@ func (s *server) addFromRings(ctx context.Context, q search, from source, stored
 // tagCondition returns a condition that every span meets which has a tag. See located.hasAll, which has the last word.
 func tagCondition(key, value string) spans.Condition {
 	shown := cmp.Or(otherKeys[key], key)
-	if slices.Contains([]string{keyError, keyKind, keyStatus, keyScopeVersion, keyTraceState}, shown) {
+	// A kind or status is still among the tags only in the reading that takes it for an attribute, or if it has no value.
+	if slices.Contains([]string{keyError, keyScopeVersion, keyTraceState}, shown) || value == "" && (shown == keyKind || shown == keyStatus) {
 		return spans.Condition{}
 	}
 	has := func(key string) spans.Condition {
-		if value == "" || strings.ContainsAny(value[:1], "[{") { // Jaeger shows an array or a map as JSON
+		if value == "" {
 			return spans.Condition{Field: spans.Attribute, Key: key, Op: spans.Exists}
 		}
-		return spans.Has(key, value)
+		return spans.Has(key, values.Tag{Value: value}.Text())
 	}
 	ways := []spans.Condition{has(key)}
 	if key == "event" {
@@ -80,7 +86,7 @@ func tagCondition(key, value string) spans.Condition {
 	if shown = strings.TrimPrefix(shown, resourcePrefix); shown != key {
 		ways = append(ways, has(shown))
 	}
-	if dimension, want := span.AsDimension(key, value); value != "" && slices.Contains(span.DefaultDimensions, dimension) {
+	if dimension, want := span.AsDimension(key, value); value != "" && value != values.EmptyText && slices.Contains(span.DefaultDimensions, dimension) {
 		ways = append(ways, spans.Condition{Field: spans.Dimension, Key: dimension, Value: want})
 	}
 	return spans.Condition{Any: ways}

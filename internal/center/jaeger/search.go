@@ -59,8 +59,8 @@ func (s *server) get(r *request, id string) (*trace, error) {
 // search asks for the traces with one span that passes every filter and has every tag.
 type search struct {
 	query.TraceQuery
-	tags map[string]string
-	home []string // see findHome
+	tags map[string]string // each as the Value of a values.Tag
+	home []string          // see findHome
 }
 
 // findHome notes a region that the tag cloud.region names. That selects the region, and any other spans
@@ -88,10 +88,14 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 	if q.Limit == 0 {
 		q.Limit = defaultLimit
 	}
-	source, err := q.takeDerivedTags()
-	if err = cmp.Or(err, s.findHome(r.Context(), &q)); err != nil {
+	readings, source, err := q.readings()
+	for i := range readings {
+		err = cmp.Or(err, s.findHome(r.Context(), &readings[i]))
+	}
+	if err != nil {
 		return nil, err
 	}
+	q = readings[0]
 
 	var kept, made []*trace
 	var keptNotes, madeNotes []string
@@ -99,10 +103,10 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 	room := query.Room(r.Context())
 	both, ctx := errgroup.WithContext(r.Context())
 	if source != onlyRegenerated {
-		both.Go(func() (err error) { kept, keptNotes, unsearched, err = s.findReal(ctx, q, source); return err })
+		both.Go(func() (err error) { kept, keptNotes, unsearched, err = s.findReal(ctx, readings, source); return err })
 	}
 	if source != onlyReal {
-		both.Go(func() (err error) { made, madeNotes, unsure, err = s.findRegenerated(ctx, q); return err })
+		both.Go(func() (err error) { made, madeNotes, unsure, err = s.findEachRegenerated(ctx, readings); return err })
 	}
 	if source == onlyReal { // otherwise the other half names the gaps
 		both.Go(func() (err error) {
@@ -161,24 +165,34 @@ func fit(r *request, kept, made []*trace) ([]*trace, error) {
 }
 
 // findReal also reports whether the regions left some of the range unsearched.
-func (s *server) findReal(ctx context.Context, q search, from source) (found []*trace, notes []string, unsearched bool, err error) {
+func (s *server) findReal(ctx context.Context, readings []search, from source) (found []*trace, notes []string, unsearched bool, err error) {
+	q := readings[0]
 	aq := archive.QueryOf(q.TraceQuery)
 	aq.Limit = min(q.Limit, archive.MaxTraces)
-	if len(q.tags)+len(q.NotStatus) > 0 {
-		aq.Match = func(t *archive.Trace) bool { return q.matches(fromArchive(t)) }
+	if len(readings) > 1 { // they differ in these
+		aq.Kind, aq.Errors = "", readings[len(readings)-1].Errors
+	}
+	if len(q.tags)+len(q.NotStatus) > 0 || len(readings) > 1 {
+		aq.Match = matchesAny(readings)
 	}
 	result, err := s.real.Search(ctx, aq)
 	if errors.Is(err, query.ErrForbidden) && from == anySource {
 		return nil, []string{err.Error()}, true, nil
 	}
 	if err == nil && q.needsRings(len(result.Traces), from) {
-		unsearched, err = s.addFromRings(ctx, q, from, result)
+		unsearched, err = s.addFromRings(ctx, readings, from, result)
 	}
 	if err != nil {
 		return nil, nil, false, err
 	}
 	found, notes = convert(result.Traces, fromArchive)
 	return found, append(notes, result.Notes...), unsearched, nil
+}
+
+func matchesAny(readings []search) func(*archive.Trace) bool {
+	return func(t *archive.Trace) bool {
+		return slices.ContainsFunc(readings, func(q search) bool { return q.matches(fromArchive(t)) })
+	}
 }
 
 // convert stops at maxSpans, and then says so.
@@ -202,12 +216,30 @@ func convert[T any](all []T, from func(T) *trace) (found []*trace, notes []strin
 
 var errTagTime = errors.New("a search by tags stops after " + tagTime.String() + ", so older traces were not searched; name an operation or a shorter range")
 
+// findEachRegenerated is findRegenerated for each reading of a search, until the limit is reached. They share the time for tags.
+func (s *server) findEachRegenerated(ctx context.Context, readings []search) (found []*trace, notes []string, unsure bool, _ error) {
+	deadline, seen := time.Now().Add(s.tagTime), map[span.TraceID]bool{}
+	for i := 0; i < len(readings) && len(found) < readings[i].Limit; i++ {
+		more, said, doubts, err := s.findRegenerated(ctx, readings[i], deadline)
+		if err != nil {
+			return nil, nil, false, err
+		}
+		for _, t := range more {
+			if !seen[t.model.ID] {
+				seen[t.model.ID], found = true, append(found, t)
+			}
+		}
+		notes, unsure = append(notes, slices.DeleteFunc(said, func(note string) bool { return slices.Contains(notes, note) })...), unsure || doubts
+	}
+	return found, notes, unsure, nil
+}
+
 // findRegenerated also reports whether there may be traces that it could not find.
-func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace, notes []string, unsure bool, err error) {
+func (s *server) findRegenerated(ctx context.Context, q search, deadline time.Time) (found []*trace, notes []string, unsure bool, err error) {
 	bounded, matched, whole := ctx, map[span.TraceID]*regen.Trace{}, true
 	if len(q.tags) > 0 {
 		var cancel context.CancelFunc
-		bounded, cancel = context.WithTimeoutCause(ctx, s.tagTime, errTagTime)
+		bounded, cancel = context.WithDeadlineCause(ctx, deadline, errTagTime)
 		defer cancel()
 		q.Tags, whole = q.attributes(false)
 		q.Match = func(t *regen.Trace) bool {
@@ -233,6 +265,10 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 	if err != nil {
 		return nil, nil, false, err
 	}
+	// Any key may be on a span's events, of which models keep no attributes. But a tag for the kind or status is the span's own.
+	result.Unknown = slices.DeleteFunc(result.Unknown, func(why string) bool {
+		return slices.ContainsFunc([]string{keyKind, keyStatus, keyOtherStatus}, func(key string) bool { return why == values.UnknownValue(key) })
+	})
 	if _, ok := q.tags[keyTraceState]; ok && len(result.Traces) < q.Limit {
 		result.Unknown = append(result.Unknown, "models keep only the sampling threshold of "+keyTraceState)
 	}

@@ -29,6 +29,7 @@ const (
 	keyError        = "error"
 	keyKind         = "span.kind"
 	keyStatus       = "otel.status_code"
+	keyOtherStatus  = "span.status"
 	keyScopeVersion = "otel.scope.version"
 	keyTraceState   = "w3c.tracestate"
 	// resourcePrefix before a key asks for it on the process alone.
@@ -37,8 +38,8 @@ const (
 
 // otherKeys has the key under which a span is shown with a tag, by the other keys that a search may use for it.
 var otherKeys = map[string]string{
-	"span.status": keyStatus,
-	"scope.name":  span.KeyScopeName, "otel.library.name": span.KeyScopeName,
+	keyOtherStatus: keyStatus,
+	"scope.name":   span.KeyScopeName, "otel.library.name": span.KeyScopeName,
 	"scope.version": keyScopeVersion, "otel.library.version": keyScopeVersion,
 }
 
@@ -91,14 +92,45 @@ const (
 	onlyRegenerated
 )
 
-// takeDerivedTags replaces the tags that are no attributes by the filters that they stand for.
-func (q *search) takeDerivedTags() (from source, _ error) {
+// madeKeys are those of the tags that Jaeger derives, or that regeneration adds. Such a tag is never empty, so an empty value asks for any.
+var madeKeys = []string{keyError, keyKind, keyStatus, keyScopeVersion, keyTraceState, span.KeyScopeName, span.KeyStatusMessage, regen.KeyCoarsened, regen.KeyFragment, regen.KeyUnpaired}
+
+// readings returns the searches whose traces together answer q, the usual one first.
+//
+// A span shows the tags for its kind and status either because of those fields, or because it has such an attribute, as OpenTracing's
+// shims give it. A filter on a field is far quicker than a test of each trace, so each way is a search of its own.
+func (q *search) readings() (all []search, from source, _ error) {
+	choices := [][]string{nil}
+	for _, key := range slices.Sorted(maps.Keys(q.tags)) {
+		if q.tags[key] != "" && (key == keyKind || cmp.Or(otherKeys[key], key) == keyStatus) {
+			for _, literal := range choices {
+				choices = append(choices, append(slices.Clip(literal), key))
+			}
+		}
+	}
+	for _, literal := range choices {
+		one := *q
+		var err error
+		if from, err = one.takeDerivedTags(literal); err != nil {
+			return nil, from, err
+		}
+		if !slices.ContainsFunc(all, func(other search) bool { return maps.Equal(other.tags, one.tags) }) {
+			all = append(all, one)
+		}
+	}
+	return all, from, nil
+}
+
+// takeDerivedTags replaces the tags that are no attributes by the filters that they stand for. It leaves those with some keys as they are.
+func (q *search) takeDerivedTags(literal []string) (from source, _ error) {
 	given := q.tags
 	q.tags = map[string]string{}
 	for _, key := range slices.Sorted(maps.Keys(given)) {
 		value := given[key]
 		yes, notBool := strconv.ParseBool(value)
 		switch own := strings.TrimPrefix(key, resourcePrefix); {
+		case slices.Contains(literal, key):
+			q.tags[key] = value
 		case own == regen.KeySynthetic && value != "":
 			if notBool != nil {
 				return from, fmt.Errorf("%w: %s must be true or false", query.ErrInvalid, key)
@@ -119,6 +151,8 @@ func (q *search) takeDerivedTags() (from source, _ error) {
 		case cmp.Or(otherKeys[key], key) == keyStatus && q.takeStatus(value):
 		case key == keyKind && query.IsKind(kindOf(value)):
 			q.Kind = kindOf(value)
+		case value == "" && !slices.Contains(madeKeys, cmp.Or(otherKeys[key], key)):
+			q.tags[key] = values.EmptyText
 		default:
 			q.tags[key] = value
 		}
@@ -149,7 +183,7 @@ func (q *search) attributes(derived bool) (found map[string]string, whole bool) 
 	for key, value := range q.tags {
 		own, ofResource := strings.CutPrefix(key, resourcePrefix)
 		switch {
-		case key == keyError && value == "", slices.Contains([]string{keyStatus, keyKind, keyTraceState, regen.KeyCoarsened, regen.KeyFragment, regen.KeyUnpaired}, key):
+		case value == "" && slices.Contains([]string{keyError, keyStatus, keyKind}, key), slices.Contains([]string{keyTraceState, regen.KeyCoarsened, regen.KeyFragment, regen.KeyUnpaired}, key):
 			whole = false
 		case derived && ofResource:
 			found[own], whole = value, false
@@ -208,10 +242,8 @@ func (at located) hasAll(wanted map[string]string) bool {
 	}
 	for key, value := range wanted {
 		among := func(tags []tag, key string) bool {
-			hidden := values.Tag{Key: modelKey(key), Value: value}.HiddenIn
-			return slices.ContainsFunc(tags, func(t tag) bool {
-				return t.Key == key && (value == "" || slices.Contains(t.texts, value) || slices.ContainsFunc(t.texts, hidden))
-			})
+			passes := values.Tag{Key: modelKey(key), Value: value}.Test()
+			return slices.ContainsFunc(tags, func(t tag) bool { return t.Key == key && passes(t.sent) })
 		}
 		own, ofResource := strings.CutPrefix(key, resourcePrefix)
 		dimension, want := span.AsDimension(key, value)

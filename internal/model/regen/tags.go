@@ -1,7 +1,6 @@
 package regen
 
 import (
-	"encoding/json"
 	"math"
 	"slices"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	spans "tracefold/internal/span/search"
 )
 
 // UnknownOld is why a search by tags may miss spans of a model of version 2.
@@ -31,7 +31,7 @@ func (s *search) tagged(op *opView) *tagged {
 				continue
 			}
 			if key, value := span.AsDimension(tag.Key, tag.Value); value == "" || value != op.row.Value(key) {
-				t.tags, t.never = append(t.tags, tag), t.never || span.IsOwnValue(tag.Key) && rulesOut(op.row.Value(tag.Key), tag.Value)
+				t.tags, t.never = append(t.tags, tag), t.never || span.IsOwnValue(tag.Key) && rulesOut(op.row.Value(tag.Key), tag.Text())
 			}
 		}
 		s.byRow[op] = t
@@ -39,22 +39,9 @@ func (s *search) tagged(op *opView) *tagged {
 	return t
 }
 
-// rulesOut reports whether a dimension's value shows that its attribute has no such text. That of an array is its elements, joined.
+// rulesOut reports whether a dimension's value shows that its attribute has no such text. One that was cut short may lack an array's last elements.
 func rulesOut(dimension, text string) bool {
-	if dimension == "" || strings.Contains(dimension, text) || len(text) >= span.MaxDimensionBytes {
-		return false
-	}
-	if strings.Contains(dimension, "…") {
-		return false // it may lack an array's last elements
-	}
-	var elements []any
-	if !strings.HasPrefix(text, "[") || json.Unmarshal([]byte(text), &elements) != nil {
-		return true
-	}
-	return slices.ContainsFunc(elements, func(element any) bool {
-		text, isText := element.(string)
-		return isText && !strings.Contains(dimension, text)
-	})
+	return dimension != "" && len(text) < span.MaxDimensionBytes && !strings.Contains(dimension, "…") && !spans.ValueOf(text).MayBeIn(dimension)
 }
 
 var noMatch = &values.Verdict{}

@@ -7,7 +7,10 @@ import (
 	"strconv"
 	"strings"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
+
 	"tracefold/internal/span"
+	"tracefold/internal/span/search"
 )
 
 // Tag is a key of a span, its scope or its resource, and a value as text. An empty one stands for any.
@@ -41,17 +44,32 @@ func (t Tag) names(key string) bool {
 	return key == span.Shorten(t.Key, span.KeyLimit(t.Key)) || scoped && key == span.Shorten(span.ScopePrefix+t.Key, span.KeyLimit(key))
 }
 
-// Matches reports whether a pair has the tag's key, and its value either whole or as an array's element.
-func (t Tag) Matches(p *span.Pair) bool {
-	want := t.Value
-	switch want {
-	case EmptyText:
-		want = ""
+// Text returns the text that a tag asks for, unless it asks for any.
+func (t Tag) Text() string { return strings.TrimPrefix(t.Value, EmptyText) }
+
+// Matches reports whether a pair has the tag's key and its value.
+func (t Tag) Matches(p *span.Pair) bool { return t.names(p.Key) && t.valueTest()(p) }
+
+func (t Tag) valueTest() func(*span.Pair) bool {
+	switch t.Value {
+	case "":
+		return func(*span.Pair) bool { return true }
 	case unconventional:
-		return t.names(p.Key) && !slices.Contains(span.ConventionalEvents, p.Value)
+		return func(p *span.Pair) bool { return !slices.Contains(span.ConventionalEvents, p.Value) }
 	}
-	return t.names(p.Key) && (t.Value == "" || p.Opaque && standsFor(p, want) || !p.Opaque &&
-		(p.Text() == want || p.Type != span.TypeString && Text(p) == want || slices.ContainsFunc(p.Elements(), t.Matches)))
+	text, want := t.Text(), search.ValueOf(t.Text())
+	return func(p *span.Pair) bool {
+		if p.Opaque {
+			return standsFor(p, text)
+		}
+		return want.Matches(Value(p)) || text != "" && p.Text() == text // as a dimension shows an array
+	}
+}
+
+// Test returns a test of an attribute of a decoded span, which may be real or regenerated. The caller has found it by the tag's key.
+func (t Tag) Test() func(pcommon.Value) bool {
+	want := search.ValueOf(t.Text())
+	return func(v pcommon.Value) bool { return t.Value == "" || want.Matches(v) || t.HiddenIn(v.AsString()) }
 }
 
 // Why a search cannot know whether some spans match.
@@ -92,7 +110,7 @@ func (s *Search) pairs(tag Tag) []presence {
 	if ok {
 		return found
 	}
-	found = make([]presence, len(s.table.pairs))
+	found, matches := make([]presence, len(s.table.pairs)), tag.valueTest()
 	for _, k := range s.table.keys {
 		pairs := s.table.pairs[k.first:k.end]
 		if !tag.names(pairs[0].Key) {
@@ -100,12 +118,12 @@ func (s *Search) pairs(tag Tag) []presence {
 		}
 		var kept []span.Type
 		for _, p := range pairs {
-			if tag.Matches(p) && !slices.Contains(kept, p.Type) {
+			if matches(p) && !slices.Contains(kept, p.Type) {
 				kept = append(kept, p.Type)
 			}
 		}
 		for i, p := range pairs {
-			if tag.Matches(p) {
+			if matches(p) {
 				found[int(k.first)+i] = has
 			} else if isRemainder(p) && (len(kept) == 0 || k.short || p.Type == span.TypeOther || !slices.Contains(kept, p.Type) && canSpell(p.Type, tag.Value)) {
 				found[int(k.first)+i] = mayHave

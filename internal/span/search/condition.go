@@ -84,6 +84,11 @@ func (c *compiler) comparison(cond Condition) (test, error) {
 	switch {
 	case !utf8.ValidString(cond.Key) || !utf8.ValidString(cond.Value):
 		return test{}, errors.New("keys and values must be UTF-8")
+	case (cond.Op == Matches || cond.Op == NotMatches) && !c.growth.Add(cond.Value, MaxPatternGrowth):
+		return test{}, fmt.Errorf("repeats and classes may add %d characters to a query's regular expressions", MaxPatternGrowth)
+	case cond.Field == Attribute && strings.HasPrefix(cond.Key, span.ScopePrefix): // as models and pages name a scope's attribute
+		cond.Field, cond.Key = OfLibrary, strings.TrimPrefix(cond.Key, span.ScopePrefix)
+		return c.attribute(cond, record.OnScope)
 	case isAttribute:
 		return c.attribute(cond, in)
 	case (cond.Key != "") != (cond.Field == Dimension):
@@ -124,9 +129,13 @@ func (c *compiler) attribute(cond Condition, in record.Places) (test, error) {
 	}
 	passes := func(_ string, value record.Scalar) bool { return want.passes(value) }
 	t := test{passes: func(v *record.View) bool { return v.Has(in, cond.Key, passes) }, plan: want.plan(cond.Key), cost: 1}
-	if want.negated {
+	if want.value.whole != nil {
+		inside, whole := t.passes, want.value.wholeTest(cond.Field, cond.Key)
+		t.passes, t.plan = func(v *record.View) bool { return inside(v) || whole.passes(v) }, anyOf(t.plan, whole.plan)
+	}
+	if has := t.passes; want.negated {
 		always := func(string, record.Scalar) bool { return true }
-		t.passes = func(v *record.View) bool { return v.Has(in, cond.Key, always) && !v.Has(in, cond.Key, passes) }
+		t.passes, t.plan = func(v *record.View) bool { return v.Has(in, cond.Key, always) && !has(v) }, Plan{}
 	}
 	return t, nil
 }

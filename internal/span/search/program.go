@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tracefold/internal/base/patterns"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
@@ -18,6 +19,8 @@ const (
 	MaxSets       = 16
 	MaxConditions = 128
 	MaxQueryBytes = 6000
+	// Every edge compiles a query's regular expressions, and their size also sets the time for each span. See patterns.Growth.
+	MaxPatternGrowth = 20_000
 )
 
 // Sought is a query over a time. Only spans that are counted in that time are in its sets.
@@ -55,6 +58,7 @@ type compiler struct {
 	*Program
 	dropKeys   []string
 	conditions int
+	growth     patterns.Growth
 }
 
 // Compile checks a query. No span has an attribute with one of dropKeys, and no Plan asks about one.

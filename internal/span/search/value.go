@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"tracefold/internal/span"
@@ -15,8 +14,8 @@ import (
 // wanted is the right side of a comparison.
 type wanted struct {
 	passes  func(record.Scalar) bool
-	negated bool            // the comparison wants no value to pass
-	equals  []record.Scalar // if the comparison is Equal
+	negated bool  // the comparison wants no value to pass
+	value   Value // if the comparison is Equal or NotEqual
 }
 
 // orders says which results of cmp.Compare each comparison accepts.
@@ -48,28 +47,22 @@ func compare(cond Condition) (w wanted, _ error) {
 		}
 		w.passes = func(s record.Scalar) bool { return s.Type == span.TypeString && re.MatchString(s.Text) }
 		return w, err
-	case NotEqual:
-		accepts = orders[Equal]
 	}
 	if accepts == nil {
 		return w, fmt.Errorf("there is no comparison %.40q", cond.Op)
 	}
-	values := readings(cond.Value, cond.Type)
-	if len(values) == 0 {
+	value := valueOf(cond.Value, cond.Type)
+	if len(value.readings) == 0 {
 		return w, fmt.Errorf("%.40q is not a value of the type %.40q", cond.Value, cond.Type)
 	}
-	if cond.Op == Equal {
-		for _, value := range values {
-			w.equals = append(w.equals, value.equals()...)
-		}
-	} else if cond.Op != NotEqual { // "9" is less than 10
-		values = values[len(values)-1:]
+	if cond.Op == Equal || cond.Op == NotEqual {
+		w.value, w.passes = value, value.isScalar
+		return w, nil
 	}
+	bound := value.readings[len(value.readings)-1] // "9" is less than 10
 	w.passes = func(s record.Scalar) bool {
-		return slices.ContainsFunc(values, func(value reading) bool {
-			order, ok := value.orderOf(s)
-			return ok && accepts(order)
-		})
+		order, ok := bound.orderOf(s)
+		return ok && accepts(order)
 	}
 	return w, nil
 }
@@ -108,12 +101,8 @@ func readings(text string, typ Type) (values []reading) {
 
 // plan returns what an index can tell of the comparison, for a value under a key, or if that is empty, under any.
 func (w wanted) plan(key string) Plan {
-	if w.equals == nil {
+	if w.value.readings == nil || w.negated {
 		return Plan{}
 	}
-	var terms []Plan
-	for _, value := range w.equals {
-		terms = append(terms, Plan{Op: PlanTerm, Term: record.TermOf(key, value), AnyKey: key == ""})
-	}
-	return anyOf(terms...)
+	return w.value.plan(key)
 }

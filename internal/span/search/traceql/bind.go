@@ -90,6 +90,16 @@ func Required(q *search.Query) []search.Condition {
 	return append(Required(q.Left), Required(q.Right)...)
 }
 
+// LastRequired returns the conditions of one of the Required sets. It prefers the right side, whose spans are the ones selected.
+func LastRequired(q *search.Query) (c search.Condition) {
+	for _, set := range Required(q) {
+		if len(Terms(set)) > 0 {
+			c = set
+		}
+	}
+	return c
+}
+
 // Facts are values of the fields that package search lacks, as search.Condition.TextTest takes them.
 type Facts map[search.Field]string
 

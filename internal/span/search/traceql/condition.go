@@ -81,6 +81,11 @@ func isValue(t token) bool {
 	return t.kind == number || t.kind == quoted || slices.Contains(keywords, t.text)
 }
 
+var intrinsicNames = strings.Join(slices.Sorted(maps.Keys(Intrinsics)), ", ")
+
+// unsupported are the other intrinsics of TraceQL whose names have no colon. No hint may send their users to an attribute of that name, which would match nothing.
+var unsupported = []string{"childCount", "nestedSetLeft", "nestedSetRight", string(nestedSetParent), "parent"}
+
 func (p *parser) field(t token) Field {
 	f, ok := Intrinsics[t.text]
 	if t.kind == attribute {
@@ -89,18 +94,29 @@ func (p *parser) field(t token) Field {
 	switch {
 	case t.kind == attribute && t.value == "":
 		p.fail(t, "an attribute needs a key")
+	case ok && t.kind == attribute && isIntrinsic(t):
+		p.fail(t, `%.60s is a field of TraceQL and not an attribute; write it without %[2]s., or for an attribute with that key, write %[2]s."%.60[1]s"`, t.value, t.scope)
 	case ok:
 	case t.scope == "parent":
 		p.fail(t, "tracefold does not support the scope parent; write { the parent's conditions } > { the child's }")
 	case t.kind == attribute:
 		p.fail(t, "an attribute needs a scope or a dot in front, like span.%.60s, resource.%.60[1]s or .%.60[1]s", t.text)
+	case t.kind == word && (strings.Contains(t.text, ":") || slices.Contains(unsupported, t.text)):
+		p.fail(t, "tracefold does not support the field %.60s. Besides attributes, it has %s", t.text, intrinsicNames)
 	case t.kind == word && !isValue(t):
 		p.fail(t, "tracefold does not support the field %.60s here. An attribute is written like span.%.60[1]s, and the other fields are %s",
-			t.text, strings.Join(slices.Sorted(maps.Keys(Intrinsics)), ", "))
+			t.text, intrinsicNames)
 	default:
 		p.unexpected(t, "a field, like name or span.http.route")
 	}
 	return f
+}
+
+// isIntrinsic reports whether an attribute's key is written like an intrinsic with a scope, as in span.link:traceID.
+func isIntrinsic(t token) bool {
+	scope, _, hasColon := strings.Cut(t.value, ":")
+	_, isScope := scopes[scope]
+	return hasColon && scope != "" && (isScope || scope == "trace") && !strings.Contains(t.text, `"`)
 }
 
 // number returns a number as package search reads it, or a duration as a number of nanoseconds.

@@ -20,6 +20,8 @@ var mistakes = map[string]string{
 	`{ nestedSetParent = 4 }`: "for roots", `{} &>> {}`: "the operator &>>", `{} !> {}`: "the operator !>", `{} | by(name)`: "the function by", `{} | compare({})`: "the function compare",
 	`({} | count() > 1) && {}`: "pipeline in parentheses", `{} | {}`: "after |", `{} | rate() | topk(3)`: "after a metrics function", `{} | count()`: "needs a comparison", `{} | avg(name) > 1`: "takes the duration",
 	`{} | quantile_over_time(duration, 99)`: "from 0 to 1", `{} | quantile_over_time(duration)`: "needs ,", `{} | max_over_time(.size)`: "only of the duration", `{} {}`: "an operator", `{} with (a)`: "needs =",
+	`{ link:traceID = "1" }`: "link:traceID. Besides attributes", `{ childCount > 1 }`: "childCount. Besides attributes", `{ span.link:traceID = "1" }`: "not an attribute",
+	`{ .a =~ "(` + strings.Repeat("x", 100) + `){1000}" }`: "may add 20000",
 	"{ .a = \"\xff\" }": "UTF-8", strings.Repeat("(", MaxBytes): "the query ends", "{" + strings.Repeat("!", MaxBytes-1): "the query ends", strings.Repeat(" ", MaxBytes+1): "may have 8192",
 }
 
