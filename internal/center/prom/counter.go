@@ -131,6 +131,9 @@ func (src *source) warnOfBadClocks(ctx context.Context, q query.SumsQuery, g gro
 // add slides over a track, and adds its value in each stretch to its series.
 func (t *table) add(g group, tr *track) error {
 	const cellBytes = 48
+	if t.rows.job.refuses(tr.Labels) {
+		return nil
+	}
 	var grown int
 	key := t.rows.series(tr.Labels)
 	if t.s.keeps(labelRegion) {

@@ -16,8 +16,8 @@ import (
 	"tracefold/internal/span"
 )
 
-// targetLabels are those that Prometheus adds to what it scrapes. Shared dashboards filter by them, and no series here has them.
-var targetLabels = []string{"job", "instance"}
+// targetLabels are those that Prometheus adds to what it scrapes. Shared dashboards filter by them.
+var targetLabels = []string{labelJob, "instance"}
 
 // fixedLabels is every label that is not a dimension's.
 var fixedLabels = func() []string {
@@ -136,29 +136,12 @@ func (src *source) dropAllNames(e parser.Expr) {
 // anyLabel is one that no query can name.
 const anyLabel = ""
 
-// checkLabels refuses a filter on a label that a metric cannot have. In Prometheus it would
-// quietly match everything or nothing, and an alert with it would never fire.
-func (src *source) checkLabels(ctx context.Context, s *selector) error {
-	i := slices.IndexFunc(catalog, func(m *metric) bool { return m.name == s.matchers.only(labelName) })
-	if i < 0 || catalog[i].dialect == nil {
-		return nil
-	}
-	dims, err := src.dimensions(ctx, s, catalog[i])
-	known := slices.Concat(catalog[i].labelNames()[1:], slices.Sorted(maps.Keys(dims)))
-	for _, m := range s.matchers {
-		harmless := m.Name == labelName || slices.Contains(targetLabels, m.Name) || s.matchers.test(m.Name) == nil || m.Type == labels.MatchEqual && m.Value == ""
-		if err == nil && !harmless && !slices.Contains(known, m.Name) {
-			return fmt.Errorf("%w: %s has no label %.80q; it has %s", query.ErrInvalid, catalog[i].name, m.Name, strings.Join(known, ", "))
-		}
-	}
-	return err
-}
-
 // rows is the part of the sums that a selector reads, and what to call its columns.
 type rows struct {
 	query.SumsQuery
 	dialect
 	kept dimensions
+	job  *byJob // nil unless the selector needs that label
 }
 
 // services returns the rows of the services that a selector names.
@@ -170,14 +153,20 @@ func (s *selector) services(m *metric) *rows {
 			r.Table, r.service, r.name = sums.Callers, r.name, r.service
 		}
 	}
-	r.Service, r.MatchService, r.MatchKey = s.matchers.only(r.service), s.matchers.test(r.service), fmt.Sprint(r.service, s.matchers.of(r.service))
+	r.Service, r.MatchService, r.MatchKey = s.matchers.only(r.service), s.matchers.test(r.service), fmt.Sprint(r.service, s.matchers.of(r.service), s.matchers.of(labelJob))
+	if m.hasJob() {
+		r.MatchService = s.mayRunJob(r.MatchService)
+	}
 	return r
 }
 
 // rows returns nil if the selector can match none.
 func (src *source) rows(ctx context.Context, s *selector, m *metric) (*rows, error) {
 	dims, err := src.dimensions(ctx, s, m)
-	names := m.labelNames()
+	names, jobs := m.labelNames(), m.hasJob() && slices.Contains(src.named, labelJob)
+	if jobs {
+		names = append(names, labelJob)
+	}
 	if err != nil || slices.ContainsFunc(s.matchers, func(x *labels.Matcher) bool {
 		return dims[x.Name] == "" && !slices.Contains(names, x.Name) && !x.Matches("")
 	}) {
@@ -216,6 +205,10 @@ func (src *source) rows(ctx context.Context, s *selector, m *metric) (*rows, err
 			r.kept[label], r.ByDimensions = key, append(r.ByDimensions, key)
 		}
 	}
+	if jobs {
+		r.kept[labelJob] = jobKey
+		r.readJobs(s)
+	}
 	return r, nil
 }
 
@@ -224,7 +217,7 @@ func (r *rows) series(l query.Labels) query.Labels {
 	if l.Unknown, l.Weight = false, 0; r.edges {
 		l.Kind = span.Kind(slices.Index(r.kinds, r.kindLabel(l.Kind)))
 	}
-	return l
+	return r.job.series(l)
 }
 
 func (r *rows) labels(b *labels.Builder, l query.Labels) {

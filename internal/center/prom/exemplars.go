@@ -94,15 +94,17 @@ func (s *Server) exemplarsOf(ctx context.Context, m *metric, ms matchers, named 
 		return (failed && takesFailed || !failed && takesOthers) && ms.allow(m.service, service) && ms.allow(m.dialect.name, operation)
 	}
 	q.Takes = func(e archive.Example) bool {
-		series := m.seriesOf(e, dims)
+		series := m.seriesOf(e, dims, named)
 		return !slices.ContainsFunc(ms, func(x *labels.Matcher) bool { return x.Name != labelBound && !x.Matches(series.Get(x.Name)) })
 	}
+	ctx, done := s.data.Answering(ctx) // so that the traces which are read count as memory
+	defer done()
 	found, err := s.cfg.Examples(ctx, q)
 	if errors.Is(err, query.ErrForbidden) {
 		return all, nil
 	}
 	for _, e := range found {
-		series := m.seriesOf(e, dims)
+		series := m.seriesOf(e, dims, named)
 		i := slices.IndexFunc(all, func(other exemplarSeries) bool { return labels.Equal(other.Labels, series) })
 		if i < 0 {
 			i, all = len(all), append(all, exemplarSeries{Labels: series})
@@ -117,12 +119,15 @@ func (s *Server) exemplarsOf(ctx context.Context, m *metric, ms matchers, named 
 }
 
 // seriesOf returns the labels of the series that counts a real span, but for a bucket's bound.
-func (m *metric) seriesOf(e archive.Example, dims dimensions) labels.Labels {
+func (m *metric) seriesOf(e archive.Example, dims dimensions, named []string) labels.Labels {
 	b := labels.NewBuilder(labels.FromStrings(labelName, m.name, labelRegion, e.Region))
 	b.Set(m.service, archive.ServiceOf(e.Resource)).Set(m.dialect.name, record.OperationName(e.Span.Name()))
 	b.Set(labelKind, m.kindLabel(span.Kind(e.Span.Kind()))).Set(labelStatus, statusLabel(e.Status())).Set(labelNested, nestedLabel(e.Nested))
 	for label, key := range dims {
 		b.Set(label, archive.Dimension(e.Resource, e.Scope, e.Span, key))
+	}
+	if slices.Contains(named, labelJob) {
+		b.Set(labelJob, jobOf(archive.Dimension(e.Resource, e.Scope, e.Span, span.DimNamespace), archive.ServiceOf(e.Resource)))
 	}
 	return b.Labels()
 }

@@ -127,11 +127,11 @@ func (f *finder) region(ctx context.Context, s *selector, r *ledger.Region) erro
 			bounds = s.bounds(m)
 		}
 		for _, series := range known[read] {
-			if series.Unjudged {
+			if series.Unjudged || rows.job.refuses(series.Labels) {
 				continue
 			}
 			series.Region = r.Name
-			b := s.labels(m, rows, series.Labels)
+			b := s.labels(m, rows, rows.job.series(series.Labels))
 			for _, le := range bounds {
 				if err := f.add(s, b.Set(labelBound, le.label)); err != nil || f.full() {
 					return err
@@ -228,7 +228,9 @@ func (s *Server) labelNames(r *http.Request) (*reply, error) {
 				if err != nil {
 					return nil, err
 				}
-				names = slices.AppendSeq(append(names, m.labelNames()...), maps.Keys(dims))
+				if names = slices.AppendSeq(append(names, m.labelNames()...), maps.Keys(dims)); m.hasJob() {
+					names = append(names, labelJob)
+				}
 			}
 		}
 		return names, nil

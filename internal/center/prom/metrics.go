@@ -158,7 +158,7 @@ func (m *metric) labelNames() []string {
 // mayHave reports whether a label is one of m's, or may be that of a dimension of it.
 func (m *metric) mayHave(label string) bool {
 	if slices.Contains(fixedLabels, label) || m.dialect == nil {
-		return slices.Contains(m.labelNames(), label)
+		return slices.Contains(m.labelNames(), label) || label == labelJob && m.hasJob()
 	}
 	return m.edges == (callDimensions[label] != "")
 }
@@ -169,6 +169,9 @@ type matchers []*labels.Matcher
 func newMatchers(given []*labels.Matcher) matchers {
 	ms := slices.Clone(given)
 	for i, m := range ms {
+		if m.Name == labelJob && m.Value == "" && m.Matches("") { // every span has a job, so this is a dashboard's variable that is not set
+			ms[i] = labels.MustNewMatcher(labels.MatchRegexp, labelJob, ".*")
+		}
 		asSet, exact := map[labels.MatchType]labels.MatchType{labels.MatchEqual: labels.MatchRegexp, labels.MatchNotEqual: labels.MatchNotRegexp}[m.Type]
 		if !exact || len(m.Value) <= span.MaxDimensionBytes {
 			continue

@@ -133,6 +133,9 @@ func (s *Server) prepare(ctx context.Context, src *source, q Query) (prepared pr
 	if err := src.name(ctx, namedLabels(statement.Expr)); err != nil {
 		return nil, err
 	}
+	if err := src.checkGroupings(ctx, statement.Expr); err != nil {
+		return nil, err
+	}
 	src.dropAllNames(statement.Expr)
 	src.rewrite(&statement.Expr)
 	src.expr = statement.Expr

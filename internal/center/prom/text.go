@@ -2,10 +2,8 @@ package prom
 
 import (
 	"fmt"
-	"regexp"
-	"regexp/syntax"
-	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
@@ -48,26 +46,25 @@ func checkTexts(texts ...string) error {
 	return nil
 }
 
-type patternGrowth int
-
-// wideRange matches the end of a range that may reach past ASCII.
-var wideRange = regexp.MustCompile(`-(?:\\x\{|[^\x00-\x7f])`)
+type patternGrowth struct{ patterns.Growth }
 
 func (g *patternGrowth) add(text string) error {
-	const unicodeClass, foldedRange = 128, 10_000 // each costs the parser as much as so many instructions do
-	n := int(*g) + unicodeClass*(strings.Count(text, `\p`)+strings.Count(text, `\P`))
-	if patterns.IgnoresCase(text) && strings.Contains(text, "[") {
-		n += foldedRange * len(wideRange.FindAllStringIndex(text, maxPatternGrowth/foldedRange+1))
-	}
-	if n <= maxPatternGrowth {
-		if tree, err := syntax.Parse(text, syntax.Perl); err == nil {
-			n += max(patterns.Instructions(tree)-2*len(text), 0)
-		}
-	}
-	if *g = patternGrowth(n); n > maxPatternGrowth {
+	if !g.Add(text, maxPatternGrowth) {
 		return fmt.Errorf("%w: repeats and classes add over %d characters to its patterns", query.ErrLimit, maxPatternGrowth)
 	}
 	return nil
+}
+
+// ParseSelector reads one selector of series under the limits of a query.
+func ParseSelector(text string) ([]*labels.Matcher, error) {
+	if err := checkTexts(text); err != nil {
+		return nil, err
+	}
+	given, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
+	}
+	return given, nil
 }
 
 // formatted returns an expression on several lines. That takes time with the square of its depth, so a very deep one stays on one.
