@@ -87,23 +87,33 @@ func (a *Archive) Examples(ctx context.Context, q ExampleQuery) ([]Example, erro
 
 func (r *reading) example(ctx context.Context, q ExampleQuery, part Query) Example {
 	for _, id := range r.slowestTraces(ctx, q, part) {
-		t, _, _ := r.trace(ctx, id, nil)
-		if t == nil || ctx.Err() != nil {
+		if e := r.exampleIn(ctx, id, q, part); e.Region != "" {
+			return e
+		}
+	}
+	return Example{}
+}
+
+// exampleIn passes over a trace that is too large to show, since its link would lead to an error.
+func (r *reading) exampleIn(ctx context.Context, id span.TraceID, q ExampleQuery, part Query) Example {
+	held := query.HoldInTurn(ctx)
+	defer held.Release()
+	t, _, _ := r.trace(ctx, id, held)
+	if t == nil || ctx.Err() != nil || t.ShownBytes() > held.Limit() {
+		return Example{}
+	}
+	served := (&Query{Filter: query.Filter{Kind: query.Served}}).SpanFilter(t.Parts)
+	for _, e := range slowestFirst(t) {
+		end := int64(e.Span.EndTimestamp())
+		if !part.overlaps(end, end) || !q.May(ServiceOf(e.Resource), record.OperationName(e.Span.Name()), pspan.Failed(e.Span), e.Duration()) {
 			continue
 		}
-		served := (&Query{Filter: query.Filter{Kind: query.Served}}).SpanFilter(t.Parts)
-		for _, e := range slowestFirst(t) {
-			end := int64(e.Span.EndTimestamp())
-			if !part.overlaps(end, end) || !q.May(ServiceOf(e.Resource), record.OperationName(e.Span.Name()), pspan.Failed(e.Span), e.Duration()) {
-				continue
-			}
-			if e.Nested = span.Kind(e.Span.Kind()).Serves() && !served(e.Region, e.Resource, e.Scope, e.Span); q.Takes(e) {
-				kept := Example{e.Region, pcommon.NewResource(), pcommon.NewInstrumentationScope(), ptrace.NewSpan(), e.Nested} // a copy, so that the trace can be freed
-				e.Resource.CopyTo(kept.Resource)
-				e.Scope.CopyTo(kept.Scope)
-				e.Span.CopyTo(kept.Span)
-				return kept
-			}
+		if e.Nested = span.Kind(e.Span.Kind()).Serves() && !served(e.Region, e.Resource, e.Scope, e.Span); q.Takes(e) {
+			kept := Example{e.Region, pcommon.NewResource(), pcommon.NewInstrumentationScope(), ptrace.NewSpan(), e.Nested} // a copy, so that the trace can be freed
+			e.Resource.CopyTo(kept.Resource)
+			e.Scope.CopyTo(kept.Scope)
+			e.Span.CopyTo(kept.Span)
+			return kept
 		}
 	}
 	return Example{}
@@ -140,7 +150,7 @@ func (r *reading) slowestTraces(ctx context.Context, q ExampleQuery, part Query)
 		for _, row := range ix.rows {
 			for _, s := range row.spans {
 				op := &ix.ops[s.op]
-				if (q.Service == "" || op.service == q.Service) && part.overlaps(s.end, s.end) && part.takes(row.region, row.kinds) &&
+				if part.Passes(op.service, op.name, s.failed, time.Duration(s.duration)) && part.overlaps(s.end, s.end) && part.takes(row.region, row.kinds) &&
 					q.May(op.service, op.name, s.failed, time.Duration(s.duration)) {
 					longest[row.trace] = max(longest[row.trace], s.duration)
 				}

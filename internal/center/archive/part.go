@@ -51,11 +51,14 @@ func encodeOTLP(td ptrace.Traces) []byte {
 	return b
 }
 
+// Encoded returns all the spans as protobuf requests.
+func (p Part) Encoded() [][]byte { return append([][]byte{encodeOTLP(p.Traces)}, p.packed...) }
+
 // OTLP returns all the spans as one protobuf request, which is what requests make that follow each other.
 func (t *Trace) OTLP() []byte {
 	var pieces [][]byte
 	for _, p := range t.Parts {
-		pieces = append(append(pieces, encodeOTLP(p.Traces)), p.packed...)
+		pieces = append(pieces, p.Encoded()...)
 	}
 	return slices.Concat(pieces...)
 }

@@ -31,6 +31,8 @@ type Query struct {
 	Match                    func(*Trace) bool // a last filter, on the whole trace
 	Limit                    int               // query.DefaultTraces; at most MaxTraces
 	Bare                     bool              // the traces are returned without their Parts
+	// Within, if set, is when the search ends with what it has, and a note. It then reads the recalled traces first, since someone has asked for those before.
+	Within time.Duration
 
 	known *sums.Known // which receive spans are empty polls; Search sets it
 }

@@ -140,7 +140,7 @@ func (s *ringSearch) gather(ctx context.Context, hits []hit) (matches []*Match, 
 			if m.Listed = (Listed{m.Trace.Summary, m.Trace.Notes}); s.Match != nil && !s.Match(m.Trace) {
 				m = nil
 			} else if s.Bare {
-				held.Count(-m.Trace.ShownBytes() / 2)
+				held.Count(-b.kept)
 				m.Trace.Parts = nil
 			}
 		}
@@ -171,9 +171,13 @@ func (s *ringSearch) assemble(h hit, replies []reply, held *query.Reservation) (
 	if t == nil || len(selected) == 0 && !h.sure {
 		return nil, nil
 	}
+	return newMatch(t, Listed{t.Summary, t.Notes}, selected), b
+}
+
+func newMatch(t *Trace, listed Listed, selected []search.Span) *Match {
 	matched := []MatchedSpan{}
 	for _, s := range selected[:min(len(selected), shownMatches)] {
 		matched = append(matched, MatchedSpan{fmt.Sprintf("%016x", s.ID), s.Service, s.Name, time.Unix(0, s.Start).UTC(), time.Duration(max(s.End-s.Start, 0))})
 	}
-	return &Match{Listed: Listed{t.Summary, t.Notes}, Trace: t, Matches: len(selected), Matched: matched}, b
+	return &Match{Listed: listed, Trace: t, Matches: len(selected), Matched: matched}
 }

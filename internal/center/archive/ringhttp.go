@@ -19,7 +19,7 @@ import (
 	"tracefold/internal/span/search"
 )
 
-// SearchPath searches every span that the regions hold.
+// SearchPath searches every span that the regions hold, and then the traces that the center stores.
 const SearchPath = "/tracefold/v1/search"
 
 // progressStall is how long a search waits for a client that reads nothing.
@@ -136,7 +136,7 @@ func (a *Archive) serveRings(w http.ResponseWriter, r *http.Request, f query.Fil
 	if stream {
 		q.Progress = func(results *RingResults) { send(results) }
 	}
-	switch results, err := a.SearchRings(ctx, q); {
+	switch results, err := a.searchEverywhere(ctx, q); {
 	case err != nil && sent == nil:
 		return err
 	case err != nil:

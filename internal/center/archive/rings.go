@@ -33,6 +33,12 @@ type RingQuery struct {
 	Progress func(*RingResults)
 }
 
+func (q *RingQuery) limit() int { return cmp.Or(q.Limit, query.DefaultTraces) }
+
+func (q *RingQuery) sought() search.Sought {
+	return search.Sought{Query: q.Query, From: nanoseconds(q.From), To: nanoseconds(q.To)}
+}
+
 // RingResults is the answer to a RingQuery, or the answer so far.
 type RingResults struct {
 	Traces  []*Match        `json:"traces"` // newest first
@@ -53,6 +59,8 @@ type Match struct {
 	Matches  int           `json:"matches"` // how many of its spans the query selects
 	Matched  []MatchedSpan `json:"matched"` // the first few of them
 }
+
+func newestFirst(a, b *Match) int { return b.Start.Compare(a.Start) }
 
 // MatchedSpan is a span that a query selects.
 type MatchedSpan struct {
@@ -104,9 +112,9 @@ func (a *Archive) SearchRings(ctx context.Context, q RingQuery) (*RingResults, e
 	if err := a.allow(ctx, "search the regions"); err != nil {
 		return nil, err
 	}
-	sought := search.Sought{Query: q.Query, From: nanoseconds(q.From), To: nanoseconds(q.To)}
+	sought := q.sought()
 	program, err := search.Compile(sought, nil)
-	q.Limit, q.Budget = cmp.Or(q.Limit, query.DefaultTraces), cmp.Or(q.Budget, DefaultBudget)
+	q.Limit, q.Budget = q.limit(), cmp.Or(q.Budget, DefaultBudget)
 	regions := a.regions()
 	switch unknown := slices.IndexFunc(q.Regions, func(name string) bool { return !slices.Contains(regions, name) }); {
 	case err != nil:
@@ -141,7 +149,7 @@ func timeOf(nanoseconds int64) time.Time {
 // results describes the search as it is now.
 func (s *ringSearch) results(done bool) *RingResults {
 	out := &RingResults{Traces: append(append([]*Match{}, s.found...), s.previews...), Regions: []RegionCovered{}, Done: done, Complete: done, Notes: []string{}}
-	slices.SortStableFunc(out.Traces, func(a, b *Match) int { return b.Start.Compare(a.Start) })
+	slices.SortStableFunc(out.Traces, newestFirst)
 	for _, r := range s.regions {
 		if r.chosen {
 			covered := s.covered(r, done)

@@ -29,7 +29,7 @@ func (a *Archive) lostEntry(o store.Orphan) (*entry, error) {
 	return e, nil
 }
 
-// tendOrphans deals with the nameless files on this node, until there are none.
+// tendOrphans deals with the nameless files on this node. Another node may hand one over at any time.
 func (a *Archive) tendOrphans(ctx context.Context) {
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = salvageEvery {
 		orphans, _ := a.files.OwnOrphans(ctx, prefix) // it fails only as ctx ends
@@ -41,7 +41,7 @@ func (a *Archive) tendOrphans(ctx context.Context) {
 			}
 		}
 		if !lost {
-			return
+			continue
 		}
 		if err := a.salvage(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("Real traces that had lost their entries cannot be named again yet", "error", err)

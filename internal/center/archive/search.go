@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -44,6 +45,8 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 		defer func() { <-a.searching }()
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
+	case <-time.After(cmp.Or(q.Within, math.MaxInt64)):
+		return &Results{Notes: []string{"the center's stored traces were not searched, as other searches were reading them"}}, nil
 	}
 	r, err := a.begin(ctx)
 	if err != nil {
@@ -54,13 +57,14 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 			return nil, err
 		}
 	}
-	s := &storedSearch{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread, room: query.Room(ctx)}
+	s := &storedSearch{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread, room: query.Room(ctx), began: time.Now()}
 	files := slices.DeleteFunc(slices.Clone(r.view.entries), func(e *entry) bool { return !s.promising(e) })
 	slices.Reverse(files)
 	slices.SortStableFunc(files, func(x, y *entry) int { return cmp.Compare(y.LastEnd, x.LastEnd) }) // they arrive in any order
-	for i := 0; i < len(files) && s.goesOn(ctx, files[i].LastEnd); i++ {
-		s.file(ctx, files[i])
+	if q.Within > 0 {
+		s.files(ctx, slices.DeleteFunc(slices.Clone(files), func(e *entry) bool { return e.Reasons&exact.Recalled == 0 }))
 	}
+	s.files(ctx, files)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -81,6 +85,8 @@ type storedSearch struct {
 	room   int64    // of the answer, before the search
 	large  []*Trace // without their parts: those that no answer has room for
 	err    error
+	began  time.Time
+	late   bool // it ran for longer than Within
 }
 
 // goesOn reports whether to read a trace that has a span with this end, and so starts no later.
@@ -89,13 +95,17 @@ func (s *storedSearch) goesOn(ctx context.Context, end int64) bool {
 		return false
 	}
 	s.short = s.short || s.bytes >= searchBytes
-	return !s.short && s.err == nil && ctx.Err() == nil
+	s.late = s.Within > 0 && time.Since(s.began) > s.Within
+	return !s.short && !s.late && s.err == nil && ctx.Err() == nil
 }
 
 func (s *storedSearch) results() *Results {
 	notes := unreadNotes(s.failed)
 	if s.short {
 		notes = append(notes, "the traces are large, so the search ended early")
+	}
+	if s.late {
+		notes = append(notes, fmt.Sprintf("the search of the center's stored traces stopped after %s", s.Within))
 	}
 	if len(s.large) > 0 {
 		notes = append(notes, fmt.Sprintf("real traces that are too large for this center's memory were left out (%d); for one, %s", len(s.large), s.large[0].elsewhere()))
@@ -139,6 +149,13 @@ func (q *Query) matches(ix *index) (rows []*row) {
 	}
 	slices.SortFunc(rows, func(x, y *row) int { return cmp.Compare(y.spans[0].end, x.spans[0].end) })
 	return rows
+}
+
+// files searches some, which are sorted from new to old.
+func (s *storedSearch) files(ctx context.Context, files []*entry) {
+	for i := 0; i < len(files) && s.goesOn(ctx, files[i].LastEnd); i++ {
+		s.file(ctx, files[i])
+	}
 }
 
 func (s *storedSearch) file(ctx context.Context, e *entry) {

@@ -77,6 +77,7 @@ type builder struct {
 	cut   exact.Kinds
 	bytes int
 	shown int64 // the trace's ShownBytes so far
+	kept  int64 // the memory of parts
 	// held counts what a look-up holds. Once that fails, nothing more is added.
 	held *query.Reservation
 	// dropKeys is by region. A region takes them out of what it sends now, so they matter only for stored pieces.
@@ -115,7 +116,9 @@ func (b *builder) add(region string, pieces []exact.Piece, came interval) {
 			within = interval{p.Arrived, p.Arrived}
 		}
 		td.ResourceSpans().RemoveIf(func(rs ptrace.ResourceSpans) bool { return b.removeSeen(rs, within) })
-		b.held.Count(b.keep(region, td) - guess)
+		kept := b.keep(region, td)
+		b.kept += kept
+		b.held.Count(kept - guess)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"tracefold/internal/center/grafana/tempo/tempotest"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/prom"
+	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
@@ -26,9 +27,15 @@ import (
 
 // grafana serves Tempo's and Prometheus's APIs from the world's real traces, and from a ledger that the test fills.
 func (w *world) grafana() (tempotest.Client, *querytest.Center) {
+	return w.grafanaWithin(query.Limits{})
+}
+
+func (w *world) grafanaWithin(limits query.Limits) (tempotest.Client, *querytest.Center) {
 	data, mux, a := querytest.New(w.t, ledger.Config{Regions: []string{"r1", "r2"}, Window: time.Minute}), http.NewServeMux(), w.archive()
+	data.Engine = query.New(data.Ledger, data.Store, limits)
 	metrics := prom.New(data.Engine, prom.Config{Window: time.Minute, Examples: a.Examples})
 	metrics.Mount(mux)
+	a.Mount(mux, data.Engine, metrics.Unheard)
 	tempo.Mount(mux, grafana.Source{Engine: data.Engine, Metrics: metrics}, a)
 	return tempotest.Client{T: w.t, Handler: mux}, data
 }

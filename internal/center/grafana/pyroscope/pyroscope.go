@@ -29,8 +29,8 @@ func Mount(mux *http.ServeMux, data grafana.Source) {
 	path, h := querierv1connect.NewQuerierServiceHandler(&server{data: data},
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 			return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
-				ctx, done := data.Answering(query.OneSnapshot(ctx))
-				defer done()
+				ctx, cancel := grafana.Limited(query.OneSnapshot(ctx))
+				defer cancel()
 				answer, err := next(ctx, r)
 				if err != nil && connect.CodeOf(err) == connect.CodeUnknown {
 					err = connect.NewError(codeOf(err), err)
@@ -38,13 +38,15 @@ func Mount(mux *http.ServeMux, data grafana.Source) {
 				return answer, err
 			}
 		})))
-	mux.Handle("POST "+path, h)
+	mux.Handle("POST "+path, api.Answering(data.Engine, h))
 }
 
 func codeOf(err error) connect.Code {
 	switch query.HTTPStatus(err) {
 	case http.StatusBadRequest:
 		return connect.CodeInvalidArgument
+	case http.StatusNotFound:
+		return connect.CodeNotFound
 	case http.StatusUnprocessableEntity:
 		return connect.CodeResourceExhausted
 	case http.StatusServiceUnavailable:

@@ -44,8 +44,13 @@ func newCenter(t *testing.T) *center {
 	data.Play("r2", began, 0, 2, script)
 	data.Lose("r2", script.Minute(t, "r2", began, 2))
 	data.Play("r2", began, 3, 4, script)
+	return serve(t, data, began, 0)
+}
+
+// serve takes how long a window may be late before it is overdue.
+func serve(t *testing.T, data *querytest.Center, began time.Time, grace time.Duration) *center {
 	mux := http.NewServeMux()
-	Mount(mux, grafana.Source{Engine: data.Engine, Metrics: prom.New(data.Engine, prom.Config{Window: time.Minute})})
+	Mount(mux, grafana.Source{Engine: data.Engine, Metrics: prom.New(data.Engine, prom.Config{Window: time.Minute, Grace: grace})})
 	return &center{querierv1connect.NewQuerierServiceClient(inProcess{mux}, "http://localhost"), t, inProcess{mux}, began}
 }
 
@@ -184,17 +189,32 @@ func TestAFlameGraphSaysWhatItLacksOrCannotDo(t *testing.T) {
 	})
 }
 
+// lines writes each series with its points, as the minute at which a step ends and its seconds. It leaves out the one with the warning.
+func (c *center) lines(answer *querierv1.SelectSeriesResponse) (text string) {
+	for _, s := range answer.GetSeries() {
+		for _, l := range s.GetLabels() {
+			if l.GetName() != labelWarning {
+				text += " " + l.GetValue()
+			}
+		}
+		for _, p := range s.GetPoints() {
+			text += fmt.Sprintf(" %g:%g", time.UnixMilli(p.GetTimestamp()).Sub(c.began).Minutes(), p.GetValue()/1e9)
+		}
+	}
+	return text
+}
+
 func TestASeriesKeepsItsStepAndHasNoPointInAGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCenter(t)
 		for want, r := range map[string]*querierv1.SelectSeriesRequest{
-			" 1:480 2:480 4:480":                   {Step: 60},
-			" 0.5:60 1:60 1.5:60 2:60 3.5:60 4:60": {Step: 30, LabelSelector: `{service_name="pay"}`},
-			" r1 2:480 4:480 r2 2:480":             {Step: 120, GroupBy: []string{"region"}, LabelSelector: `{service_name=~"cart|pay"}`},
-			" cart 1 4:480":                        {Step: 240, GroupBy: []string{"version", "service_name"}, LabelSelector: `{region="r1"}`, Limit: new(int64(1))},
-			"invalid_argument":                     {Step: 60, GroupBy: []string{"pod"}},
-			"resource_exhausted":                   {Step: 0.001},
-			"unimplemented":                        {Step: 60, Aggregation: typesv1.TimeSeriesAggregationType_TIME_SERIES_AGGREGATION_TYPE_AVERAGE.Enum()},
+			" 1:480 2:480 3:NaN 4:480":                     {Step: 60},
+			" 0.5:60 1:60 1.5:60 2:60 2.5:NaN 3.5:60 4:60": {Step: 30, LabelSelector: `{service_name="pay"}`},
+			" r1 2:480 4:480 r2 2:480":                     {Step: 120, GroupBy: []string{"region"}, LabelSelector: `{service_name=~"cart|pay"}`},
+			" cart 1 4:480":                                {Step: 240, GroupBy: []string{"version", "service_name"}, LabelSelector: `{region="r1"}`, Limit: new(int64(1))},
+			"invalid_argument":                             {Step: 60, GroupBy: []string{"pod"}},
+			"resource_exhausted":                           {Step: 0.001},
+			"unimplemented":                                {Step: 60, Aggregation: typesv1.TimeSeriesAggregationType_TIME_SERIES_AGGREGATION_TYPE_AVERAGE.Enum()},
 		} {
 			r.ProfileTypeID, r.Start, r.End = cpu, c.at(-8), c.at(8)
 			got := ""
@@ -202,14 +222,7 @@ func TestASeriesKeepsItsStepAndHasNoPointInAGap(t *testing.T) {
 			if err != nil {
 				got, answer = connect.CodeOf(err).String(), connect.NewResponse(&querierv1.SelectSeriesResponse{})
 			}
-			for _, s := range answer.Msg.GetSeries() {
-				for _, l := range s.GetLabels() {
-					got += " " + l.GetValue()
-				}
-				for _, p := range s.GetPoints() {
-					got += fmt.Sprintf(" %g:%g", time.UnixMilli(p.GetTimestamp()).Sub(c.began).Minutes(), p.GetValue()/1e9)
-				}
-			}
+			got += c.lines(answer.Msg)
 			if got != want {
 				t.Errorf("%v gives %q, want %q", r, got, want)
 			}

@@ -8,11 +8,13 @@ import (
 
 	typesv1 "github.com/grafana/pyroscope/api/gen/proto/go/types/v1"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"tracefold/internal/center/grafana"
+	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/span"
+	"tracefold/internal/span/redact"
 )
 
 const (
@@ -44,6 +46,8 @@ func keyOf(measure, region, service, operation, version string) seriesKey {
 	t := profileTypes[slices.IndexFunc(profileTypes, func(t *typesv1.ProfileType) bool { return t.GetSampleType() == measure })]
 	return seriesKey{t.GetName(), t.GetID(), region, service, operation, version}
 }
+
+func (k seriesKey) region() string { return k[slices.Index(labelNames, labelRegion)] }
 
 // only returns the key with just some of its labels.
 func (k seriesKey) only(names []string) seriesKey {
@@ -84,12 +88,15 @@ func checkLabel(name string) error {
 // selector reads matchers in PromQL's syntax, and a range in Unix milliseconds. An end of zero is the present.
 func (s *server) selector(ctx context.Context, text string, start, end int64) (sel selector, err error) {
 	if strings.TrimSpace(text) != "" {
-		if sel.matchers, err = parser.NewParser(parser.Options{}).ParseMetricSelector(text); err != nil {
-			return sel, invalid("%v", err)
+		if sel.matchers, err = prom.ParseSelector(text); err != nil {
+			return sel, err
 		}
 	}
 	sel.matchers = slices.DeleteFunc(sel.matchers, func(m *labels.Matcher) bool { return m.Type == labels.MatchRegexp && m.Value == ".*" })
 	for _, m := range sel.matchers {
+		if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual { // a long name may be given as it was sent
+			m.Value = span.Shorten(m.Value, span.MaxKeyBytes)
+		}
 		if err := checkLabel(m.Name); err != nil {
 			return sel, err
 		} else if m.Name == labelOperation && sel.only(labelOperation) == "" {
@@ -156,7 +163,13 @@ func (sel *selector) only(name string) string {
 }
 
 // filters returns filters that together have all that the selector takes, each once.
-func (sel *selector) filters() []query.Filter { return sel.filtersOf(sel.listed(labelService)) }
+func (sel *selector) filters() []query.Filter {
+	services := sel.listed(labelService)
+	if slices.ContainsFunc(services, redact.HasBlank) { // an earlier release may have stored it with its credential
+		services = nil
+	}
+	return sel.filtersOf(services)
+}
 
 // filtersOf is filters for some services, or if that is nil, for all. A few are far quicker to read one by one than all together.
 func (sel *selector) filtersOf(services []string) (all []query.Filter) {

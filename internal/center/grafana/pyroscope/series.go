@@ -3,7 +3,6 @@ package pyroscope
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -55,9 +54,20 @@ func eachSeries[T any](
 type timelines struct {
 	series map[seriesKey]map[int64]float64
 	points int
+	// heard has the steps in which each region has any of those profiles.
+	heard map[string]map[int64]bool
 }
 
-func newTimelines() *timelines { return &timelines{series: map[seriesKey]map[int64]float64{}} }
+func newTimelines() *timelines {
+	return &timelines{series: map[seriesKey]map[int64]float64{}, heard: map[string]map[int64]bool{}}
+}
+
+func (t *timelines) hear(region string, end int64) {
+	if t.heard[region] == nil {
+		t.heard[region] = map[int64]bool{}
+	}
+	t.heard[region][end] = true
+}
 
 func (t *timelines) add(k seriesKey, end int64, nanos float64) {
 	if t.points > grafana.MaxPoints {
@@ -72,7 +82,8 @@ func (t *timelines) add(k seriesKey, end int64, nanos float64) {
 }
 
 // SelectSeries gives the time that was sampled in each step. Grafana may divide that by the step that it asked for, so the step is
-// never lengthened. A window that is longer is spread evenly over its steps.
+// never lengthened, and the last one is left out until all its windows are delivered, unless it is the only one. A window that is
+// longer is spread evenly over its steps.
 func (s *server) SelectSeries(ctx context.Context, r *connect.Request[querierv1.SelectSeriesRequest]) (*connect.Response[querierv1.SelectSeriesResponse], error) {
 	sel, _, err := s.selectorOf(ctx, r.Msg)
 	if err = cmp.Or(err, checkSeries(r.Msg)); err != nil {
@@ -82,6 +93,8 @@ func (s *server) SelectSeries(ctx context.Context, r *connect.Request[querierv1.
 	if !sel.Empty() {
 		if sel.From, sel.To = ledger.Floor(sel.From, step), clock.Earlier(ledger.Ceil(sel.To, step), sel.Last); sel.To.Sub(sel.From)/step > grafana.MaxSteps {
 			return nil, grafana.ErrTooManyPoints
+		} else if whole := ledger.Floor(sel.To, step); whole.After(sel.From) {
+			sel.To = whole
 		}
 	}
 	all := newTimelines()
@@ -91,6 +104,7 @@ func (s *server) SelectSeries(ctx context.Context, r *connect.Request[querierv1.
 			for start := ledger.Floor(clock.Later(p.From, f.From), step); start.Before(p.To) && start.Before(f.To); start = start.Add(step) {
 				overlap := clock.Earlier(p.To, start.Add(step)).Sub(clock.Later(p.From, start))
 				t.add(k.only(by), start.Add(step).UnixMilli(), float64(nanos)/(float64(p.To.Sub(p.From))/float64(overlap)))
+				t.hear(k.region(), start.Add(step).UnixMilli())
 			}
 		})
 		if err != nil {
@@ -101,11 +115,24 @@ func (s *server) SelectSeries(ctx context.Context, r *connect.Request[querierv1.
 				all.add(k, end, nanos)
 			}
 		}
+		for region, steps := range some.heard {
+			for end := range steps {
+				all.hear(region, end)
+			}
+		}
 		if grafana.AddCoverage(&coverage, covered); all.points > grafana.MaxPoints {
 			return nil, grafana.ErrTooManyPoints
 		}
 	}
-	return respond(&querierv1.SelectSeriesResponse{Series: all.largest(r.Msg.GetLimit(), step, coverage)}, api.Warnings(coverage), nil)
+	g := graph{timelines: all, from: sel.From, to: sel.To, step: step, coverage: coverage}
+	if !sel.Empty() {
+		g.outages, err = s.data.Outages(ctx, sel.Filter())
+	}
+	answer := &querierv1.SelectSeriesResponse{}
+	if err == nil {
+		answer.Series, err = g.draw(ctx, r.Msg.GetLimit())
+	}
+	return respond(answer, api.Warnings(coverage), err)
 }
 
 func checkSeries(r *querierv1.SelectSeriesRequest) (err error) {
@@ -119,25 +146,4 @@ func checkSeries(r *querierv1.SelectSeriesRequest) (err error) {
 		err = cmp.Or(err, checkLabel(name))
 	}
 	return cmp.Or(err, checkStacks(r.GetStackTraceSelector()))
-}
-
-// largest returns the series with the most time first, without the steps that lack a window. A limit of zero is none.
-func (t *timelines) largest(limit int64, step time.Duration, coverage query.Coverage) (all []*typesv1.Series) {
-	totals := map[*typesv1.Series]float64{}
-	for _, k := range slices.SortedFunc(maps.Keys(t.series), compareKeys) {
-		s, region := &typesv1.Series{Labels: k.pairs()}, k[slices.Index(labelNames, labelRegion)]
-		for _, end := range slices.Sorted(maps.Keys(t.series[k])) {
-			if at := time.UnixMilli(end); !grafana.Missing(coverage, region, at.Add(-step), at) {
-				s.Points, totals[s] = append(s.Points, &typesv1.Point{Timestamp: end, Value: t.series[k][end]}), totals[s]+t.series[k][end]
-			}
-		}
-		if len(s.Points) > 0 {
-			all = append(all, s)
-		}
-	}
-	slices.SortStableFunc(all, func(a, b *typesv1.Series) int { return cmp.Compare(totals[b], totals[a]) })
-	if limit > 0 && limit < int64(len(all)) {
-		return all[:limit]
-	}
-	return all
 }

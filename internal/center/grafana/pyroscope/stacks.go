@@ -116,19 +116,17 @@ func (s *server) flameGraph(ctx context.Context, requests ...*querierv1.SelectMe
 		gaps, lacks = gaps || len(m.coverage.Gaps)+len(m.caveats) > 0, lacks || len(m.coverage.Incomplete) > 0
 	}
 	t := newTree()
-	err := work(func() error {
-		stacks.ShareTitles(mergers...)
-		for side, m := range sides {
-			for _, merger := range m.mergers {
-				merger.Stacks(func(st stacks.Stack) {
-					if m.allows(labelService, st.Service) && m.allows(labelVersion, st.Version) {
-						t.add(side, st.Frames, st.Nanos)
-					}
-				})
-			}
+	stacks.ShareTitles(mergers...)
+	for side, m := range sides {
+		for _, merger := range m.mergers {
+			merger.Stacks(func(st stacks.Stack) {
+				if m.allows(labelService, st.Service) && m.allows(labelVersion, st.Version) {
+					t.add(side, st.Frames, st.Nanos)
+				}
+			})
 		}
-		return query.Show(ctx, t.bytes())
-	})
+	}
+	err := query.Show(ctx, t.bytes())
 	root := "total"
 	switch {
 	case err != nil:
@@ -203,8 +201,9 @@ func (s *server) pprof(ctx context.Context, r *querierv1.SelectMergeStacktracesR
 		return nil, err
 	}
 	plain, err := io.ReadAll(in)
-	return answer, cmp.Or(err, answer.UnmarshalVT(plain))
+	const copies = 16 // as messages, and as JSON
+	if err = cmp.Or(err, query.Show(ctx, copies*int64(len(plain)))); err != nil {
+		return nil, err
+	}
+	return answer, answer.UnmarshalVT(plain)
 }
-
-// work runs a task at once, until queries share the cores by turns.
-func work(task func() error) error { return task() }

@@ -5,13 +5,13 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
-	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/viewer"
@@ -62,36 +62,45 @@ type matcher struct {
 	programs    map[string]*search.Program // by the JSON of the query, once it is bound to a trace's facts
 }
 
+// maxPrograms bounds the memory of compiled queries. Conditions on a trace's facts can make a new one for nearly every trace.
+const maxPrograms = 32
+
 // match returns a trace's row, or nil if the trace does not match. A partial trace matches only if it would with any further spans.
 func (m *matcher) match(t *viewer.Trace, partial bool) (*foundTrace, error) {
 	found, facts := summarize(t)
-	bind := traceql.Bind
-	if _, hasRoot := facts[traceql.RootName]; partial {
-		bind = traceql.BindPartial
-	} else if !hasRoot {
-		facts[traceql.RootService], facts[traceql.RootName] = "", ""
-	}
-	selected, err := m.selectSpans(t, func(region string) *search.Query {
-		facts[traceql.Region] = region
-		return bind(m.Spans, facts)
-	})
-	fails := func(a traceql.Aggregate) bool { return partial && !a.Monotonic || !a.Passes(aggregate(a, selected)) }
-	if len(selected) == 0 || slices.ContainsFunc(m.Aggregates, fails) {
+	selected, err := m.selectSpans(t, facts, partial)
+	if len(selected) == 0 {
 		return nil, err
 	}
-	set := &spanSet{Matched: len(selected)}
-	for _, at := range selected[:min(len(selected), m.spansPerSet)] {
-		start, duration := pspan.Times(at.Span)
-		s := foundSpan{ID: fmt.Sprintf("%x", [8]byte(at.Span.SpanID())), Name: record.OperationName(at.Span.Name()), Start: uint64(start), Duration: duration}
-		for _, f := range m.Shown {
-			if values := valuesOf(at, f); len(values) > 0 {
-				s.Attributes = append(s.Attributes, pair(f.Label[strings.IndexByte(f.Label, '.')+1:], values[0])) // Tempo leaves the scope out
-			}
+	set := &spanSet{Matched: len(selected), Spans: make([]foundSpan, min(len(selected), m.spansPerSet))}
+	numbers := make([][]float64, len(m.Aggregates))
+	for place, at := range locate(t, selected) {
+		for i, a := range m.Aggregates {
+			numbers[i] = appendNumber(numbers[i], at, a.Of)
 		}
-		set.Spans = append(set.Spans, s)
+		if place < len(set.Spans) {
+			set.Spans[place] = m.row(at, t.Synthetic)
+		}
+	}
+	for i, a := range m.Aggregates {
+		if partial && !a.Monotonic || !a.Passes(aggregate(a.Function, numbers[i])) {
+			return nil, nil
+		}
 	}
 	found.SpanSet, found.SpanSets = set, []*spanSet{set}
 	return found, nil
+}
+
+// row returns a span with the fields that the query names. It leaves out what only stands for a value in a regenerated span.
+func (m *matcher) row(at viewer.Located, synthetic bool) foundSpan {
+	start, duration := pspan.Times(at.Span)
+	s := foundSpan{ID: fmt.Sprintf("%x", [8]byte(at.Span.SpanID())), Name: record.OperationName(at.Span.Name()), Start: uint64(start), Duration: duration}
+	for _, f := range m.Shown {
+		if values := valuesOf(at, f); len(values) > 0 && (!synthetic || !isPlaceholder(values[0])) {
+			s.Attributes = append(s.Attributes, pair(f.Label[strings.IndexByte(f.Label, '.')+1:], values[0])) // Tempo leaves the scope out
+		}
+	}
+	return s
 }
 
 // noRoot is what Tempo's API gives as the root service of a trace whose root is missing.
@@ -122,42 +131,55 @@ func summarize(t *viewer.Trace) (*foundTrace, traceql.Facts) {
 	return found, facts
 }
 
-// selectSpans returns the spans of a trace that the query selects, the earliest first. boundFor gives the query for a region's spans.
-func (m *matcher) selectSpans(t *viewer.Trace, boundFor func(region string) *search.Query) (selected []viewer.Located, err error) {
+// selectSpans returns the spans of a trace that the query selects, the earliest first.
+func (m *matcher) selectSpans(t *viewer.Trace, facts traceql.Facts, partial bool) (_ []search.Span, err error) {
+	bind := traceql.Bind
+	if _, hasRoot := facts[traceql.RootName]; partial {
+		bind = traceql.BindPartial
+	} else if !hasRoot {
+		facts[traceql.RootService], facts[traceql.RootName] = "", ""
+	}
 	var spans search.Trace
 	var program *search.Program // those of all regions have the same sets and operators
 	for _, p := range t.Parts {
-		if program, err = m.compile(boundFor(p.Region)); err != nil {
+		facts[traceql.Region] = p.Region
+		if program, err = m.compile(bind(m.Spans, facts)); err != nil {
 			return nil, err
 		}
-		otlp, err := new(ptrace.ProtoMarshaler).MarshalTraces(p.Traces)
-		if err != nil {
-			return nil, err
-		}
-		program.Add(&spans, exact.Piece{OTLP: otlp}, search.AllSets)
-	}
-	matches := program.Select(&spans)
-	if len(matches) == 0 {
-		return nil, nil
-	}
-	located := map[search.Span]viewer.Located{}
-	for at := range t.Spans {
-		id := at.Span.SpanID()
-		located[search.Span{
-			ID: binary.BigEndian.Uint64(id[:]), Service: archive.ServiceOf(at.Resource), Name: record.OperationName(at.Span.Name()), End: int64(at.Span.EndTimestamp()),
-		}] = at
-	}
-	for _, s := range matches {
-		if at, ok := located[search.Span{ID: s.ID, Service: s.Service, Name: s.Name, End: s.End}]; ok {
-			selected = append(selected, at)
+		for _, otlp := range p.Encoded() {
+			program.Add(&spans, exact.Piece{OTLP: otlp}, search.AllSets)
 		}
 	}
-	return selected, nil
+	return program.Select(&spans), nil
+}
+
+// locate yields some spans of a trace, each with its place among them. Most of a very large trace is decoded only
+// a piece at a time, so a caller that kept the spans would hold it whole.
+func locate(t *viewer.Trace, spans []search.Span) iter.Seq2[int, viewer.Located] {
+	places := map[search.Span][]int{}
+	for i, s := range spans {
+		key := search.Span{ID: s.ID, Service: s.Service, Name: s.Name, End: s.End}
+		places[key] = append(places[key], i)
+	}
+	return func(yield func(int, viewer.Located) bool) {
+		for at := range t.Spans {
+			id := at.Span.SpanID()
+			key := search.Span{ID: binary.BigEndian.Uint64(id[:]), Service: archive.ServiceOf(at.Resource), Name: record.OperationName(at.Span.Name()), End: int64(at.Span.EndTimestamp())}
+			if left := places[key]; len(left) > 0 {
+				if places[key] = left[1:]; !yield(left[0], at) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (m *matcher) compile(bound *search.Query) (*search.Program, error) {
 	key, _ := json.Marshal(bound) // plain fields
 	if m.programs[string(key)] == nil {
+		if len(m.programs) == maxPrograms {
+			clear(m.programs)
+		}
 		program, err := search.Compile(search.Sought{Query: bound}, nil)
 		if err != nil {
 			return nil, invalid("%v", err)
@@ -167,16 +189,18 @@ func (m *matcher) compile(bound *search.Query) (*search.Program, error) {
 	return m.programs[string(key)], nil
 }
 
-// aggregate returns a function of some spans in decimal, or "" if none of them has the number.
-func aggregate(a traceql.Aggregate, spans []viewer.Located) string {
-	var numbers []float64
-	for _, at := range spans {
-		if a.Of.Key == "" {
-			numbers = append(numbers, float64(exampleOf(at).Duration()))
-		} else if v := valuesOf(at, a.Of); len(v) > 0 && (v[0].Type() == pcommon.ValueTypeInt || v[0].Type() == pcommon.ValueTypeDouble) {
-			numbers = append(numbers, float64(v[0].Int())+v[0].Double())
-		}
+// appendNumber appends a span's value of a numeric attribute, if it has one, or for any other field its duration.
+func appendNumber(numbers []float64, at viewer.Located, f traceql.Field) []float64 {
+	if f.Key == "" {
+		return append(numbers, float64(exampleOf(at).Duration()))
+	} else if v := valuesOf(at, f); len(v) > 0 && (v[0].Type() == pcommon.ValueTypeInt || v[0].Type() == pcommon.ValueTypeDouble) {
+		return append(numbers, float64(v[0].Int())+v[0].Double())
 	}
+	return numbers
+}
+
+// aggregate returns a function of some numbers in decimal, or "" if there are none.
+func aggregate(function string, numbers []float64) string {
 	if len(numbers) == 0 {
 		return ""
 	}
@@ -185,5 +209,5 @@ func aggregate(a traceql.Aggregate, spans []viewer.Located) string {
 		sum += n
 	}
 	results := map[string]float64{"count": count, "sum": sum, "avg": sum / count, "min": slices.Min(numbers), "max": slices.Max(numbers)}
-	return strconv.FormatFloat(results[a.Function], 'f', -1, 64)
+	return strconv.FormatFloat(results[function], 'f', -1, 64)
 }

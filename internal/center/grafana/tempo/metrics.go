@@ -38,6 +38,9 @@ type metricsQuery struct {
 
 	groups   map[string]*group // by their values
 	coverage query.Coverage
+	// outages are those of the regions that have spans for the query. An outage says no more of their traffic than a gap does.
+	outages []ledger.Range
+	counted map[string]bool // those regions, if any region had an outage
 	verdict
 }
 
@@ -60,7 +63,7 @@ func (s *server) prepare(r *request) (m *metricsQuery, from, to time.Time, err e
 		return nil, from, to, invalid("metrics come from sums, which count each span by itself; so they take one set of spans, and no aggregate")
 	}
 	dimensions, err := s.data.Dimensions(r.Context(), query.Filter{From: from, To: to})
-	m = &metricsQuery{Metric: q.Metric, rowFilter: newRowFilter(dimensions), by: make([]column, len(q.Metric.By)), groups: map[string]*group{}}
+	m = &metricsQuery{Metric: q.Metric, rowFilter: newRowFilter(dimensions), by: make([]column, len(q.Metric.By)), groups: map[string]*group{}, counted: map[string]bool{}}
 	for _, term := range traceql.Terms(*q.Spans.Spans) {
 		if err == nil {
 			err = m.add(term)
@@ -74,6 +77,9 @@ func (s *server) prepare(r *request) (m *metricsQuery, from, to time.Time, err e
 	}
 	if err == nil && !m.Empty() {
 		m.coverage.Incomplete, err = s.filling(r.Context(), m)
+	}
+	if err == nil && !m.Empty() {
+		m.outages, err = s.data.Outages(r.Context(), m.Filter())
 	}
 	return m, from, to, err
 }
@@ -102,6 +108,8 @@ func (s *server) filling(ctx context.Context, m *metricsQuery) ([]ledger.Range, 
 
 type rangeAnswer struct {
 	Series []*series `json:"series"`
+	// Step is in nanoseconds. Without it, Grafana draws a line across the steps that have no point.
+	Step int64 `json:"step,string,omitempty"`
 	verdict
 }
 
@@ -115,7 +123,8 @@ func (s *server) metricsRange(r *request) (any, error) {
 		length = to.Sub(from) / defaultSteps
 	}
 	if !m.Empty() {
-		err = s.readSteps(r.Context(), m, roundUp(length, m.shortestStep()))
+		length = roundUp(length, m.shortestStep())
+		err = s.readSteps(r.Context(), m, length)
 	}
 	var all []*series
 	if err == nil {
@@ -124,8 +133,16 @@ func (s *server) metricsRange(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.warnings = m.judge(to, slices.ContainsFunc(m.steps, func(s step) bool { return !s.at.Equal(s.end) }))
-	return rangeAnswer{all, m.verdict}, s.addExemplars(r.Context(), m, all, exemplars)
+	var lacks []string
+	lacks, r.warnings = m.judge(to, slices.ContainsFunc(m.steps, func(s step) bool { return !s.at.Equal(s.end) }))
+	if len(all) == 0 && m.missesAny() {
+		return nil, grafana.ErrNoPoints(lacks)
+	}
+	err = s.addExemplars(r.Context(), m, all, exemplars)
+	if len(lacks) > 0 {
+		all = append(all, &series{Labels: []keyValue{textPair(keyWarning, grafana.Warning(lacks))}, Samples: []sample{}})
+	}
+	return rangeAnswer{all, int64(length), m.verdict}, err
 }
 
 type instantSeries struct {
@@ -138,13 +155,12 @@ type instantAnswer struct {
 	verdict
 }
 
-// metricsInstant gives one value for the whole range. If that has a gap, the value is of the rest, and a label says so.
+// metricsInstant gives one value for the whole range. If that lacks data, the value is of the rest, and a label says so.
 func (s *server) metricsInstant(r *request) (any, error) {
 	m, _, to, err := s.prepare(r)
 	if err != nil {
 		return nil, err
 	}
-	var warning []keyValue
 	if !m.Empty() {
 		whole := step{start: m.From, end: m.To}
 		for _, region := range m.Regions {
@@ -156,13 +172,18 @@ func (s *server) metricsInstant(r *request) (any, error) {
 		if err := s.read(r.Context(), m, 0, 0); err != nil {
 			return nil, err
 		}
-		if grafana.Missing(m.coverage, "", whole.start, whole.end) {
-			warning = append(warning, textPair(keyWarning, "some windows are missing"))
-		}
 	}
-	r.warnings = m.judge(to, to.After(m.Last))
-	m.coverage.Incomplete, m.coverage.Gaps = append(m.coverage.Incomplete, m.coverage.Gaps...), nil
+	var lacks []string
+	lacks, r.warnings = m.judge(to, to.After(m.Last))
+	missing, warning := m.missesAny(), []keyValue{}
+	if missing {
+		warning = append(warning, textPair(keyWarning, "some windows are missing"))
+	}
+	m.coverage.Incomplete, m.coverage.Gaps, m.outages = append(m.coverage.Incomplete, m.coverage.Gaps...), nil, nil
 	all, err := m.series(r.Context())
+	if err == nil && len(all) == 0 && missing {
+		return nil, grafana.ErrNoPoints(lacks)
+	}
 	answer := instantAnswer{[]instantSeries{}, m.verdict}
 	for _, one := range all {
 		answer.Series = append(answer.Series, instantSeries{slices.Concat(one.Labels, warning), one.Samples[0].Value})
@@ -175,7 +196,7 @@ func roundUp(d, unit time.Duration) time.Duration {
 	return max((min(d, longest)+unit-1)/unit, 1) * unit
 }
 
-// shortestStep returns the shortest step that cuts no window, and none of the longer steps in which old sums are kept.
+// shortestStep returns the shortest step that cuts no window, though their length may have changed.
 func (m *metricsQuery) shortestStep() time.Duration {
 	var lengths []time.Duration
 	for _, r := range m.Regions {
@@ -213,6 +234,9 @@ func (s *server) readSteps(ctx context.Context, m *metricsQuery, length time.Dur
 func (s *server) read(ctx context.Context, m *metricsQuery, first int, length time.Duration) error {
 	q := m.question(m.Filter(), m.by)
 	q.From, q.To, q.Step, q.CountsOnly = m.steps[first].start, m.steps[len(m.steps)-1].end, length, !m.readsDurations()
+	if len(m.outages) > 0 {
+		q.By |= query.ByRegion
+	}
 	found, err := s.data.Sums(ctx, q)
 	if err != nil {
 		return err
@@ -223,6 +247,7 @@ func (s *server) read(ctx context.Context, m *metricsQuery, first int, length ti
 			continue
 		}
 		g := m.groupOf(&row.Labels)
+		m.counted[row.Region] = true
 		for _, p := range row.Points {
 			i := first
 			if length > 0 {
@@ -279,15 +304,16 @@ func (m *metricsQuery) withinDurations(v sums.Value) sums.Value {
 	return v
 }
 
-// judge sets the verdict on a query that asked up to a time, and returns its lines. cut means that a value lacks windows that are still on their way.
-func (m *metricsQuery) judge(to time.Time, cut bool) []string {
+// judge sets the verdict on a query that asked up to a time. It returns what is amiss with the delivered windows, and all the verdict's lines.
+// cut means that a value lacks windows that are still on their way.
+func (m *metricsQuery) judge(to time.Time, cut bool) (lacks, lines []string) {
 	var all sums.Value
 	for _, g := range m.groups {
 		for _, v := range g.sums {
 			all.Error, all.Coarsened, all.MayBeLow = max(all.Error, v.Error), all.Coarsened || v.Coarsened, all.MayBeLow || v.MayBeLow
 		}
 	}
-	lines := api.Warnings(m.coverage)
+	lines = api.Warnings(m.coverage)
 	if all.MayBeLow {
 		lines = append(lines, "a model gave up some names or values, so some counts may be too low")
 	}
@@ -295,7 +321,7 @@ func (m *metricsQuery) judge(to time.Time, cut bool) []string {
 	if inexact {
 		lines = append(lines, fmt.Sprintf("a model was coarsened, so durations may be off by %.1f%%", 100*all.Error))
 	}
-	if to.After(m.Last) {
+	if lacks = slices.Clip(lines); to.After(m.Last) {
 		lines = append(lines, "the windows after "+m.Last.UTC().Format(time.RFC3339)+" are not delivered yet")
 	} else if m.Empty() {
 		lines = append(lines, "the regions that the query selects have no history in this range")
@@ -303,5 +329,5 @@ func (m *metricsQuery) judge(to time.Time, cut bool) []string {
 	if m.Message = strings.Join(lines, "; "); cut || inexact || all.MayBeLow || m.Empty() || len(m.coverage.Gaps)+len(m.coverage.Incomplete) > 0 {
 		m.Status = partial
 	}
-	return lines
+	return lacks, lines
 }

@@ -15,13 +15,16 @@ import (
 	"tracefold/internal/span"
 )
 
-// graph writes each series with its points, as the minute at which a step ends and its value.
+// graph writes each series with its points, as the minute at which a step ends and its value. It leaves out the one with the warning.
 func (c *center) graph(q string, more ...any) (text string, answer tempotest.Range) {
 	c.T.Helper()
 	answer = tempotest.Get[tempotest.Range](c.Client, "metrics/query_range", c.during(append(more, "q", q)...)...)
 	var all []string
 	for _, s := range answer.Series {
 		line := string(s.Labels)
+		if strings.HasPrefix(line, "tracefold.warning=") && len(s.Samples) == 0 {
+			continue
+		}
 		for _, p := range s.Samples {
 			line += fmt.Sprintf(" %g:%g", time.UnixMilli(p.TimestampMs).Sub(c.from).Minutes(), p.Value)
 		}
@@ -41,11 +44,14 @@ func TestCountsAreExactAndALostWindowHasNoPoint(t *testing.T) {
 				`span.http.response.status_code=503 1:12 2:12 4:12 5:0 6:12`,
 			`{ .service.name =~ "b.*" && duration > 10ms && duration <= 300ms } | count_over_time() by (status)`: `status="error" 1:12 2:12 4:12 5:0 6:12`,
 			`{ .service.name = "back" } | histogram_over_time(duration)`:                                         `__bucket=0.016777216 1:48 2:48 4:48 5:48 6:48; __bucket=0.536870912 1:12 2:12 4:12 5:0 6:12`,
-			`{ .service.name = "back" && .service.name = "front" } | rate()`:                                     ``,
-			`{ false } | rate()`: ``,
 		} {
 			if got, answer := c.graph(q, "step", "15s"); got != want || answer.Status != "PARTIAL" || !strings.Contains(answer.Message, "is lost") {
 				t.Errorf("%s gives\n%s, want\n%s; it says %s %q", q, got, want, answer.Status, answer.Message)
+			}
+		}
+		for _, q := range []string{`{ .service.name = "back" && .service.name = "front" && .cloud.region = "r1" } | rate()`, `{ name = "none" && .cloud.region = "r1" } | rate()`} {
+			if got, answer := c.graph(q); len(answer.Series) > 0 {
+				t.Errorf("%s gives %s", q, got)
 			}
 		}
 		for step, want := range map[string]string{"": " 1:30 2:30 3:30 4:30 5:24 6:30", "90": " 2:60 4:60 6:54", "3m": " 3:90 6:84"} {

@@ -6,16 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/base/clock"
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/viewer"
 	"tracefold/internal/span/search"
 	"tracefold/internal/span/search/traceql"
 )
-
-// The center's stored traces have no index of attributes. So their search has a time limit, which is short if the rings have found something.
-const storedTime, extraStoredTime = 5 * time.Second, 300 * time.Millisecond
 
 // findReal searches the regions' rings, and then the center's stored traces for the time that the rings did not cover.
 func (t *traceSearch) findReal(ctx context.Context) error {
@@ -55,53 +51,44 @@ func (t *traceSearch) findReal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	until, err := t.noteCoverage(ctx, last)
-	if err != nil || last.Complete || t.full() {
+	if err := t.noteCoverage(ctx, last); err != nil || last.Complete || t.full() {
 		return err
 	}
-	filters, _ := filtersOf(lastRequired(q))
-	filters.From, filters.To, filters.Regions = t.from, until, regions
+	filters, _ := archive.FiltersOf(traceql.LastRequired(q))
+	filters.From, filters.To, filters.Regions = t.from, last.UncoveredUntil(t.from, t.to), regions
 	return t.findStored(ctx, archive.QueryOf(filters))
 }
 
 var rootFields = map[search.Field]search.Field{traceql.RootName: search.Name, traceql.RootService: search.Service}
 
-// noteCoverage notes what the rings did not cover. It returns the time from which they covered all the rest of the range.
-func (t *traceSearch) noteCoverage(ctx context.Context, found *archive.RingResults) (until time.Time, _ error) {
+// noteCoverage notes what the rings did not cover.
+func (t *traceSearch) noteCoverage(ctx context.Context, found *archive.RingResults) error {
 	known, err := t.data.Regions(ctx)
-	until, whole := t.from, true
 	for _, r := range found.Regions {
-		// Rings that reach back to their region's first window lack nothing, and a search without a start asks only for what they hold.
-		short := !t.from.IsZero() && t.from.Before(r.HeldFrom) && !t.full() && slices.ContainsFunc(known, func(k query.Region) bool {
+		// Rings that reach back to their region's first window lack nothing.
+		short := t.from.Before(r.HeldFrom) && !t.full() && slices.ContainsFunc(known, func(k query.Region) bool {
 			return k.Name == r.Region && k.Epoch > 0 && r.HeldFrom.After(k.First.Add(k.Window))
 		})
 		if !short && len(r.Gaps)+len(r.DroppedKeys) == 0 && r.State != archive.OutOfBudget {
 			t.answer.Metrics.Completed++
 		}
-		until, whole = clock.Later(until, r.HeldFrom), whole && r.State == archive.Finished && len(r.Gaps) == 0
 	}
 	t.answer.Metrics.Total = len(found.Regions)
 	t.note(t.answer.Metrics.Completed < len(found.Regions), found.Notes...)
-	if !whole || !t.to.IsZero() && t.to.Before(until) {
-		until = t.to
-	}
-	return until, err
+	return err
 }
 
 func (t *traceSearch) findStored(ctx context.Context, q archive.Query) error {
-	limit := storedTime
-	if len(t.found) > 0 || !t.unsure {
-		limit = extraStoredTime
+	if q.Within = archive.StoredTime; len(t.found) > 0 || !t.unsure {
+		q.Within = archive.ExtraStoredTime
 	}
 	q.Limit, q.Bare, q.Match = t.wanted(), true, func(found *archive.Trace) bool { return t.offer(ctx, viewer.FromArchive(found)) }
 	defer func(unsure bool) { t.unsure = unsure }(t.unsure) // the rings alone decide that, as they have every span and these are a sample
-	return t.within(ctx, limit, "the center's sample of older traces", func(ctx context.Context) error {
-		found, err := t.real.Search(ctx, q)
-		if err == nil {
-			t.note(false, found.Notes...)
-		}
-		return err
-	})
+	found, err := t.real.Search(ctx, q)
+	if err == nil {
+		t.note(false, found.Notes...)
+	}
+	return err
 }
 
 // findByID answers a query that names its trace, which needs no search.

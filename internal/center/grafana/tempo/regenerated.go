@@ -2,6 +2,7 @@ package tempo
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 
 const regeneratedTime = 8 * time.Second
 
+var errRegeneratedTime = errors.New("the search of regenerated traces stopped after " + regeneratedTime.String())
+
 // findRegenerated searches the models. They vouch for an attribute only if it is asked for as a plain value. Any other test of
 // one would be judged on placeholders and dealt values, so it is refused.
 func (t *traceSearch) findRegenerated(ctx context.Context) error {
@@ -25,11 +28,13 @@ func (t *traceSearch) findRegenerated(ctx context.Context) error {
 	if q == nil || err != nil {
 		return err
 	}
-	filters, left := filtersOf(lastRequired(t.Spans))
+	filters, left := archive.FiltersOf(traceql.LastRequired(t.Spans))
 	filters.From, filters.To, filters.Regions, filters.Limit, filters.Tags = t.from, t.to, regions, t.wanted(), map[string]string{}
 	for _, c := range left {
-		if testsAttribute(c) && (c.Op == search.Exists || c.Op == search.Equal && c.Value != "") && c.Field != search.OfLink {
-			filters.Tags[c.Key] = c.Value
+		if testsAttribute(c) && (c.Op == search.Exists || c.Op == search.Equal) && c.Field != search.OfLink {
+			if filters.Tags[c.Key] = c.Value; c.Op == search.Equal && c.Value == "" {
+				filters.Tags[c.Key] = values.EmptyText
+			}
 		}
 	}
 	if len(filters.Tags) < attributeTests(t.Spans) {
@@ -42,16 +47,19 @@ func (t *traceSearch) findRegenerated(ctx context.Context) error {
 		}
 		return t.offer(ctx, trace)
 	}
-	return t.within(ctx, regeneratedTime, "regenerated traces", func(ctx context.Context) error {
-		found, err := t.data.Search(ctx, filters)
-		if err != nil {
-			return err
-		}
-		found.Gaps, err = t.data.Metrics.UnusualGaps(ctx, found.Gaps)
-		t.note(!t.full(), found.Unknown...)
-		t.note(len(found.Gaps) > 0, api.Warnings(found.Coverage)...)
+	ctx, cancel := context.WithTimeoutCause(ctx, regeneratedTime, errRegeneratedTime)
+	defer cancel()
+	found, err := t.data.Search(ctx, filters)
+	if errors.Is(err, errRegeneratedTime) { // what it has offered by now is kept
+		t.note(true, errRegeneratedTime.Error())
+		return nil
+	} else if err != nil {
 		return err
-	})
+	}
+	found.Gaps, err = t.data.Metrics.UnusualGaps(ctx, found.Gaps)
+	t.note(!t.full(), found.Unknown...)
+	t.note(len(found.Gaps) > 0, api.Warnings(found.Coverage)...)
+	return err
 }
 
 func testsAttribute(c search.Condition) bool { return c.Key != "" && c.Key != traceql.KeyCloudRegion }

@@ -185,6 +185,9 @@ func (f *rowFilter) comparison(c search.Condition, columns *[]column) (rowTest, 
 		*columns = append(*columns, col)
 	}
 	if col.dimension != "" && (c.Op == search.Equal || c.Op == search.NotEqual) {
+		if c.Value == "" && c.Op == search.Equal {
+			return nil, invalid("metrics come from sums, which count an empty value of %.80s as none; write = nil", c.Key)
+		}
 		c.Value = span.Shorten(c.Value, span.MaxDimensionBytes)
 	}
 	passes, err := c.TextTest()

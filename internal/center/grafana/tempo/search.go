@@ -121,18 +121,6 @@ func (t *traceSearch) note(unsure bool, notes ...string) {
 	}
 }
 
-// within runs a part of the search, and notes it if that does not end in time. What it has offered by then is kept.
-func (t *traceSearch) within(ctx context.Context, limit time.Duration, what string, part func(context.Context) error) error {
-	late := fmt.Errorf("the search of %s stopped after %s", what, limit)
-	ctx, cancel := context.WithTimeoutCause(ctx, limit, late)
-	defer cancel()
-	if err := part(ctx); !errors.Is(err, late) {
-		return err
-	}
-	t.note(true, late.Error())
-	return nil
-}
-
 // finish tells the user what was not searched in the two ways that Grafana shows: as an error if nothing was found, and else as a column.
 func (t *traceSearch) finish() (*searchAnswer, error) {
 	lacks := strings.Join(t.notes, "; ")
@@ -154,6 +142,7 @@ func (t *traceSearch) finish() (*searchAnswer, error) {
 			found.SpanSet.Attributes = []keyValue{textPair(keyWarning, strings.Join(warnings, ". "))}
 		}
 	}
+	unifyColumns(t.answer.Traces)
 	return &t.answer, nil
 }
 
@@ -189,38 +178,4 @@ func takesSpans(q *search.Query) bool {
 		return traceql.Prune(q) != nil
 	}
 	return takesSpans(q.Left) || takesSpans(q.Right)
-}
-
-// filtersOf returns what the center's indexes can tell of a set's conditions, and the conditions that are left.
-func filtersOf(c search.Condition) (q query.TraceQuery, left []search.Condition) {
-	for _, term := range traceql.Terms(c) {
-		d, _ := time.ParseDuration(term.Value) // the parser has checked a duration
-		switch {
-		case term.Field == search.Service && term.Op == search.Equal:
-			q.Service = term.Value
-		case term.Field == search.Name && term.Op == search.Equal:
-			q.Operation = term.Value
-		case term.Field == search.Kind && term.Op == search.Equal:
-			q.Kind = term.Value
-		case term.Field == search.Status && term.Op == search.Equal && term.Value == search.StatusNames[span.StatusError]:
-			q.Errors = true
-		case term.Field == search.Duration && (term.Op == search.Greater || term.Op == search.AtLeast):
-			q.MinDuration = max(q.MinDuration, d)
-		case term.Field == search.Duration && (term.Op == search.Less || term.Op == search.AtMost):
-			q.MaxDuration = d
-		default:
-			left = append(left, term)
-		}
-	}
-	return q, left
-}
-
-// lastRequired returns the conditions of a set that every matching trace has a span in. It prefers the right side, whose spans are the ones selected.
-func lastRequired(q *search.Query) (c search.Condition) {
-	for _, set := range traceql.Required(q) {
-		if len(traceql.Terms(set)) > 0 {
-			c = set
-		}
-	}
-	return c
 }

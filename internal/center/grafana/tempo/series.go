@@ -120,10 +120,25 @@ func (m *metricsQuery) series(ctx context.Context) ([]*series, error) {
 type stepState struct{ missing, whole bool }
 
 func (m *metricsQuery) states(region string) (all []stepState) {
+	known := m.coverage
+	for _, outage := range m.outages {
+		if m.counted[outage.Region] {
+			known.Gaps = append(slices.Clip(known.Gaps), outage)
+		}
+	}
+	// A total of the last step would look like a fall while some of its windows are still to come.
+	totals := m.Function == traceql.Count || m.Function == traceql.Sum || m.Function == traceql.Histogram
 	for _, s := range m.steps {
-		all = append(all, stepState{grafana.Missing(m.coverage, region, s.start, s.end), s.at.Equal(s.end) && grafana.Whole(m.coverage, region, s.start, s.end)})
+		ended := s.at.Equal(s.end)
+		missing := grafana.Missing(known, region, s.start, s.end) || totals && !ended && len(m.steps) > 1
+		all = append(all, stepState{missing, ended && grafana.Whole(known, region, s.start, s.end)})
 	}
 	return all
+}
+
+// missesAny reports whether some step lacks a whole window of some region, or is in an outage of one.
+func (m *metricsQuery) missesAny() bool {
+	return len(m.outages) > 0 || len(m.steps) > 0 && grafana.Missing(m.coverage, "", m.steps[0].start, m.steps[len(m.steps)-1].end)
 }
 
 func (m *metricsQuery) labels(g *group, part float64) (labels []keyValue) {

@@ -26,8 +26,6 @@ const (
 	sampledTraces = 200 // of each kind
 	sampleTime    = 2 * time.Second
 	intrinsic     = "intrinsic"
-	// placeholder begins each value that stands for one that was not kept.
-	placeholder = "[tracefold: "
 )
 
 var errSampleTime = errors.New("the sample took too long")
@@ -43,7 +41,7 @@ func (s *server) lookup(r *request) (l lookup) {
 	l.from, l.to = r.period(s.data.Now())
 	l.limit = r.count("limit", 0)
 	if q, err := traceql.Parse(r.text("q")); err == nil { // the editor also sends what is half typed
-		l.terms = traceql.Terms(lastRequired(q.Spans))
+		l.terms = traceql.Terms(traceql.LastRequired(q.Spans))
 	}
 	return l
 }
@@ -54,7 +52,7 @@ func first[T any](all []T, limit int) []T {
 
 // sample calls fn with the spans of some recent real and regenerated traces. If the lookup names a service or an operation, it gives only theirs.
 func (s *server) sample(ctx context.Context, l lookup, fn func(viewer.Located)) error {
-	q, _ := filtersOf(search.Condition{All: l.terms})
+	q, _ := archive.FiltersOf(search.Condition{All: l.terms})
 	q.From, q.To, q.Limit = l.from, l.to, sampledTraces
 	stored := archive.QueryOf(q)
 	var mu sync.Mutex
@@ -169,14 +167,17 @@ var typeNames = map[pcommon.ValueType]string{pcommon.ValueTypeStr: "string", pco
 // valueSet has the type of each value, by its text.
 type valueSet map[string]string
 
-func (set valueSet) add(v pcommon.Value) {
+// add returns the memory that the new values take on their way to a client.
+func (set valueSet) add(v pcommon.Value) (bytes int64) {
+	const entryBytes, copies = 200, 4
 	if v.Type() == pcommon.ValueTypeSlice {
 		for _, element := range v.Slice().All() {
-			set.add(element)
+			bytes += set.add(element)
 		}
-	} else if text := v.AsString(); typeNames[v.Type()] != "" && set[text] == "" && text != "" && !strings.HasPrefix(text, placeholder) {
-		set[text] = typeNames[v.Type()]
+	} else if text := v.AsString(); typeNames[v.Type()] != "" && set[text] == "" && text != "" && !isPlaceholder(v) {
+		set[text], bytes = typeNames[v.Type()], entryBytes+copies*int64(len(text))
 	}
+	return bytes
 }
 
 var fixedValues = map[search.Field]struct {
@@ -200,9 +201,12 @@ func (s *server) values(r *request) (all []tagValue, err error) {
 		set[text] = fixed.typ
 	}
 	if f.Key != "" {
+		var noRoom error
 		err = s.sample(r.Context(), l, func(at viewer.Located) {
 			for _, v := range valuesOf(at, f) {
-				set.add(v)
+				if noRoom == nil { // a menu need not have every value
+					noRoom = query.Show(r.Context(), set.add(v))
+				}
 			}
 		})
 	}

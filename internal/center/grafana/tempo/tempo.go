@@ -8,6 +8,7 @@ package tempo
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -78,11 +79,16 @@ type encoded struct {
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
-	r := &request{Request: in.WithContext(query.OneSnapshot(in.Context()))}
+	ctx, cancel := grafana.Limited(query.OneSnapshot(in.Context()))
+	defer cancel()
+	r := &request{Request: in.WithContext(ctx)}
 	var answer any
 	err := query.ParseForm(r.Request)
 	if err == nil {
 		answer, err = h(r)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = cmp.Or(context.Cause(ctx), err)
 	}
 	api.SetHeaders(w, r.warnings...)
 	switch e, ok := answer.(encoded); {

@@ -28,15 +28,28 @@ func (r *request) wantsProtobuf() bool { return strings.Contains(r.Header.Get("A
 // trace finds the request's trace. Its range is only a hint of where Tempo should look, and an id needs none here.
 // A miss is 404 on both routes, since Grafana shows the reasons in an error and not those in an empty answer.
 func (s *server) trace(r *request) (all ptrace.Traces, v verdict, err error) {
+	filter := r.spanFilter()
+	if r.err != nil {
+		return all, v, r.err
+	}
 	var t *viewer.Trace
 	if t, r.warnings, err = viewer.Get(r.Context(), s.data.Engine, s.real, r.PathValue("id")); err != nil {
 		return all, v, err
 	}
+	var matches map[ptrace.Span]bool
+	if filter != nil {
+		if matches, err = filter.matching(t); err != nil {
+			return all, v, err
+		}
+	}
+	if t.SeparateIDs(); filter != nil {
+		t.Warnings = append(t.Warnings, filter.keep(t, matches))
+	}
 	if v.Message = strings.Join(t.Warnings, "; "); len(r.warnings) > 0 {
 		v.Status = partial
 	}
-	if t.SeparateIDs(); t.Synthetic {
-		t.Top().Span.Attributes().PutStr(keyWarning, v.Message)
+	if top := t.Top(); t.Synthetic && top != (viewer.Located{}) {
+		top.Span.Attributes().PutStr(keyWarning, v.Message)
 	}
 	all = ptrace.NewTraces()
 	for _, p := range t.Parts {

@@ -3,6 +3,7 @@ package tempo
 import (
 	"math"
 	"strconv"
+	"strings"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
@@ -39,27 +40,15 @@ func pair(key string, v pcommon.Value) keyValue {
 var scopeNames = []search.Field{search.OfProcess, search.OfSpan, search.OfEvent, search.OfLink, search.OfLibrary}
 
 // attributesOf returns a span's attributes in a scope.
-func attributesOf(at viewer.Located, scope search.Field) (all []pcommon.Map) {
-	switch scope {
-	case traceql.Unscoped:
-		return append(all, at.Span.Attributes(), at.Resource.Attributes())
-	case search.OfSpan:
-		return append(all, at.Span.Attributes())
-	case search.OfProcess:
-		return append(all, at.Resource.Attributes())
-	case search.OfLibrary:
-		return append(all, at.Scope.Attributes())
-	case search.OfEvent:
-		for _, e := range at.Span.Events().All() {
-			all = append(all, e.Attributes())
-		}
-	case search.OfLink:
-		for _, l := range at.Span.Links().All() {
-			all = append(all, l.Attributes())
-		}
+func attributesOf(at viewer.Located, scope search.Field) []pcommon.Map {
+	if scope == traceql.Unscoped {
+		return []pcommon.Map{at.Span.Attributes(), at.Resource.Attributes()}
 	}
-	return all
+	return search.AttributesOf(scope, at.Resource, at.Scope, at.Span)
 }
+
+// isPlaceholder reports whether a value stands for one that was not kept.
+func isPlaceholder(v pcommon.Value) bool { return strings.HasPrefix(v.Str(), "[tracefold: ") }
 
 func exampleOf(at viewer.Located) archive.Example {
 	return archive.Example{Region: at.Region, Resource: at.Resource, Scope: at.Scope, Span: at.Span}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
@@ -163,6 +164,7 @@ type Range struct {
 			Sample
 		}
 	}
+	Step            time.Duration `json:",string"`
 	Status, Message string
 }
 
