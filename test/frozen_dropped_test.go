@@ -20,11 +20,11 @@ func TestAKeyThatIsDroppedAtAnUpgradeIsInNoAnswer(t *testing.T) {
 		s.get(archive.Path+"?limit=1000&"+p.query(), &stored)
 		first := stored.Traces[0]
 		subject := routes.Subject{Service: first.Service, Operation: first.Operation, Keys: keys, Trace: first.ID, From: p.From, To: p.To}
-		all := append(subject.Requests(), archive.Path+"/"+inRing.String())
+		all := append(subject.Requests(), routes.Get(archive.Path+"/"+inRing.String()))
 		for _, trace := range stored.Traces {
-			all = append(all, archive.Path+"/"+trace.ID)
+			all = append(all, routes.Get(archive.Path+"/"+trace.ID))
 		}
-		showing := func(word string) []string { return routes.Showing(t, http.DefaultClient, s.center, word, all) }
+		showing := func(word string) []routes.Request { return routes.Showing(t, http.DefaultClient, s.center, word, all) }
 		for _, word := range words {
 			if shown := showing(word); len(shown) < 4 {
 				t.Fatalf("before the drop, %s shows only in %q", word, shown)

@@ -1,4 +1,5 @@
-// Package routes asks a center for all that it can say about some data, so that a test also covers a route that is added later.
+// Package routes asks a center for all that it can say about some data. It takes the routes from what a center
+// mounts, and the methods of an RPC service from its descriptor, so a test also covers a route that is added later.
 package routes
 
 import (
@@ -10,16 +11,12 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"tracefold/internal/center/api"
-	"tracefold/internal/center/archive"
-	"tracefold/internal/center/jaeger"
-	"tracefold/internal/center/prom"
-	"tracefold/internal/center/webui"
+	"tracefold/internal/center"
 )
 
 // Subject is the data to ask about.
@@ -30,64 +27,159 @@ type Subject struct {
 	From, To           int64 // in Unix seconds
 }
 
-// registered returns the path of every route that the center's packages register. A ServeMux has no method for that.
-func registered() (paths []string) {
-	mux, metrics := http.NewServeMux(), prom.New(nil, prom.Config{Window: time.Minute})
-	api.Mount(mux, nil)
-	webui.Mount(mux, nil, nil)
-	metrics.Mount(mux)
-	new(archive.Archive).Mount(mux, nil, nil)
-	jaeger.Mount(mux, nil, nil, metrics)
-	for _, patterns := range reflect.ValueOf(mux).Elem().FieldByName("index").FieldByName("segments").Seq2() {
-		for _, pattern := range patterns.Seq2() {
-			if path, ok := strings.CutPrefix(pattern.Elem().FieldByName("str").String(), "GET "); ok && strings.Count(path, "/") > 1 && !strings.Contains(path, ".") {
-				paths = append(paths, path)
-			}
+// Request is one question to a center.
+type Request struct {
+	Route             string // the pattern that it is for, or the RPC's path
+	Method, Target    string
+	ContentType, Body string
+}
+
+// Get returns the request for a path and its query.
+func Get(target string) Request { return Request{Method: http.MethodGet, Target: target} }
+
+func (r Request) String() string { return strings.TrimSpace(r.Method + " " + r.Target + " " + r.Body) }
+
+// mounted returns the patterns of a center's routes for operators, and of those that every node has and that tell of data.
+// A ServeMux has no method for that.
+func mounted() []string {
+	patterns := []string{"GET /metrics", "GET /readyz"}
+	index := reflect.ValueOf(center.OperatorRoutes()).Elem().FieldByName("index")
+	add := func(list reflect.Value) {
+		for _, pattern := range list.Seq2() {
+			patterns = append(patterns, pattern.Elem().FieldByName("str").String())
 		}
 	}
-	slices.Sort(paths)
-	return slices.Compact(paths)
+	for _, list := range index.FieldByName("segments").Seq2() {
+		add(list)
+	}
+	add(index.FieldByName("multis")) // those that end in a slash or in {name...}
+	slices.Sort(patterns)
+	return slices.Compact(patterns)
 }
 
 // Requests returns every route with every query. Many of those pairs are refused.
-func (s Subject) Requests() (all []string) {
-	service, period := url.QueryEscape(s.Service), fmt.Sprintf("from=%d&to=%d", s.From, s.To)
-	own := period + "&service=" + service
-	queries := []string{
-		"", "service=" + service, "query.serviceName=" + service, "match[]=" + url.QueryEscape(`{__name__=~".+"}`),
-		fmt.Sprint("query=traces_span_metrics_calls_total&time=", (s.From+s.To)/2),
-		fmt.Sprintf("service=%s&start=%d&end=%d", service, s.From*1e6, s.To*1e6),
-		period, period + "&peers=true", own, own + "&operation=" + url.QueryEscape(s.Operation),
-		period + "&by=" + strings.Join(append(slices.Clip(s.Dimensions), "http.route,peer.service,db.namespace,service.version,service.namespace,deployment.environment.name"), ","),
+func (s Subject) Requests() []Request {
+	all := s.ask(s.queries())
+	for _, pattern := range mounted() {
+		all = append(all, s.calls(pattern)...)
 	}
-	for _, key := range s.Keys {
-		queries = append(queries, own+"&key="+key)
-	}
-	fill := strings.NewReplacer("{service}", s.Service, "{name}", "http_route", "{id}", s.Trace)
-	for _, path := range registered() {
-		for _, query := range queries {
-			all = append(all, fill.Replace(path)+"?"+query)
+	return all
+}
+
+// ask returns every route that is no RPC with each of some queries. A route that takes POST gets the query as a form.
+func (s Subject) ask(queries []string) (all []Request) {
+	for _, pattern := range mounted() {
+		method, path, hasMethod := strings.Cut(pattern, " ")
+		if !hasMethod {
+			method, path = http.MethodGet, pattern
+		}
+		if serviceOf(pattern) != nil {
+			continue
+		}
+		for _, target := range s.fill(path) {
+			for _, query := range queries {
+				r := Request{Route: pattern, Method: method, Target: target + "?" + query}
+				if method != http.MethodGet {
+					r.Target, r.ContentType, r.Body = target, "application/x-www-form-urlencoded", query
+				}
+				if all = append(all, r); isFixed(path) {
+					break
+				}
+			}
 		}
 	}
 	return all
 }
 
+// isFixed reports whether a path's answer takes no parameter: it is a page, a page's file or a node's own route.
+func isFixed(path string) bool {
+	return strings.Count(path, "/") == 1 || strings.HasPrefix(path, "/ui/") && strings.Count(path, "/") == 2
+}
+
+var wildcard = regexp.MustCompile(`\{[^}]*\}`)
+
+// fill returns a path with each value that its wildcard may have.
+func (s Subject) fill(path string) (targets []string) {
+	var labels, tags []string
+	for _, key := range slices.Concat(s.Keys, s.Dimensions, []string{"http.route", "service.version"}) {
+		labels, tags = append(labels, strings.ReplaceAll(key, ".", "_")), append(tags, "."+key+"/values")
+	}
+	values := map[string][]string{
+		"": {""}, "{$}": {""}, "{service}": {s.Service}, "{id}": {s.Trace},
+		"{name}":      append(labels, "job", "calls"),
+		"{values...}": append(tags, "name/values", "statusMessage/values", "event:name/values", "instrumentation:name/values"),
+	}[wildcard.FindString(path)]
+	if values == nil {
+		values = []string{s.Service} // Unanswered will tell if that does not do
+	}
+	for _, value := range values {
+		targets = append(targets, wildcard.ReplaceAllLiteralString(path, value))
+	}
+	return targets
+}
+
+// Answer sends a request, and returns the status and all that came back: the headers, and the body without its compression.
+func Answer(t testing.TB, client *http.Client, center string, r Request) (int, []byte) {
+	request, err := http.NewRequestWithContext(t.Context(), r.Method, center+r.Target, strings.NewReader(r.Body))
+	if err != nil {
+		t.Fatal(r, err)
+	}
+	if r.ContentType != "" {
+		request.Header.Set("Content-Type", r.ContentType)
+	}
+	resp, err := client.Do(request)
+	if err != nil {
+		t.Fatal(r, err)
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	var unzipping error
+	if profile, notOne := gzip.NewReader(bytes.NewReader(body)); notOne == nil {
+		body, unzipping = io.ReadAll(profile)
+	}
+	if err := cmp.Or(err, unzipping); err != nil {
+		t.Fatal(r, err)
+	}
+	return resp.StatusCode, fmt.Append(body, resp.Header, resp.Trailer)
+}
+
 // Showing returns those of some requests to a center whose answers have a word.
-func Showing(t testing.TB, client *http.Client, center, word string, requests []string) []string {
-	return slices.DeleteFunc(slices.Clone(requests), func(request string) bool {
-		resp, err := client.Get(center + request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer resp.Body.Close()
-		body, err := io.ReadAll(resp.Body)
-		var unzipping error
-		if profile, notOne := gzip.NewReader(bytes.NewReader(body)); notOne == nil {
-			body, unzipping = io.ReadAll(profile)
-		}
-		if err := cmp.Or(err, unzipping); err != nil {
-			t.Fatal(request, err)
-		}
-		return !bytes.Contains(body, []byte(word))
+func Showing(t testing.TB, client *http.Client, center, word string, requests []Request) []Request {
+	return slices.DeleteFunc(slices.Clone(requests), func(r Request) bool {
+		_, answer := Answer(t, client, center, r)
+		return !bytes.Contains(answer, []byte(word))
 	})
 }
+
+// Unanswered returns the routes that refuse all of some requests. Such a route could leak unseen, so it needs a query here that it takes.
+// Routes that only refuse, as an RPC that is not implemented does, are left out.
+func Unanswered(t testing.TB, client *http.Client, center string, requests []Request) (routes []string) {
+	answered := map[string]bool{"GET /tempo/": true}
+	for _, r := range requests {
+		if !answered[r.Route] && r.ContentType != grpcType { // whose status is always 200
+			status, _ := Answer(t, client, center, r)
+			answered[r.Route], routes = status == http.StatusOK || status == http.StatusNotImplemented, append(routes, r.Route)
+		}
+	}
+	return slices.Compact(slices.DeleteFunc(routes, func(route string) bool { return answered[route] }))
+}
+
+var traceID = regexp.MustCompile(`"[0-9a-f]{32}"`)
+
+// Finding returns the searches for a value that find a trace, on any route. An answer need not show a value to give it away:
+// an index that was made before its key was dropped would confirm a guess. A route that also finds a value which nobody sent ignores the search.
+func (s Subject) Finding(t testing.TB, client *http.Client, center, value string) (found []Request) {
+	finds := func(r Request) bool {
+		_, answer := Answer(t, client, center, r)
+		return traceID.Match(answer)
+	}
+	decoys := s.ask(s.searches("nobody-sent-this"))
+	for i, r := range s.ask(s.searches(value)) {
+		if finds(r) && !finds(decoys[i]) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+func parameter(name string, value any) string { return name + "=" + url.QueryEscape(fmt.Sprint(value)) }

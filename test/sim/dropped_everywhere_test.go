@@ -89,7 +89,7 @@ func (m *machine) plant(word string) {
 	}
 }
 
-func (w *world) showing(word string, requests []string) []string {
+func (w *world) showing(word string, requests []routes.Request) []routes.Request {
 	return routes.Showing(w.t, w.oracle.client, "http://"+w.center.cfg.HTTP, word, requests)
 }
 
@@ -115,12 +115,12 @@ func TestADroppedKeyIsInNoAnswerWhateverBefallsTheCenter(t *testing.T) {
 			w.edges[0].plant(stored)
 		}
 		time.Sleep(3 * time.Minute)
-		warm := w.showing(stored, all)
+		warm := w.showing("shop", w.showing(stored, all)) // a list of a key's values does not name the service
 		if len(warm) < 20 {
 			w.t.Fatalf("only these show the value before the drop: %q", warm)
 		}
-		hidden := func(when, word string, requests []string) {
-			if leaks := w.showing(word, requests); len(leaks) > 0 || len(w.showing("shop", warm)) < len(warm)/2 {
+		hidden := func(when, word string, requests []routes.Request) {
+			if leaks := w.showing(word, requests); len(leaks) > 0 || len(w.showing("shop", warm)) < len(warm)*3/4 {
 				w.t.Errorf("%s, the center has lost the data, or %s shows in %q", when, word, leaks)
 			}
 		}
@@ -168,14 +168,14 @@ func TestADroppedKeyIsInNoAnswerWhateverBefallsTheCenter(t *testing.T) {
 		restart(nil, w.edges...)
 		w.edges[0].plant(afterwards)
 		time.Sleep(3 * time.Minute)
-		everything := []string{fmt.Sprint("/tracefold/v1/export?from=", from), fmt.Sprint("/tracefold/v1/operations?by=http.route&from=", from)}
+		everything := []routes.Request{routes.Get(fmt.Sprint("/tracefold/v1/export?from=", from)), routes.Get(fmt.Sprint("/tracefold/v1/operations?by=http.route&from=", from))}
 		for _, word := range []string{stored, afterwards} {
 			if shown := w.showing(word, everything); len(shown) != len(everything) {
 				w.t.Errorf("once no edge drops the keys, %s shows only in %q", word, shown)
 			}
 		}
 		for _, word := range []string{spooled, letIn} {
-			hidden("once no edge drops the keys", word, append(everything, fmt.Sprint("/tracefold/v1/profiles?from=", from)))
+			hidden("once no edge drops the keys", word, append(everything, routes.Get(fmt.Sprint("/tracefold/v1/profiles?from=", from))))
 		}
 	})
 }
