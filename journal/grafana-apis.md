@@ -52,7 +52,7 @@ All that reaches a graph's panel is series, their labels and errors. Grafana was
 | A break in a TraceQL graph | The answer's `step` | NaN, which JSON has only as a string, so a script that reads numbers would fail. The cost is that Grafana before 13.2.2 needs a setting of the panel |
 | A break in a graph of profiles | One point of NaN | Nothing else works, as that data source sets no interval |
 | An outage | A break, for the regions that have data for the graph | A break for any region, which would blank every graph for as long as one region stays idle after an outage |
-| The unfinished last step of a total | No point, unless it is the only step | To scale it up to a whole step, which makes the sum of a graph's points wrong |
+| The unfinished last step of a total | No point, unless no other step has data | To scale it up to a whole step, which makes the sum of a graph's points wrong |
 | A key with several types in one table | Text in all its cells | Leaving out only the placeholders, since real spans mix types too |
 
 The same reading found that the tab for trace ids can send a filter of spans, which was ignored. It is now obeyed.

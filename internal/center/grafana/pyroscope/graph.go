@@ -33,6 +33,7 @@ type graph struct {
 
 // draw returns the series with the most time first. A limit of zero is none.
 func (g *graph) draw(ctx context.Context, limit int64) (all []*typesv1.Series, _ error) {
+	g.dropUnfinished()
 	totals, missing := map[*typesv1.Series]float64{}, map[string][]int64{}
 	for _, k := range slices.SortedFunc(maps.Keys(g.series), compareKeys) {
 		if _, known := missing[k.region()]; !known {
@@ -57,6 +58,20 @@ func (g *graph) draw(ctx context.Context, limit int64) (all []*typesv1.Series, _
 		all = append(all, &typesv1.Series{Labels: []*typesv1.LabelPair{{Name: labelWarning, Value: grafana.Warning(lacks)}}})
 	}
 	return all, nil
+}
+
+// dropUnfinished takes out the last step while some of its windows are still to come, unless no other step has data.
+// Grafana divides each point by the whole step, so it would look like a fall.
+func (g *graph) dropUnfinished() {
+	last := ledger.Ceil(g.to, g.step)
+	for _, steps := range g.heard {
+		if last.After(g.to) && (len(steps) > 1 || !steps[last.UnixMilli()]) {
+			for _, nanos := range g.series {
+				delete(nanos, last.UnixMilli())
+			}
+			return
+		}
+	}
 }
 
 // missing returns the ends of the steps that lack a window of a region, or if that is empty, of any. So does a step in which

@@ -82,8 +82,7 @@ func (t *timelines) add(k seriesKey, end int64, nanos float64) {
 }
 
 // SelectSeries gives the time that was sampled in each step. Grafana may divide that by the step that it asked for, so the step is
-// never lengthened, and the last one is left out until all its windows are delivered, unless it is the only one. A window that is
-// longer is spread evenly over its steps.
+// never lengthened. A window that is longer is spread evenly over its steps.
 func (s *server) SelectSeries(ctx context.Context, r *connect.Request[querierv1.SelectSeriesRequest]) (*connect.Response[querierv1.SelectSeriesResponse], error) {
 	sel, _, err := s.selectorOf(ctx, r.Msg)
 	if err = cmp.Or(err, checkSeries(r.Msg)); err != nil {
@@ -93,8 +92,6 @@ func (s *server) SelectSeries(ctx context.Context, r *connect.Request[querierv1.
 	if !sel.Empty() {
 		if sel.From, sel.To = ledger.Floor(sel.From, step), clock.Earlier(ledger.Ceil(sel.To, step), sel.Last); sel.To.Sub(sel.From)/step > grafana.MaxSteps {
 			return nil, grafana.ErrTooManyPoints
-		} else if whole := ledger.Floor(sel.To, step); whole.After(sel.From) {
-			sel.To = whole
 		}
 	}
 	all := newTimelines()

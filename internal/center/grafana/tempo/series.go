@@ -126,11 +126,14 @@ func (m *metricsQuery) states(region string) (all []stepState) {
 			known.Gaps = append(slices.Clip(known.Gaps), outage)
 		}
 	}
-	// A total of the last step would look like a fall while some of its windows are still to come.
+	// A total of the last step would look like a fall while some of its windows are still to come. It is drawn only if no other step has spans.
 	totals := m.Function == traceql.Count || m.Function == traceql.Sum || m.Function == traceql.Histogram
+	totals = totals && slices.ContainsFunc(slices.Collect(maps.Values(m.groups)), func(g *group) bool {
+		return len(g.sums) > 1 || len(g.sums) == 1 && g.sums[len(m.steps)-1] == nil
+	})
 	for _, s := range m.steps {
 		ended := s.at.Equal(s.end)
-		missing := grafana.Missing(known, region, s.start, s.end) || totals && !ended && len(m.steps) > 1
+		missing := grafana.Missing(known, region, s.start, s.end) || totals && !ended
 		all = append(all, stepState{missing, ended && grafana.Whole(known, region, s.start, s.end)})
 	}
 	return all
