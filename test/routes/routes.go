@@ -16,6 +16,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"tracefold/internal/center"
 )
 
@@ -119,17 +121,17 @@ func (s Subject) fill(path string) (targets []string) {
 }
 
 // Answer sends a request, and returns the status and all that came back: the headers, and the body without its compression.
+// If the request fails, so does the test. Any goroutine may call it.
 func Answer(t testing.TB, client *http.Client, center string, r Request) (int, []byte) {
 	request, err := http.NewRequestWithContext(t.Context(), r.Method, center+r.Target, strings.NewReader(r.Body))
-	if err != nil {
-		t.Fatal(r, err)
-	}
-	if r.ContentType != "" {
+	var resp *http.Response
+	if err == nil {
 		request.Header.Set("Content-Type", r.ContentType)
+		resp, err = client.Do(request)
 	}
-	resp, err := client.Do(request)
 	if err != nil {
-		t.Fatal(r, err)
+		t.Error(r, err)
+		return 0, nil
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
@@ -138,16 +140,35 @@ func Answer(t testing.TB, client *http.Client, center string, r Request) (int, [
 		body, unzipping = io.ReadAll(profile)
 	}
 	if err := cmp.Or(err, unzipping); err != nil {
-		t.Fatal(r, err)
+		t.Error(r, err)
 	}
 	return resp.StatusCode, fmt.Append(body, resp.Header, resp.Trailer)
 }
 
+// those returns the requests that pass a test, which gets each one's place. It tries several
+// at a time, since a search or a look-up waits some seconds for a region that is down.
+func those(requests []Request, passes func(i int) bool) (passing []Request) {
+	const atOnce = 16
+	var g errgroup.Group
+	g.SetLimit(atOnce)
+	passed := make([]bool, len(requests))
+	for i := range requests {
+		g.Go(func() error { passed[i] = passes(i); return nil })
+	}
+	_ = g.Wait()
+	for i, r := range requests {
+		if passed[i] {
+			passing = append(passing, r)
+		}
+	}
+	return passing
+}
+
 // Showing returns those of some requests to a center whose answers have a word.
 func Showing(t testing.TB, client *http.Client, center, word string, requests []Request) []Request {
-	return slices.DeleteFunc(slices.Clone(requests), func(r Request) bool {
-		_, answer := Answer(t, client, center, r)
-		return !bytes.Contains(answer, []byte(word))
+	return those(requests, func(i int) bool {
+		_, answer := Answer(t, client, center, requests[i])
+		return bytes.Contains(answer, []byte(word))
 	})
 }
 
@@ -168,18 +189,13 @@ var traceID = regexp.MustCompile(`"[0-9a-f]{32}"`)
 
 // Finding returns the searches for a value that find a trace, on any route. An answer need not show a value to give it away:
 // an index that was made before its key was dropped would confirm a guess. A route that also finds a value which nobody sent ignores the search.
-func (s Subject) Finding(t testing.TB, client *http.Client, center, value string) (found []Request) {
+func (s Subject) Finding(t testing.TB, client *http.Client, center, value string) []Request {
 	finds := func(r Request) bool {
 		_, answer := Answer(t, client, center, r)
 		return traceID.Match(answer)
 	}
-	decoys := s.ask(s.searches("nobody-sent-this"))
-	for i, r := range s.ask(s.searches(value)) {
-		if finds(r) && !finds(decoys[i]) {
-			found = append(found, r)
-		}
-	}
-	return found
+	searches, decoys := s.ask(s.searches(value)), s.ask(s.searches("nobody-sent-this"))
+	return those(searches, func(i int) bool { return finds(searches[i]) && !finds(decoys[i]) })
 }
 
 func parameter(name string, value any) string { return name + "=" + url.QueryEscape(fmt.Sprint(value)) }
