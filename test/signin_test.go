@@ -1,11 +1,13 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,10 +19,14 @@ import (
 	"tracefold/internal/span/exact/exacttest"
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
+	"tracefold/test/routes"
 )
 
 // realPrefix starts the ids of the real traces of a test of roles.
 const realPrefix = "feedfacefeedface"
+
+// realSpanID is the id of each of their spans. No request names it, so an answer cannot merely repeat it.
+const realSpanID = 0x5e5e5e5e5e5e5e5e
 
 // upWithRoles starts a center with sign-in and the tokens "full" and "less", and sends it failing traces until a window with some is applied.
 func upWithRoles(t *testing.T) *system {
@@ -41,7 +47,7 @@ func upWithRoles(t *testing.T) *system {
 	var n byte
 	s.await("a window is applied", func() bool {
 		id := span.TraceID{0xfe, 0xed, 0xfa, 0xce, 0xfe, 0xed, 0xfa, 0xce, 15: n}
-		s.insist("/v1/traces", "application/x-protobuf", exacttest.Request("shop", exacttest.Span{Trace: id, ID: 1, Name: "pay", End: time.Now(), Duration: time.Millisecond, Failed: true}))
+		s.insist("/v1/traces", "application/x-protobuf", exacttest.Request("shop", exacttest.Span{Trace: id, ID: realSpanID, Name: "pay", End: time.Now(), Duration: time.Millisecond, Failed: true}))
 		n++
 		time.Sleep(500 * time.Millisecond)
 		_, operations := s.askAs("full", "/tracefold/v1/operations?service=shop")
@@ -100,6 +106,50 @@ func TestAViewerReachesNoRealSpanByAnyRoute(t *testing.T) {
 		})
 		if status, body := s.askAs("less", path); status != forViewer || isReal(body) {
 			t.Errorf("after an investigator has asked, %s gives a viewer %d %.300s", path, status, body)
+		}
+	}
+}
+
+// bearing sends a token with each request.
+type bearing string
+
+func (token bearing) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", "Bearer "+string(token))
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+// The requests come from what the center mounts, so this covers a route that is added later.
+func TestEveryRouteObeysTheRoles(t *testing.T) {
+	s := upWithRoles(t)
+	now := time.Now().Unix()
+	requests := routes.Subject{Service: "shop", Operation: "pay", Trace: realPrefix + "0000000000000000", From: now - 180, To: now + 1}.Requests()
+	showingReal := func(token string) (patterns []string) {
+		for _, r := range requests {
+			_, answer := routes.Answer(t, &http.Client{Transport: bearing(token)}, s.center, r)
+			marks := []string{"5e5e5e5e5e5e5e5e", "Xl5eXl5eXl4", "^^^^^^^^"} // in hex, in base64 and as bytes
+			if !strings.Contains(r.String(), realPrefix) {
+				marks = append(marks, realPrefix, "/u36zv7t+s")
+			}
+			if slices.ContainsFunc(marks, func(mark string) bool { return bytes.Contains(answer, []byte(mark)) }) {
+				patterns = append(patterns, r.Route)
+			}
+		}
+		return slices.Compact(patterns)
+	}
+	// The investigator asks first, so that any cache is full.
+	eventually(t, "each API shows an investigator real spans", func() bool {
+		shown := showingReal("full")
+		return !slices.ContainsFunc([]string{" /tracefold/v1/", " /ui/api/", " /api/traces", " /api/v3/", " /tempo/api/search", " /tempo/api/v2/traces"}, func(api string) bool {
+			return !strings.Contains(strings.Join(shown, " "), api)
+		})
+	})
+	if shown := showingReal("less"); len(shown) > 0 {
+		t.Errorf("a viewer sees real spans on %q", shown)
+	}
+	for _, r := range requests {
+		if status, _ := routes.Answer(t, http.DefaultClient, s.center, r); status != http.StatusUnauthorized && r.Route != "GET /readyz" {
+			t.Errorf("%s gives a stranger %d", r, status)
 		}
 	}
 }
