@@ -80,6 +80,8 @@ func (r *Running) Start(p Process) (int, error) {
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
 	cmd.Env = append(os.Environ(), fmt.Sprintf("%s=%d", ParentVariable, os.Getpid()))
 	cmd.Stdout, cmd.Stderr = log, log
+	// When the shell that started this program ends, a paused process in the program's group is sent SIGHUP, which stops a node.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
 		return 0, errors.Join(err, log.Close())
 	}
