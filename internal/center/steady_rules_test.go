@@ -9,7 +9,6 @@ import (
 
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/testenv"
 )
 
 // held is a region's windows while its link is cut.
@@ -241,6 +240,5 @@ func TestAnOutageMarksTheWindowsOfAQuietLateService(t *testing.T) {
 }
 
 func TestAnOutageMarksTheWindowsOfAFewSpansThatAreAlwaysLate(t *testing.T) {
-	testenv.KnownBug(t, "W103", `\[9 10\] are marked`)
 	requireMarked(t, 5, 1, 8, 9, 10)
 }

@@ -123,9 +123,17 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 		e.refusedFor(refusal)
 		return refusal
 	}
+	e.tail.note(e.schedule, snap.Now(), b.Ends())
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
 	service := b.Service()
-	return e.store(ctx, came, b, func(size int) { e.admission.rateLimiter.settle(t, service, size) })
+	err := e.store(ctx, came, b, func(size int) { e.admission.rateLimiter.settle(t, service, size) })
+	switch {
+	case err == nil && e.inTouch(): // or else it refuses all, while slow disks finish what it took before
+		e.availability.Stored()
+	case err != nil && ctx.Err() != nil:
+		e.availability.GaveUp(time.Since(came))
+	}
+	return err
 }
 
 // OnStored keeps an acknowledged request for real traces.
@@ -150,9 +158,6 @@ func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, frame
 	if err != nil {
 		return intake.NodeOnly(err.Error())
 	}
-	if e.inTouch() { // or else it refuses all, while slow disks finish what it took before
-		e.availability.Stored()
-	}
 	e.admission.probeFailed.Store(false)
 	return nil
 }
@@ -167,7 +172,11 @@ func (e *Edge) probe(ctx context.Context) {
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, 2*position.LongestPause)
-		if e.store(attempt, time.Now(), new(record.Batch), func(int) {}) != nil && e.availability.Idle() > position.LongestPause {
+		began := time.Now()
+		switch err := e.store(attempt, began, new(record.Batch), func(int) {}); {
+		case err == nil && e.inTouch():
+			e.availability.Probed(time.Since(began))
+		case err != nil && e.availability.Idle() > position.LongestPause:
 			e.admission.probeFailed.Store(true)
 		}
 		cancel()

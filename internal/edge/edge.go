@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,8 @@ type Edge struct {
 	pauses       pauses
 	refusals     refusals
 	availability *leader.AvailabilityLog
+	keptUptime   atomic.Pointer[keptUptime]
+	tail         tail
 	paths        *leader.Paths
 	stall        stall
 	meter        loadMeter
@@ -99,12 +102,13 @@ func New(env node.Env) *Edge {
 	})
 	e.admission.backfill.hasRoom = e.askForBackfill
 	peer.HandleJSON(env.Peer, backfillPath, new(cellUnion).hasRoom)
-	leader.ServeReports(env.Peer, func() leader.Report {
+	leader.ServeReports(env.Peer, func(p leader.Poll) leader.Report {
+		e.availability.Hear(p)
 		refused, uncut := e.countRefusals(0)
 		cause, _ := e.refusals.cause.Load().(string)
 		return leader.Report{
 			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(), BadPaths: e.paths.Bad(),
-			Testimony: e.availability.Testify(), Center: e.shipper.CenterClock(), Refused: refused, Unpublished: uncut, Cause: cause, Load: e.meter.load(),
+			Testimony: e.testify(), Center: e.shipper.CenterClock(), Refused: refused, Unpublished: uncut, Cause: cause, Load: e.meter.load(), Tail: e.tail.current(),
 			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.diskLimit.taken(),
 		}
 	})
@@ -123,6 +127,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	g.Go(func() error { return e.segments.Run(ctx) })
 	g.Go(func() error { return e.spool.Run(ctx) })
 	run(e.real.Run)
+	run(e.keepUptime)
 	g.Go(func() error {
 		snap, err := e.view.Await(ctx, func(*position.Snapshot) bool { return true })
 		if err != nil {

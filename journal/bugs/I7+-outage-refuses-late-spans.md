@@ -12,6 +12,6 @@
 
 **Cost.** Like the outage's own mark, that one is on the whole region, and stays if the senders send everything again.
 
-**What is left.** [W103](W103-outage-and-quiet-late-service.md).
+**What it left.** [W103](W103-outage-and-quiet-late-service.md), whose fix replaced this rule.
 
 **Tests.** `TestAnOutageMarksTheWindowsWhoseLateSpansItTurnedAway` in `internal/center`, which failed before, and `remainders/outage_refuses_late_spans` in `test/cases`. The audit requires an outage after each such mark.

@@ -1,24 +1,21 @@
 # W103: an outage does not mark the windows of a few late spans
 
-**Status:** partly fixed. It is what the fix of [I7+](I7+-outage-refuses-late-spans.md) left.
+**Status:** fixed. It is what the fix of [I7+](I7+-outage-refuses-late-spans.md) left. A wider case was reported as W103+.
 
-**Found by** the test of that fix, written by a model.
+**Found by** the test of that fix, and by an independent test of the first fix of this. Models wrote both.
 
-**How it showed.** 12 of each window's 112 spans came four windows late, in five models. An outage turned them away, and their windows showed as complete. No acknowledged span was lost.
+**How it showed.** 12 of each window's 112 spans came four windows late. An outage turned them away, and their windows showed as complete.
+After the first fix, so did those of a service with 40 spans a window that came two to nine windows late, and of one that sent every third window. No acknowledged span was lost.
 
-**Cause.** The ledger took under 100 late spans a window for chance until eight models had had them, unless they were a quarter of all.
+**Cause.** The ledger wanted ten spans that were equally late in each of the last three models, and looked back ten minutes. It also did not see the models of the same delivery, or an outage that began while a model waited for its seal.
 
-**Fix.** Ten spans that are equally late in each of the last three models are enough. That one rule replaces two.
+**Fix.** A lateness is expected to go on for as long again as it has lasted, however few its spans (`ledger/outages.go`). A region tells the center of an outage in a window's grace,
+and marks that window if its own spans usually still come then. See [the options](../outage-marks.md).
 
-**Cost.** A lateness that lasted three to seven models, and ended just as the outage began, now marks windows that lack nothing.
+**Cost.** Regular stragglers have their windows marked too, and so has a lateness that ended just as the outage began.
 
-**Why every bar leaves some case.** An outage records nothing of what it turned away. A region whose late spans were refused, and one whose late sender had stopped, have stored the same bytes, so the mark is always a forecast from the models before.
-Whatever evidence it asks for, a service that has been late for one model less is missed, down to one whose first late spans are those that were refused. The only rule that misses none marks the 24 hours before every outage, nearly always falsely.
-The outage's own windows are marked, and a sender that retries loses nothing.
+**What no rule can mark.** An outage records nothing of what it turned away. A region whose first late spans were refused, and one that had none, have stored the same bytes.
+The only rule that misses nothing marks the 24 hours before every outage, nearly always falsely. So a lateness needs two earlier models, and [the promises](../../docs/reference/promises.md#what-is-not-promised) say so.
 
-**Checked by another model,** which agrees for lateness that is new, but not for the rest. The models before the outage did show the case above, and it made the fix.
-
-**What is left.** They also show a service with under ten spans a window that is always late, or one that is over ten minutes late. The ledger knows lateness only for a whole region, where a lower bar would have stragglers mark the ten minutes before every outage.
-Each service's own lateness would tell those apart, but the ledger would have to read sums to book an outage.
-
-**Tests.** `TestAnOutageMarksTheWindowsOfAQuietLateService` in `internal/center` failed before. `TestAnOutageMarksTheWindowsOfAFewSpansThatAreAlwaysLate` is expected to fail.
+**Tests.** `TestAnOutageMarksTheWindowsOfAFewSpansThatAreAlwaysLate` in `internal/center` failed before. See also `TestAnOutageMarksTheWindowsThatAModelUsuallyAddsTo` in `internal/center/ledger`,
+and `TestAnOutageInAWindowsGraceMarksItIfItsSpansUsuallyComeThen` in `test/sim`.

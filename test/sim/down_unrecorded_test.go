@@ -4,14 +4,23 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"tracefold/internal/testenv"
 )
 
 // Two of three voters go. The other two edges take every span for some seconds, and must then join their group again.
 func TestSecondsInWhichSpansWereTakenWithoutAQuorumAreNotMarkedAsDown(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "W204", `every span was taken, and the window has \["the region was down`)
+	takeWithoutAQuorum(t, func(w *world) {
+		w.edges[2].rejoin()
+		w.edges[3].rejoin()
+	})
+}
+
+func TestSecondsInWhichSpansWereTakenWithoutAQuorumOutlastACrash(t *testing.T) {
+	t.Parallel()
+	takeWithoutAQuorum(t, func(w *world) { crashAll(w.edges[2:]...) })
+}
+
+func takeWithoutAQuorum(t *testing.T, forget func(*world)) {
 	simulateNow(t, 75, 4, nil, func(w *world) {
 		w.oracle.abort()
 		time.Sleep(time.Minute)
@@ -26,8 +35,7 @@ func TestSecondsInWhichSpansWereTakenWithoutAQuorumAreNotMarkedAsDown(t *testing
 			}
 			time.Sleep(500 * time.Millisecond)
 		}
-		w.edges[2].rejoin()
-		w.edges[3].rejoin()
+		forget(w)
 		w.startEdges()
 		time.Sleep(2 * time.Minute)
 		windows := w.windowsNow()

@@ -295,7 +295,7 @@ func TestANodeWhoseShardIsStuckLosesItsPartitions(t *testing.T) {
 		view, stuck := position.NewView(), w.edges[3]
 		go func() { _ = view.Follow(w.edges[0].member.Load().Context(), w.edges[0].member.Load()) }()
 		holds := func(stalled time.Duration) bool {
-			leader.ServeReports(stuck.peer, func() leader.Report {
+			leader.ServeReports(stuck.peer, func(leader.Poll) leader.Report {
 				return leader.Report{Progress: shard.Progress{Stalled: stalled}, Heard: view.Current().Seq()}
 			})
 			time.Sleep(10 * time.Second)

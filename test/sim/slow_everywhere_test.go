@@ -8,13 +8,22 @@ import (
 	"time"
 
 	"tracefold/internal/base/vfs"
-	"tracefold/internal/testenv"
 )
 
 // Every disk is so slow that appends still complete, but only after their senders have given up.
 func TestAWindowInWhichEveryRequestTimedOutIsMarked(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "W205", `every request timed out, and the window has no mark`)
+	timeOutEverywhere(t, 3)
+}
+
+// The idle edges' probes complete, but a sender would not have waited for those either.
+func TestAWindowInWhichEveryRequestTimedOutAtOneOfManySlowEdgesIsMarked(t *testing.T) {
+	t.Parallel()
+	timeOutEverywhere(t, 1)
+}
+
+// timeOutEverywhere sends to so many of three edges.
+func timeOutEverywhere(t *testing.T, used int) {
 	simulateNow(t, 76, 3, nil, func(w *world) {
 		w.oracle.abort()
 		time.Sleep(time.Minute)
@@ -34,7 +43,7 @@ func TestAWindowInWhichEveryRequestTimedOutIsMarked(t *testing.T) {
 			senders.Go(func() {
 				ctx, cancel := context.WithTimeout(w.t.Context(), 500*time.Millisecond)
 				defer cancel()
-				if w.oracle.offer(ctx, w.edges[i%3], []*sentSpan{spanAt(i, time.Now())}) {
+				if w.oracle.offer(ctx, w.edges[i%used], []*sentSpan{spanAt(i, time.Now())}) {
 					acked.Add(1)
 				}
 			})

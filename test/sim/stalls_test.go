@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/link/spool"
 )
 
 // slowSegments makes every sync of a segment take a second, so that an append takes two to four.
@@ -19,6 +21,18 @@ func slowSegments(machines ...*machine) {
 			return nil
 		})
 	}
+}
+
+// notAckedBy returns how many spans of a window were not acknowledged by some time.
+func (o *oracle) notAckedBy(window, t time.Time) (n int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range o.spans {
+		if s.end.Truncate(o.w.cfg.Window).Equal(window) && (s.acked.IsZero() || s.acked.After(t)) {
+			n++
+		}
+	}
+	return n
 }
 
 // Cuts stop, and two seconds before a window ends every node begins to refuse. What they took earlier completes after that end.
@@ -38,7 +52,13 @@ func TestAppendsThatFinishWhileAllNodesRefuseHideNoOutage(t *testing.T) {
 		if win := w.windowAt(refusing); !win.marked("down") {
 			w.t.Errorf("%+v: every node refused from %s", win, refusing.UTC())
 		}
-		if win := w.windowAt(refusing.Add(-w.cfg.Window)); win.marked("") {
+		// The only mark that the window before may have is for its late spans, and only if the outage did keep some out.
+		win := w.windowAt(refusing.Add(-w.cfg.Window))
+		keptOut := w.oracle.notAckedBy(win.Start, refusing)
+		if w.t.Logf("%d spans of that window were not acknowledged before the outage", keptOut); keptOut > 0 {
+			win.Incomplete = slices.DeleteFunc(win.Incomplete, func(why string) bool { return why == spool.LateTurnedAway })
+		}
+		if win.marked("") {
 			w.t.Errorf("%+v: the region was slow, but took data", win)
 		}
 	})

@@ -175,3 +175,6 @@ func (l *Ledger) dropOldParts(ctx context.Context, fence coord.Cond) (more bool,
 	}
 	return more, nil
 }
+
+// LateReach is the most lateness that queries look for.
+const LateReach = 10 * time.Minute

@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/mark"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/span"
 )
 
 // Outages returns the runs of windows in an aligned range that have no spans at all, from an incomplete one on.
@@ -25,31 +27,71 @@ func (r *Region) Outages(from, to time.Time) (runs []Range) {
 	return mark.Join(runs)
 }
 
-// noteLateSpans marks the windows before an outage whose late spans were due in it. Those are as far before it as
-// each of the region's last few whole models had spans before its own window.
+// An outage records nothing of what it turned away, so the models before it must say which windows those spans were of.
+// See journal/outage-marks.md.
+
+// noteLateSpans marks the windows that a model usually adds to, as the region turned senders away while this one was open.
 func (b *transaction) noteLateSpans(name string, outage spool.Note) {
-	const models, leastSpans = 3, 10
-	r, first := b.before, outage.From.Add(-LateReach-3*models*b.before.Length)
-	marks := r.Incomplete(first, outage.From)
-	whole := slices.DeleteFunc(slices.Clone(within(r.Records, first, outage.From)), func(rec *Record) bool {
-		return rec.Lost != "" || slices.ContainsFunc(marks, func(m Range) bool {
-			return m.Reason.Code.TurnedAway() && m.Start.Before(rec.End) && m.End.After(rec.Start)
-		})
-	})
-	had := map[time.Duration]int{}
-	for _, rec := range whole[max(len(whole)-models, 0):] {
-		for share := range rec.Shares(rec.Start.Add(-LateReach), rec.Start) {
-			lag := rec.Start.Sub(share.Window)
-			if share.Spans < leastSpans {
-				continue
-			}
-			from, to := outage.From.Add(-lag), clock.Earlier(outage.To.Add(-lag), rec.End) // later windows have the outage's own mark
-			if had[lag]++; had[lag] == models && from.Before(to) {
-				b.note(name, spool.Note{Reason: mark.LateTurnedAway.Sentence(), From: from, To: to})
-			}
+	whole, outages := b.wholeModels(outage.From)
+	for _, lag := range usualLags(whole, outages) {
+		from, to := outage.From.Add(-lag), clock.Earlier(outage.To.Add(-lag), whole[len(whole)-1].End) // later windows have the outage's own mark
+		if from.Before(to) {
+			b.note(name, spool.Note{Reason: spool.LateTurnedAway, From: from, To: to})
 		}
 	}
 }
 
-// LateReach is the most lateness that is looked for.
-const LateReach = 10 * time.Minute
+// wholeModels returns the last records before a time whose windows had no outage, and the outages that their late spans may be from.
+func (b *transaction) wholeModels(before time.Time) (whole []*Record, outages spool.Times) {
+	add := func(why mark.Code, from, to time.Time) {
+		if why.TurnedAway() {
+			outages = append(outages, [2]int64{from.Unix(), to.Add(-1).Unix()})
+		}
+	}
+	records := slices.Clone(within(b.before.Records, before.Add(-span.MaxLate), before))
+	for _, m := range b.before.Incomplete(before.Add(-2*span.MaxLate), before) {
+		add(m.Reason.Code, m.Start, m.End)
+	}
+	for _, a := range b.booked { // after a cut link, the models before an outage come together with it
+		if a.Start.Before(before) {
+			records = append(records, a.record)
+		}
+		for _, n := range a.Notes {
+			add(mark.Read(n.Reason).Code, n.From, n.To)
+		}
+	}
+	for _, rec := range slices.Backward(records) {
+		if rec.Merged != nil || len(whole) > 0 && whole[0].Start.Sub(rec.Start) > mergeAfter {
+			break
+		}
+		if rec.Lost == "" && !outages.Overlaps(timesOf([]time.Time{rec.Start}, rec.Length)) {
+			whole = append(whole, rec)
+		}
+	}
+	slices.Reverse(whole)
+	return whole, outages
+}
+
+// usualLags returns how far before its own window the next of some models may have spans, longest first.
+// A lag is expected to go on for as long again as it has lasted. So a backlog is soon forgotten, but not a sender that flushes every tenth window.
+func usualLags(models []*Record, outages spool.Times) (lags []time.Duration) {
+	first, last := map[time.Duration]int{}, map[time.Duration]int{}
+	for i, rec := range models {
+		for share := range rec.Shares(rec.Oldest, rec.Start) {
+			if outages.Overlaps(timesOf([]time.Time{share.Window}, rec.Length)) { // its senders had to wait, which is no habit of theirs
+				continue
+			}
+			lag := rec.Start.Sub(share.Window)
+			if _, seen := first[lag]; !seen {
+				first[lag] = i
+			}
+			last[lag] = i
+		}
+	}
+	for _, lag := range slices.Backward(slices.Sorted(maps.Keys(last))) {
+		if len(models)-last[lag] <= last[lag]-first[lag] {
+			lags = append(lags, lag)
+		}
+	}
+	return lags
+}

@@ -21,6 +21,7 @@ type transaction struct {
 	before *Region
 	head   Head
 	notes  map[string]notes // of the arrival being added, by name
+	booked []*arrival       // so far, but for second models
 	last   time.Time        // the latest AppliedAt
 }
 
@@ -94,6 +95,7 @@ func (b *transaction) book(a *arrival) {
 	}
 	b.noteWriters(a)
 	b.mark(a)
+	b.booked = append(b.booked, a)
 	b.put(kindWindow, timeName(rec.Start), rec)
 }
 
@@ -115,14 +117,19 @@ func (b *transaction) mark(a *arrival) {
 		b.head.Relearning = max(b.head.Relearning-rec.Length, 0)
 	}
 	for _, n := range a.Notes {
-		code := mark.Read(n.Reason).Code
-		if code == mark.Unread { // it will be replaced, so no other may be joined to it
+		switch code := mark.Read(n.Reason).Code; {
+		case code == mark.Unread: // it will be replaced, so no other may be joined to it
 			b.note(rec.Hash+"-unread", n)
-		} else {
+		case code == mark.LateTurnedAway:
+			if n.From.Before(n.To) {
+				b.note(rec.Hash, n)
+			}
+			b.noteLateSpans(rec.Hash, spool.Note{From: rec.Start, To: rec.End})
+		case code.TurnedAway():
 			b.note(rec.Hash, n)
-		}
-		if code.TurnedAway() {
 			b.noteLateSpans(rec.Hash, n)
+		default:
+			b.note(rec.Hash, n)
 		}
 	}
 	if b.head.Unread = nil; a.Version > 0 {
@@ -225,10 +232,14 @@ func (b *transaction) now() time.Time {
 	if n := len(b.before.Records); b.last.IsZero() && n > 0 {
 		b.last = b.before.Records[n-1].AppliedAt
 	}
-	now := b.before.now()
-	if !now.After(b.last) && b.last.Sub(now) < time.Hour {
-		now = b.last.Add(time.Microsecond)
+	b.last = rising(b.last, b.before.now())
+	return b.last
+}
+
+// rising returns now, or just after last if that is less than an hour later.
+func rising(last, now time.Time) time.Time {
+	if !now.After(last) && last.Sub(now) < time.Hour {
+		return last.Add(time.Microsecond)
 	}
-	b.last = now
 	return now
 }

@@ -26,7 +26,7 @@ var sentences = map[Code]string{
 
 	Down:           spool.Down + " {detail}",
 	PushedBack:     spool.PushedBack + " {detail}",
-	LateTurnedAway: "its late spans were due while the region could not take them",
+	LateTurnedAway: spool.LateTurnedAway,
 	SealedEarly:    spool.SealedEarly,
 	DataLost:       spool.DataLost,
 	VotersLost:     "{detail}, so acknowledged data may be lost",

@@ -66,6 +66,7 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 
 	c.markOutages()
 	c.markPushback()
+	c.markGrace()
 	c.markLosses(lostAside)
 	c.forget = c.surplus()
 	c.markForgotten()
@@ -153,18 +154,7 @@ func (c *commit) note(from, to int64, reason string) {
 
 // markOutages marks the window unless evidence covers it.
 func (c *commit) markOutages() {
-	// Only a region's first window begins before its cuts do.
-	window := position.Period{From: max(c.window, c.snap.Positions[0].Since), To: c.state.Next}
-	if last := c.snap.Last(); last.Proves() { // the grace may be too short for the next probe
-		window.To = min(window.To, last.Proven)
-	}
-	down := window.Overlap(window)
-	for _, k := range c.snap.Positions {
-		for _, up := range k.Up {
-			down -= up.Overlap(window)
-		}
-	}
-	if down > position.Every/10 {
+	if down := c.downIn(position.Period{From: c.window, To: c.state.Next}); down > 0 {
 		c.note(c.window, c.state.Next, downFor(down))
 	}
 	if c.seal.Ahead > leastJump {
@@ -172,22 +162,63 @@ func (c *commit) markOutages() {
 	}
 }
 
+// downIn returns for how long in a period no evidence shows that the region took data, or 0 if that is only a sliver.
+func (c *commit) downIn(p position.Period) time.Duration {
+	p.From = max(p.From, c.snap.Positions[0].Since) // only a region's first window begins before its cuts do
+	if last := c.snap.Last(); last.Proves() {       // the grace may be too short for the next probe
+		p.To = min(p.To, last.Proven)
+	}
+	down := p.Overlap(p)
+	for _, k := range c.snap.Positions {
+		for _, up := range k.Up {
+			down -= up.Overlap(p)
+		}
+	}
+	if down <= position.Every/10 {
+		return 0
+	}
+	return down
+}
+
 func (c *commit) markPushback() {
-	var refusing time.Duration
-	var refused int64
-	var why string
+	if refusing, refused, why := c.pushbackIn(position.Period{From: c.window, To: c.state.Next}); refusing > 0 {
+		c.note(c.window, c.state.Next, fmt.Sprintf(spool.PushedBack+" for %.0f s and refused %d requests: %s",
+			max(refusing.Seconds(), 1), refused, cmp.Or(why, "a node was short of memory or disk")))
+	}
+}
+
+// pushbackIn returns for how long in a period the region refused requests, how many, and why.
+func (c *commit) pushbackIn(p position.Period) (refusing time.Duration, refused int64, why string) {
 	for _, k := range c.snap.Positions {
 		answering := position.Period{From: k.Since, To: min(k.Time, k.Since+int64(Silence))}
-		part, whole := answering.Overlap(position.Period{From: c.window, To: c.state.Next}), answering.Overlap(answering)
+		part, whole := answering.Overlap(p), answering.Overlap(answering)
 		// A cut comes just past each window's end, so a sliver of one does not count.
 		if (k.Pushback != "" || k.Refused > 0) && part > min(position.Every, whole)/3 {
 			refusing, why = refusing+part, cmp.Or(why, k.Refusal(), k.Cause)
 			refused += int64(math.Round(float64(k.Refused) * float64(part) / float64(whole)))
 		}
 	}
-	if refusing > 0 {
-		c.note(c.window, c.state.Next, fmt.Sprintf(spool.PushedBack+" for %.0f s and refused %d requests: %s",
-			max(refusing.Seconds(), 1), refused, cmp.Or(why, "a node was short of memory or disk")))
+	return refusing, refused, why
+}
+
+// markGrace deals with a region that took data throughout the window, but turned senders away before the seal.
+// If the window's own spans usually still come then, it is marked. Otherwise the note covers no time.
+// Either way it tells the center, which knows what earlier windows a model usually has late spans for.
+func (c *commit) markGrace() {
+	turnedAway := func(from, to int64) bool {
+		refusing, _, _ := c.pushbackIn(position.Period{From: from, To: to})
+		return refusing > 0 || c.downIn(position.Period{From: from, To: to}) > 0
+	}
+	var tail time.Duration
+	for _, k := range c.snap.Positions {
+		tail = max(tail, k.Tail)
+	}
+	switch end := c.state.Next; {
+	case turnedAway(c.window, end) || !turnedAway(end, c.schedule.Deadline(c.window)):
+	case turnedAway(end, end+int64(tail)):
+		c.note(c.window, end, spool.LateTurnedAway)
+	default:
+		c.note(c.window, c.window, spool.LateTurnedAway)
 	}
 }
 

@@ -36,7 +36,7 @@ func withSlowReports(t *testing.T, scene func(*slowReports)) {
 			peer: peer.New(peer.NewMem().Host("n"), nil), starts: map[string][]time.Time{},
 			cluster: coord.NewMem(1).Join(t.Context(), coord.Member{Name: "n", ID: "n", Addr: "n"}),
 		}
-		ServeReports(s.roster.peer, func() Report {
+		ServeReports(s.roster.peer, func(Poll) Report {
 			time.Sleep(time.Duration(s.there.Swap(0)))
 			defer time.Sleep(time.Duration(s.back.Swap(0)))
 			return Report{Testimony: s.Testify()}

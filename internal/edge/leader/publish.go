@@ -29,14 +29,20 @@ func nextPosition(obs observation, now int64, steady time.Duration, refused int6
 	}
 	c := &position.Position{
 		Seq: last.Seq + 1, Since: last.Time, Time: regionTime(now, last.Time, elapsed), Accepting: last.Accepting,
-		Pushback: obs.pushback, Refused: refused, Load: obs.load, Crowded: store.Capacity(obs.lack, obs.live),
+		Pushback: obs.pushback, Refused: refused, Load: obs.load, Tail: obs.tail, Crowded: store.Capacity(obs.lack, obs.live),
 	}
 	if refused > 0 {
 		c.Cause = obs.cause
 	}
 	c.Limit, c.Slow = nodeLimits(snap, obs.limits, obs.live)
 	c.Ahead = time.Duration(c.Time - now)
-	recordEvidence(c, last, obs.stored, steady)
+	stored := slices.Clone(obs.stored)
+	for _, p := range obs.kept {
+		if p.To <= c.Time {
+			stored = append(stored, Uptime{time.Duration(c.Time - p.From), time.Duration(c.Time - p.To)})
+		}
+	}
+	recordEvidence(c, last, stored, steady)
 	if horizonRuns(obs, last, c) {
 		c.Accepting += min(time.Duration(c.Time-c.Since), 2*position.Every)
 	}

@@ -38,18 +38,25 @@ type Report struct {
 	Unpublished int64         `json:"uncut"`           // the latest of those, which may be in no cut
 	Cause       string        `json:"cause,omitempty"` // of the last, unless that was its memory or its disk
 	Load        position.Load `json:"load,omitzero"`
-	Room        int64         `json:"room"`  // the bytes that its disk takes before it pushes back
-	Disk        int64         `json:"disk"`  // those, and the bytes that it holds
-	Taken       int64         `json:"taken"` // spans and profiles since it started, but for known resends
+	Tail        time.Duration `json:"tail,omitempty"` // see position.Position
+	Room        int64         `json:"room"`           // the bytes that its disk takes before it pushes back
+	Disk        int64         `json:"disk"`           // those, and the bytes that it holds
+	Taken       int64         `json:"taken"`          // spans and profiles since it started, but for known resends
 	// Center is the center's clock, if the node has just heard it.
 	Center int64 `json:"center,omitempty"`
 	// BadPaths are the sessions that it cannot exchange data with.
 	BadPaths []string `json:"bad_paths,omitempty"`
 }
 
+// Poll is what the leader says as it asks for a report.
+type Poll struct {
+	// Patience is the least that the last reports had. See Testimony.
+	Patience time.Duration `json:"patience,omitempty"`
+}
+
 // ServeReports answers the leader, wherever it runs, with report.
-func ServeReports(n *peer.Node, report func() Report) {
-	peer.HandleJSON(n, reportPath, func(context.Context, struct{}) (Report, error) { return report(), nil })
+func ServeReports(n *peer.Node, report func(Poll) Report) {
+	peer.HandleJSON(n, reportPath, func(_ context.Context, p Poll) (Report, error) { return report(p), nil })
 }
 
 // roster is the leader's knowledge of the live nodes.
@@ -63,6 +70,8 @@ type roster struct {
 	refused int64                  // requests, in this term
 	cause   string                 // of the last of those
 	taken   int64                  // spans and profiles, likewise
+	// patience is for the next Poll. Only poll uses it.
+	patience time.Duration
 }
 
 type node struct {
@@ -79,20 +88,22 @@ type node struct {
 
 // census sums up the nodes' reports. Clocks and ages are as of one moment.
 type census struct {
-	voted          []Testimony      // of the voters that answered
-	center         int64            // its clock, or 0
-	stored         []Uptime         // of all nodes
-	limits         map[string]int64 // by name, of the nodes that have set one
-	lag            time.Duration    // the longest
-	load           position.Load    // the highest
-	room           int64            // the least
-	lack           int64            // the most room that a node lacks, of a third of its disk
-	disk           int64            // the median
-	refused, taken int64            // in this term
-	cause          string           // of the last refusal
-	usable         []string         // the sessions that may keep their partitions
-	silent         int              // how many live nodes have long not answered
-	quarantined    bool             // the leader itself is set apart
+	voted          []Testimony       // of the voters that answered
+	center         int64             // its clock, or 0
+	stored         []Uptime          // of all nodes
+	kept           []position.Period // likewise
+	limits         map[string]int64  // by name, of the nodes that have set one
+	lag            time.Duration     // the longest
+	tail           time.Duration     // likewise
+	load           position.Load     // the highest
+	room           int64             // the least
+	lack           int64             // the most room that a node lacks, of a third of its disk
+	disk           int64             // the median
+	refused, taken int64             // in this term
+	cause          string            // of the last refusal
+	usable         []string          // the sessions that may keep their partitions
+	silent         int               // how many live nodes have long not answered
+	quarantined    bool              // the leader itself is set apart
 	workers        []worker
 	failed         []shard.Failure
 }
@@ -102,11 +113,13 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	c := census{limits: map[string]int64{}, room: noLimit}
+	question := Poll{Patience: r.patience}
+	r.patience = 0
 	var wg sync.WaitGroup
 	for _, n := range r.refresh() {
 		wg.Go(func() {
 			asked := time.Now()
-			report, err := peer.CallJSON[struct{}, Report](ctx, r.peer, n.Addr, reportPath, struct{}{})
+			report, err := peer.CallJSON[Poll, Report](ctx, r.peer, n.Addr, reportPath, question)
 			if err != nil {
 				return
 			}
@@ -118,6 +131,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			if report.Center != 0 {
 				c.center = report.Center - int64(time.Since(at))
 			}
+			r.patience = shorter(r.patience, report.Patience)
 			before := r.refused
 			if n.answered {
 				r.refused += max(report.Refused-n.report.Refused, 0)
@@ -152,6 +166,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 		for _, s := range n.report.Stored {
 			c.stored = append(c.stored, Uptime{s.First + at.Sub(n.since), s.Last + at.Sub(n.asked)})
 		}
+		c.kept, c.tail = append(c.kept, n.report.Kept...), max(c.tail, n.report.Tail)
 		if time.Since(n.since) >= unreachableAfter {
 			c.silent++
 		}

@@ -17,7 +17,7 @@ func TestANodeThatAnswersButHearsNoCutsLosesItsPartitions(t *testing.T) {
 		r := &roster{starts: map[string][]time.Time{}}
 		for _, name := range []string{"deaf", "sound"} {
 			r.peer, r.cluster = peer.New(network.Host(name), nil), etcd.Join(t.Context(), coord.Member{Name: name, ID: name, Addr: name})
-			ServeReports(r.peer, func() Report { return Report{Heard: heard[name]} })
+			ServeReports(r.peer, func(Poll) Report { return Report{Heard: heard[name]} })
 			if err := r.peer.Start(t.Context(), name); err != nil {
 				t.Fatal(err)
 			}

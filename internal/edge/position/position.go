@@ -36,6 +36,8 @@ type Position struct {
 	// the Proven of the cut before, which is where all evidence so far ends.
 	Up     []Period `json:"up,omitempty"`
 	Proven int64    `json:"proven"`
+	// Tail is how long after a window's end, within its grace, the nodes have lately taken spans of it. Releases up to 1672ed94 have none.
+	Tail time.Duration `json:"tail,omitempty"`
 	// Ahead is how far Time is past the voters' clocks, which have gone back.
 	Ahead time.Duration `json:"ahead,omitempty"`
 	// Skew is how far the voters' clocks have jumped ahead, or back, without the region's time.

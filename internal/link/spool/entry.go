@@ -28,6 +28,9 @@ const (
 	Down       = "the region was down"
 	PushedBack = "the region pushed back"
 
+	// LateTurnedAway is for windows whose late spans were due in such a time. A region's own note with it says
+	// that the time began while the entry's window waited for its seal, and may cover no window.
+	LateTurnedAway = "its late spans were due while the region could not take them"
 	// Unchecked is for windows that may count a resend twice.
 	Unchecked    = "it took data that could not be checked for duplicates, so some spans may be counted twice"
 	SealedEarly  = "it was sealed early, as the clocks of most voters had been ahead"
