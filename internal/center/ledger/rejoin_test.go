@@ -114,7 +114,7 @@ func TestLostJoinsOfABacklogKeepTheirTurns(t *testing.T) {
 				}
 				turns := func() (all [windows][]time.Time) {
 					for i := range all {
-						for _, p := range c.Ledger.Cached().Region("r1").Turns(0).Brought(at(i), at(i+1), at(0), at(windows)) {
+						for _, p := range c.Ledger.Cached().Region("r1").Turns(0, 0).Brought(at(i), at(i+1), at(0), at(windows)) {
 							all[i] = append(all[i], p.Windows()...)
 						}
 					}

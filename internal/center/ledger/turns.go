@@ -16,10 +16,11 @@ import (
 type Turns struct {
 	r        *Region
 	patience time.Duration
+	apart    time.Duration
 }
 
-// Turns returns those of r, which is overdue once its next window is older than patience.
-func (r *Region) Turns(patience time.Duration) Turns { return Turns{r, patience} }
+// Turns returns those of r, which is overdue once its next window is older than patience, for a rule whose runs are at most so far apart.
+func (r *Region) Turns(patience, apart time.Duration) Turns { return Turns{r, patience, apart} }
 
 // turn returns the window with which the part's joins for a window count.
 func (p JoinsPart) turn(window time.Time) time.Time {
@@ -66,9 +67,16 @@ func (t Turns) Shown(then Sighting, first, end time.Time) bool {
 	return false
 }
 
-// shown reports whether a part has turns after its host's, and was filed before a sighting while the region was overdue.
+// shown reports whether a run before a sighting is sure to have had a part ahead of its turn.
+// Only a run that finds no new window of an overdue region takes such parts. Runs come a window apart, so
+// the host must have been the newest window for the run before the part was filed, and for the one after.
 func (t Turns) shown(p JoinsPart, then Sighting) bool {
-	return p.To.After(p.Joins.End) && !p.Joins.AppliedAt.After(then.Filed) && p.Joins.AppliedAt.Sub(p.Joins.End) > t.patience
+	filed := p.Joins.AppliedAt
+	if !p.To.After(p.Joins.End) || filed.After(then.Filed) || filed.Sub(p.Joins.End) <= t.patience {
+		return false
+	}
+	newest := func(at time.Time) bool { return t.r.NextAt(at).Equal(p.Joins.End) }
+	return newest(filed.Add(-t.apart)) && (then.Next.Equal(p.Joins.End) || newest(filed.Add(t.apart)))
 }
 
 // due yields the parts that may have a turn in [first, end).

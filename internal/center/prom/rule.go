@@ -49,7 +49,7 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (st stretch, ok boo
 	}
 	unread := read
 	if s.readsEdges() {
-		turns := r.Turns(src.cfg.patience(r.Length))
+		turns := r.Turns(src.cfg.patience(r.Length), r.Length+slack(r))
 		s.calls[r], unread = callsOf{turns, then}, clock.Earlier(read, turns.First(then))
 	}
 	if !src.onTime(r) && !unread.Before(r.Next) || !isRule && !inNewest && !unread.Before(from) && !src.instant.After(s.filled[r]) {
