@@ -51,7 +51,7 @@ Whether the window itself then lacks spans depends on how late they come within 
 
 | Option | Result |
 |---|---|
-| Mark the window for any outage in its grace | Built first. The tests that were run did not object, but by reading it marks a window whose spans had all come, which is W204 again |
+| Mark the window for any outage in its grace | Built first. By reading, it marks a window whose spans had all come, which is W204 again |
 | Never mark it | An SDK's batches come up to 5 s late, so an outage that begins then costs the window spans with no mark |
 | **Each node measures that tail, and cuts carry the longest** | Chosen. It costs one comparison for each span that comes during a grace |
 

@@ -49,7 +49,7 @@ func serve(ctx, stopping context.Context, env node.Env) error {
 		return err
 	}
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { c.clock.run(ctx); return nil })
+	g.Go(func() error { c.clock.run(ctx, c.ledger); return nil })
 	g.Go(func() error { c.ledger.Run(ctx); return nil })
 	g.Go(func() error { c.runs.Share(ctx, env.Cluster, env.Cluster.Self().Name); return nil })
 	g.Go(func() error { c.archive.Run(ctx); return nil })

@@ -29,22 +29,27 @@ import (
 )
 
 // serveWithClocks starts a center that has a node for each skew. Node i takes links at "ci:link".
-func serveWithClocks(t *testing.T, w *linktest.World, skews ...time.Duration) (nodes []served) {
+func serveWithClocks(t *testing.T, w *linktest.World, skews ...time.Duration) []served {
+	return serveWithSteps(t, w, len(skews), func(node int) time.Duration { return skews[node] })
+}
+
+// serveWithSteps is serveWithClocks, for skews that change.
+func serveWithSteps(t *testing.T, w *linktest.World, size int, skew func(node int) time.Duration) (nodes []served) {
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	client := &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return w.Net.Host("user").Dial(ctx, addr) },
 	}}
 	t.Cleanup(func() { client.CloseIdleConnections(); stop(); running.Wait(); time.Sleep(10 * time.Minute) })
-	etcd := coord.NewMem(len(skews))
-	for i, skew := range skews {
+	etcd := coord.NewMem(size)
+	for i := range size {
 		name := fmt.Sprint("c", i)
 		host := w.Net.Host(name)
 		env := node.Env{
 			Config: config.Node{Role: pki.Center, HTTP: name + ":80", Link: name + ":link", Token: "secret", Window: time.Minute, Grace: 20 * time.Second},
 			FS:     vfs.NewMem(), Network: host, Cluster: etcd.Join(ctx, coord.Member{Name: name, Addr: name + ":1"}),
 			Peer: peer.New(host, w.Credentials(pki.Identity{Role: pki.Center, Name: name})),
-			Now:  func() time.Time { return time.Now().Add(skew) },
+			Now:  func() time.Time { return time.Now().Add(skew(i)) },
 		}
 		if err := env.Peer.Start(ctx, name+":1"); err != nil {
 			t.Fatal(err)

@@ -95,7 +95,7 @@ func New(env node.Env) *Edge {
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
 		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, SpanIndexRoom: e.reserveRoom, ReserveLimit: e.reserveLimit,
-		DropKeys: cfg.DropKeys, CacheBytes: int(e.budget.keysInUse), OpenWindow: e.openWindow,
+		DropKeys: cfg.DropKeys, CacheBytes: int(e.budget.keysInUse), OpenWindow: e.openWindow, Clock: e.regionTime,
 		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
 		Remake:   func(ctx context.Context, start time.Time) error { return leader.Remake(ctx, e.region(), start) },
 		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },

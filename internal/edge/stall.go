@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/position"
 )
@@ -24,6 +25,7 @@ type stall struct {
 	// For the goroutine of watchProgress.
 	window         int64     // the next to commit
 	sealed, logged time.Time // when it was first seen sealed
+	clock          clock.Watch
 }
 
 func (s *stall) reason() string {
@@ -31,6 +33,14 @@ func (s *stall) reason() string {
 		return *why
 	}
 	return ""
+}
+
+// regionTime is zero unless the node has lately heard a cut.
+func (e *Edge) regionTime() time.Time {
+	if !e.inTouch() {
+		return time.Time{}
+	}
+	return time.Unix(0, e.view.Current().Now()).UTC()
 }
 
 // late reports whether work waits that this node may have a part in: a cut, its shards' reading, or a commit.
@@ -43,6 +53,9 @@ func (e *Edge) late() bool {
 // watchProgress updates e.stall, and logs it. It is called every second.
 func (e *Edge) watchProgress() {
 	s, snap := &e.stall, e.view.Current()
+	if e.inTouch() {
+		s.clock.Compare("This node's clock", "its region's time", time.Duration(e.env.Now().UnixNano()-snap.Now()))
+	}
 	if st := snap.State; st == nil || st.Next != s.window || !e.schedule.Seals(snap.Last().Time, st.Next) {
 		if s.sealed = time.Now(); st != nil {
 			s.window = st.Next
@@ -55,7 +68,7 @@ func (e *Edge) watchProgress() {
 	case !e.inTouch():
 		why = "no cut is being made: most voters may be down or cut off, or this node may be"
 	case last != nil && time.Duration(last.Time-last.Proven) > leader.Silence:
-		why = "no node can store data on two disks"
+		why = "no node can store data on two disks in the time that senders wait"
 	case time.Since(s.sealed) > commitWithin:
 		why = fmt.Sprintf("the window of %s is sealed but not committed; the leader's log says why", time.Unix(0, s.window).UTC().Format(time.RFC3339))
 	default:

@@ -111,6 +111,9 @@ func (s *Shipper) status() Status {
 	if s.cfg.SpoolLimit != nil {
 		st.SpoolLimit = s.cfg.SpoolLimit()
 	}
+	if s.cfg.Clock != nil {
+		st.Clock = s.cfg.Clock()
+	}
 	if s.cfg.OpenWindow != nil {
 		st.OpenWindow = s.cfg.OpenWindow()
 	}

@@ -23,6 +23,8 @@ type Status struct {
 	BitsPerSecond     int64 `json:"link_bits_per_second"`
 	UsedBitsPerSecond int64 `json:"link_used_bits_per_second"`
 
+	// Clock is the region's time. It is zero while the region makes no cuts, and from releases up to 1672ed94.
+	Clock time.Time `json:"clock,omitzero"`
 	// OpenWindow is the start of the first window that is not committed, once the region has one.
 	OpenWindow time.Time `json:"open_window,omitzero"`
 	// History changes whenever the region's etcd may have lost data. It is set along with OpenWindow.

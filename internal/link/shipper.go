@@ -71,6 +71,8 @@ type Config struct {
 
 	// OpenWindow, if set, returns Status.OpenWindow.
 	OpenWindow func() time.Time
+	// Clock, if set, returns Status.Clock.
+	Clock func() time.Time
 
 	// DropKeys are taken out of models that were sealed before they were dropped.
 	DropKeys []string

@@ -41,6 +41,8 @@ type sentSpan struct {
 // oracle sends spans as real senders do, remembers every one, and holds the
 // center's answers against them.
 type oracle struct {
+	early earlyWindows
+
 	w      *world
 	client *http.Client
 
@@ -71,6 +73,7 @@ func startOracle(w *world, seed uint64) *oracle {
 	o.abort, o.finish = abort, finish
 	o.pace.Store(int64(time.Second))
 	o.shown = map[time.Time]window{}
+	go o.watchDeadlines(all)
 	go func() {
 		for clock.Sleep(all, 4*time.Second) {
 			o.checkNow()
@@ -292,7 +295,7 @@ func (o *oracle) checkNow() {
 	windows, _ := o.windows()
 	var deadline time.Time
 	for _, w := range windows {
-		if sealed := w.Start.Add(o.w.cfg.Window + o.w.cfg.Grace); !w.AppliedAt.Before(sealed) { // or wrong clocks set its deadline
+		if o.appliedInTime(w) { // or wrong clocks set its deadline
 			deadline = w.Start.Add(o.w.cfg.Window + o.w.cfg.Grace/2)
 		}
 	}

@@ -298,10 +298,23 @@ func (l *Ledger) stageJoinsFile(ctx context.Context, c *change, host *Record, fi
 		shares[i].Start = w
 	}
 	stored, op, err := l.stageFile(ctx, "joins", c.region, host.Start, file)
-	joins := &Record{Start: host.Start, End: host.End, Length: host.Length, Sums: stored, AppliedAt: l.Now()}
+	joins := &Record{Start: host.Start, End: host.End, Length: host.Length, Sums: stored, AppliedAt: l.filingTime(c.region)}
 	joins.setShares(shares)
 	c.ops = append(c.ops, op)
 	return joins, err
+}
+
+// filingTime returns the AppliedAt of a region's next joins. A rule reads those that are later than any which it has seen, so it must not go back with the clock.
+func (l *Ledger) filingTime(region string) time.Time {
+	var last time.Time
+	if r := l.Cached().Region(region); r != nil {
+		for _, rec := range r.Records[firstAfter(r.Records, r.Next.Add(-partsLast)):] {
+			if rec.Joins != nil {
+				last = clock.Later(last, rec.Joins.AppliedAt)
+			}
+		}
+	}
+	return rising(last, l.Now())
 }
 
 // joinsFile returns the file of a record's Joins or Ahead, which may be nil.
