@@ -187,7 +187,7 @@ func awaitClosed(ctx context.Context, c <-chan struct{}) error {
 type Duties struct {
 	Partitions int
 	Files      int // stored files and segments
-	// Unlisted is set if the member has yet to list what it holds.
+	// Unlisted is set if the member has yet to list what it holds. One that has been away since an earlier release is judged by etcd's lists alone.
 	Unlisted bool
 	// Unproven is set if some of the Files count only as there was no time to read their other copies.
 	Unproven bool
@@ -211,7 +211,7 @@ func (c *custody) duties(ctx context.Context, name string, how func(survey, coor
 	own, listed := s.inventories[m.ID]
 	reading, cancel := context.WithTimeout(ctx, vouchWithin)
 	defer cancel()
-	d = Duties{Files: c.dependents(reading, s, how(s, m)) + own.Unreadable, Unlisted: !listed}
+	d = Duties{Files: c.dependents(reading, s, how(s, m)) + own.Unreadable, Unlisted: !listed && m.Lists}
 	d.Unproven = d.Files > 0 && reading.Err() != nil
 	return m, d, nil
 }

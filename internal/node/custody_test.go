@@ -213,7 +213,6 @@ func TestANodeWithNamelessFilesGoesOnlyOnceAnotherHasThem(t *testing.T) {
 		if time.Sleep(5 * time.Minute); s.mayGo("a", "b") == nil {
 			t.Fatal("the only holder may go")
 		}
-		s.check(s.remote("b").Leave(ctx, "b"))
 		s.kill("b")
 		time.Sleep(time.Minute)
 		if err := s.remote("a").Forget(ctx, "b"); err == nil || !strings.Contains(err.Error(), "no other node has, in 1 files") {
@@ -253,6 +252,7 @@ func TestALeavingNodeIsRemovedOnlyOnceTheOtherCopyCanBeRead(t *testing.T) {
 				return nil
 			})
 			s.check(s.remote("b").Leave(s.t.Context(), "b"))
+			s.check(s.remote("a").Drain(s.t.Context(), "b", true)) // as an operator may, to see how far it has got
 			s.kill("b")
 			time.Sleep(time.Minute)
 			if stays := len(s.machines["a"].Cluster.Known()) == 2; stays == readable {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
@@ -34,6 +35,11 @@ func (e *Env) serveMembers() {
 	peer.HandleJSON(e.Peer, inventoryPath, e.custody.serveInventory)
 	peer.HandleJSON(e.Peer, dutiesPath, e.custody.drainDuties)
 	peer.HandleJSON(e.Peer, drainPath, func(ctx context.Context, r drainRequest) (struct{}, error) {
+		// An operator may run drain to see how far a leaving node has got, which must not end its leaving.
+		members, err := e.Cluster.Members(ctx)
+		if err != nil || r.Draining && slices.ContainsFunc(members, func(m coord.Member) bool { return m.Name == r.Name && m.Leaving }) {
+			return struct{}{}, err
+		}
 		return struct{}{}, e.Cluster.SetDraining(ctx, r.Name, r.Draining)
 	})
 	peer.HandleJSON(e.Peer, forgetPath, func(ctx context.Context, name string) (struct{}, error) {
