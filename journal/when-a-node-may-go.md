@@ -32,6 +32,9 @@ Each node lists what it holds beyond etcd's lists, and keeps that *inventory* in
 
 **A new disk asks about every file of the group, not only its own.** Suppose that two nodes hold a nameless file and are ready, and one is replaced. The other does not ask again, so the new one must wait until the file has a second holder. It reads that from the other's inventory.
 
+**A node saves its inventory before it confirms a file that it was handed.** At first it did so half a second later, which we took for too short to matter. The simulation of machines replaced in turn lost the file in 3 of 150 runs:
+the sender was replaced within that time, its replacement saw no inventory with the file and was ready, and the receiver went next.
+
 ## Costs
 
 - A node that starts with no inventory, as each does once at the upgrade, lists the group's files once before it is ready.

@@ -118,6 +118,22 @@ func (c *custody) renew(ctx context.Context, settle bool) (inventory, error) {
 	return now, nil
 }
 
+// announce makes sure that the saved inventory has files with these holders. Their number may lag.
+func (c *custody) announce(ctx context.Context, holders []string) error {
+	slices.Sort(holders)
+	if err := awaitClosed(ctx, c.resumed); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	saved := c.saved.Disk != "" && slices.ContainsFunc(c.saved.Unlisted, func(u unlistedFiles) bool { return slices.Equal(u.Holders, holders) })
+	c.mu.Unlock()
+	if saved {
+		return nil
+	}
+	_, err := c.renew(ctx, false)
+	return err
+}
+
 // serveInventory renews the inventory of a node that is about to go. Its disk goes too, so it gives every orphan the benefit of the doubt.
 func (c *custody) serveInventory(ctx context.Context, _ struct{}) (struct{}, error) {
 	c.Store.DoubtOrphans()

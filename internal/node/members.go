@@ -31,6 +31,7 @@ type drainRequest struct {
 // serveMembers answers the operator's commands, and keeps this node's inventory for as long as it is a member.
 func (e *Env) serveMembers() {
 	e.custody = newCustody(*e)
+	e.Store.SetAnnounce(e.custody.announce)
 	go e.custody.run(e.Cluster.Context())
 	peer.HandleJSON(e.Peer, inventoryPath, e.custody.serveInventory)
 	peer.HandleJSON(e.Peer, dutiesPath, e.custody.drainDuties)

@@ -37,6 +37,10 @@ type keepRequest struct {
 // Without it they count as the files whose names were deleted while this node was away.
 func (s *Store) DoubtOrphans() { s.doubting.Store(true) }
 
+// SetAnnounce has the store call fn before it confirms that it keeps another node's orphan, with the holders that Unlisted now gives it.
+// The sender may go at once, so the group must know by then that this node has such a file. Call it before Run.
+func (s *Store) SetAnnounce(fn func(ctx context.Context, holders []string) error) { s.announce = fn }
+
 // Unlisted returns the copies on this disk that the group may need, though etcd does not list this node for them.
 // Each one's Holders are the nodes known to have it. Those that cannot be read at the moment are only counted.
 func (s *Store) Unlisted(ctx context.Context) (list []coord.Holding, unreadable int, _ error) {
@@ -200,15 +204,30 @@ func (s *Store) serveKeep(ctx context.Context, req keepRequest) (string, error) 
 		s.orphans[req.ID] = Orphan{Ref{Name: req.Name, Object: req.Object}, req.Label}
 	}
 	s.mu.Unlock()
-	if s.copies.has(req.ID) && s.verify(ctx, req.Name, req.Object, nil) == nil {
-		return self, nil
-	}
-	if !s.hasRoomFor(req.diskSize()) {
-		return "", errors.New("this node keeps its remaining room for new files")
-	}
-	content, err := s.askLive(ctx, newReadRequest(req.Name, req.Object, 0, req.Size), req.Holders)
-	if err != nil {
+	if err := s.fetchOrphan(ctx, req.Orphan); err != nil {
 		return "", err
 	}
-	return self, s.copies.write(req.Object, Ticket{}, bytes.NewReader(content))
+	s.mu.RLock()
+	_, orphan := s.orphans[req.ID]
+	holders := append(slices.Clone(s.keepers[req.ID]), self)
+	s.mu.RUnlock()
+	if orphan && s.announce != nil {
+		return self, s.announce(ctx, holders)
+	}
+	return self, nil
+}
+
+// fetchOrphan makes sure of a sound local copy.
+func (s *Store) fetchOrphan(ctx context.Context, o Orphan) error {
+	if s.copies.has(o.ID) && s.verify(ctx, o.Name, o.Object, nil) == nil {
+		return nil
+	}
+	if !s.hasRoomFor(o.diskSize()) {
+		return errors.New("this node keeps its remaining room for new files")
+	}
+	content, err := s.askLive(ctx, newReadRequest(o.Name, o.Object, 0, o.Size), o.Holders)
+	if err != nil {
+		return err
+	}
+	return s.copies.write(o.Object, Ticket{}, bytes.NewReader(content))
 }

@@ -64,12 +64,13 @@ type Store struct {
 	inOrder        atomic.Bool  // see KeepOrder
 	doubting       atomic.Bool  // see DoubtOrphans
 
-	cluster *coord.Cluster
-	node    *peer.Node
-	copies  *copies
-	failing failingReads
-	owner   string // see SetOwner
-	ours    func(owner string) bool
+	cluster  *coord.Cluster
+	node     *peer.Node
+	copies   *copies
+	failing  failingReads
+	owner    string // see SetOwner
+	ours     func(owner string) bool
+	announce func(context.Context, []string) error // see SetAnnounce
 	// discarded has the objects that this node has discarded lately.
 	discarded *lru.Cache[uint64, struct{}]
 	// abandoned has the orphans that it has abandoned lately, so that no other node hands them back.
