@@ -130,6 +130,11 @@ func TestTheFailingSpanOfALongTraceCanBeReached(t *testing.T) {
 		const part = document.querySelector(selector), { x, y } = part.getBoundingClientRect();
 		return part.contains(document.elementFromPoint(x + 30, y + 8)) }) && "both in view"`)
 	s.picture("long-trace")
+	if rows := s.count(".span-row"); rows > 1001 { // all up to the failure would take seconds in a trace of 20,000
+		t.Errorf("%d rows are drawn", rows)
+	}
+	s.click("#waterfall .more", "Show earlier")
+	s.awaits("#waterfall .more", "(351 above)")
 }
 
 func TestBackShowsTheListOfTracesThatWasLeft(t *testing.T) {

@@ -29,7 +29,8 @@ type stage struct {
 
 	stopped atomic.Bool
 	slow    atomic.Pointer[chan struct{}] // the list of services waits for it
-	recalls atomic.Int32
+	// These count requests: for a real trace, for any trace, and for the status.
+	recalls, traces, polls atomic.Int32
 	// regenerateReal has regenerated traces stand in for real ones, which need running regions.
 	regenerateReal atomic.Bool
 }
@@ -46,6 +47,9 @@ func stageWith(t *testing.T, cfg ledger.Config) *stage {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wait := s.slow.Load(); wait != nil && r.URL.Path == "/ui/api/services" {
 			<-*wait
+		}
+		if count := map[string]*atomic.Int32{"/ui/api/trace": &s.traces, "/ui/api/status": &s.polls}[r.URL.Path]; count != nil {
+			count.Add(1)
 		}
 		switch {
 		case s.stopped.Load():

@@ -62,8 +62,9 @@ export interface Stats {
   /** Whether some of its counts and rate are of a region with no complete window. */
   short?: boolean;
   error_share: number;
-  p50_ns: number;
-  p99_ns: number;
+  /** These are absent if no durations are known. */
+  p50_ns?: number;
+  p99_ns?: number;
   /** The share of its spans that the percentiles leave out. */
   untimed?: number;
   /** Whether all but the counts are weighted by sampling rates. */
@@ -131,7 +132,7 @@ export interface Span {
   critical_ns: number;
   failed?: boolean;
   orphan?: boolean;
-  /** Whether it lacks a dimension's value that the page asks for. */
+  /** Whether it lacks a value that the page asks for, of a dimension or an attribute. */
   filtered?: boolean;
   message?: string;
   resource: number;
@@ -160,8 +161,10 @@ export interface Change {
   service: string;
   /** If it shows only there. */
   operation?: string;
-  /** The value that the shift in errors is about, if one explains it. */
+  /** The value that explains it, if one does. A shift in errors is then that value's. */
   cause?: { key: string; value: string };
+  /** Whether it has failed since its first requests. Its shifts then have no figure from before. */
+  new?: boolean;
   start: Time;
   /** Whether it may have begun well before start. */
   roughly?: boolean;
@@ -295,6 +298,10 @@ export interface CallTrees {
   before: Census | null;
   paths: Path[];
   spots: Spot[];
+  /** How many spots, and how many trees' entries, took too little time to list. */
+  omitted_services?: number;
+  omitted_operations?: number;
+  omitted_entries?: number;
   shapes: Shape[];
   /** How many shapes are new, and gone. Only the most frequent are among shapes. */
   new: number;
@@ -316,13 +323,15 @@ export interface Finding {
   share: number;
   errors: number;
   error_rate: number;
+  /** Of the other spans of the same operations, or if it is new, of the time before it appeared. */
   usual_error_rate: number;
+  /** Whether the value came after the baseline, and is compared with that. */
+  new?: boolean;
   /** Whether its share and rates are weighted by sampling rates. */
   estimated?: boolean;
   /** Whether its figures are of all spans, and not only of the page's role. */
   all_spans?: boolean;
   slowdown?: number;
-  /** Whether some of its spans count as no slower, since their models did not find it slow. */
   /** If only some models found it slow: the share of its spans in those, and their slowdown. */
   slow_share?: number;
   when_slow?: number;
@@ -360,12 +369,14 @@ export interface Profile {
   operation: string;
   operations: string[];
   caveats: string[];
+  /** Whether some stacks are deeper than root goes. */
+  deeper?: boolean;
 }
 
 export interface Answers {
   changes: { changes: Change[]; judged: boolean; unknown: string[]; comparison?: Compared };
   keys: {
-    dimensions: { key: string; values: { value: string; spans: number }[] }[];
+    dimensions: { key: string; values: { value: string; spans: number }[]; omitted?: number }[];
     attributes: string[];
     sampled: boolean;
   };

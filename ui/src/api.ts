@@ -88,15 +88,15 @@ export const longestWait = () => Math.max(0, ...[...waits].map((w) => (performan
 const takenBy = (route: keyof Answers, state: Params): Params =>
   Object.fromEntries(Object.entries(state).filter(([name]) => parameters[route].split(" ").includes(name)));
 
-/** Fetches a route, unless params is undefined. With once, only windows that come late make it fetch again. */
+/** Fetches a route, unless params is undefined. With once, only windows that come late make an open page fetch it again. */
 export function useApi<R extends keyof Answers>(
   route: R,
   params: Params | undefined,
   once = false,
 ): Answer<Answers[R]> {
-  const { stamp, refreshes, backlog } = useView();
+  const { stamp, opened, refreshes, backlog } = useView();
   const url = params && route + encode(takenBy(route, params));
-  const key = `${url} ${once ? refreshes : stamp} ${params?.to ? backlog : ""}`;
+  const key = `${url} ${once ? opened : stamp} ${params?.to ? backlog : ""}`;
   const [state, setState] = useState<{ key: string; question?: string; data?: Answers[R]; error?: string }>();
   useEffect(() => {
     if (!url) return;

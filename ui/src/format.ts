@@ -17,7 +17,10 @@ export const bytes = (n: number) => scaled(n, [" B", " kB", " MB", " GB", " TB"]
 export const bits = (n: number) => scaled(n, [" bit/s", " kbit/s", " Mbit/s", " Gbit/s"]);
 export const rate = (n: number) => `${amount(n)}/s`;
 export const plural = (n: number, noun: string) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
-export const few = (regions: string[]) => (regions.length > 4 ? `${regions.length} regions` : regions.join(", "));
+
+/** Lists some names, or counts them if they are many. */
+export const few = (names: string[], noun = "region") =>
+  names.length > 4 ? plural(names.length, noun) : names.join(", ");
 
 /** An attribute's value. One that is empty, or only spaces, would show as nothing. */
 export const valueText = (value: string) => (value === "" ? "(empty)" : value.trim() ? value : JSON.stringify(value));
@@ -73,9 +76,12 @@ export function period({ from, to }: { from: number; to: number }): string {
   return `${clock(from)}–${sameDay ? dateTime(to).slice(11) : dateTime(to)}`;
 }
 
-/** A hue that is the same for a name on every page. It is never red, which means failure. */
-export function hue(name: string): number {
-  let hash = 0;
-  for (let i = 0; i < name.length; i++) hash = Math.imul(hash ^ name.charCodeAt(i), 0x01000193);
-  return 35 + ((hash >>> 8) % 270);
+/** 32 bits of FNV-1a. */
+export function hash(text: string): number {
+  let h = 0;
+  for (let i = 0; i < text.length; i++) h = Math.imul(h ^ text.charCodeAt(i), 0x01000193);
+  return h >>> 0;
 }
+
+/** A hue that is the same for a name on every page. It is never red, which means failure. */
+export const hue = (name: string) => 35 + ((hash(name) >>> 8) % 270);

@@ -16,21 +16,29 @@ import { Header } from "./parts/header";
 import { Notice } from "./parts/panel";
 import { SignedIn } from "./parts/user";
 import { cameBack, page, param, useNavigation, visit, type Page } from "./url";
-import { deliveries, progress, rangeProblem, ViewContext, viewOf } from "./view";
+import { deliveries, progress, rangeProblem, ViewContext, viewOf, type Anchor } from "./view";
 import "uplot/dist/uPlot.min.css";
 import "./style.css";
 
-/** A live page follows new windows. The others stay as they are while they are read. */
-const pages: Record<Page, { title: string; Body: FunctionComponent; live?: boolean }> = {
+interface Kind {
+  title: string;
+  Body: FunctionComponent;
+  /** Whether it follows new windows. The others stay as they are while they are read. */
+  live?: boolean;
+  /** Whether it shows real traces. Those come at any moment, so asking the same again must ask the center again. */
+  real?: boolean;
+}
+
+const pages: Record<Page, Kind> = {
   "": { title: "Overview", Body: Overview, live: true },
   service: { title: "Service", Body: ServicePage, live: true },
   trees: { title: "Call trees", Body: TreesPage },
   attributes: { title: "Attributes", Body: AttributesPage },
   values: { title: "By value", Body: ValuesPage },
   profile: { title: "Profile", Body: ProfilePage },
-  traces: { title: "Traces", Body: Traces },
-  search: { title: "Search", Body: SearchPage },
-  trace: { title: "Trace", Body: TracePage },
+  traces: { title: "Traces", Body: Traces, real: true },
+  search: { title: "Search", Body: SearchPage, real: true },
+  trace: { title: "Trace", Body: TracePage, real: true },
 };
 
 const pollSeconds = 3;
@@ -66,15 +74,17 @@ function useStatus() {
   return state;
 }
 
-/** The status as of which each step in the history was shown. Its answers are kept under that. */
-const anchors = new Map<number, { status: Status; place: string }>();
+/** The anchor of each step in the history. */
+const anchors = new Map<number, Anchor & { place: string }>();
 
-function Shell({ status, error, silence }: Heard & { status: Status }) {
-  const { title, Body, live = false } = pages[page()] ?? pages[""];
-  const [refreshes, setRefreshes] = useState(0);
-  const place = [page(), refreshes, ...["service", "last", "from", "to", "region"].map(param)].join("\n");
-  const anchor = useRef({ status, place });
-  const { window, last, to } = viewOf(status, status, 0);
+/** Keeps the moment as of which the page is shown. It moves on another page, on a refresh, and as a live page's windows come. */
+function useAnchor(status: Status, refreshes: number, { live, real }: Kind): Anchor {
+  const asked = [refreshes, real && visit()];
+  const place = [page(), ...asked, ...["service", "last", "from", "to", "region"].map(param)].join("\n");
+  const stamp = [status.now, ...asked].join();
+  const fresh = { status, place, stamp, opened: stamp, refreshes };
+  const anchor = useRef(fresh);
+  const { window, last, to } = viewOf(status, fresh);
   const waited = seconds(status.now) - seconds(anchor.current.status.now);
   const delivered = deliveries(status) !== deliveries(anchor.current.status);
   const filled = !last && delivered && progress(status, to) !== progress(anchor.current.status, to);
@@ -82,19 +92,27 @@ function Shell({ status, error, silence }: Heard & { status: Status }) {
   if (place !== anchor.current.place) {
     // Back shows a page as it was left. With a new end to its range, a list of traces would have others.
     const left = anchors.get(visit());
-    anchor.current = !live && cameBack() && left?.place === place ? left : { status, place };
+    anchor.current = !live && cameBack() && left?.place === place ? left : fresh;
   } else if (due && !isBusy()) {
-    anchor.current = { status, place };
+    anchor.current = { ...fresh, opened: live ? anchor.current.opened : stamp };
   }
   anchors.set(visit(), anchor.current);
-  const view = { ...viewOf(status, anchor.current.status, refreshes), silence };
+  return anchor.current;
+}
+
+function Shell({ status, error, silence }: Heard & { status: Status }) {
+  const kind = pages[page()] ?? pages[""];
+  const { title, Body, live } = kind;
+  const [refreshes, setRefreshes] = useState(0);
+  const anchor = useAnchor(status, refreshes, kind);
+  const view = { ...viewOf(status, anchor), silence };
   const problem = rangeProblem(view);
   document.title = [param("service"), title, "tracefold"].filter(Boolean).join(" · ");
   return (
     <ViewContext.Provider value={view}>
       <Header
         all={status.regions}
-        asOf={live ? undefined : seconds(anchor.current.status.now)}
+        asOf={live ? undefined : seconds(anchor.status.now)}
         refresh={() => setRefreshes(refreshes + 1)}
       />
       <main>
@@ -106,7 +124,7 @@ function Shell({ status, error, silence }: Heard & { status: Status }) {
         {!error && longestWait() > slowSeconds && (
           <Notice level="warn">
             The center has not answered a request for {Math.round(longestWait())} s. What you see is from{" "}
-            {clock(seconds(anchor.current.status.now))} or before.
+            {clock(seconds(anchor.status.now))} or before.
           </Notice>
         )}
         {problem && (

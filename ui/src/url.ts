@@ -1,5 +1,6 @@
 // The URL holds everything that decides what a page shows.
 import { useEffect, useState } from "preact/hooks";
+import { rememberScroll, restoreScroll, stopRestoring } from "./scroll";
 
 export type Page = "" | "service" | "trees" | "attributes" | "values" | "traces" | "search" | "trace" | "profile";
 
@@ -46,8 +47,10 @@ export const about = (service: string, operation = ""): Params => ({
 /** The parameters of a fixed range, in Unix seconds. */
 export const between = (from: number, to: number): Params => ({ last: "", from: Math.floor(from), to: Math.ceil(to) });
 
-/** Changes with each step in the history, even to the same URL. */
+/** Names a step in the history. No two have one name, even with the same URL, or if one replaced the other after Back. */
 export const visit = () => Number(history.state);
+
+let newestVisit = visit();
 
 let returned = false;
 
@@ -56,8 +59,10 @@ export const cameBack = () => returned;
 
 export function go(href: string, replace = false) {
   const left = page() + param("service") + param("id");
+  stopRestoring();
+  rememberScroll(visit());
   if (replace) history.replaceState(visit(), "", href);
-  else history.pushState(visit() + 1, "", href);
+  else history.pushState((newestVisit = Math.max(newestVisit + 1, Date.now())), "", href);
   if (left !== page() + param("service") + param("id")) scrollTo(0, 0);
   dispatchEvent(new PopStateEvent("popstate"));
 }
@@ -75,15 +80,16 @@ export function useNavigation() {
   const [, setHref] = useState("");
   useEffect(() => {
     const changed = (e: Event) => {
-      returned = e.isTrusted;
+      if ((returned = e.isTrusted)) restoreScroll(visit());
       setHref(`${location.href} ${visit()}`);
     };
-    addEventListener("popstate", changed);
-    addEventListener("click", follow);
-    return () => {
-      removeEventListener("popstate", changed);
-      removeEventListener("click", follow);
-    };
+    const listening = new AbortController();
+    const { signal } = listening;
+    history.scrollRestoration = "manual";
+    addEventListener("popstate", changed, { signal });
+    addEventListener("click", follow, { signal });
+    addEventListener("scroll", () => rememberScroll(visit()), { signal });
+    return () => listening.abort();
   }, []);
 }
 

@@ -22,8 +22,10 @@ export interface View extends Range {
   window: number;
   /** How far back the range reaches from now, such as "1h". It is empty if the range is fixed. */
   last: string;
-  /** Changes when answers are to be fetched again. */
+  /** Names the moment as of which the page is shown. An answer is kept under it, so none is older than the page says. */
   stamp: string;
+  /** The stamp that the page had when it was opened or refreshed. */
+  opened: string;
   /** Changes when a region that is behind delivers more of the range, and when a fixed range has filled. */
   backlog: string;
   /** How often the operator has asked for that. */
@@ -46,8 +48,13 @@ export function time(text: string): number {
 
 export const chosenRegions = () => param("region").split(",").filter(Boolean);
 
-/** Reads the URL. A relative range ends at anchor's time, which moves only when the page is refreshed. */
-export function viewOf(status: Status, anchor: Status, refreshes: number): View {
+/** The moment as of which a page is shown. */
+export interface Anchor extends Pick<View, "stamp" | "opened" | "refreshes"> {
+  status: Status;
+}
+
+/** Reads the URL. A relative range ends at the anchor's time, which moves only when the page is refreshed. */
+export function viewOf(status: Status, { status: anchor, stamp, opened, refreshes }: Anchor): View {
   const chosen = chosenRegions();
   const regions = status.regions.filter((r) => chosen.length === 0 || chosen.includes(r.name));
   const window = Math.max(0, ...regions.map((r) => r.window_ns / 1e9)) || 60;
@@ -57,7 +64,8 @@ export function viewOf(status: Status, anchor: Status, refreshes: number): View 
     silence: 0,
     now: seconds(status.now),
     refreshes,
-    stamp: `${deliveries(anchor)} ${refreshes}`,
+    stamp,
+    opened,
   };
   const end = Math.ceil(seconds(anchor.now) / window) * window;
   const [from, to] = [time(param("from")), param("to") ? time(param("to")) : end];

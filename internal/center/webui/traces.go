@@ -17,7 +17,6 @@ import (
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/regen"
-	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/pspan"
@@ -28,14 +27,12 @@ const maxFound = 200
 
 // traceQuery reads a search, which is the same for real and for regenerated traces.
 func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
-	for _, name := range []string{"key", "limit"} { // a value or a name may have spaces at its ends
-		r.Form.Set(name, strings.TrimSpace(r.Form.Get(name)))
-	}
+	r.Form.Set("limit", strings.TrimSpace(r.Form.Get("limit")))
 	for _, name := range []string{"min_duration", "max_duration"} { // as pages show them
 		r.Form.Set(name, strings.NewReplacer(" ", "", "min", "m").Replace(r.Form.Get(name)))
 	}
 	q, err := archive.ParseQuery(r, f)
-	if r.Form.Get("key") == "" && soughtValue(r) != "" {
+	if t := parseTag(r); t.key == "" && t.value != "" {
 		err = fmt.Errorf("%w: name the attribute that is to have this value", query.ErrInvalid)
 	}
 	if q.MaxDuration > 0 && q.MinDuration > q.MaxDuration {
@@ -47,18 +44,10 @@ func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
 	return q, cmp.Or(err, api.CheckRange(f))
 }
 
-// soughtValue returns the Value of the values.Tag that a search asks for.
-func soughtValue(r *http.Request) string {
-	if r.Form.Get("empty") != "" {
-		return values.EmptyText
-	}
-	return r.Form.Get("value")
-}
-
 // takeResourceKey narrows f by the attribute that a search asks for, if it is one that regeneration derives from a span's
 // service or region. It reports whether any span can then match. It returns the key if it is another.
-func takeResourceKey(f *query.Filter, r *http.Request) (other string, possible bool) {
-	switch key, value := r.Form.Get("key"), soughtValue(r); {
+func takeResourceKey(f *query.Filter, t tag) (other string, possible bool) {
+	switch key, value := t.key, t.value; {
 	case key != "service.name" && key != regen.KeyRegion:
 		return key, true
 	case value == "":
@@ -82,9 +71,10 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 		Filter: q.Filter, Operation: q.Operation, MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Limit: q.Limit,
 		Bare: true, // the list shows no attributes
 	}
-	key, possible := takeResourceKey(&search.Filter, r)
+	sought := parseTag(r)
+	key, possible := takeResourceKey(&search.Filter, sought)
 	if key != "" {
-		search.Tags = map[string]string{key: soughtValue(r)}
+		search.Tags = map[string]string{key: sought.value}
 	} else if !possible {
 		return map[string]any{"traces": []summary{}, "notes": []string{}}, nil
 	}
@@ -111,9 +101,10 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, summaries := r.Form.Get("key"), map[span.TraceID]summary{}
+	sought, summaries := parseTag(r), map[span.TraceID]summary{}
+	hasTag := sought.test()
 	q.Bare, q.Match = true, func(t *archive.Trace) bool {
-		if key != "" && !hasTag(&q, t, key, soughtValue(r)) || r.Form.Get("refused") != "" && !hasSpan(&q, t, turnedAway) {
+		if sought.key != "" && !hasSpan(&q, t, hasTag) || r.Form.Get("refused") != "" && !hasSpan(&q, t, turnedAway) {
 			return false
 		}
 		summaries[t.TraceID] = recorded(t).summary
@@ -130,43 +121,22 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	return map[string]any{"traces": found, "notes": append([]string{}, answer.Notes...)}, nil
 }
 
-// hasTag reports whether a span that passes q has an attribute. The value is as in a values.Tag.
-func hasTag(q *archive.Query, t *archive.Trace, key, value string) bool {
-	if (key == regen.KeyRegion || key == regen.KeyCloudRegion) && (value == "" || len(q.Regions) == 0 || slices.Contains(q.Regions, value)) {
-		there := *q
-		if there.Regions = []string{value}; value == "" || hasSpan(&there, t, func(pcommon.Resource, pcommon.InstrumentationScope, ptrace.Span) bool { return true }) {
-			return true
-		}
-	}
-	var is func(v pcommon.Value) bool
-	is = func(v pcommon.Value) bool {
-		if v.Type() == pcommon.ValueTypeSlice {
-			for _, element := range v.Slice().All() {
-				if is(element) {
-					return true
-				}
-			}
-		}
-		return value == "" || v.AsString() == strings.TrimPrefix(value, values.EmptyText)
-	}
-	return hasSpan(q, t, func(resource pcommon.Resource, scope pcommon.InstrumentationScope, s ptrace.Span) bool {
-		return slices.ContainsFunc(valuesOf(resource, scope, s, key), is)
-	})
-}
+// spanTest is a test of one span of a region.
+type spanTest = func(region string, _ pcommon.Resource, _ pcommon.InstrumentationScope, _ ptrace.Span) bool
 
-func turnedAway(resource pcommon.Resource, _ pcommon.InstrumentationScope, s ptrace.Span) bool {
+func turnedAway(_ string, resource pcommon.Resource, _ pcommon.InstrumentationScope, s ptrace.Span) bool {
 	row, _ := pspan.Row(span.NewOp("", "", span.Kind(s.Kind())), resource, s, nil)
 	return sums.IsRefused(row)
 }
 
 // hasSpan reports whether a span of a trace passes both q and another test.
-func hasSpan(q *archive.Query, t *archive.Trace, also func(pcommon.Resource, pcommon.InstrumentationScope, ptrace.Span) bool) bool {
+func hasSpan(q *archive.Query, t *archive.Trace, also spanTest) bool {
 	passes := q.SpanFilter(t.Parts)
 	for _, p := range t.Parts {
 		for _, rs := range p.Resources() {
 			for _, scope := range rs.ScopeSpans().All() {
 				for _, s := range scope.Spans().All() {
-					if passes(p.Region, rs.Resource(), scope.Scope(), s) && also(rs.Resource(), scope.Scope(), s) {
+					if passes(p.Region, rs.Resource(), scope.Scope(), s) && also(p.Region, rs.Resource(), scope.Scope(), s) {
 						return true
 					}
 				}
@@ -174,29 +144,6 @@ func hasSpan(q *archive.Query, t *archive.Trace, also func(pcommon.Resource, pco
 		}
 	}
 	return false
-}
-
-// valuesOf also knows the attributes that intake makes of a span's scope, status and events, and a dimension by its other names.
-func valuesOf(resource pcommon.Resource, scope pcommon.InstrumentationScope, s ptrace.Span, key string) (all []pcommon.Value) {
-	attributes := []pcommon.Map{resource.Attributes(), s.Attributes()}
-	made := []detail{{span.KeyScopeName, scope.Name()}, {span.KeyStatusMessage, s.Status().Message()}, {key, archive.Dimension(resource, scope, s, span.DimensionOf(key))}}
-	for _, e := range s.Events().All() {
-		attributes, made = append(attributes, e.Attributes()), append(made, detail{span.KeyEventName, e.Name()})
-	}
-	for _, m := range attributes {
-		if v, ok := m.Get(key); ok {
-			all = append(all, v)
-		}
-	}
-	if v, ok := scope.Attributes().Get(strings.TrimPrefix(key, span.ScopePrefix)); ok {
-		all = append(all, v)
-	}
-	for _, d := range made {
-		if d[0] == key && d[1] != "" {
-			all = append(all, pcommon.NewValueStr(d[1]))
-		}
-	}
-	return all
 }
 
 // maxIDs is how many ids of a pasted line are tried.
@@ -214,7 +161,7 @@ func (s *server) trace(r *http.Request, f query.Filter) (_ any, miss error) {
 			if miss != nil {
 				w.Notes = append(w.Notes, fmt.Sprintf("This is another id of the text that you pasted. The likeliest, %s, was not found: %v", ids[0], miss))
 			}
-			return w.filtered(f), nil
+			return w.filtered(f, parseTag(r)).capped(), nil
 		}
 		miss = cmp.Or(miss, err)
 	}
@@ -231,7 +178,7 @@ func (s *server) waterfall(ctx context.Context, text string) (*waterfall, error)
 	if _, ok := regen.Locate(id); ok { // so are one in 65,536 real ids
 		t, err := s.engine.Lookup(ctx, id)
 		if err == nil {
-			w := regenerated(t).capped()
+			w := regenerated(t)
 			for _, run := range s.engine.Misplaced(t) {
 				if !slices.Contains(w.Notes, run.Reason.String()) {
 					w.Notes = append(w.Notes, run.Reason.String())
@@ -248,5 +195,5 @@ func (s *server) waterfall(ctx context.Context, text string) (*waterfall, error)
 	if err := t.Show(ctx); err != nil {
 		return nil, err
 	}
-	return recorded(t).capped(), nil
+	return recorded(t), nil
 }

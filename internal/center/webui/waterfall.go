@@ -64,10 +64,11 @@ type bar struct {
 	Attributes []detail `json:"attributes"`
 	Events     []event  `json:"events,omitempty"`
 	Links      []string `json:"links,omitempty"` // trace ids
-	// Filtered means that it lacks a dimension's value that the page asks for.
+	// Filtered means that it lacks a value that the page asks for, of a dimension or an attribute.
 	Filtered bool `json:"filtered,omitempty"`
 
 	span     ptrace.Span
+	scope    pcommon.InstrumentationScope
 	resource pcommon.Resource
 }
 
@@ -121,7 +122,7 @@ func newWaterfall(id span.TraceID, parts ...archive.Part) *waterfall {
 		for _, scope := range rs.ScopeSpans().All() {
 			for _, s := range scope.Spans().All() {
 				b := newBar(s)
-				b.span, b.resource = s, rs.Resource()
+				b.span, b.scope, b.resource = s, scope.Scope(), rs.Resource()
 				b.Service, b.Region, b.Resource, b.Scope = service, region, len(w.Resources), scope.Scope().Name()
 				bars, spans = append(bars, b), append(spans, skeleton(service, s))
 				w.Coarsened = w.Coarsened || text(s.Attributes(), regen.KeyCoarsened) == "true"
@@ -211,31 +212,59 @@ func (w *waterfall) sumUp() {
 	}
 }
 
-// filtered marks the spans that a filter's dimensions leave out.
-func (w *waterfall) filtered(f query.Filter) *waterfall {
-	for key, want := range f.Dimensions {
-		for i, b := range w.Spans {
-			row, _ := pspan.Row(span.NewOp(b.Service, b.Operation, span.Kind(b.span.Kind())), b.resource, b.span, nil)
-			value := cmp.Or(row.Value(key), text(b.span.Attributes(), key), text(b.resource.Attributes(), key)) // an added dimension is an attribute
-			w.Spans[i].Filtered = b.Filtered || value != want
+// filtered marks the spans that a search leaves out, by its dimensions or its tag.
+func (w *waterfall) filtered(f query.Filter, sought tag) *waterfall {
+	hasTag := sought.test()
+	for i := range w.Spans {
+		b := &w.Spans[i]
+		b.Filtered = !hasTag(b.Region, b.resource, b.scope, b.span)
+		for key, want := range f.Dimensions {
+			b.Filtered = b.Filtered || archive.Dimension(b.resource, b.scope, b.span, key) != want
 		}
 	}
 	return w
 }
 
-// maxBars keeps a giant trace from stopping the browser.
-const maxBars = 20_000
+const (
+	// maxBars keeps a giant trace from stopping the browser.
+	maxBars = 20_000
+	// notableBars is how many spans of each notable kind a giant trace keeps before all others.
+	notableBars = 500
+)
 
-// capped keeps the failed spans with their ancestors, and then the spans nearest the top. SpanCount still counts all.
+// notable returns a test for the spans that an operator most likely came for: the longest, those with the most time on the
+// critical path, and the matches of a search that few spans pass.
+func (w *waterfall) notable() func(*bar) bool {
+	durations, critical, matches := make([]int64, len(w.Spans)), make([]int64, len(w.Spans)), 0
+	for i, b := range w.Spans {
+		if durations[i], critical[i] = b.Duration, b.Critical; !b.Filtered {
+			matches++
+		}
+	}
+	slices.Sort(durations)
+	slices.Sort(critical)
+	usual := len(w.Spans) - 1 - notableBars
+	return func(b *bar) bool {
+		return b.Duration > durations[usual] || b.Critical > critical[usual] || !b.Filtered && matches <= notableBars
+	}
+}
+
+// capped keeps the notable spans, then those that failed, and then those nearest the top. A span that stays keeps its
+// ancestors. SpanCount still counts all.
 func (w *waterfall) capped() *waterfall {
 	if len(w.Spans) <= maxBars {
 		return w
 	}
-	// A span's rank is its depth, or 0 on the way to a failure. Those that stay always include their parents.
-	ranks, failureBelow := make([]int, len(w.Spans)), 0
-	for i, b := range slices.Backward(w.Spans) {
-		if ranks[i] = 1 + b.Depth; b.Failed || b.Depth < failureBelow {
-			ranks[i], failureBelow = 0, b.Depth
+	// The lowest ranks stay. A span's rank is 0 on the way to a notable span, 1 on the way to a failure, and else grows with its depth.
+	ranks, isNotable := make([]int, len(w.Spans)), w.notable()
+	notableBelow, failureBelow := 0, 0 // the depth of the last span that was given that rank
+	for i := len(w.Spans) - 1; i >= 0; i-- {
+		b := &w.Spans[i]
+		if ranks[i] = 2 + b.Depth; b.Failed || b.Depth < failureBelow {
+			ranks[i], failureBelow = 1, b.Depth
+		}
+		if isNotable(b) || b.Depth < notableBelow {
+			ranks[i], notableBelow = 0, b.Depth
 		}
 	}
 	sorted := slices.Sorted(slices.Values(ranks))

@@ -10,6 +10,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/query"
+	"tracefold/internal/span"
 )
 
 func TestWaterfallOfAFlawedTraceInTwoRegions(t *testing.T) {
@@ -67,12 +69,12 @@ func TestARealTraceIsFoundByAnyOfItsValues(t *testing.T) {
 		t.Fatal(err)
 	}
 	trace := &archive.Trace{Parts: []archive.Part{{Traces: td}}}
-	for tag, want := range map[detail]bool{
+	for pair, want := range map[detail]bool{
 		{"tenants", "7"}: true, {"tenants", ""}: true, {"tenants", "b"}: false, {"vip", "true"}: true, {"absent", ""}: false,
 		{"http.response.status_code", "429"}: true, {"exception.type", "Timeout"}: true, {"otel.status_description", "too slow"}: true,
 	} {
-		if hasTag(&archive.Query{}, trace, tag[0], tag[1]) != want {
-			t.Errorf("%q is found: %t", tag, !want)
+		if hasSpan(&archive.Query{}, trace, tag{key: pair[0], value: pair[1]}.test()) != want {
+			t.Errorf("%q is found: %t", pair, !want)
 		}
 	}
 }
@@ -94,5 +96,52 @@ func TestAGiantTraceKeepsItsFailures(t *testing.T) {
 	got := w.capped().Spans
 	if last := got[len(got)-3:]; len(got) != maxBars || last[0].Depth != 1 || last[1].ID != "parent" || !last[2].Failed {
 		t.Errorf("%d spans are kept, which end with %+v", len(got), last)
+	}
+}
+
+func TestAGiantTraceKeepsItsSlowSpanAndTheMatchOfASearch(t *testing.T) {
+	for _, failed := range []bool{false, true} {
+		w := &waterfall{Spans: []bar{{Duration: 1000, Filtered: true}}}
+		for range 25_000 {
+			w.Spans = append(w.Spans, bar{Depth: 1, Duration: 1, Failed: failed, Filtered: true})
+		}
+		w.Spans = append(w.Spans, []bar{
+			{ID: "long", Depth: 1, Duration: 400, Filtered: true},
+			{ID: "parent", Depth: 1, Filtered: true}, {ID: "beside", Depth: 2, Filtered: true}, {ID: "match", Depth: 2},
+			{ID: "critical", Depth: 1, Critical: 1, Filtered: true},
+		}...)
+		var got []string
+		for _, b := range w.capped().Spans[maxBars-4:] {
+			got = append(got, b.ID)
+		}
+		if !slices.Equal(got, []string{"long", "parent", "match", "critical"}) {
+			t.Errorf("among spans that failed (%t), it ends with %q", failed, got)
+		}
+	}
+}
+
+func TestAWaterfallMarksWhatASearchMatched(t *testing.T) {
+	td := ptrace.NewTraces()
+	spans := td.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
+	s := spans.AppendEmpty()
+	s.SetKind(ptrace.SpanKindServer)
+	s.Links().AppendEmpty().Attributes().PutStr("batch", "B-7")
+	if err := s.Attributes().FromRaw(map[string]any{
+		"rpc.grpc.status_code": 14, "tenants": []any{"acme", 7}, "http.status_code": 429, "amount": 184.5, "url.path": "/orders/ORD-1",
+		"cart": map[string]any{"sku": "X-9"},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	status := archive.Dimension(pcommon.NewResource(), pcommon.NewInstrumentationScope(), s, span.DimRPCStatus)
+	for sought, want := range map[tag]bool{
+		{key: span.DimRPCStatus, value: status}: true, {key: "tenants", value: "acme"}: true, {key: "cloud.region", value: "r1"}: true,
+		{key: "http.response.status_code", value: "429"}: true, {value: "184.50"}: true, {value: "X-9"}: true, {value: "B-7"}: true,
+		{value: "ORD-1", inside: true}: true, {}: true,
+		{value: "ORD-1"}: false, {key: "cloud.region", value: "r2"}: false, {key: "tenants", value: "429"}: false, {key: "absent"}: false,
+	} {
+		w := recorded(&archive.Trace{Parts: []archive.Part{{Region: "r1", Traces: td}}}).filtered(query.Filter{}, sought)
+		if w.Spans[0].Filtered == want {
+			t.Errorf("%+v matches: %t", sought, !want)
+		}
 	}
 }

@@ -51,7 +51,7 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	const search = "errors min_duration max_duration key value empty limit "
 	routes := figures.PageRoutes()
 	routes["traces"], routes["real"] = figures.PageRoute(s.traces, search+"shape"), figures.PageRoute(s.realTraces, search+"refused")
-	routes["trace"] = figures.PageRoute(s.trace, "id")
+	routes["trace"] = figures.PageRoute(s.trace, "id key value empty inside")
 	for name, route := range routes {
 		handle("ui/api/"+name, api.Answering(e, route))
 	}

@@ -1,8 +1,8 @@
-import type { Answers, Change, Finding } from "../answers";
+import type { Answers, Change, Finding, Shift } from "../answers";
 import { useApi } from "../api";
 import { duration, percent, valueText, whole } from "../format";
 import { Await, Badge, Empty, Meter, Name, Panel } from "../parts/panel";
-import { aboutEstimates, isLatency } from "../parts/stats";
+import { aboutEstimates, causedShift, isLatency } from "../parts/stats";
 import { caption, compared, Subject, tracesOf, type Comparison } from "../parts/subject";
 import { Table, type Column } from "../parts/table";
 import { between, valueFilter, type Params } from "../url";
@@ -34,14 +34,15 @@ export const isCause = (f: Finding, change?: Change) => f.key === change?.cause?
 
 /** The likeliest new cause of failures and of slowness. Given a change, it is only of those that it has. */
 export function leading({ failing, slow }: Answers["attributes"], change?: Change): Finding[] {
-  const lists = change?.shifts.flatMap((s) => (s.measure === "errors" ? [failing] : isLatency(s) ? [slow] : []));
-  const found = (lists ?? [failing, slow]).flatMap(
-    (list) =>
-      list.find((f) => list === failing && isCause(f, change)) ??
-      list.find((f) => !f.symptom && !weak(f) && !f.standing) ??
-      [],
-  );
-  return change ? found : found.sort((a, b) => b.evidence - a.evidence);
+  const first = (list: Finding[], shift?: Shift) =>
+    list.find((f) => change && shift === causedShift(change) && isCause(f, change)) ??
+    list.find((f) => !f.symptom && !weak(f) && !f.standing);
+  if (!change) return [failing, slow].flatMap((list) => first(list) ?? []).sort((a, b) => b.evidence - a.evidence);
+  return change.shifts.flatMap((s) => {
+    // Requests also get slow by retrying calls that fail, and no value is slow then.
+    if (isLatency(s)) return first(slow, s) ?? first(failing, s) ?? [];
+    return (s.measure === "errors" && first(failing, s)) || [];
+  });
 }
 
 export const AttributesPage = () => <Subject>{(c) => <Findings c={c} />}</Subject>;
@@ -68,7 +69,7 @@ function Findings({ c }: { c: Comparison }) {
                 models ? "No value goes with errors more than chance would." : "No window of this range has a model."
               }
               columns={[
-                { title: "Errors", by: (f) => f.errors, cell: (f) => whole(f.errors) },
+                { title: "Errors", minor: true, by: (f) => f.errors, cell: (f) => whole(f.errors) },
                 {
                   title: "Error rate",
                   by: (f) => f.error_rate,
@@ -79,8 +80,8 @@ function Findings({ c }: { c: Comparison }) {
                   ),
                 },
                 {
-                  title: "Usual",
-                  hint: "Of all spans of the same operations",
+                  title: "Others",
+                  hint: "Of the other spans of the same operations",
                   cell: (f) => weighted(f, f.usual_error_rate),
                 },
               ]}
@@ -150,6 +151,7 @@ function Ranking({
                 <Name service={f.key} name={`= ${valueText(f.value)}`} />
               </a>
               {f.symptom && <Badge kind="symptom" title="It restates the outcome, so it ranks last" />}
+              {f.new && <Badge kind="new" title="It came after the baseline, and is compared with that" />}
               {f.all_spans && (
                 <Badge kind="pending" title="Its figures also count the service's other spans">
                   all spans
@@ -164,7 +166,7 @@ function Ranking({
             </span>
           ),
         },
-        { title: "Spans", by: (f) => f.spans, cell: (f) => whole(f.spans) },
+        { title: "Spans", minor: true, by: (f) => f.spans, cell: (f) => whole(f.spans) },
         { title: "Share", hint: "Of all spans", by: (f) => f.share, cell: (f) => weighted(f, f.share) },
         ...columns,
         {

@@ -4,7 +4,8 @@ import { age, bits, bytes, clock, few, period, plural, seconds } from "../format
 import { BadClock, Coverage, Legend, useWindows, WindowStrip } from "../parts/coverage";
 import { Await, Badge, Empty, Meter, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
-import { Flags, lacking, statsColumns, tellApart, What, When, Where } from "../parts/stats";
+import { allUnknown, Flags, lacking, statsColumns, What, When, Where } from "../parts/stats";
+import { moment } from "../parts/subject";
 import { Table } from "../parts/table";
 import { Dimensions } from "../parts/where";
 import { about, go, here, link, param } from "../url";
@@ -47,7 +48,9 @@ function Regions() {
                   </div>
                 </th>
                 <th title="Time since the end of the last delivered window">Data age</th>
-                <th title="Over the last 10 s, against the link's rate">Link use</th>
+                <th class="minor" title="Over the last 10 s, against the link's rate">
+                  Link use
+                </th>
                 <th title="Sealed windows that wait in the region">Spool</th>
                 <th title="How far back any trace can be fetched by its id">Recall</th>
                 <th>Nodes up</th>
@@ -95,7 +98,7 @@ function Health({ region }: { region: Region }) {
   return (
     <>
       {dataAge}
-      <td>
+      <td class="minor">
         <Meter share={used / status.link_bits_per_second}>
           {bits(used)} of {bits(status.link_bits_per_second)}
         </Meter>
@@ -124,17 +127,15 @@ function Health({ region }: { region: Region }) {
   );
 }
 
-/** A service's page opens on its foremost change, unless the link names another. */
-function linkToChange(c: Change, all: Change[]) {
-  const foremost = all.find((o) => o.service === c.service) === c;
-  return link("service", { ...about(c.service), ...(!foremost && { around: seconds(c.start), ...tellApart(c, all) }) });
-}
+const linkToChange = (c: Change) =>
+  link("service", { ...about(c.service), around: moment(seconds(c.start), c.regions) });
 
 function Changes() {
   const view = useView();
   const answer = useApi("changes", scope(view));
   const windows = useWindows(view).data;
   const unknown = answer.data?.unknown ?? [];
+  const blind = allUnknown(view, unknown);
   return (
     <Panel
       id="changes"
@@ -146,9 +147,11 @@ function Changes() {
         {({ changes, judged }) =>
           changes.length === 0 ? (
             <Empty>
-              {judged
-                ? "In the complete windows, no service's errors, latency or traffic clearly changed."
-                : "Too few windows to tell."}
+              {blind
+                ? `${blind}, which delivered too little to tell.`
+                : judged
+                  ? "In the complete windows, no service's errors, latency or traffic clearly changed."
+                  : "Too few windows to tell."}
             </Empty>
           ) : (
             <Table
@@ -160,7 +163,7 @@ function Changes() {
                   title: "Service",
                   kind: "text",
                   cell: (c) => (
-                    <a class="cut short" href={linkToChange(c, changes)} title={c.service}>
+                    <a class="cut short" href={linkToChange(c)} title={c.service}>
                       {c.service}
                     </a>
                   ),
@@ -224,7 +227,6 @@ function Services() {
             <Table
               rows={rows.filter((r) => matches(r.name))}
               sort="Rate"
-              kept="sort"
               size={25}
               columns={[
                 {

@@ -1,6 +1,6 @@
 import type { FunctionTime, Profile } from "../answers";
 import { useApi } from "../api";
-import { amount, duration, percent, signed } from "../format";
+import { amount, clock, duration, percent, seconds, signed } from "../format";
 import { Flame } from "../parts/flame";
 import { Await, Choice, Empty, Meter, Name, Notice, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
@@ -14,9 +14,20 @@ export const ProfilePage = () => (
   <Subject unsplit={!!(param("version") || param("base_version"))}>{(c) => <Profiles c={c} />}</Subject>
 );
 
+/**
+ * From when to look for the version to compare with. If the page's range lies after a deploy, the old version
+ * ran only before it, so the search reaches back to the usual time before the change.
+ */
+function reachBack(c: Comparison): number | undefined {
+  const usual = c.changes.data?.comparison?.base;
+  if (!c.base && usual && param("base_version") && seconds(usual.from) < c.focus.from) return seconds(usual.from);
+}
+
 function Profiles({ c }: { c: Comparison }) {
   const [version, other, type, find] = [param("version"), param("base_version"), param("type"), param("find")];
-  const answer = useApi("profile", { ...compared(c), version, base_version: other, type });
+  const back = reachBack(c);
+  const ranges = { ...compared(c), ...(back && { base_from: back, base_to: c.focus.to }) };
+  const answer = useApi("profile", { ...ranges, version, base_version: other, type });
   const operation = answer.data?.operation ?? "";
   const download = encode({ ...within(c, c.focus), operation, role: "", where: "", version, type });
   const select = (name: string, label: string, none: string, values = answer.data?.versions ?? []) => (
@@ -70,7 +81,16 @@ function Profiles({ c }: { c: Comparison }) {
               <Panel
                 id="flame"
                 title="Flame graph"
-                note={[caption(c), lacking(p), usage(p), scope(p), ...p.caveats].filter(Boolean).join(" · ")}
+                note={[
+                  caption(c),
+                  lacking(p),
+                  usage(p),
+                  back && `with ${other} since ${clock(back)}`,
+                  scope(p),
+                  ...p.caveats,
+                ]
+                  .filter(Boolean)
+                  .join(" · ")}
                 tools={
                   p.root.before > 0 && (
                     <span>
@@ -80,6 +100,11 @@ function Profiles({ c }: { c: Comparison }) {
                 }
               >
                 <Flame root={p.root} find={find} />
+                <p class="omitted muted">
+                  Frames under 0.03% count in their caller.
+                  {p.deeper &&
+                    " So do those below depth 500, which some stacks pass. The table and the download have all."}
+                </p>
               </Panel>
             </>
           )

@@ -18,7 +18,7 @@ export function SearchPage() {
       <Panel
         id="found"
         title="Real traces"
-        note="From every span that the regions still hold"
+        note="From every span that the regions still hold, and the older traces that the center keeps"
         tools={<Choice name="anytime" options={times} />}
       >
         <Found search={searchOf(useView())} filter={spanFilter()} opens={!!param("open")} />

@@ -1,4 +1,3 @@
-import { useState } from "preact/hooks";
 import type { Curve, Row, Series } from "../answers";
 import { useApi } from "../api";
 import { age, duration, percent, period, plural, rate } from "../format";
@@ -17,12 +16,30 @@ export const ServicePage = () => (
 );
 
 function Summary({ c, series }: { c: Comparison; series: Series }) {
-  if (!series.total.rate.some(Boolean))
-    return c.change ? (
-      <section class="diagnosis">
-        <Began c={c} />
-      </section>
-    ) : null; // Subject says that there are none
+  // A call to a service that is dead counts in its caller's region, which need not be one that changed.
+  const silent = c.change?.shifts.some((s) => s.measure === "rate" && s.after < s.before);
+  const callers = (
+    <Breakdown
+      c={silent ? { ...c, region: "" } : c}
+      id="callers"
+      by="caller"
+      title="Callers"
+      href={(r) => (r.role ? "" : otherEnd(c, r, r.from))}
+    />
+  );
+  // Subject says that there are no spans. Calls that nothing answered may still name the service.
+  if (!series.total.rate.some(Boolean)) {
+    return (
+      <>
+        {c.change && (
+          <section class="diagnosis">
+            <Began c={c} />
+          </section>
+        )}
+        {callers}
+      </>
+    );
+  }
   const operation = (r: Row) =>
     here({ operation: r.name, role: r.role === "inner" ? "all" : r.role, ...sameMoment(c) });
   const served = (r: Row) => r.role === "served";
@@ -46,14 +63,8 @@ function Summary({ c, series }: { c: Comparison; series: Series }) {
         title="Regions"
         href={(r) => here({ ...sameMoment(c), region: r.name })}
       />
-      <div class="beside">
-        <Breakdown
-          c={c}
-          id="callers"
-          by="caller"
-          title="Callers"
-          href={(r) => (r.role ? "" : otherEnd(c, r, r.from))}
-        />
+      <div class="beside names">
+        {callers}
         <Breakdown c={c} id="callees" by="callee" title="Callees" href={(r) => (r.role ? "" : otherEnd(c, r, r.to))} />
       </div>
     </>
@@ -111,7 +122,9 @@ function Charts({ series, c: { since, region } }: { series: Series; c: Compariso
           {total && (
             <>
               <b>{plural(total.count, "span")}</b> and <b>{plural(total.errors, "error")}</b> in {period(view)}
-              {total.count > 0 && `, p50 ${duration(total.p50_ns)}, p99 ${duration(total.p99_ns)}`}
+              {total.count > 0 &&
+                total.p99_ns !== undefined &&
+                `, p50 ${duration(total.p50_ns ?? 0)}, p99 ${duration(total.p99_ns)}`}
               {lacking(totals.data) && `, ${lacking(totals.data)}`}.{" "}
             </>
           )}
@@ -167,7 +180,8 @@ function Breakdown({ c, id, by, title, href, keep }: BreakdownProps) {
     ...(by === "operation" && { role: "all" }),
     ...(calls && { operation: "", role: "", where: params("where").filter(spansServices) }),
   });
-  const [filter, setFilter] = useState("");
+  const filter = param(`${id}_find`);
+  const setFilter = (text: string) => go(here({ [`${id}_find`]: text }), true);
   const rows = byHarm(answer.data?.rows.filter(keep ?? Boolean) ?? []);
   if (keep && answer.data && rows.length === 0) return null;
   const matches = matcher(filter);

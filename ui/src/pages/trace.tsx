@@ -4,26 +4,50 @@ import type { Detail, Span, Trace } from "../answers";
 import { useApi } from "../api";
 import { clock, dateTime, duration, hue, nanoseconds, percent, plural, seconds, valueText, whole } from "../format";
 import { Fold, toggled, unfolded } from "../parts/fold";
-import { Found } from "../parts/found";
-import { Await, Badge, Name, Notice, Panel } from "../parts/panel";
+import { Found, spanFilter } from "../parts/found";
+import { Await, Badge, Empty, Name, Notice, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { aboutReal, aboutRegenerated, Origin } from "../parts/tracelist";
 import { about, go, here, link, param, params } from "../url";
 import { chosenRegions, useView, type View } from "../view";
 
 export function TracePage() {
-  const answer = useApi("trace", { id: [param("id"), ...params("or")].join(), where: params("where") }, true);
+  const ids = [param("id"), ...params("or")];
+  const answer = useApi("trace", { ...spanFilter(), id: ids.join(), where: params("where") }, true);
   // An order's id can look like a trace's.
-  const value = { value: param("id") };
+  const pasted = { value: param("pasted") };
   return (
     <>
-      {answer.error && param("pasted") && (
-        <Panel id="found" title={`Spans with the value ${param("id")}`} note="No trace was found with this id">
-          <Found search={value} filter={value} opens />
+      <OtherIDs />
+      {answer.error && pasted.value && (
+        <Panel id="found" title={`Spans with the value ${pasted.value}`} note="No trace was found with this id">
+          <Found search={pasted} filter={pasted} opens />
         </Panel>
       )}
-      <Await answer={answer}>{(trace) => <Waterfall trace={trace} />}</Await>
+      <Await answer={answer}>{(trace) => <Waterfall key={trace.span_count} trace={trace} />}</Await>
+      {answer.error && /^\d{15,20}$/.test(pasted.value) && (
+        <Notice level="info">
+          A decimal id, such as Datadog's, has 64 bits. If the trace's own id has 128, it cannot be found by that half.
+        </Notice>
+      )}
     </>
+  );
+}
+
+/** The other traces that a pasted text names. Each is some ids to try, with commas between them. */
+function OtherIDs() {
+  const others = params("also");
+  if (others.length === 0) return null;
+  const own = [param("id"), ...params("or")].join();
+  return (
+    <Notice level="info">
+      The text that you pasted also has{" "}
+      {others.map((ids) => (
+        <a class="spaced" href={link("trace", { id: ids, also: [own, ...others.filter((other) => other !== ids)] })}>
+          {ids.replaceAll(",", " or ")}
+        </a>
+      ))}
+    </Notice>
   );
 }
 
@@ -37,10 +61,9 @@ const detailsOf = (s: Span, trace: Trace): Detail[] => [
 
 /** Whether a span is one that the search which led here asked for. */
 function sought(trace: Trace, view: View): (s: Span) => boolean {
-  const given = ["service", "operation", "key", "value", "errors", "min_duration", "max_duration"].map((name) =>
-    name === "value" ? param(name) : param(name).trim(),
-  );
-  const [service, operation, key, value, errors, least = "", most = ""] = given;
+  const given = ["service", "operation", "errors", "min_duration", "max_duration"].map((name) => param(name).trim());
+  const [service, operation, errors, least = "", most = ""] = given;
+  const asked = given.some(Boolean) || !!(param("key").trim() || param("value"));
   const regions = chosenRegions();
   const inRange = (s: Span) => {
     const window = (view.regions.find((r) => r.name === s.region)?.window_ns ?? 60e9) / 1e9;
@@ -48,23 +71,37 @@ function sought(trace: Trace, view: View): (s: Span) => boolean {
     return !param("to") || (start < view.to && start + window > view.from); // a live range has moved on since the search
   };
   return (s) =>
-    given.some(Boolean) &&
+    asked &&
     !s.filtered &&
     (regions.length === 0 || regions.includes(s.region)) &&
     inRange(s) &&
     (!service || s.service === service) &&
     (!operation || s.operation === operation) &&
     (!errors || !!s.failed) &&
-    !(s.duration_ns < nanoseconds(least) || s.duration_ns > nanoseconds(most)) &&
-    ((!key && !value) ||
-      detailsOf(s, trace).some(([k, v]) => (!key || k === key) && ((!value && !param("empty")) || v === value)));
+    !(s.duration_ns < nanoseconds(least) || s.duration_ns > nanoseconds(most));
+}
+
+/** How many rows are drawn at first. A browser needs seconds for 20,000. */
+const rowsAtOnce = 1000;
+
+/** Chooses the rows to draw. They jump to include the open one whenever another is opened, unless they have it already. */
+function useRowsAround(open: number, count: number) {
+  const [chosen, choose] = useState({ first: 0, end: rowsAtOnce, open: -1, count });
+  let { first, end } = chosen.count === count || chosen.first < count ? chosen : { first: 0, end: rowsAtOnce };
+  if (open >= 0 && open !== chosen.open && (open < first || open >= end)) {
+    first = Math.max(0, open - rowsAtOnce / 10);
+    end = first + rowsAtOnce;
+  }
+  useEffect(() => choose({ first, end, open, count }), [first, end, open, count]);
+  const widen = (up: number, down: number) =>
+    choose({ first: Math.max(0, first - up * (end - first)), end: end + down * (end - first), open, count });
+  return { first, end, widen };
 }
 
 function Waterfall({ trace }: { trace: Trace }) {
   const { spans } = trace;
   const [folded, setFolded] = useState(new Set<number>());
   const [search, setSearch] = useState("");
-  const [least, setShown] = useState(1000);
   const isSought = sought(trace, useView());
   // Zipkin gives a client's span and its server's one id.
   const withID = (id: string) => spans.filter((s) => s.id === id);
@@ -78,7 +115,7 @@ function Waterfall({ trace }: { trace: Trace }) {
       )
     : unfolded(spans, folded);
   const at = spans.indexOf(open);
-  const shown = Math.max(least, rows.indexOf(at) + 100);
+  const { first, end, widen } = useRowsAround(rows.indexOf(at), rows.length);
   useEffect(() => document.querySelector(".span-row.selected")?.scrollIntoView({ block: "nearest" }), [at]);
   const nextFailure = spans.find((s, i) => s.failed && i > at) ?? spans.find((s) => s.failed);
   const reveal = (s: Span) => {
@@ -109,7 +146,8 @@ function Waterfall({ trace }: { trace: Trace }) {
       ))}
       {spans.length < trace.span_count && (
         <Notice level="warn">
-          Only {whole(spans.length)} spans are shown: those that failed, and those nearest the top.
+          Only {whole(spans.length)} spans are shown: the longest, those that failed or match the search, and those
+          nearest the top.
         </Notice>
       )}
       {trace.coarsened && <Notice level="warn">Some of its spans come from a coarsened model.</Notice>}
@@ -142,7 +180,13 @@ function Waterfall({ trace }: { trace: Trace }) {
                 ))}
               </span>
             </div>
-            {rows.slice(0, shown).map((i) => (
+            {first > 0 && (
+              <button class="more" onClick={() => widen(1, 0)}>
+                Show earlier spans ({whole(first)} above)
+              </button>
+            )}
+            {rows.length === 0 && <Empty>No span matches.</Empty>}
+            {rows.slice(first, end).map((i) => (
               <SpanRow
                 span={spans[i]!}
                 total={trace.duration_ns}
@@ -152,9 +196,9 @@ function Waterfall({ trace }: { trace: Trace }) {
               />
             ))}
           </div>
-          {rows.length > shown && (
-            <button class="more" onClick={() => setShown(shown * 4)}>
-              Show more ({whole(shown)} of {whole(rows.length)})
+          {rows.length > end && (
+            <button class="more" onClick={() => widen(0, 3)}>
+              Show more ({whole(rows.length - end)} below)
             </button>
           )}
         </Panel>
@@ -233,8 +277,14 @@ function SpanDetails({ span, trace }: { span: Span; trace: Trace }) {
 }
 
 function Details({ title, details }: { title?: string; details: Detail[] }) {
+  const isValue = (value: string) =>
+    param("value") ? value === param("value") || (!!param("inside") && value.includes(param("value"))) : !!param("key");
   const style = ([key, value]: Detail) =>
-    key === param("key") && value === param("value") ? "sought" : value.startsWith("[tracefold: ") ? "muted" : "";
+    (key === param("key") || !param("key")) && isValue(value)
+      ? "sought"
+      : value.startsWith("[tracefold: ")
+        ? "muted"
+        : "";
   return (
     <>
       {title && details.length > 0 && <h3>{title}</h3>}

@@ -1,4 +1,6 @@
+import type { ComponentChildren } from "preact";
 import { useApi } from "../api";
+import { duration } from "../format";
 import { Coverage } from "../parts/coverage";
 import { Filters } from "../parts/filters";
 import { Found, searchOf, spanFilter } from "../parts/found";
@@ -11,7 +13,7 @@ import { subject, useView } from "../view";
 
 export function Traces() {
   const view = useView();
-  if (param("service")) return <Subject>{() => <Results />}</Subject>;
+  if (param("service")) return <Subject>{(c) => <Results slower={<Slower role={c.series.data?.role} />} />}</Subject>;
   return (
     <>
       {param("where") && (
@@ -25,8 +27,15 @@ export function Traces() {
   );
 }
 
+/** A link to the slowest hundredth of the service's spans. */
+function Slower({ role }: { role?: string }) {
+  const p99 = useApi("breakdown", { ...subject(useView()), role, by: "region" }).data?.total.p99_ns;
+  if (!p99 || param("min_duration") || param("max_duration")) return null;
+  return <a href={here({ min_duration: duration(p99) })}>Find those slower than p99, {duration(p99)}</a>;
+}
+
 /** It searches the whole range, whatever the other tabs compare. */
-function Results() {
+function Results({ slower }: { slower?: ComponentChildren }) {
   const filter = spanFilter();
   const view = useView();
   const params = { ...subject(view), ...filter, limit: param("limit") };
@@ -63,7 +72,7 @@ function Results() {
                   <Notice level="warn">{note}</Notice>
                 ))}
                 {traces.length ? (
-                  <TraceList traces={traces} filter={filter} />
+                  <TraceList traces={traces} filter={filter} slower={slower} />
                 ) : param("kept") ? (
                   <Empty>No real trace of this kind matches.</Empty>
                 ) : (
@@ -98,7 +107,7 @@ function Results() {
                   </Notice>
                 )}
                 {traces.length ? (
-                  <TraceList traces={traces} filter={filter} />
+                  <TraceList traces={traces} filter={filter} slower={slower} />
                 ) : (
                   <Empty>
                     {notes.length

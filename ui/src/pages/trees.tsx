@@ -3,7 +3,7 @@ import type { CallTrees, Census, Novelty, Path, Shape, Spot } from "../answers";
 import { useApi } from "../api";
 import { amount, duration, errorRate, few, percent, plural, signed, whole } from "../format";
 import { Fold, toggled, unfolded } from "../parts/fold";
-import { Await, Badge, Choice, Empty, Meter, Name, Notice, Panel } from "../parts/panel";
+import { Await, Badge, Choice, Empty, Meter, Name, Notice, Omitted, Panel } from "../parts/panel";
 import { aboutEstimates, Figure, lacking } from "../parts/stats";
 import { caption, compared, linkTo, Subject, tracesOf, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
@@ -36,8 +36,8 @@ function Trees({ c }: { c: Comparison }) {
             )}
             {t.late && (
               <Notice level="warn">
-                In one of the two ranges, spans of {few(t.late)} came after their callers'. Those trees lack them, and
-                count their time as waiting.
+                In one of the two ranges, spans of {few(t.late, "service")} came after their callers'. Those trees lack
+                them, and count their time as waiting.
               </Notice>
             )}
             {param("role") === "made" && (
@@ -66,11 +66,12 @@ function Trees({ c }: { c: Comparison }) {
                 {plural(t.now.dealt, "regenerated tree")}.
               </span>
             </div>
-            <div class="beside">
+            <div class="beside names">
               <Spots
                 id="by-service"
                 title="Critical path by service"
                 spots={t.spots.filter((s) => !s.operation)}
+                omitted={t.omitted_services}
                 trees={t}
                 c={c}
               />
@@ -78,6 +79,7 @@ function Trees({ c }: { c: Comparison }) {
                 id="by-operation"
                 title="Critical path by operation"
                 spots={t.spots.filter((s) => s.operation)}
+                omitted={t.omitted_operations}
                 trees={t}
                 c={c}
               />
@@ -93,6 +95,7 @@ function Trees({ c }: { c: Comparison }) {
                 compare={!!before}
                 c={c}
               />
+              <Omitted count={t.omitted_entries} noun="operation" why="with less time. Open one from the summary" />
             </Panel>
             <Shapes trees={t} compare={!!before} c={c} />
           </>
@@ -134,19 +137,16 @@ function rankOfLargest(spots: Spot[]) {
   return spots.filter((s) => change(s) >= change(largest)).length;
 }
 
-function Spots({
-  id,
-  title,
-  spots,
-  trees,
-  c,
-}: {
+interface SpotsProps {
   id: string;
   title: string;
   spots: Spot[];
+  omitted?: number;
   trees: CallTrees;
   c: Comparison;
-}) {
+}
+
+function Spots({ id, title, spots, omitted, trees, c }: SpotsProps) {
   const compare = !!trees.before?.trees;
   const mean = trees.now.mean_ns || 1;
   return (
@@ -177,11 +177,19 @@ function Spots({
           },
         ]}
       />
+      <Omitted count={omitted} noun={id === "by-service" ? "service" : "operation"} why="with less time" />
     </Panel>
   );
 }
 
-function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boolean; c: Comparison }) {
+interface PathsProps {
+  id?: string;
+  paths: Path[];
+  compare?: boolean;
+  c: Comparison;
+}
+
+function PathTable({ id, paths, compare = false, c }: PathsProps) {
   const total = paths.reduce((sum, p) => sum + (p.depth === 0 ? p.now.critical_ns : 0), 0) || 1;
   // At first, only the branches that take much of the time are open.
   const [folded, setFolded] = useState(
@@ -192,6 +200,7 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
     p.now.timed ? <Figure now={p.now[`${q}_ns`]} of={q} shifts={p.shifts} show={duration} /> : "–";
   return (
     <Table
+      id={id}
       rows={rows}
       size={20}
       columns={[
@@ -215,6 +224,7 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
         },
         {
           title: "Calls",
+          minor: true,
           hint: "For each call of its parent",
           cell: (p) => <Figure now={p.now.calls} of="rate" shifts={p.shifts} show={amount} />,
         },
@@ -222,7 +232,7 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
           title: "Errors",
           cell: (p) => (p.gone ? "–" : <Figure now={errorRate(p.now)} of="errors" shifts={p.shifts} show={percent} />),
         },
-        { title: "p50", cell: (p) => time(p, "p50") },
+        { title: "p50", minor: true, cell: (p) => time(p, "p50") },
         { title: "p99", cell: (p) => time(p, "p99") },
         {
           title: "Critical path",
@@ -233,6 +243,7 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
         },
         {
           title: "Own",
+          minor: true,
           hint: "On the critical path, without its children",
           cell: (p) => (p.now.timed ? duration(p.now.own_ns) : "–"),
         },
@@ -321,14 +332,14 @@ function Shapes({ trees, compare, c }: { trees: CallTrees; compare: boolean; c: 
                   </span>
                 ),
               },
-              { title: "Spans", by: (s) => s.spans, cell: (s) => whole(s.spans) },
+              { title: "Spans", minor: true, by: (s) => s.spans, cell: (s) => whole(s.spans) },
               { title: "Share", by: (s) => s.share, cell: (s) => <Meter share={s.share}>{percent(s.share)}</Meter> },
               compare && {
                 title: "Change",
                 by: (s) => s.share - s.share_before,
                 cell: (s) => (s.unsampled ? "–" : signed(s.share - s.share_before, percent)),
               },
-              { title: "p50", by: (s) => top(s).now.p50_ns, cell: (s) => time(s, "p50_ns") },
+              { title: "p50", minor: true, by: (s) => top(s).now.p50_ns, cell: (s) => time(s, "p50_ns") },
               { title: "p99", by: (s) => top(s).now.p99_ns, cell: (s) => time(s, "p99_ns") },
             ]}
           />
@@ -346,7 +357,7 @@ function Shapes({ trees, compare, c }: { trees: CallTrees; compare: boolean; c: 
               Show traces
             </a>
           </h3>
-          <PathTable key={chosen.id} paths={chosen.paths} c={c} />
+          <PathTable id="shape" key={chosen.id} paths={chosen.paths} c={c} />
         </>
       )}
     </Panel>

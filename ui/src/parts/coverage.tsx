@@ -1,5 +1,5 @@
 // Which windows of a range have data, and how good it is.
-import type { Answers, Cell, Mark, Note, Strip } from "../answers";
+import type { Answers, Cell, Mark, Note, Status, Strip, Time } from "../answers";
 import { useApi } from "../api";
 import { bytes, clock, few, period, plural, seconds, whole } from "../format";
 import { between, here, param } from "../url";
@@ -36,7 +36,8 @@ function describe(cell: Cell, notes: Note[]): string {
   const states = worstFirst.filter((m) => cell.marks[m]).map((m) => `${plural(cell.marks[m]!, "window")} ${m}`);
   const reasons = notes.filter((n) => n.reason && seconds(n.start) < to && seconds(n.end) > from).map((n) => n.reason);
   const size = cell.marks.applied ? [`${whole(cell.spans)} spans, ${bytes(cell.model_bytes)} on the link`] : [];
-  return [period({ from, to }), states.join(", "), ...size, ...reasons.slice(0, 5)].join("\n");
+  const shown = reasons.length > 6 ? [...reasons.slice(0, 5), `and ${reasons.length - 5} more reasons`] : reasons;
+  return [period({ from, to }), states.join(", "), ...size, ...shown].join("\n");
 }
 
 export function WindowStrip({ strip, range }: { strip?: Strip; range: Range }) {
@@ -71,6 +72,12 @@ export function Legend() {
   );
 }
 
+/** A note begins no earlier than the range, but a region may have stopped delivering long before that. */
+function pendingSince({ regions }: Status, region: string, start: Time): Time {
+  const next = regions.find((r) => r.name === region)?.next;
+  return next && seconds(next) < seconds(start) ? next : start;
+}
+
 /**
  * The notes that need an operator's eye. The newest windows are always pending, so those count only when late.
  * It goes by the regions as they were with the answer. A page that stays open still lacks what it lacked then.
@@ -79,6 +86,7 @@ export function warnings(answer: Answers["windows"]) {
   const late = lagging(answer);
   return answer.strips
     .flatMap((s) => s.notes.map((n) => ({ ...n, region: s.region })))
+    .map((n) => (n.mark === "pending" ? { ...n, start: pendingSince(answer, n.region, n.start) } : n))
     .filter((n) => n.mark !== "pending" || late.has(n.region))
     .sort((a, b) => worstFirst.indexOf(a.mark) - worstFirst.indexOf(b.mark) || b.start.localeCompare(a.start));
 }
@@ -124,7 +132,7 @@ function LackingCalls({ runs, label }: { runs: Answers["windows"]["calls"]; labe
   return (
     <Notice level="warn">
       {label} may lack callers and callees in {few([...new Set(runs.map((run) => run.region))])} ({extent(runs)}):{" "}
-      {few([...new Set(runs.map((run) => run.reason ?? ""))])}.
+      {few([...new Set(runs.map((run) => run.reason ?? ""))], "reason")}.
     </Notice>
   );
 }
@@ -137,7 +145,7 @@ function extent(runs: { start: string; end: string }[]): string {
     if (last && run.from <= last.to) last.to = Math.max(last.to, run.to);
     else merged.push(run);
   }
-  return few(merged.map(period));
+  return few(merged.map(period), "period");
 }
 
 function Warnings({ found, label }: { found: ReturnType<typeof warnings>; label: string }) {

@@ -3,12 +3,12 @@ import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
 import type { CallTrees, Change, Finding, Row, Shift, Spot } from "../answers";
 import { useApi, type Answer } from "../api";
-import { clock, duration, few, percent, plural, seconds, signed, valueText } from "../format";
+import { clock, duration, few, percent, plural, seconds, signed } from "../format";
 import { findingFilter, isCause, leading, slowdown, slowPart, weighted } from "../pages/attributes";
 import { encode, here, link, param, params, type Params } from "../url";
 import { useView } from "../view";
 import { Name } from "./panel";
-import { byHarm, isLatency, Shifts, tellApart, What, When, Where } from "./stats";
+import { allUnknown, byHarm, causedShift, isLatency, pair, Shifts, tellApart, What, When, Where } from "./stats";
 import { caption, compared, sameMoment, tracesOf, within, type Comparison } from "./subject";
 import { Origin } from "./tracelist";
 
@@ -49,7 +49,15 @@ export function Diagnosis({ comparison }: { comparison: Comparison }) {
         answer={{ ...attributes, data: findings }}
       >
         {([f, other]) =>
-          f ? <Value f={f} other={other} change={comparison.change} /> : <Nothing c={c}>No value stands out.</Nothing>
+          f ? (
+            <Value f={f} other={other} change={comparison.change} />
+          ) : comparison.change?.cause ? (
+            <Cause change={comparison.change} cause={comparison.change.cause} />
+          ) : (
+            <Nothing c={c}>
+              {attributes.data?.models ? "No value stands out." : "No window of this range has a model."}
+            </Nothing>
+          )
         }
       </Card>
       {c.base && (!c.change || c.change.shifts.some(isLatency)) && <Time c={c} />}
@@ -89,9 +97,11 @@ function Nothing({ c, children }: { c: Comparison; children: ComponentChildren }
   const unknown = regions.filter((name) => data?.unknown.concat(data.comparison?.unknown ?? []).includes(name));
   if (unknown.length === 0) return <span class="muted">{children}</span>;
   // A region that is left out of the comparison has no part in what was looked at, whatever else it delivered.
-  const some = c.series.data?.regions.some(
-    (r) => regions.includes(r.name) && !data?.comparison?.unknown.includes(r.name) && r.rate.some(Boolean),
-  );
+  const some =
+    unknown.length < regions.length &&
+    c.series.data?.regions.some(
+      (r) => regions.includes(r.name) && !data?.comparison?.unknown.includes(r.name) && r.rate.some(Boolean),
+    );
   return (
     <span class="muted">
       Unknown in {few(unknown)}, which delivered too little.
@@ -108,8 +118,10 @@ const Long = ({ name }: { name: string }) => (
 
 export function Began({ c: { change: chosen, changes, since } }: { c: Comparison }) {
   const { data, error } = changes;
+  const blind = allUnknown(useView(), data?.unknown);
   const change = chosen ?? (since ? undefined : data?.changes[0]); // another baseline does not undo a change
-  const others = data?.changes.filter((other) => other !== change).filter((o, i) => i < 2 || !o.end) ?? [];
+  const all = data?.changes.filter((other) => other !== change) ?? [];
+  const others = all.filter((o, i) => i < 2 || !o.end || param("earlier"));
   return (
     <div id="card-when" class={change && !change.end ? "panel card alarm" : "panel card"}>
       <h3>When it began</h3>
@@ -130,8 +142,12 @@ export function Began({ c: { change: chosen, changes, since } }: { c: Comparison
         <span class="up">{error}</span>
       ) : (
         <>
-          <b>{since ? `Split at ${clock(since)}` : data?.judged ? "No clear change" : "Too few windows to tell"}</b>
-          {!!data?.unknown.length && <span class="muted">Unknown in {few(data.unknown)}.</span>}
+          <b>
+            {since
+              ? `Split at ${clock(since)}`
+              : blind || (data?.judged ? "No clear change" : "Too few windows to tell")}
+          </b>
+          {!!data?.unknown.length && (since ?? !blind) && <span class="muted">Unknown in {few(data.unknown)}.</span>}
         </>
       )}
       {others.map((other) => (
@@ -142,6 +158,7 @@ export function Began({ c: { change: chosen, changes, since } }: { c: Comparison
           Also <When change={other} /> in <Where change={other} />: <What change={other} />
         </a>
       ))}
+      {others.length < all.length && <a href={here({ earlier: 1 })}>And {all.length - others.length} more, now over</a>}
     </div>
   );
 }
@@ -163,7 +180,7 @@ function worsened(row?: Row, change?: Change): Shift[] {
 function Operation({ c }: { c: Comparison }) {
   const answer = useHardestHit(c, false);
   const top = answer.data?.[0];
-  const href = here({ operation: top?.name ?? param("operation"), ...sameMoment(c) });
+  const href = here({ operation: top?.name ?? operationOf(c), ...sameMoment(c) });
   return (
     <Card id="operation" title="Operation hit hardest" href={href} answer={answer}>
       {() =>
@@ -172,6 +189,13 @@ function Operation({ c }: { c: Comparison }) {
             <Long name={top.name} />
             <span>
               <Shifts shifts={worsened(top, c.change)} />
+            </span>
+          </>
+        ) : c.change?.operation ? (
+          <>
+            <Long name={c.change.operation} />
+            <span>
+              <Shifts shifts={c.change.shifts} fromStart={c.change.new} />
             </span>
           </>
         ) : (
@@ -185,7 +209,18 @@ function Operation({ c }: { c: Comparison }) {
 /** Under this, a value stands out by its slowest spans alone. */
 const clearlySlower = 1.25;
 
-const pair = (f: Finding) => `${f.key} = ${valueText(f.value)}`;
+/** A change keeps its cause in the sums, which outlast the models that findings come from. */
+function Cause({ change, cause }: { change: Change; cause: NonNullable<Change["cause"]> }) {
+  const shift = causedShift(change);
+  return (
+    <>
+      <b class="cut" title={pair(cause)}>
+        {pair(cause)}
+      </b>
+      <span>{shift && <Shifts shifts={[shift]} fromStart={change.new} />}</span>
+    </>
+  );
+}
 
 function Value({ f, other, change }: { f: Finding; other?: Finding; change?: Change }) {
   // The change's own figure follows each window, and the finding's does not.
@@ -201,12 +236,13 @@ function Value({ f, other, change }: { f: Finding; other?: Finding; change?: Cha
           <span>Some are slow{!!f.p99_ns && `: p99 ${duration(f.p99_ns)}`}</span>
         ) : f.slowdown ? (
           <span>
-            <b class="up">{slowdown(f)}</b> as slow as the rest{slowPart(f)}
+            <b class="up">{slowdown(f)}</b> as slow as {f.new ? "before it appeared" : "the rest"}
+            {slowPart(f)}
           </span>
         ) : (
           <span>
             <b class="up">{weighted(f, latest ? latest.after : f.error_rate)}</b> {f.all_spans && "of all its spans "}
-            fail, against {weighted(f, f.usual_error_rate)}
+            fail, against {weighted(f, f.usual_error_rate)} {f.new ? "before it appeared" : "of the others"}
           </span>
         )}
         {!!f.slowdown && f.all_spans && ", counting spans of every role"}
@@ -246,12 +282,17 @@ function Time({ c }: { c: Comparison }) {
         const { service, operation, own, waiting } = found;
         const [works, waits] = [own >= waiting / 3, waiting >= own / 3];
         const name = service === param("service") ? "This service itself" : service;
+        // A call that got slower can take the critical path from a parallel one, and so gain more of it than the request grew.
+        const grew = trees.now.mean_ns - (trees.before?.mean_ns ?? 0);
+        const exceeds = (works ? own : 0) + (waits ? waiting : 0) > 1.1 * grew;
         return (
           <>
             <b class="cut">{works ? name : `Waiting for calls that ${service} makes`}</b>
             <span>
-              <b class="up">{signed(works ? own : waiting, duration)}</b> a request
+              <b class="up">{signed(works ? own : waiting, duration)}</b>{" "}
+              {exceeds ? "on the critical path" : "a request"}
               {works && waits && `, and ${signed(waiting, duration)} waiting for its calls`}
+              {exceeds && `. A whole request takes ${signed(grew, duration)}`}
             </span>
             <span class="muted">
               <Name name={`most in ${operation}`} />
@@ -265,7 +306,7 @@ function Time({ c }: { c: Comparison }) {
 
 function Stacks({ c }: { c: Comparison }) {
   const answer = useApi("profile", { ...compared(c), operation: "" }, true);
-  const href = link("profile", { find: answer.data?.hot?.name });
+  const href = link("profile", { find: answer.data?.hot?.name, operation: "" });
   return (
     <Card id="stacks" title="Function that got hot" href={href} answer={answer}>
       {({ root, type, hot }) =>

@@ -3,7 +3,7 @@ import { spanFilter } from "./found";
 
 /** The form of a search. It starts afresh whenever the URL asks for another. */
 export const Filters = () => (
-  <Form key={[...Object.values(spanFilter()), ...["operation", "limit", "inside"].map(param)].join("\n")} />
+  <Form key={[...Object.values(spanFilter()), ...["operation", "limit"].map(param)].join("\n")} />
 );
 
 function Form() {
@@ -38,8 +38,8 @@ function Form() {
   );
   return (
     <form id="filters" class="panel filters" onSubmit={submit}>
-      {field("service", "Service", 20, "any")}
-      {field("operation", "Operation", 28, "any")}
+      {field("service", "Service", 17, "any")}
+      {field("operation", "Operation", 22, "any")}
       {field("key", "Attribute", 18, page() === "search" ? "any" : "key")}
       {field("value", "equals", 14, param("empty") ? "(empty)" : "any value")}
       {check("empty", "Empty")}

@@ -3,7 +3,7 @@ import { useEffect, useState } from "preact/hooks";
 import type { Time } from "../answers";
 import { lines, type Answer } from "../api";
 import { clock, seconds } from "../format";
-import { cameBack, encode, go, link, param, params, visit, type Params } from "../url";
+import { encode, go, link, param, params, type Params } from "../url";
 import { useView, type View } from "../view";
 import { Await, Empty, Meter, Notice } from "./panel";
 import { Table } from "./table";
@@ -35,6 +35,8 @@ interface Covered {
 interface Results {
   traces: Match[];
   regions: Covered[];
+  /** Why it is not complete. Those that begin with a region's name repeat what its entry says. */
+  notes: string[];
   done: boolean;
 }
 
@@ -49,7 +51,7 @@ const states = {
 /** The URL's filters on a span, besides its service and operation. */
 export const spanFilter = (): Params =>
   Object.fromEntries(
-    ["min_duration", "max_duration", "errors", "key", "value", "empty"].map((name) => [name, param(name)]),
+    ["min_duration", "max_duration", "errors", "key", "value", "empty", "inside"].map((name) => [name, param(name)]),
   );
 
 /** The search that the URL asks for, as the API takes it. A range that reaches back from now has no end. */
@@ -73,10 +75,10 @@ let finished: { key: string; data: Results } | undefined;
 
 function useSearch(search: Params): Answer<Results> {
   const url = `tracefold/v1/search${encode({ ...search, stream: 1 })}`;
-  const key = `${url} ${useView().refreshes} ${visit()}`;
+  const key = `${url} ${useView().opened}`;
   const [state, setState] = useState<{ key: string; data?: Results; error?: string }>();
   useEffect(() => {
-    if (finished?.key === key && cameBack()) return setState(finished);
+    if (finished?.key === key) return setState(finished);
     const stop = new AbortController();
     lines<Results>(url, stop.signal, (data) => {
       setState({ key, data });
@@ -99,14 +101,14 @@ interface FoundProps {
 
 export function Found({ search, filter, opens }: FoundProps) {
   const answer = useSearch(search);
-  const { traces = [], regions = [], done } = answer.data ?? {};
+  const { traces = [], regions = [], notes = [], done } = answer.data ?? {};
+  const ofCenter = notes.filter((note) => !regions.some((r) => note.startsWith(`${r.region}: `)));
   const whole = regions.every((r) => r.state === "finished" && r.gaps.length === 0);
   const only = opens && done && whole && traces.length === 1 && link("trace", { ...filter, id: traces[0]!.trace_id });
   const again = (changes: Params) =>
     link("search", {
       ...filter,
       anytime: search.from ? "" : 1,
-      inside: param("inside"),
       limit: param("limit"),
       ...changes,
     });
@@ -115,7 +117,7 @@ export function Found({ search, filter, opens }: FoundProps) {
     <Await answer={answer}>
       {() => (
         <>
-          {regions.flatMap(warnings).map((text) => (
+          {[...regions.flatMap(warnings), ...ofCenter.map((note) => `Some may be missing: ${note}.`)].map((text) => (
             <Notice level="warn">{text}</Notice>
           ))}
           {regions.some((r) => r.state === "budget") && (
@@ -175,7 +177,7 @@ function Regions({ regions }: { regions: Covered[] }) {
         size={100}
         columns={[
           { title: "Region", kind: "text", cell: (r) => r.region },
-          { title: "Search", kind: "name", cell: (r) => states[r.state] },
+          { title: "Search", kind: "text", cell: (r) => states[r.state] },
           {
             title: "Searched",
             hint: "The spans that arrived in this time",

@@ -1,5 +1,6 @@
-import type { ComponentChildren } from "preact";
+import { createContext, type ComponentChildren } from "preact";
 import type { Answer } from "../api";
+import { plural } from "../format";
 import { here, param } from "../url";
 
 interface PanelProps {
@@ -11,6 +12,9 @@ interface PanelProps {
   children: ComponentChildren;
 }
 
+/** The id of the panel around a component. */
+export const PanelID = createContext("");
+
 export function Panel({ id, title, note, tools, children }: PanelProps) {
   return (
     <section id={id} class="panel">
@@ -19,7 +23,7 @@ export function Panel({ id, title, note, tools, children }: PanelProps) {
         <span class="muted grow">{note}</span>
         {tools}
       </div>
-      {children}
+      <PanelID.Provider value={id}>{children}</PanelID.Provider>
     </section>
   );
 }
@@ -33,6 +37,16 @@ export function Notice({ level, children }: { level: "bad" | "warn" | "info"; ch
 }
 
 export const Empty = ({ children }: { children: ComponentChildren }) => <p class="empty">{children}</p>;
+
+/** Says that a list was cut. */
+export function Omitted({ count, noun, why }: { count?: number; noun: string; why: string }) {
+  if (!count) return null;
+  return (
+    <p class="omitted muted">
+      Not listed: {plural(count, `more ${noun}`)} {why}.
+    </p>
+  );
+}
 
 /** The center joins reasons and advice with semicolons. */
 function Failure({ error }: { error: string }) {

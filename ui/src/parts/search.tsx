@@ -1,8 +1,9 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Answers } from "../answers";
 import { useApi } from "../api";
 import { whole } from "../format";
-import { traceIDs } from "../ids";
-import { about, go, link } from "../url";
+import { attempts, traceIDs } from "../ids";
+import { about, go, link, param, params, spansServices, type Params } from "../url";
 import { useView } from "../view";
 
 /** Whether a name has every word of a search. */
@@ -19,33 +20,81 @@ function sought(text: string) {
   return { key, value: value.replace(/^"(.+)"$/, "$1") };
 }
 
-function choices(text: string, names: string[]) {
-  const rank = (name: string) => (name === text ? 0 : name.startsWith(text) ? 1 : 2);
-  const services = names.filter(matcher(text)).sort((a, b) => rank(a) - rank(b));
-  const [id, ...or] = traceIDs(text);
-  const service = (name: string) => ({ label: name, href: link("service", about(name)) });
-  const found = services.slice(0, maxChoices).map(service);
-  if (services.length > maxChoices) {
-    found.push({
-      label: `All ${whole(services.length)} that match…`,
-      href: link("", { ...about(""), region: "", find: text }),
-    });
-  }
-  if (id)
-    found.push({
-      label: `Trace ${[id, ...or].join(" or ")}`,
-      href: link("trace", { ...about(""), id, or, pasted: id === text ? 1 : "" }),
-    });
-  if (!text) return found;
-  const unknown = found.length ? [] : [{ ...service(text), label: `Open the service “${text}”` }];
-  return [
-    ...found,
-    {
-      label: `Find “${text}” in every span`,
-      href: link("search", { ...about(""), ...sought(text), where: "", region: "", anytime: 1, open: 1 }),
-    },
-    ...unknown,
+/** A service that the box can offer. */
+interface Known {
+  name: string;
+  /** Why its page may not be as expected. */
+  note?: string;
+  /** What its link must change for the page to have its spans. */
+  changes?: Params;
+}
+
+const busiestFirst = (answer?: Answers["services"]) =>
+  (answer?.rows ?? []).toSorted((a, b) => b.count - a.count).map((r) => r.name);
+
+/** The services that pass the page's filters come first. The link to any other drops those filters. */
+function useServices(wanted: boolean): Known[] | undefined {
+  const { from, to } = useView();
+  const [region, where] = [param("region"), params("where").filter(spansServices)];
+  const narrowed = !!region || where.length > 0;
+  const all = useApi("services", wanted ? { from, to } : undefined);
+  const some = useApi("services", wanted && narrowed ? { from, to, region, where } : undefined);
+  const own = narrowed ? some : all;
+  if (!(all.data ?? all.error) || !(own.data ?? own.error)) return undefined;
+  const [idle, changes] = ["no spans in this range", { region: "", where: "" }];
+  const known: Known[] = [
+    ...busiestFirst(own.data).map((name) => ({ name })),
+    ...busiestFirst(all.data).map((name) => ({
+      name,
+      note: `not in ${[region, ...where].filter(Boolean).join(", ")}`,
+      changes,
+    })),
+    ...(own.data?.earlier ?? []).map((name) => ({ name, note: idle })),
+    ...(all.data?.earlier ?? []).map((name) => ({ name, note: idle, changes })),
   ];
+  const seen = new Set<string>();
+  return known.filter(({ name }) => !seen.has(name) && seen.add(name));
+}
+
+/** People type a name without its capitals and its punctuation. */
+const loosely = (name: string) => name.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
+
+const toService = ({ name, note, changes }: Known) => ({
+  label: note ? `${name} (${note})` : name,
+  href: link("service", { ...about(name), ...changes }),
+});
+
+function serviceChoices(text: string, known: Known[]) {
+  const [matches, loose] = [matcher(text), loosely(text)];
+  const rank = ({ name }: Known) =>
+    [name === text, loosely(name) === loose, loosely(name).startsWith(loose), true].indexOf(true);
+  const found = known.filter(({ name }) => matches(name) || (loose && loosely(name) === loose));
+  const choices = found.toSorted((a, b) => (text ? rank(a) - rank(b) : 0)).map(toService);
+  if (choices.length <= maxChoices) return choices;
+  const all = link("", { ...about(""), region: "", find: text });
+  return [...choices.slice(0, maxChoices), { label: `All ${whole(found.length)} that match…`, href: all }];
+}
+
+/** A text may name several traces. The page of each lists the others, so none is passed over in silence. */
+function traceChoices(text: string) {
+  const groups = attempts(traceIDs(text)).slice(0, maxChoices);
+  return groups.map((group) => {
+    const [id, ...or] = group.flatMap((one) => one.readings);
+    const also = groups.filter((other) => other !== group).map((other) => other.flatMap((one) => one.readings).join());
+    const pasted = group.length === 1 && (group[0]!.text === text || group[0]!.readings.length > 1);
+    return {
+      label: `Trace ${group.map((one) => one.text).join(" or ")}`,
+      href: link("trace", { ...about(""), id, or, also, pasted: pasted ? group[0]!.text : "" }),
+    };
+  });
+}
+
+function choices(text: string, known: Known[]) {
+  const found = [...serviceChoices(text, known), ...traceChoices(text)];
+  if (!text) return found;
+  const anywhere = link("search", { ...about(""), ...sought(text), where: "", region: "", anytime: 1, open: 1 });
+  const unknown = found.length ? [] : [{ ...toService({ name: text }), label: `Open the service “${text}”` }];
+  return [...found, { label: `Find “${text}” in every span`, href: anywhere }, ...unknown];
 }
 
 export function Search() {
@@ -53,16 +102,11 @@ export function Search() {
   const [open, setOpen] = useState(false);
   const [at, setAt] = useState(0);
   const input = useRef<HTMLInputElement>(null);
-  const view = useView();
   const [entered, setEntered] = useState(false);
-  const { data, error } = useApi("services", open ? { from: view.from, to: view.to } : undefined);
-  const names = (data?.rows ?? [])
-    .toSorted((a, b) => b.count - a.count)
-    .map((r) => r.name)
-    .concat(data?.earlier ?? []);
+  const services = useServices(open);
   // Only a long id can be told from part of a name before the names have come.
-  const ready = !!(data ?? error) || (traceIDs(text.trim())[0]?.length ?? 0) >= 16;
-  const found = ready ? choices(text.trim(), names) : [];
+  const ready = !!services || (traceIDs(text.trim())[0]?.text.length ?? 0) >= 16;
+  const found = ready ? choices(text.trim(), services ?? []) : [];
   useEffect(() => {
     const slash = (e: KeyboardEvent) => {
       if (e.key !== "/" || (e.target as Element).matches("input, select")) return;

@@ -1,6 +1,7 @@
 // Table columns for rate, errors and percentiles. The center decides what has changed, and these only show it.
 import type { Change, Lacks, Measure, Row, Shift, Stats } from "../answers";
 import { clock, duration, few, percent, rate, seconds, valueText, whole } from "../format";
+import type { View } from "../view";
 import { Badge } from "./panel";
 import type { Column } from "./table";
 
@@ -21,15 +22,22 @@ export const isLatency = (s: Shift) => s.measure.startsWith("p");
 
 const shares: Partial<Record<Measure, string>> = { errors: "error rate", refused: "turned away" };
 
-/** after gives the words that follow a measure's figures. */
-export function Shifts({ shifts, after: words }: { shifts: Shift[]; after?: (measure: Measure) => string }) {
+interface ShiftsProps {
+  shifts: Shift[];
+  /** Gives the words that follow a measure's figures. */
+  after?: (measure: Measure) => string;
+  /** Whether there was nothing before them. */
+  fromStart?: boolean;
+}
+
+export function Shifts({ shifts, after: words, fromStart }: ShiftsProps) {
   return (
     <>
       {shifts.map(({ measure, before, after }) => {
         const show = measure === "rate" ? rate : shares[measure] ? percent : duration;
         return (
           <span class="spaced">
-            {measure === "rate" ? "traffic" : (shares[measure] ?? measure)} {show(before)} →{" "}
+            {measure === "rate" ? "traffic" : (shares[measure] ?? measure)} {!fromStart && `${show(before)} → `}
             <b class={measure === "rate" ? "" : "up"}>{show(after)}</b>{" "}
             {words?.(measure) && <span class="muted">{words(measure)} </span>}
           </span>
@@ -44,12 +52,20 @@ export const tellApart = (c: Change, all: Change[]) =>
   c.regions.length > 0 &&
   all.some((o) => o !== c && o.service === c.service && o.start === c.start) && { region: c.regions.join() };
 
+export const pair = ({ key, value }: { key: string; value: string }) => `${key} = ${valueText(value)}`;
+
+/** The shift that a change's cause explains. */
+export const causedShift = ({ shifts }: Change) =>
+  shifts.find((s) => s.measure === "errors") ?? shifts.find((s) => s.measure !== "rate") ?? shifts[0];
+
 export function What({ change: c }: { change: Change }) {
+  const caused = causedShift(c);
   const scope = (measure: Measure) => {
     const regional = c.regional.includes(measure);
     return [
-      measure === "errors" && c.cause && `where ${c.cause.key} = ${valueText(c.cause.value)}`,
-      measure === "rate" && c.latest && "in its last windows",
+      c.cause && measure === caused?.measure && `${measure === "errors" ? "where" : "with"} ${pair(c.cause)}`,
+      c.new && "since its first requests",
+      measure === "rate" && c.latest && (c.end ? "before it ended" : "in its last windows"),
       regional && c.regions.length > 1 && `in ${c.region}`,
       !regional && c.without && `without ${few(c.without)}`,
     ]
@@ -58,11 +74,15 @@ export function What({ change: c }: { change: Change }) {
   };
   return (
     <>
-      <Shifts shifts={c.shifts} after={scope} />
+      <Shifts shifts={c.shifts} after={scope} fromStart={c.new} />
       <span class="muted">{c.operation ? `of ${c.operation}` : !c.served && "of all its spans"}</span>
     </>
   );
 }
+
+/** Says that no region has delivered enough to tell, or is empty. To report no change then would be a false all-clear. */
+export const allUnknown = ({ regions }: View, unknown: string[] = []) =>
+  regions.length > 0 && regions.every((r) => unknown.includes(r.name)) ? `Unknown in ${few(unknown)}` : "";
 
 export function Where({ change: { regions, unknown } }: { change: Change }) {
   return (
@@ -112,14 +132,15 @@ export function statsColumns<T extends Row>(counts = true): (Column<T> | false)[
   return [
     counts && {
       title: "Spans",
+      minor: true,
       by: (r) => r.count,
       cell: (r) => (r.may_be_low || r.short ? "≥ " : "") + count(r, r.count),
     },
     { ...column("Rate", "rate", (r) => r.rate, rate), hint: "Spans a second, in the windows that are complete" },
-    counts && { title: "Errors", by: (r) => r.errors, cell: (r) => count(r, r.errors) },
+    counts && { title: "Errors", minor: true, by: (r) => r.errors, cell: (r) => count(r, r.errors) },
     column("Error rate", "errors", (r) => r.error_share, percent),
-    column("p50", "p50", (r) => r.p50_ns, duration),
-    column("p99", "p99", (r) => r.p99_ns, duration),
+    { ...column("p50", "p50", (r) => r.p50_ns ?? null, duration), minor: true },
+    column("p99", "p99", (r) => r.p99_ns ?? null, duration),
   ];
 }
 

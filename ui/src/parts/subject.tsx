@@ -39,6 +39,9 @@ export const compared = (c: Comparison): Params => ({
   base_to: c.base?.to,
 });
 
+/** Names a change in the URL's parameter around: by its start and its regions, as another region may have its own at that time. */
+export const moment = (start?: number, regions: string[] = []) => start && [start, ...regions].join();
+
 /** What the URL asks to compare, as the parameters of the route that decides it. */
 function wish(view: View): Params {
   const vs = param("vs");
@@ -47,7 +50,8 @@ function wish(view: View): Params {
   const [from = NaN, to = NaN] = vs.split("-").map(time);
   if (from < to) return { base_from: from, base_to: to };
   if (vs === "none") return { compare: "none" };
-  return { since: time(param("since")) || "", around: time(param("around")) || "" };
+  const [around = "", ...regions] = param("around").split(",");
+  return { since: time(param("since")) || "", around: time(around) || "", around_in: regions.join() };
 }
 
 const rangeOf = ({ from, to }: { from: Time; to: Time }): Range => ({ from: seconds(from), to: seconds(to) });
@@ -109,7 +113,7 @@ export function Subject({ unsplit, children }: SubjectProps) {
           </a>
         ))}
         <span class="grow" />
-        <Baseline {...c} />
+        {page() !== "traces" && <Baseline {...c} />}
       </nav>
       <Coverage range={view} quiet={absent !== false} />
       {c.base && c.base.to <= view.from && <Coverage range={c.base} label="The baseline" quiet />}
@@ -171,8 +175,10 @@ export const tracesOf = ({ region }: Comparison, filter: Params) =>
  * Keeps the moment of a comparison for other spans. A change may have begun earlier or later in those, so
  * they take their own if they have one. A moment that the operator chose stays as it is within the service.
  */
-export const sameMoment = ({ change, since }: Comparison, service = param("service")): Params =>
-  !change && param("since") && service === param("service") ? { since, around: "" } : { since: "", around: since };
+export function sameMoment({ change, since }: Comparison, service = param("service")): Params {
+  if (service !== param("service")) return { since: "", around: since };
+  return !change && param("since") ? { since, around: "" } : { since: "", around: moment(since, change?.regions) };
+}
 
 /** A link to another service or operation, about the same incident. */
 export const linkTo = (c: Comparison, service: string, operation = "", more: Params = {}) =>

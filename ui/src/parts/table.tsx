@@ -1,7 +1,8 @@
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useContext } from "preact/hooks";
 import { whole } from "../format";
 import { go, here, param } from "../url";
+import { Empty, PanelID } from "./panel";
 
 export interface Column<T> {
   title: string;
@@ -11,6 +12,8 @@ export interface Column<T> {
   by?: (row: T) => number | string;
   /** A name takes the spare width, and is cut if it is longer. Figures are the default. */
   kind?: "name" | "text";
+  /** Whether a narrow table leaves it out, so that the others fit. */
+  minor?: boolean;
 }
 
 interface Props<T> {
@@ -23,20 +26,22 @@ interface Props<T> {
   /** The most rows that the center lists. */
   most?: number;
   selected?: (row: T) => boolean;
-  /** The URL's parameter that holds the order. A minus before the title reverses it. */
-  kept?: string;
+  /** Names the URL's parameters for its order and its length. By default it is the panel's id. */
+  id?: string;
 }
 
-export function Table<T>({ rows, columns: given, sort, size = 15, most, selected, kept }: Props<T>) {
-  const [own, setOwn] = useState("");
-  const chosen = kept ? param(kept) : own;
-  const choose = (order: string) => (kept ? go(here({ [kept]: order }), true) : setOwn(order));
-  const [shown, setShown] = useState(size);
+export function Table<T>({ rows, columns: given, sort, size = 15, most, selected, id }: Props<T>) {
+  const panel = useContext(PanelID);
+  const [orderParameter, rowsParameter] = [`${id ?? panel}_sort`, `${id ?? panel}_rows`];
+  const chosen = param(orderParameter); // a column's title, after a minus if it is reversed
+  const choose = (order: string) => go(here({ [orderParameter]: order }), true);
+  const shown = Math.max(size, Number(param(rowsParameter)) || 0);
   const [title, reversed] = [chosen.replace(/^-/, "") || sort, chosen.startsWith("-")];
   const columns = given.filter((c) => !!c);
   const by = columns.find((c) => c.title === title)?.by;
   const sorted = by ? rows.toSorted((a, b) => compare(by(a), by(b)) * (reversed ? -1 : 1)) : rows;
   const rising = (c: Column<T>) => (c.kind !== undefined) !== reversed;
+  const style = (c: Column<T>) => [c.kind, c.minor && c.title !== title && "minor"].filter(Boolean).join(" ");
   return (
     <div class="scroll">
       <table>
@@ -44,7 +49,7 @@ export function Table<T>({ rows, columns: given, sort, size = 15, most, selected
           <tr>
             {columns.map((c) => (
               <th
-                class={c.kind}
+                class={style(c)}
                 title={c.hint}
                 aria-sort={c.title !== title ? undefined : rising(c) ? "ascending" : "descending"}
               >
@@ -63,14 +68,15 @@ export function Table<T>({ rows, columns: given, sort, size = 15, most, selected
           {sorted.slice(0, shown).map((row) => (
             <tr class={selected?.(row) ? "selected" : undefined}>
               {columns.map((c) => (
-                <td class={c.kind}>{c.cell(row)}</td>
+                <td class={style(c)}>{c.cell(row)}</td>
               ))}
             </tr>
           ))}
         </tbody>
       </table>
+      {rows.length === 0 && <Empty>Nothing matches.</Empty>}
       {rows.length > shown && (
-        <button class="more" onClick={() => setShown(shown * 4)}>
+        <button class="more" onClick={() => go(here({ [rowsParameter]: shown * 4 }), true)}>
           Show more ({whole(shown)} of {whole(rows.length)})
         </button>
       )}

@@ -1,6 +1,7 @@
+import type { ComponentChildren } from "preact";
 import type { TraceSummary } from "../answers";
-import { clock, duration, seconds, whole } from "../format";
-import { link, type Params } from "../url";
+import { clock, duration, plural, seconds, whole } from "../format";
+import { here, link, page, param, type Params } from "../url";
 import { Badge, Meter, Name } from "./panel";
 import { Table } from "./table";
 
@@ -12,13 +13,43 @@ export function Origin({ real }: { real: boolean }) {
   return real ? <Badge kind="real" title={aboutReal} /> : <Badge kind="regenerated" title={aboutRegenerated} />;
 }
 
-/** The trace's page points out the spans that pass the filter. */
-export function TraceList({ traces, filter }: { traces: TraceSummary[]; filter: Params }) {
+/** How many traces the center lists by default, and at most. */
+const [usualLimit, greatestLimit] = [20, 200];
+
+interface Props {
+  traces: TraceSummary[];
+  /** The trace's page points out the spans that pass it. */
+  filter: Params;
+  /** Leads to slow traces, which a list that is cut rarely has. */
+  slower?: ComponentChildren;
+}
+
+export function TraceList({ traces, filter, slower }: Props) {
+  const limit = Number(param("limit")) || usualLimit;
+  return (
+    <>
+      {traces.length >= limit && (
+        <p class="omitted muted">
+          The list stops at {plural(limit, "recent trace")}, and sorting orders only these. More may match.{" "}
+          {limit < greatestLimit && page() !== "trace" && (
+            <a class="spaced" href={here({ limit: greatestLimit })}>
+              List {greatestLimit}
+            </a>
+          )}
+          {slower}
+        </p>
+      )}
+      <Rows traces={traces} filter={filter} />
+    </>
+  );
+}
+
+function Rows({ traces, filter }: Props) {
   const longest = Math.max(1, ...traces.map((t) => t.duration_ns));
   return (
     <Table
       rows={traces}
-      size={200}
+      size={greatestLimit}
       columns={[
         {
           title: "Trace",
@@ -41,7 +72,7 @@ export function TraceList({ traces, filter }: { traces: TraceSummary[]; filter: 
           ),
         },
         { title: "Start", by: (t) => seconds(t.start), cell: (t) => clock(seconds(t.start)) },
-        { title: "Spans", by: (t) => t.span_count, cell: (t) => whole(t.span_count) },
+        { title: "Spans", minor: true, by: (t) => t.span_count, cell: (t) => whole(t.span_count) },
         { title: "Errors", by: (t) => t.errors, cell: (t) => (t.errors ? <b class="up">{whole(t.errors)}</b> : "") },
         {
           title: "Duration",
