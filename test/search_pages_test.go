@@ -1,10 +1,15 @@
 package test
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"tracefold/internal/center/archive"
 	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
 	"tracefold/internal/tools/cluster"
 	"tracefold/internal/tools/load"
 )
@@ -38,4 +43,22 @@ func TestAFailedOrderIsFoundInABrowser(t *testing.T) {
 	b.picture("search")
 	b.open(s.center + "/traces?key=payment.amount&value=184.5")
 	b.sees("#real", "storefront POST /orders")
+
+	// The center has kept the trace, so it is still found once the regions have lost it.
+	edges, lost := s.Select(pki.Edge, ""), time.Now()
+	s.kill(edges...)
+	for _, n := range edges {
+		s.must(os.RemoveAll(filepath.Join(n.DataDir, "ring")))
+	}
+	s.restart(edges...)
+	s.await("both regions search rings that begin after the order", func() bool {
+		var found archive.RingResults
+		s.get(archive.SearchPath+"?value=none", &found)
+		return len(found.Regions) == 2 &&
+			!slices.ContainsFunc(found.Regions, func(r archive.RegionCovered) bool { return r.State != archive.Finished || r.HeldFrom.Before(lost) })
+	})
+	b.open(s.center)
+	b.search(order, "in every span")
+	b.awaits(".span-row.selected", "POST /orders")
+	b.sees("main", order, "card-payments")
 }

@@ -12,7 +12,6 @@ import (
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
-	"tracefold/internal/span/search"
 )
 
 // tag is the attribute that a page searches for. The list of real traces selects by it, and a waterfall marks its matches by it.
@@ -35,29 +34,10 @@ func (t tag) test() spanTest {
 	if t.key == "" && t.value == "" {
 		return func(string, pcommon.Resource, pcommon.InstrumentationScope, ptrace.Span) bool { return true }
 	}
-	text := strings.TrimPrefix(t.value, values.EmptyText)
-	// As in a search of the regions, 184.50 finds the number 184.5.
-	isNumber, notANumber := search.Condition{Value: text, Type: search.Number}.TextTest()
-	var is func(pcommon.Value) bool
-	is = func(v pcommon.Value) bool {
-		switch v.Type() {
-		case pcommon.ValueTypeSlice:
-			for _, element := range v.Slice().All() {
-				if is(element) {
-					return true
-				}
-			}
-		case pcommon.ValueTypeMap:
-			if slices.ContainsFunc(valuesIn(v.Map(), ""), is) {
-				return true
-			}
-		case pcommon.ValueTypeInt, pcommon.ValueTypeDouble:
-			if notANumber == nil && isNumber(v.AsString()) {
-				return true
-			}
-		default:
-		}
-		return t.value == "" || v.AsString() == text || t.inside && strings.Contains(v.AsString(), text)
+	whole := values.Tag{Key: t.key, Value: t.value}
+	equals := whole.Test()
+	is := func(v pcommon.Value) bool {
+		return equals(v) || t.inside && strings.Contains(v.AsString(), whole.Text())
 	}
 	return func(region string, resource pcommon.Resource, scope pcommon.InstrumentationScope, s ptrace.Span) bool {
 		if (t.key == regen.KeyRegion || t.key == regen.KeyCloudRegion) && (t.value == "" || t.value == region) {
