@@ -68,7 +68,7 @@ The port was read against the bugs that were fixed after b28d206d's branch began
 | [D58](bugs/D58-look-ups-uncounted.md), [D60](bugs/D60-stalled-readers-hold-memory.md) | Exemplars decoded whole traces uncounted. Pyroscope's answers had no deadline for a client that stops reading |
 | [G40](bugs/G40-long-names-not-found.md), [X14](bugs/X14-stored-service-keeps-credential.md) | Pyroscope did not take a long name as it was sent. Its graphs, and exemplars, did not find a service whose stored name has a credential |
 
-Tests cover the patterns and the long name. The others were fixed by reading, with the functions that the other routes' tests cover.
+Tests cover the patterns, the points, the exemplars and the long name. The others were fixed by reading, with the functions that the other routes' tests cover.
 
 ## Libraries
 

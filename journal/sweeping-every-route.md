@@ -16,6 +16,9 @@ So it missed Tempo's and Pyroscope's APIs when they came, and PromQL by POST. It
 
 `TestNoRouteShowsOrFindsACredentialOrADroppedValue` runs this on real processes, since a simulated edge has no ring. Before the drop it requires that each family of routes shows or finds the value, so that a sweep which sees nothing cannot pass.
 
+To check the sweep itself, the ring's scan was made to match spans that still had their dropped keys. The first version saw that only through searches which use no index, because it killed the edge, which then indexed its open file anew.
+It now stops the edge cleanly, so the old hashes stay, and the same defect also shows through `value=`.
+
 ## What it found
 
 No route leaked. The simulation's test failed all the same: it checks that the center has not simply lost the data, by asking that half of the answers which had the value still name the service.

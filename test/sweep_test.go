@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -109,7 +110,8 @@ func TestNoRouteShowsOrFindsACredentialOrADroppedValue(t *testing.T) {
 	edge := s.edges()[0]
 	s.must(config.Set(configPath(edge), "drop_keys", []string{"email", "tenant", "service.version"}))
 	s.must(config.Set(configPath(edge), "dimensions", []string{}))
-	s.kill(edge)
+	s.must(s.Signal(edge, syscall.SIGTERM)) // it writes its index as it stops; after a kill it would make a new one, without the keys
+	await(t, "the edge to end", func() bool { return s.Signal(edge, 0) != nil })
 	s.restart(edge)
 	await(t, "the ring to answer, and the center to know the keys", func() bool {
 		var found archive.RingResults

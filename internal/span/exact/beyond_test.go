@@ -93,6 +93,21 @@ func TestAValueIsFoundInTheRingsByEachWayToWriteIt(t *testing.T) {
 	})
 }
 
+func TestNoExemplarIsOfATraceThatIsTooLargeToShow(t *testing.T) {
+	simulate(t, usual, func(w *world) {
+		ctx, _ := lookUpLargeTrace(w, 100_000)
+		q := archive.ExampleQuery{
+			From: bubbleStart, To: time.Now(), Parts: 1, May: func(string, string, bool, time.Duration) bool { return true }, Takes: func(archive.Example) bool { return true },
+		}
+		time.Sleep(time.Minute)
+		within, err := w.archive().Examples(ctx, q)
+		unlimited, other := w.archive().Examples(w.t.Context(), q)
+		if len(within) > 0 || len(unlimited) != 1 || err != nil || other != nil {
+			w.t.Errorf("there are %d exemplars, and %d without a limit: %v, %v", len(within), len(unlimited), err, other)
+		}
+	})
+}
+
 // Past a query's memory, a trace's further spans stay encoded, and are not in Part.Traces.
 func TestTraceQLMatchesEverySpanOfAVeryLargeTrace(t *testing.T) {
 	simulate(t, searched, func(w *world) {

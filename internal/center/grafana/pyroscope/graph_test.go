@@ -10,6 +10,7 @@ import (
 	querierv1 "github.com/grafana/pyroscope/api/gen/proto/go/querier/v1"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 )
 
@@ -34,6 +35,21 @@ func TestAGraphSaysWhatItLacksWhereGrafanaShowsIt(t *testing.T) {
 		}
 		if answer, err := c.graph("{}", 60, 5, 8); connect.CodeOf(err) != connect.CodeNotFound || !strings.Contains(err.Error(), "is pending") {
 			t.Errorf("for regions that are cut off the answer is %v, %v", answer, err)
+		}
+	})
+}
+
+func TestAGraphsPointsCountAsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data, began := querytest.New(t, ledger.Config{}), time.Now().Add(-time.Minute)
+		data.Play("r1", began, 0, 1, oneCore("cart"))
+		data.Engine = query.New(data.Ledger, data.Store, query.Limits{MemoryBytes: 1 << 20})
+		c := serve(t, data, began, time.Hour)
+		if _, err := c.graph("{}", 0.01, 0, 1); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("6,000 points give %v", err)
+		}
+		if answer, err := c.graph("{}", 0.1, 0, 1); err != nil || len(answer.GetSeries()[0].GetPoints()) != 600 {
+			t.Errorf("600 points give %v", err)
 		}
 	})
 }

@@ -178,6 +178,8 @@ func (s *server) metricsInstant(r *request) (any, error) {
 	missing, warning := m.missesAny(), []keyValue{}
 	if missing {
 		warning = append(warning, textPair(keyWarning, "some windows are missing"))
+	} else if len(lacks) > 0 { // without the reasons, whose times would give an alert a new identity at each run
+		warning = append(warning, textPair(keyWarning, "some windows have marks"))
 	}
 	m.coverage.Incomplete, m.coverage.Gaps, m.outages = append(m.coverage.Incomplete, m.coverage.Gaps...), nil, nil
 	all, err := m.series(r.Context())

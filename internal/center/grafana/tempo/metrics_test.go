@@ -124,5 +124,8 @@ func TestWindowsThatStillWaitForLateSpansAreNotDrawnAsZero(t *testing.T) {
 		if !strings.HasSuffix(got, `" 1:20 2:20 3:20 4:20 5:20`) || answer.Status != "PARTIAL" || !strings.Contains(answer.Message, "come late") {
 			t.Errorf("it gives %s, and says %s %q", got, answer.Status, answer.Message)
 		}
+		if one := tempotest.Get[tempotest.Instant](c.Client, "metrics/query", c.during("q", `{} | count_over_time()`)...); !strings.Contains(string(one.Series[0].Labels), "have marks") {
+			t.Errorf("one value for the range is %+v", one)
+		}
 	})
 }
