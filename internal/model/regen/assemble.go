@@ -19,6 +19,7 @@ type assembly struct {
 	drifts   []int64  // by span: how far its clock seems ahead of the top's
 	ends     []int64  // by span; see retimeFragments
 	attrs    []span.Attr
+	pairing  pairing
 	targets  []attrs.Target // of a model of version 2
 }
 

@@ -56,6 +56,7 @@ func NewBatcher(size int, send func(line []byte) error) *Batcher {
 func (b *Batcher) Add(t *Trace) error {
 	var id [2 * len(t.ID)]byte
 	hex.Encode(id[:], t.ID[:])
+	randomness := t.randomness()
 	for i := range t.Spans {
 		if b.spans == b.size || b.bytes > mostBytes || i == 0 && (b.spans+len(t.Spans) > b.size || b.bytes > fullBytes) {
 			if err := b.Flush(); err != nil {
@@ -63,7 +64,7 @@ func (b *Batcher) Add(t *Trace) error {
 			}
 		}
 		s := &t.Spans[i]
-		b.parts.split(s)
+		b.parts.split(s, randomness)
 		scope := b.scopeOf(s)
 		before := len(scope.text)
 		scope.text = b.parts.appendJSON(scope.text, id[:], s)

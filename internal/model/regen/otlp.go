@@ -28,6 +28,7 @@ const (
 
 // OTLP's span flags.
 const (
+	sampled     = 0x01
 	knowsRemote = 0x100
 	isRemote    = 0x200
 )
@@ -36,9 +37,10 @@ const (
 func OTLP(t *Trace, td ptrace.Traces) {
 	resources, scopes := map[resourceID]ptrace.ScopeSpansSlice{}, map[scopeID]ptrace.SpanSlice{}
 	var p parts
+	randomness := t.randomness()
 	for i := range t.Spans {
 		s := &t.Spans[i]
-		p.split(s)
+		p.split(s, randomness)
 		if _, ok := resources[p.scope.resourceID]; !ok {
 			rs := td.ResourceSpans().AppendEmpty()
 			setAll(rs.Resource().Attributes(), resourceOf(s, new(pairSet)))
@@ -121,7 +123,7 @@ var (
 )
 
 // split sets p to the parts of a span. It turns back into a scope, events and a status message what intake made attributes of.
-func (p *parts) split(s *Span) {
+func (p *parts) split(s *Span, randomness string) {
 	*p = parts{attributes: pairSet{list: p.attributes.list[:0]}, events: p.events[:0]}
 	p.scope.service, p.scope.region = s.Op.ServiceHash, s.Region
 	if s.Resource != nil {
@@ -133,8 +135,8 @@ func (p *parts) split(s *Span) {
 	case s.Flags&span.LocalParent != 0:
 		p.flags = knowsRemote
 	}
-	if s.Row != nil && s.Row.Value(span.DimSampling) != "" {
-		p.state = "ot=th:" + s.Row.Value(span.DimSampling)
+	if p.state = traceState(s, randomness); p.state != randomness { // a threshold is valid only on a span that says it was sampled
+		p.flags |= sampled
 	}
 	exception := -1 // the event that gets its type
 	var exceptionType *span.Pair

@@ -433,7 +433,8 @@ func (s *search) emit(top piece) {
 	if s.adoptTwins(); s.Match != nil && !s.Match(t) {
 		return
 	}
-	if s.Clip {
+	if t.clippedThreshold = 0; s.Clip {
+		t.clippedThreshold = t.highestThreshold()
 		t.Spans = slices.DeleteFunc(t.Spans, func(sp Span) bool { return !s.shows(&sp) })
 	}
 	s.found++

@@ -273,12 +273,17 @@ func (e *engine) assignValues() {
 		e.old.Assign(e.targets, e.seed)
 	}
 	e.attrs = e.attrs[:0]
+	e.pairing.reset()
 	for i := range spans {
 		if e.facts[i].op.table() != nil {
 			s := e.recipientOf(i)
 			e.attrs = s.valueSet.Fill(s.recipient, &spans[i].Span, e.attrs)
 			spans[i].Unpaired = s.valueSet.Unpaired()
+			e.pairing.add(s)
 			showRow(&spans[i].Span)
 		}
+	}
+	if e.pairing.mixed {
+		e.markUnpaired()
 	}
 }

@@ -182,6 +182,18 @@ func gcd(a, b uint64) uint64 {
 // Unpaired reports whether some of the hand's keys were counted apart, so that a seat may have values that no real span had together.
 func (h *ValueSet) Unpaired() bool { return len(h.class.factors) > 1 }
 
+// AppendDealt appends a hash of each key and value that a recipient has by chance, as other spans of its class have another.
+func (h *ValueSet) AppendDealt(dst []uint64, recipient int32) []uint64 {
+	for i := range h.class.factors {
+		f := &h.class.factors[i]
+		for j, column := range f.columns {
+			values := h.show(f, j, h.tuples[i])
+			dst = append(dst, h.table.columns[column].hash+3*values.at(recipient))
+		}
+	}
+	return dst
+}
+
 // Fill gives a span the resource and attributes of a seat. It appends those to room, and returns that.
 // A placeholder is an Opaque pair.
 func (h *ValueSet) Fill(seat int32, s *span.Span, room []span.Attr) []span.Attr {
