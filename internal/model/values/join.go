@@ -160,6 +160,12 @@ func (b *builder) hasFew(col cells) bool {
 	return col.column < bundles || len(b.t.columns[col.column].values) <= gatedValues+1 || b.t.columns[col.column].specific
 }
 
+// hasFewHere reports whether a column has few values in one class, however many it has in its service. A statement is such,
+// if the service also records the commands to its cache. The values must recur across traces, unlike a user's id in a quiet window.
+func (b *builder) hasFewHere(col cells, traces int) bool {
+	return b.distinct([][]uint32{col.values}, min(gatedValues, max(traces/2, 2))).size() > 0
+}
+
 func (b *builder) followsCaller(s *spans, few group) bool {
 	n := len(s.callers)
 	if len(s.varying) == 0 || !b.joint || constant(s.callers) {
@@ -181,7 +187,9 @@ func (b *builder) followsCaller(s *spans, few group) bool {
 	for i, caller := range s.callers {
 		numbers[i] = b.seen.Add(uint64(caller), uint32(b.seen.Len()+1)) - 1
 	}
-	if slices.ContainsFunc(s.varying, func(col cells) bool { return b.hasFew(col) && b.goesWithCaller(col, numbers, callers.counts, s.traces) }) {
+	if slices.ContainsFunc(s.varying, func(col cells) bool {
+		return (b.hasFew(col) || b.hasFewHere(col, s.traces)) && b.goesWithCaller(col, numbers, callers.counts, s.traces)
+	}) {
 		return true
 	}
 	// The spans of one trace share their caller and much else, which proves nothing.
