@@ -514,6 +514,9 @@ var renderings = map[string]rendering{
 		e.span(stream, 15, 805, false, "bank Bank/Watch server rpc.method=Watch")
 		e.span(e.span(stream, 300, 320, e.failed, "shop Bank/Pay client rpc.method=Pay rpc.grpc.status_code=0 server.address=bank"), 305, 315, e.failed, "bank Bank/Pay server rpc.method=Pay")
 	}},
+	"a request under a stream over HTTP":                     underAStream("GET", "http.request.method=GET url.path=/events", "POST", "http.request.method=POST url.path=/orders"),
+	"a call whose method ends like its stream's":             underAStream("Bank/Watch", "rpc.grpc.status_code=0 rpc.method=Watch", "Bank/CancelWatch", "rpc.grpc.status_code=0 rpc.method=CancelWatch"),
+	"a call of another RPC service with its stream's method": underAStream("Bank/Watch", "rpc.grpc.status_code=0 rpc.service=Bank rpc.method=Watch", "Health/Watch", "rpc.grpc.status_code=0 rpc.service=Health rpc.method=Watch"),
 	"a cache between two layers of one transport": {bugs: bugs{"": takenForTwoCalls}, draw: func(e *event) {
 		e.called("shop>maps.example", false)
 		e.span(e.span(e.request(), 10, 50, false, "shop GET client http.response.status_code=200"+scope+"http"+httpTo+"maps.example"), 11, 55, false, "shop GET client http.response.status_code=304"+scope+"http"+httpTo+"maps.example")
@@ -779,4 +782,16 @@ var renderings = map[string]rendering{
 			e.span(nil, 9, 20, e.failed, "mail process consumer"+rabbit+names[1])
 		}
 	}},
+}
+
+// underAStream is a request that shop makes with the context of an open stream to the same process. Each has a name and attributes.
+func underAStream(stream, ofStream, request, ofRequest string) rendering {
+	return rendering{bugs: whenApart(untimedUnderAStream), draw: func(e *event) {
+		e.arrived("shop", "bank", false, 800, 790)
+		e.arrived("shop", "bank", e.failed, 20, 10)
+		open := e.span(e.request(), 10, 810, false, "shop "+stream+" client server.address=bank "+ofStream)
+		e.span(open, 15, 805, false, "bank "+stream+" server "+ofStream)
+		client := e.span(open, 300, 320, e.failed, "shop "+request+" client server.address=bank "+ofRequest)
+		e.span(client, 305, 315, e.failed, "bank "+request+" server "+ofRequest)
+	}}
 }

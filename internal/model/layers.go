@@ -395,9 +395,12 @@ func (l *layers) sameRequest(inner, outer int32) bool {
 		(strings.HasSuffix(l.at(inner).To, "."+l.at(outer).To) && (path(inner) == "" || path(outer) == "") || len(path(inner)) > 1 && strings.HasSuffix(path(outer), path(inner)))
 }
 
+// urlKeys are the attributes that may have a request's path.
+var urlKeys = []string{"url.full", "http.url", "url.path", "http.target", "http.path"}
+
 // path returns that of a span's request, or else its procedure, if it states one.
 func (l *layers) path(s *span.Skeleton) string {
-	return span.PathOf(l.text(s, "url.full", "http.url", "url.path", "http.target", "http.path", "rpc.method"))
+	return span.PathOf(cmp.Or(l.text(s, urlKeys...), l.text(s, "rpc.method")))
 }
 
 // text returns the value of the first of some attributes that a span has, or "".
@@ -559,10 +562,33 @@ func (l *layers) repeats(inner, outer int32) bool {
 		_, other := l.compareRequests(in, out)
 		return in.End <= out.End && l.twoLibraries(inner, outer) && (!other || l.endAlike(in, out) || l.fills(inner, outer))
 	}
-	if p, q := l.text(in, "rpc.method"), l.text(out, "rpc.method"); caller != outerCaller && p != "" && q != "" && !strings.HasSuffix(p, q) && !strings.HasSuffix(q, p) {
+	if caller != outerCaller && l.askForTwoThings(in, out) {
 		return false // a call that was made with the context of a stream
 	}
 	return in.End <= out.End && (l.isAbove(caller, outerCaller) || l.isAbove(outerCaller, caller))
+}
+
+// askForTwoThings reports whether two server spans state different procedures, or different HTTP methods or paths.
+// A procedure is not compared with a path, since one request of JSON-RPC has both, each in its own span.
+func (l *layers) askForTwoThings(a, b *span.Skeleton) bool {
+	if p, q := l.procedure(a), l.procedure(b); p != "" && q != "" {
+		endsWith := func(long, short string) bool { // one library may leave out the service, or its package
+			rest, ok := strings.CutSuffix(long, short)
+			return ok && (rest == "" || strings.ContainsAny(rest[len(rest)-1:], "/."))
+		}
+		return !endsWith(p, q) && !endsWith(q, p)
+	}
+	_, other := l.compareRequests(a, b)
+	return other && (l.twoMethods(a, b) || l.text(a, urlKeys...) != "" && l.text(b, urlKeys...) != "")
+}
+
+// procedure returns a span's RPC method, after its service if it states that apart.
+func (l *layers) procedure(s *span.Skeleton) string {
+	service, method := l.text(s, "rpc.service"), strings.TrimPrefix(l.text(s, "rpc.method"), "/")
+	if service == "" || method == "" || strings.Contains(method, "/") {
+		return method
+	}
+	return service + "/" + method
 }
 
 // isAbove reports whether one span is a client, and another is that span or a client under it in the same call.
