@@ -45,4 +45,3 @@ func TestATraceThatMayPairValuesOfTwoSpansIsMarked(t *testing.T) {
 		t.Log(invented, "orders with the pair did not fail")
 	}
 }
-
