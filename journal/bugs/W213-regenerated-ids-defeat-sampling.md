@@ -16,7 +16,7 @@ A span with a threshold also gets the flag "sampled", without which the threshol
 | Scramble the ids | Costs no bytes, but changes every stored link to a trace, and still needs `rv` for sampled traces |
 | **State `rv`** | Chosen. Ids stay as they were |
 
-**Cost.** 36 bytes a span in JSON. With [W215](W215-pairs-across-spans-unmarked.md)'s mark, the regenerated output of the four public captures grew by 4 to 14%.
+**Cost.** 36 bytes a span in JSON. That is at most 14% of what the four public captures regenerate.
 
 **What is left.** If a piece with a higher threshold joins a trace later, the trace's `rv` changes.
 

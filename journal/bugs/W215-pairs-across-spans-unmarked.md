@@ -11,7 +11,12 @@ Regions are not the cause. In a test of 600 orders, 25 were invented with the ca
 
 **Why the pair is not kept.** No edge sees both spans of a trace that crosses regions. To keep any pair, each would have to ship every span's values with its tree, which is shipping the spans.
 
-**Fix.** A trace has `tracefold.unpaired` on its top span, and wherever it enters a region, unless one of its spans has all the values that were dealt to any. So a trace whose spans only share a tenant has no mark. `tracefold export` warns at the first such trace.
+**Fix.** A trace is unpaired unless one of its spans has all the values that were dealt to any. So one whose spans only share a tenant is not. An export that had such a trace ends with a warning in a trailer, which `tracefold export` prints.
+If the trace crosses regions, it also has `tracefold.unpaired` on its top span, and wherever it enters a region.
+
+**Wrong at first.** The attribute was on the top of every such trace. That changed what the frozen data of earlier releases regenerates, which an upgrade must keep.
+
+**What is left.** Within one region only the export warns, and a proxy can drop its trailer. A single trace in Jaeger or the UI does not show it.
 
 | Option | Verdict |
 |---|---|
@@ -21,4 +26,4 @@ Regions are not the cause. In a test of 600 orders, 25 were invented with the ca
 
 **What the mark overstates.** It says "may". Where traits happen to keep a pair, as between two spans that are each alone in their region, the trace is still marked.
 
-**Tests.** `TestATraceThatMayPairValuesOfTwoSpansIsMarked` in `internal/model/regen` fails on 1672ed94. `TestAnExportWithUnpairedValuesWarnsOnce` is in `internal/tools/export`.
+**Tests.** `TestATraceThatMayPairValuesOfTwoSpansIsMarked` in `internal/model/regen` fails on 1672ed94. `TestAWarningAfterTheTracesIsPassedOn` is in `internal/tools/export`.

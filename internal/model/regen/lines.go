@@ -30,6 +30,8 @@ type Batcher struct {
 	parts parts
 	set   pairSet
 	line  []byte
+
+	unpaired bool
 }
 
 type jsonResource struct {
@@ -64,6 +66,7 @@ func (b *Batcher) Add(t *Trace) error {
 			}
 		}
 		s := &t.Spans[i]
+		b.unpaired = b.unpaired || t.Unpaired || s.Unpaired
 		b.parts.split(s, randomness)
 		scope := b.scopeOf(s)
 		before := len(scope.text)
@@ -72,6 +75,9 @@ func (b *Batcher) Add(t *Trace) error {
 	}
 	return nil
 }
+
+// Unpaired reports whether UnpairedWarning holds for the traces that were added.
+func (b *Batcher) Unpaired() bool { return b.unpaired }
 
 // scopeOf returns the scope of the span in b.parts, ready for one more span.
 func (b *Batcher) scopeOf(s *Span) *jsonScope {

@@ -71,7 +71,7 @@ type Span struct {
 	span.Span
 	Region    string
 	Coarsened bool // the model gave up something of its row, of its service's traces, or of its own tree
-	Unpaired  bool // it may have values that no real span had together; or it begins a trace, or a region's part of one, whose spans may
+	Unpaired  bool // it may have values that no real span had together; or it begins a region's part of a Trace that is Unpaired and crosses regions
 	Fragment  bool // no source holds its parent
 	OnTime    bool // it ends within a model.Tick of the real span that it stands for. Any other is only sure to be in its window
 }
@@ -82,13 +82,15 @@ type Trace struct {
 	Spans []Span
 	// Fragment means that the top span had a parent which no source holds. Its Parent is then not 0.
 	Fragment bool
+	// Unpaired means that two of its spans may have values that no real trace had together.
+	Unpaired bool
 
 	clippedThreshold uint64 // see highestThreshold
 }
 
 // Clone returns a copy that shares no slice with t.
 func (t *Trace) Clone() *Trace {
-	c := &Trace{t.ID, slices.Clone(t.Spans), t.Fragment, t.clippedThreshold}
+	c := &Trace{t.ID, slices.Clone(t.Spans), t.Fragment, t.Unpaired, t.clippedThreshold}
 	for i := range c.Spans {
 		c.Spans[i].Attrs = slices.Clone(c.Spans[i].Attrs)
 	}

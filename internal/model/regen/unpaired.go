@@ -24,12 +24,17 @@ func (p *pairing) add(r recipient) {
 	p.mixed = slices.ContainsFunc(p.next, func(value uint64) bool { return !slices.Contains(p.widest, value) })
 }
 
-// markUnpaired marks the top of the trace at hand, and each span at which it enters a region, since an export may have only some regions.
-func (e *engine) markUnpaired() {
+// UnpairedWarning is for an answer that has a trace with Unpaired set, or a span with it.
+const UnpairedWarning = "some of these traces may combine values that no real trace had together. Each value's own counts are right, " +
+	"but a cause that takes two values can look weaker than it is. To count a pair exactly, put both keys on one span and make them dimensions"
+
+// markCrossings marks each span at which the trace at hand enters another region, and then its top too.
+// Each region's spans then say that they may not go with the others', also where they are read without those.
+func (e *engine) markCrossings() {
 	spans := e.trace.Spans
 	for i, f := range e.facts {
-		if f.parent < 0 || spans[f.parent].Region != spans[i].Region {
-			spans[i].Unpaired = true
+		if f.parent >= 0 && spans[f.parent].Region != spans[i].Region {
+			spans[0].Unpaired, spans[i].Unpaired = true, true
 		}
 	}
 }

@@ -30,11 +30,11 @@ func TestATraceThatMayPairValuesOfTwoSpansIsMarked(t *testing.T) {
 			caller, callee := tr.Spans[0], tr.Spans[1]
 			switch {
 			case caller.Op.Service == "cron":
-				if caller.Attrs[0].Value == callee.Attrs[0].Value && (caller.Unpaired || callee.Unpaired) {
+				if caller.Attrs[0].Value == callee.Attrs[0].Value && (tr.Unpaired || caller.Unpaired || callee.Unpaired) {
 					needless++
 				}
 			case caller.Attrs[0].Value == "t0" && tr.Spans[2].Attrs[0].Value == "0" && caller.Status != span.StatusError:
-				if invented++; !caller.Unpaired || calleesRegion == 1 && !callee.Unpaired {
+				if invented++; !tr.Unpaired || calleesRegion == 1 && (!caller.Unpaired || !callee.Unpaired) {
 					unmarked++
 				}
 			}

@@ -283,7 +283,7 @@ func (e *engine) assignValues() {
 			showRow(&spans[i].Span)
 		}
 	}
-	if e.pairing.mixed {
-		e.markUnpaired()
+	if e.trace.Unpaired = e.pairing.mixed; e.trace.Unpaired {
+		e.markCrossings()
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"net/url"
 
 	"tracefold/internal/center/api"
-	"tracefold/internal/model/regen"
 	"tracefold/internal/node/access"
 )
 
@@ -21,20 +20,12 @@ import (
 type Stream struct {
 	// Warnings describe the windows of the range that are missing or incomplete.
 	Warnings []string
-	// Warn, if it is set, is told of a limit that shows only in the traces themselves, when the first such trace is read.
-	Warn func(string)
 
-	body   io.Closer
-	lines  *bufio.Reader
-	rest   []byte // of the line that is being read
-	end    error
-	warned bool
+	resp  *http.Response
+	lines *bufio.Reader
+	rest  []byte // of the line that is being read
+	end   error
 }
-
-var unpairedKey = []byte(`"key":"` + regen.KeyUnpaired + `"`)
-
-const unpairedWarning = "traces with the attribute " + regen.KeyUnpaired + " may combine values that no real trace had together. " +
-	"Each value's own counts are right, but a cause that takes two values can look weaker than it is. Make both keys dimensions of one span to count them together"
 
 // Open starts an export from a center, with the parameters of /tracefold/v1/export.
 func Open(ctx context.Context, center access.Client, params url.Values) (*Stream, error) {
@@ -43,7 +34,7 @@ func Open(ctx context.Context, center access.Client, params url.Values) (*Stream
 	if err != nil {
 		return nil, err
 	}
-	return &Stream{Warnings: resp.Header[api.WarningHeader], body: resp.Body, lines: bufio.NewReader(resp.Body)}, nil
+	return &Stream{Warnings: resp.Header[api.WarningHeader], resp: resp, lines: bufio.NewReader(resp.Body)}, nil
 }
 
 func (s *Stream) Read(p []byte) (int, error) {
@@ -65,10 +56,6 @@ func (s *Stream) nextLine() ([]byte, error) {
 	case err != nil:
 		return nil, fmt.Errorf("the export was cut short: %v", err) //nolint:errorlint // it must not pass for the end of a file
 	case !last:
-		if s.Warn != nil && !s.warned && bytes.Contains(line, unpairedKey) {
-			s.Warn(unpairedWarning)
-			s.warned = true
-		}
 		return line, nil
 	case string(result) != api.ResultOK:
 		return nil, fmt.Errorf("the export was cut short: %s", result)
@@ -76,5 +63,11 @@ func (s *Stream) nextLine() ([]byte, error) {
 	return nil, io.EOF
 }
 
+// LastWarnings returns what the center found only as it made the traces. Call it once the export has been read.
+func (s *Stream) LastWarnings() []string {
+	_, _ = io.Copy(io.Discard, s.lines) // trailers come after the body's end
+	return s.resp.Trailer[api.WarningHeader]
+}
+
 // Close ends the export.
-func (s *Stream) Close() error { return s.body.Close() }
+func (s *Stream) Close() error { return s.resp.Body.Close() }

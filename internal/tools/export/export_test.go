@@ -2,26 +2,28 @@ package export
 
 import (
 	"io"
+	"net/http"
 	"net/http/httptest"
-	"strings"
+	"slices"
 	"testing"
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/node/access"
 )
 
-func TestAnExportWithUnpairedValuesWarnsOnce(t *testing.T) {
-	for line, want := range map[string]int{`{"key":"tracefold.unpaired","value":{"boolValue":true}}`: 1, `{"key":"a","value":{"stringValue":"tracefold.unpaired"}}`: 0} {
-		center := httptest.NewServer(answer("application/x-ndjson", strings.Repeat(line+"\n", 2)+api.ResultPrefix+api.ResultOK+"\n"))
-		stream, err := Open(t.Context(), access.Client{URL: center.URL}, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		warnings := 0
-		stream.Warn = func(string) { warnings++ }
-		if _, err := io.Copy(io.Discard, stream); err != nil || warnings != want {
-			t.Errorf("%s gave %d warnings: %v", line, warnings, err)
-		}
-		center.Close()
+func TestAWarningAfterTheTracesIsPassedOn(t *testing.T) {
+	center := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Trailer", api.ResultTrailer)
+		_, _ = io.WriteString(w, "{}\n"+api.ResultPrefix+api.ResultOK+"\n")
+		w.Header().Set(http.TrailerPrefix+api.WarningHeader, "unpaired")
+	}))
+	defer center.Close()
+	stream, err := Open(t.Context(), access.Client{URL: center.URL}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	if _, err := io.Copy(io.Discard, stream); err != nil || !slices.Equal(stream.LastWarnings(), []string{"unpaired"}) {
+		t.Errorf("the warnings are %q: %v", stream.LastWarnings(), err)
 	}
 }
