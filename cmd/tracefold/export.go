@@ -52,12 +52,18 @@ func (c *exportCmd) Run(ctx context.Context) error {
 		warn(warning)
 	}
 	if c.Endpoint == "" {
-		_, err := io.Copy(os.Stdout, stream)
-		return err
-	}
-	spans, err := export.Endpoint{URL: c.Endpoint, Headers: c.Header, Warn: warn}.Send(ctx, stream)
-	if err == nil {
+		if _, err := io.Copy(os.Stdout, stream); err != nil {
+			return err
+		}
+	} else {
+		spans, err := export.Endpoint{URL: c.Endpoint, Headers: c.Header, Warn: warn}.Send(ctx, stream)
+		if err != nil {
+			return err
+		}
 		fmt.Fprintf(os.Stderr, "sent %d spans to %s\n", spans, c.Endpoint)
 	}
-	return err
+	for _, warning := range stream.LastWarnings() {
+		warn(warning)
+	}
+	return nil
 }
