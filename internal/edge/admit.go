@@ -107,10 +107,14 @@ func (e *Edge) Encode(b *record.Batch) error {
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) error {
 	snap, came := e.view.Current(), cmp.Or(t.Admitted, time.Now())
-	routeUnblanked(b.Profiles(), snap, e.schedule)
+	unrouted := e.digests.routeProfiles(ctx, snap, e.schedule, b.Profiles())
 	counted, refusal := e.digests.counted(ctx, snap, b)
 	if counted && !e.pauses.stale(came) {
 		return nil
+	}
+	if unrouted != nil {
+		e.refusedFor(unrouted)
+		return unrouted
 	}
 	refusal = cmp.Or(t.Refusal, refusal)
 	if refusal == nil {

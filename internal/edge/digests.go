@@ -57,12 +57,7 @@ func (r digests) counted(ctx context.Context, snap *position.Snapshot, b *record
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
 	defer cancel()
-	read := func(name string, offset int64, size int) ([]byte, error) {
-		if r.store.Away([]string{name}) {
-			return nil, store.ErrAway
-		}
-		return r.store.ReadAt(ctx, name, offset, int64(size))
-	}
+	read := r.reader(ctx)
 	for i, f := range files {
 		// It stops in time, or a request that is in no file would be refused at every try.
 		if i >= sureDigestFiles && (time.Since(began) > lookUpWithin/2 || !r.further.Allow()) {
@@ -73,13 +68,27 @@ func (r digests) counted(ctx context.Context, snap *position.Snapshot, b *record
 			if found {
 				return true, nil
 			}
-			lost := errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
-			if err != nil && !lost && f.Window < snap.State.Forgotten { // or else the shards still have the fingerprints
+			if err != nil && !isLost(err) && f.Window < snap.State.Forgotten { // or else the shards still have the fingerprints
 				away = errDigestsAway
 			}
 		}
 	}
 	return false, away
+}
+
+// reader does not wait for a file whose holders are all away.
+func (r digests) reader(ctx context.Context) dedup.ReadFunc {
+	return func(name string, offset int64, size int) ([]byte, error) {
+		if r.store.Away([]string{name}) {
+			return nil, store.ErrAway
+		}
+		return r.store.ReadAt(ctx, name, offset, int64(size))
+	}
+}
+
+// isLost reports whether a read failed because its file is gone for good.
+func isLost(err error) bool {
+	return errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
 }
 
 // mayHold returns the oldest of the files that may have a request with that end. A request is first sent soon after its end.

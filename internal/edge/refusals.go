@@ -41,7 +41,9 @@ func (e *Edge) refusedFor(err error) {
 	switch {
 	case errors.Is(err, errBackfill):
 		cause = "a backfill of spans that are over 15 minutes late, or 15 windows, was paced"
-	case errors.Is(err, errDigestsAway):
+	case errors.Is(err, errRoutePending):
+		cause = "some profiles had to wait for the first commits after an upgrade"
+	case errors.Is(err, errDigestsAway), errors.Is(err, errRouteAway):
 		cause = "the nodes that know whether an old request was counted could not be reached"
 	}
 	e.refusals.cause.Store(cause)

@@ -1,26 +1,109 @@
 package edge
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"slices"
+	"time"
 
+	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/shard"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
 
-// routeUnblanked sends the profiles that a release up to 732badbd may have taken to the partitions that it used, where a resend's fingerprint is.
-// If this build took over from such a release, that is all which end by its last cut, with any good clock or with no time.
-// If c298602d ran between them, only the records without a receipt tell: a region is seldom over two windows and the grace ahead of its last commit.
-func routeUnblanked(profiles []record.Profile, snap *position.Snapshot, s position.Schedule) {
+// A profile's partition comes from its service's name. Releases up to 732badbd took the name as it was sent, and later
+// ones blank what looks like a credential in it. So a profile of such a service has two possible partitions. Only one
+// shard judges it, and a resend must reach the one that has the first copy's fingerprint.
+
+var (
+	errRouteAway    = errors.New("the nodes that know whether this profile was counted are away")
+	errRoutePending = errors.New("the region must first commit what an earlier release took, which may include this profile")
+)
+
+// routeProfiles picks the partition of each profile that has two. It fails if it cannot yet tell where a first copy would be.
+func (r digests) routeProfiles(ctx context.Context, snap *position.Snapshot, s position.Schedule, profiles []record.Profile) error {
+	if !slices.ContainsFunc(profiles, func(p record.Profile) bool { return p.Unblanked != 0 }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
+	defer cancel()
+	read := r.reader(ctx)
+	return routeProfiles(profiles, snap, s, func(f *dedup.File, k dedup.Key) (bool, error) {
+		found, err := r.finder.Has(read, f, k)
+		if err != nil && !isLost(err) {
+			return false, errRouteAway
+		}
+		return found, nil
+	})
+}
+
+// lookUp reports whether a stored file has a key.
+type lookUp func(*dedup.File, dedup.Key) (bool, error)
+
+// routeProfiles goes by the committed fingerprints. A first copy that is not committed yet was taken lately, and its time tells by which release.
+func routeProfiles(profiles []record.Profile, snap *position.Snapshot, s position.Schedule, has lookUp) error {
 	for i, p := range profiles {
 		if p.Unblanked == 0 {
 			continue
 		}
-		if until := snap.UnblankedUntil(); until != 0 && p.End <= until+int64(leader.Silence+span.MaxEarly) || slices.ContainsFunc(snap.Fingerprints, func(f *position.Fingerprints) bool {
-			return f.Receipt == "" && len(f.Files) > 0 && p.End != 0 && p.End <= s.End(f.Window)+int64(2*s.Window+s.Grace)
-		}) {
+		route, found, err := committedRoute(p, snap, has)
+		switch early := mayBeUnblanked(p, snap, s); {
+		case found:
+			profiles[i].Route = route
+		case err != nil:
+			return err
+		case snap.HasFirstBlanked() || early && resumedSince(snap, snap.UnblankedUntil()):
+			return errRoutePending
+		case early:
 			profiles[i].Route = p.Unblanked
 		}
 	}
+	return nil
+}
+
+// committedRoute returns a Route of the profile whose shard has a file with its fingerprint, if there is one.
+func committedRoute(p record.Profile, snap *position.Snapshot, has lookUp) (route uint64, found bool, failure error) {
+	keys := shard.EveryProfileKey(p)
+	for _, p.Route = range []uint64{p.Route, p.Unblanked} {
+		partition := p.Partition()
+		for _, window := range snap.Fingerprints {
+			for i := range window.Files {
+				f := &window.Files[i]
+				if !f.Partitions.Has(partition) || f.Legacy() && window.Old(snap.Last()) {
+					continue
+				}
+				for _, k := range keys {
+					found, err := has(&f.File, k)
+					if found {
+						return p.Route, true, nil
+					}
+					failure = cmp.Or(failure, err)
+				}
+			}
+		}
+	}
+	return 0, false, failure
+}
+
+// mayBeUnblanked reports whether a release up to 732badbd may have taken a profile lately.
+// If this build took over from such a release, that is all which end by its last log position, with any good clock or with no time.
+// If c298602d ran between them, only the records without a receipt tell: a region is seldom over two windows and the grace ahead of its last commit.
+func mayBeUnblanked(p record.Profile, snap *position.Snapshot, s position.Schedule) bool {
+	until := snap.UnblankedUntil()
+	return until != 0 && p.End <= until+int64(leader.Silence+span.MaxEarly) || slices.ContainsFunc(snap.Fingerprints, func(f *position.Fingerprints) bool {
+		return f.Receipt == "" && len(f.Files) > 0 && p.End != 0 && p.End <= s.End(f.Window)+int64(2*s.Window+s.Grace)
+	})
+}
+
+// resumedSince reports whether the region has uncommitted data from before a stop that came after some time.
+// That may be the last that c298602d took, for which it made no log position.
+func resumedSince(snap *position.Snapshot, since int64) bool {
+	return slices.ContainsFunc(snap.Positions, func(c *position.Position) bool {
+		return c.Since > since && time.Duration(c.Time-c.Since) > 4*position.Every ||
+			slices.ContainsFunc(c.Ranges, func(r position.Range) bool { return r.Since > since })
+	})
 }

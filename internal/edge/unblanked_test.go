@@ -1,13 +1,17 @@
 package edge
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/shard"
 	"tracefold/internal/span/record"
-	"tracefold/internal/testenv"
 )
+
+var lastPosition = []*position.Position{{}}
 
 func TestOnlyAProfileThatAnEarlyReleaseMayHaveTakenGoesToItsPartition(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -22,7 +26,7 @@ func TestOnlyAProfileThatAnEarlyReleaseMayHaveTakenGoesToItsPartition(t *testing
 	} {
 		profiles := []record.Profile{{End: int64(c.end), Route: 1, Unblanked: 2}}
 		committed := []*position.Fingerprints{{Receipt: c.receipt, Files: make([]position.FingerprintFile, 1)}}
-		if routeUnblanked(profiles, &position.Snapshot{Fingerprints: committed}, position.Schedule{Window: time.Minute, Grace: 20 * time.Second}); profiles[0].Route != c.want {
+		if err := routeProfiles(profiles, &position.Snapshot{Positions: lastPosition, Fingerprints: committed}, position.Schedule{Window: time.Minute, Grace: 20 * time.Second}, nil); err != nil || profiles[0].Route != c.want {
 			t.Errorf("one %s has the route %d", name, profiles[0].Route)
 		}
 	}
@@ -32,18 +36,57 @@ func TestAProfileOfAnEarlyReleasesBacklogGoesToItsPartition(t *testing.T) {
 	snap := &position.Snapshot{State: &position.State{UnblankedUntil: int64(5 * time.Minute)}}
 	for end, want := range map[time.Duration]uint64{0: 2, 4 * time.Minute: 2, time.Hour: 1} {
 		profiles := []record.Profile{{End: int64(end), Route: 1, Unblanked: 2}}
-		if routeUnblanked(profiles, snap, position.Schedule{Window: time.Minute}); profiles[0].Route != want {
+		if err := routeProfiles(profiles, snap, position.Schedule{Window: time.Minute}, nil); err != nil || profiles[0].Route != want {
 			t.Errorf("one that ends at %s has the route %d", end, profiles[0].Route)
 		}
 	}
 }
 
-// c298602d has committed the backlog that 732badbd left.
+// committedAt returns a window's record, whose one file has a profile and is of its partition alone.
+func committedAt(t *testing.T, p record.Profile, receipt string) ([]*position.Fingerprints, lookUp) {
+	x := dedup.NewIndex(nil)
+	x.Add(shard.ProfileKey(p.Identity, p.End, p.Body), 0)
+	content, file := x.Seal(0).Encode("file")
+	data, err := content.Bytes()
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := position.FingerprintFile{File: file}
+	f.Partitions.Add(p.Partition())
+	return []*position.Fingerprints{{Receipt: receipt, Files: []position.FingerprintFile{f}}}, func(f *dedup.File, k dedup.Key) (bool, error) {
+		return dedup.NewFinder().Has(func(_ string, offset int64, size int) ([]byte, error) { return data[offset:][:size], nil }, f, k)
+	}
+}
+
+// L87: c298602d has committed the backlog that 732badbd left, or has itself taken a profile just after 732badbd stopped.
 func TestAProfileGoesToItsPartitionAcrossTwoUpgrades(t *testing.T) {
-	testenv.KnownBug(t, "L87", `it has the route 1`)
-	profiles := []record.Profile{{End: int64(4 * time.Minute), Route: 1, Unblanked: 2}}
-	committed := []*position.Fingerprints{{Accepting: 5 * time.Minute, Files: make([]position.FingerprintFile, 1)}}
-	if routeUnblanked(profiles, &position.Snapshot{Fingerprints: committed}, position.Schedule{Window: time.Minute}); profiles[0].Route != 2 {
-		t.Errorf("it has the route %d", profiles[0].Route)
+	for first, until := range map[uint64]time.Duration{2: 0, 1: 3 * time.Minute} {
+		p := record.Profile{Identity: 7, End: int64(4 * time.Minute), Route: first}
+		committed, has := committedAt(t, p, "receipt")
+		snap := &position.Snapshot{State: &position.State{UnblankedUntil: int64(until)}, Positions: lastPosition, Fingerprints: committed}
+		p.Route, p.Unblanked = 1, 2
+		profiles := []record.Profile{p, p}
+		profiles[1].Identity++
+		if err := routeProfiles(profiles, snap, position.Schedule{Window: time.Minute}, has); err != nil || profiles[0].Route != first || profiles[1].Route == first {
+			t.Errorf("one that first had the route %d now has %d, and a new one %d: %v", first, profiles[0].Route, profiles[1].Route, err)
+		}
+	}
+}
+
+func TestAProfileWaitsWhileItsPartitionCannotBeKnown(t *testing.T) {
+	p := record.Profile{Identity: 7, End: int64(4 * time.Minute), Route: 1, Unblanked: 2}
+	committed, _ := committedAt(t, p, "receipt")
+	away := func(*dedup.File, dedup.Key) (bool, error) { return false, errRouteAway }
+	snap := &position.Snapshot{Positions: lastPosition, Fingerprints: committed}
+	if err := routeProfiles([]record.Profile{p}, snap, position.Schedule{Window: time.Minute}, away); !errors.Is(err, errRouteAway) {
+		t.Errorf("with its file away: %v", err)
+	}
+	const stopped = 3 * time.Minute // 732badbd did
+	for since, want := range map[time.Duration]error{stopped: nil, stopped + time.Minute: errRoutePending} {
+		restart := &position.Position{Since: int64(since), Time: int64(since + 30*time.Second)}
+		snap := &position.Snapshot{State: &position.State{UnblankedUntil: int64(stopped)}, Positions: []*position.Position{restart}}
+		if err := routeProfiles([]record.Profile{p}, snap, position.Schedule{Window: time.Minute}, nil); !errors.Is(err, want) {
+			t.Errorf("after a stop at %s: %v", since, err)
+		}
 	}
 }

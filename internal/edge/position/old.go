@@ -1,6 +1,7 @@
 package position
 
 import (
+	"slices"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -35,7 +36,7 @@ func (c *Position) decode(value []byte) error {
 		*Position
 		Down time.Duration `json:"down"`
 	}{Position: c}
-	c.unblanked = codec.VersionOf(value) <= 3
+	c.unblanked, c.firstBlanked = codec.VersionOf(value) <= 3, codec.VersionOf(value) == 4
 	if err := format.UnwrapJSON(value, &record); err != nil || codec.VersionOf(value) > 1 {
 		return err
 	}
@@ -54,6 +55,11 @@ func (s *Snapshot) UnblankedUntil() (last int64) {
 		}
 	}
 	return last
+}
+
+// HasFirstBlanked reports whether any log position that is not committed was made by c298602d, the first release to blank credentials.
+func (s *Snapshot) HasFirstBlanked() bool {
+	return slices.ContainsFunc(s.Positions, func(c *Position) bool { return c.firstBlanked })
 }
 
 func (f *Fingerprints) decode(value []byte) error {

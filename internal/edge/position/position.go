@@ -67,7 +67,8 @@ type Position struct {
 	// Crowded is how many bytes of old fingerprints should go, to leave room on the disks.
 	Crowded int64 `json:"crowded,omitempty"`
 
-	unblanked bool // see Snapshot.UnblankedUntil
+	unblanked    bool // see Snapshot.UnblankedUntil
+	firstBlanked bool // see Snapshot.HasFirstBlanked
 }
 
 // Pace holds a region to the spans and profiles whose fingerprints its disks can keep for the duplicate horizon.

@@ -3,11 +3,22 @@ package shard
 import (
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/span/record"
 )
 
 // ProfileKey returns what the duplicate index knows a stored profile by.
 func ProfileKey(identity uint64, end int64, body []byte) dedup.Key {
 	return dedup.ProfileKey(end, identity, stacks.Fingerprint(identity, end, body))
+}
+
+// EveryProfileKey returns the keys under which any release may have stored a profile.
+func EveryProfileKey(p record.Profile) (keys []dedup.Key) {
+	for _, identity := range p.Identities() {
+		for _, hash := range []uint64{stacks.Fingerprint(identity, p.End, p.Body), stacks.Outline(identity, p.End), identity} {
+			keys = append(keys, dedup.ProfileKey(p.End, identity, hash))
+		}
+	}
+	return keys
 }
 
 // judge says whether a profile was counted before, and records it if not. A profile that an earlier release took has another key
