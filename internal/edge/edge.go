@@ -110,6 +110,7 @@ func New(env node.Env) *Edge {
 			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(), BadPaths: e.paths.Bad(),
 			Testimony: e.testify(), Center: e.shipper.CenterClock(), Refused: refused, Unpublished: uncut, Cause: cause, Load: e.meter.load(), Tail: e.tail.current(),
 			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.diskLimit.taken(),
+			CenterSilent: time.Since(e.shipper.CenterHeard()),
 		}
 	})
 	return e
@@ -150,7 +151,7 @@ func (e *Edge) Run(ctx context.Context) error {
 
 func (e *Edge) region() leader.Region {
 	return leader.Region{
-		Schedule: e.schedule, Budget: e.modelBudget, Voters: e.env.Voters, SpoolFull: e.spoolFull,
+		Schedule: e.schedule, Budget: e.modelBudget, Voters: e.env.Voters, SpoolFull: e.spoolFull, SpoolLimit: e.spoolLimit,
 		DiskShort: e.diskShort, DigestRoom: func() int64 { return store.Capacity(e.budget.digests, e.env.Cluster.Size()) },
 		Cluster: e.env.Cluster, Peer: e.env.Peer, Paths: e.paths, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
 	}

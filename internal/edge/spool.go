@@ -10,9 +10,9 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// Two things keep the spool within its bound. Intake pushes back while the room left
+// Three things keep the spool within its bound. Intake pushes back while the room left
 // would not hold the open windows, going by the last ones. And should they turn out
-// larger, each is coarsened to its share of that room.
+// larger, each is coarsened to its share of that room. If even its exact counts do not fit, the leader puts off its commit.
 
 // spoolLimit is the bound on one copy of the region's spool.
 func (e *Edge) spoolLimit() int64 {

@@ -98,7 +98,6 @@ func TestEveryWindowThatCountsAResendAfterFingerprintsWereDeclaredLostIsMarked(t
 
 func TestTheSmallestSpoolKeepsItsBound(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "D22", `past its bound of`)
 	const bound = 4 << 10
 	simulateNow(t, 65, 3, func(c *config.Node) { c.SpoolBytes = bound }, func(w *world) {
 		w.oracle.finish()

@@ -37,6 +37,8 @@ type Region struct {
 	Voters func() int
 	// SpoolFull says why the spool has no room for more data, or returns "".
 	SpoolFull func() string
+	// SpoolLimit returns the bound on one copy of the spool.
+	SpoolLimit func() int64
 	// DiskShort reports whether segments should go as soon as they can.
 	DiskShort func() bool
 	// DigestRoom returns the bytes, counted once, that the digests of requests may keep however full the disks are.
@@ -68,6 +70,9 @@ type leader struct {
 	term                   int64       // see cut.Cut
 	quarantined            atomic.Bool // see roster.setApart
 	finishing              atomic.Bool // see observation
+	noRoom                 atomic.Bool // a window waits for room in the spool
+
+	centerHeard atomic.Pointer[time.Time] // see census
 }
 
 // Run stands for election, and leads whenever it wins, until ctx ends.
@@ -168,12 +173,13 @@ func (l *leader) observe(ctx context.Context) observation {
 	wg.Go(func() { obs.segments, obs.err = l.repairer.Poll(ctx) })
 	obs.census = l.roster.poll(ctx, obs.at, obs.snap.Seq())
 	l.quarantined.Store(obs.quarantined)
+	l.centerHeard.Store(new(obs.centerHeard))
 	wg.Wait()
 	obs.unlisted = !l.repairer.HeardAll()
 	if snap := l.View.Current(); snap.Last() == obs.snap.Last() { // a window may have been committed meanwhile
 		obs.snap = snap
 	}
-	obs.size, obs.live, obs.pushback = l.Cluster.Size(), len(l.Cluster.Live()), l.SpoolFull()
+	obs.size, obs.live, obs.pushback = l.Cluster.Size(), len(l.Cluster.Live()), l.pushback()
 	obs.confirmed, obs.finishing = l.Spool.Confirmed(), l.finishing.Load()
 	obs.allLive = obs.live == len(l.Cluster.Known())
 	return obs

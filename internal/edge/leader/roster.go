@@ -44,6 +44,8 @@ type Report struct {
 	Taken       int64         `json:"taken"`          // spans and profiles since it started, but for known resends
 	// Center is the center's clock, if the node has just heard it.
 	Center int64 `json:"center,omitempty"`
+	// CenterSilent is how long ago that was.
+	CenterSilent time.Duration `json:"center_silent,omitempty"`
 	// BadPaths are the sessions that it cannot exchange data with.
 	BadPaths []string `json:"bad_paths,omitempty"`
 }
@@ -90,6 +92,7 @@ type node struct {
 type census struct {
 	voted          []Testimony       // of the voters that answered
 	center         int64             // its clock, or 0
+	centerHeard    time.Time         // it has answered since then, if its clock is known
 	stored         []Uptime          // of all nodes
 	kept           []position.Period // likewise
 	limits         map[string]int64  // by name, of the nodes that have set one
@@ -129,7 +132,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 				c.voted = append(c.voted, Testimony{Clock: report.Clock - int64(time.Since(at)), Steady: report.Steady})
 			}
 			if report.Center != 0 {
-				c.center = report.Center - int64(time.Since(at))
+				c.center, c.centerHeard = report.Center-int64(time.Since(at)), asked.Add(-report.CenterSilent)
 			}
 			r.patience = shorter(r.patience, report.Patience)
 			before := r.refused

@@ -109,14 +109,18 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 		return errors.Join(context.Cause(attempt), err)
 	}
 
-	l.beginCommit(snap)
-	l.finishing.Store(true)
-	defer l.finishing.Store(false)
-
 	w := spool.Window{Model: file, SpanIndex: reserve.Head, MoreReserve: reserve.Rest, Origin: origin(results)}
 	for _, r := range results {
 		w.Taken.Add(r.Taken)
 	}
+	if err := l.awaitRoom(attempt, snap.State.Next, w); err != nil {
+		return err
+	}
+
+	l.beginCommit(snap)
+	l.finishing.Store(true)
+	defer l.finishing.Store(false)
+
 	// The check comes first, since a stored model counts even without its transaction if etcd then loses its data.
 	held, holds, err := l.checkAndHold(attempt, snap.State, merges, w, results)
 	if err != nil {
