@@ -17,7 +17,7 @@ A region with less disk must forget. It can then refuse late spans, which loses 
 | Old ones give way while a node has under a third of its room left | They must never cause push-back. A node that other programs have filled is not asked, or one fault would wipe the region's memory |
 | A region lists at most 32,768 files | Each is in etcd and in every node's memory. It is a day for 22 shards |
 | Each file lists its end times, as up to 16 ranges | Groups repeat every 73 minutes, so fresh spans would be looked for in 20 files of a day, and profiles in all |
-| A look-up reads at most 32 old files | A clock that stands still, or is random, is in every file. Late spans that this cuts short are marked |
+| A look-up reads at most 32 old files | A clock that stands still, or is random, is in every file. Late spans that this cuts short are marked. [Merged runs](merging-old-fingerprints.md) have since replaced this |
 | A fingerprint gains 16 bits from a second hash | The first 64 stay as they were, so the files of releases need no conversion |
 | Intake is held to a rate and a burst whose young fingerprints fit 75% of the disks | Nothing else ends a refusal early without forgetting a young one |
 

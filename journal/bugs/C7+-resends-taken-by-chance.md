@@ -16,4 +16,8 @@
 
 **What was not done.** To look up all of a refused request's spans reads a block for each, which is a hundred times the cost for 400 spans, when the region is overloaded already.
 
+**Why no fix can exist.** A region whose disks are full of recent fingerprints can take nothing until it forgets some. To forget none that a waiting sender holds, it must know all spans of every request that it refuses, and a flood can bring more of those than its cores can decode.
+To take each request that has one known span instead lets a sender fill the disks by repeating that span, which the second test below forbids. So the region must either forget, and mark the window, or refuse all data for as long as the flood lasts.
+[Keeping a window's fingerprints on disk](../window-on-disk.md) saves memory, and changes nothing here.
+
 **Tests.** In `test/sim`, `TestAResendAmongNewSpansIsTakenWhileTheDisksAreFull` failed before, and `TestASenderThatRepeatsOneSpanCannotOverfillTheDisks` has the bound. Expected to fail: `TestManyResendsAmongNewSpansAreTakenWhileTheDisksAreFull`.

@@ -10,4 +10,7 @@
 
 **Considered, and not built.** Every edge could drop the whole region's keys at intake, so that no model needs rewriting. To take those keys once, at its start, would keep a key dropped after it has been removed from each edge in turn. So intake must follow changes, while each segment's record promises for its whole life which keys it lacks. That needs a change of segments that is in step with the requests in progress, and a mistake there ships a dropped key.
 
+**What it waits for.** The fix is for a model to record which attributes fed each dimension of a service, and which label gave a profile its version, so that `model.Without` erases only those. That is a new layout of chunks and models.
+It waits for the port of b28d206d's [shared values](../unreleased-work.md), which changes both layouts and removes traits. That commit does not record the sources either, so they must be added then.
+
 **Tests.** `TestAnEdgeThatLacksADroppedKeyCostsNoOtherDetail` in `test/sim`.

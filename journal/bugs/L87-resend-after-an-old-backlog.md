@@ -1,6 +1,6 @@
-# L87: a profile of a blanked service can still count twice across an upgrade from 732badbd
+# L87: a profile of a blanked service could still count twice across an upgrade from 732badbd
 
-**Status:** partly fixed. It is what the fix of [X13](X13-resend-from-before-blanking.md) left, and still holds if c298602d ran briefly between the two.
+**Status:** fixed. It is what the fix of [X13](X13-resend-from-before-blanking.md) left.
 
 **Found by** the model that made that fix, by reading.
 
@@ -10,8 +10,12 @@
 
 **Fix.** The old release's last cut says when it stopped, and the region's state now keeps that time. A profile that ends by then, or says no time, goes to the old partition.
 
-**What is left.** If c298602d has deleted those cuts, only the last commit tells. Intake would have to look in both partitions' fingerprints, after all that either release took is committed. This has not been built.
+That left the case in which c298602d ran between the two. It deletes those cuts, and itself takes profiles of the same minutes, so no time tells the partition. Intake now looks the profile up in the committed files of both partitions, and sends it to the one that has it.
+A first copy that is not committed is in no file. So while data that c298602d took may be uncommitted, or a file that could tell is away, the sender of such a profile is asked to retry.
 
-**What was considered.** No choice of one partition is right. Neither the records of fingerprints nor the state that c298602d leaves say when 732badbd stopped, and a wider bound would send the profiles that c298602d took to the wrong partition. A shard reads only its own partitions' fingerprints, and a stored profile has one route. So the fix needs a second route in the segment's format, and a look-up across shards.
+**Wrong at first.** We had thought that this needed a second route in the segment's format, and a look-up across shards. But intake can read any shard's files, as it already does to find resends during push-back.
 
-**Tests.** `TestAProfileOfAnEarlyReleasesBacklogGoesToItsPartition` in `internal/edge`, and `restore/resent_profile_of_blanked_service` in `test/cases`. `TestAProfileGoesToItsPartitionAcrossTwoUpgrades` in `internal/edge` shows what is left.
+**Cost.** Only profiles whose service's name is blanked pay. Each goes through the list of files, and they are refused for about two windows after an upgrade from c298602d. A sender that never retries loses those.
+
+**Tests.** In `internal/edge`, `TestAProfileOfAnEarlyReleasesBacklogGoesToItsPartition`, `TestAProfileGoesToItsPartitionAcrossTwoUpgrades` and `TestAProfileWaitsWhileItsPartitionCannotBeKnown`. The second had no fingerprint in its file, and now has the first copy's.
+`restore/resent_profile_of_blanked_service` in `test/cases` runs the three releases with `--through` and `--briefly`.

@@ -1,14 +1,15 @@
-# Y30: a duplicate of a late span can count twice in a flood of late spans
+# Y30: a duplicate of a late span could count twice in a flood of late spans
 
-**Status:** open. It is what the fix of [L40](L40-duplicate-behind-late-trickle.md) left.
+**Status:** fixed. It is what the fix of [L40](L40-duplicate-behind-late-trickle.md) left.
 
 **Found by** the model that fixed L40, from the code.
 
-**How it shows.** A span first comes after 8 other windows have had spans of the same seconds, and again after 32 more such windows are over 16 minutes old. If late spans or a clock that stands still have used up the shard's time for look-ups, it counts twice.
-Its window is marked, as is that of a late span that comes once at such a time. The mark used to be missing with short windows and a fast clock.
+**How it showed.** A span first came after 8 other windows had had spans of the same seconds, and again after 32 more such windows were over 16 minutes old. If late spans or a clock that stands still had used up the shard's time for look-ups, it counted twice, in a marked window.
 
-**Cause.** Each window has its own files, so the cost of a look-up grows with the windows that have the span's moment. Merging old fingerprints by their moments would end that.
+**Cause.** Each window has its own files, so the cost of a look-up grew with the windows that had the span's moment, and had to be cut short.
 
-**Considered, and not built.** To wait for the look-ups, or to set such spans aside, lets one clock that stands still stop the region or fill its disks, as that cost never falls. Filters of every old file in memory grow with the flood, and a span must still ask each. So only the merge is left, which is a new kind of stored file.
+**Fix.** A shard [merges the old fingerprints of such a moment](../merging-old-fingerprints.md), and no look-up is cut short any more. That file has the costs.
 
-**Tests.** `TestADuplicateIsFoundInAFloodOfLateSpans` in `internal/edge/dedup`.
+**Tests.** `TestADuplicateIsFoundInAFloodOfLateSpans` in `internal/edge/dedup` now makes a real flood, and fails without the fix. The other tests of `merged_test.go` cover files that come, go or break, and a disk that is full or fails.
+`TestAClockThatStandsStillCostsBoundedReads` had asserted the budget and its doubt. It now asserts that each file is read once, and that nothing is forgotten.
+It also takes the place of `TestLateSpansThatWereNotLookedForEverywhereAreMarked` in `internal/edge/leader`, as no such spans are left.
