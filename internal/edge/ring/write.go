@@ -31,7 +31,7 @@ func (r *Ring) flush() {
 	r.queue = r.spare
 	r.mu.Unlock()
 
-	r.makeRoom(0)
+	r.makeRoom(vfs.Block) // the open file is padded to a whole block
 	for rest, at := q.requests, (queued{}); len(rest) > 0; {
 		n := r.write(&q, at, rest)
 		at, rest = rest[n-1], rest[n:]
@@ -133,7 +133,8 @@ func (r *Ring) makeRoom(need int64) bool {
 	used := r.bytes()
 	free, total, err := r.fs.Space()
 	if r.limit = r.cfg.Bytes; r.cfg.Spare != nil && err == nil {
-		r.limit = max(r.limit, min(r.limit+r.cfg.Spare(), used+free-total/4))
+		// used is a little more than the disk holds, as it has an upper bound for each index, written or not. A file's size covers that.
+		r.limit = max(r.limit, min(r.limit+r.cfg.Spare(), used-used/leastFiles+free-total/4))
 	}
 	if r.cfg.Promised != nil {
 		free -= r.cfg.Promised()
