@@ -27,7 +27,7 @@ Their records then differ, and so does the request's digest. A labelled profile 
 |---|---|
 | A dropped `span_name` stayed in the operations of stored and spooled profiles | The center hides them, and a spooled model is rewritten (`TestADroppedLabelTakesTheOperationsOutOfStoredProfiles`) |
 | An operation's name was blanked as free text, and a span's as a name, so the two could differ | Both are names |
-| The tables of an OTLP request were held between turns without being charged. Empty entries take many times their size | They are charged first. No test measures this |
+| The tables of an OTLP request were held between turns without being charged. Empty entries take many times their size | They are charged first (`TestTheDictionarysTablesAreReservedBeforeTheyAreMade`) |
 | The eBPF profiler's processes all counted as `unknown_service`, and its labels named no operation | See `TestProcessesWithoutAServiceStayApart` and `TestTheEBPFProfilersLabelsNameOperations` |
 
 A JFR recording is converted within one turn, so its scratch memory is bounded by the number of workers and the recording's 16 MiB, as a pprof's is. That was read and not measured.

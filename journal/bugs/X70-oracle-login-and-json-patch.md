@@ -21,3 +21,5 @@ A fingerprint also has the service's name. Where that is blanked, the fingerprin
 That fails only for a service whose own name has both an Oracle login and a credential of another kind. Stored data is blanked by the same scanner as it is read.
 
 **Tests.** `TestOraclesLoginLosesItsPassword` and `TestAJSONPatchLosesTheValueOfASecretPath` in `internal/span/redact`.
+
+**Wrong at first.** Every `@` within 256 bytes of a slash was tried, so a megabyte of `a/@=` took 7.3 s. Only the first four are now, and the worst text that we made takes 0.34 s, against 0.13 s for a megabyte of `password`.

@@ -44,10 +44,16 @@ func (s *scanner) slashLogin(slash char) {
 	if slash.percent > 0 {
 		stops += "+"
 	}
-	for c := s.until(slash.to, limit, stops, slash.percent); c.in("@/"); c = s.until(c.to, limit, stops, slash.percent) {
-		switch {
+	const mostMarks = 4 // a password may have a few of "@" and "/", and each takes time to judge
+	c := slash
+	for range mostMarks {
+		if c = s.until(c.to, limit, stops, slash.percent); !c.in("@/") {
+			break
+		}
+		switch next := s.char(c.to); {
 		case c.c == '/':
 			isPath = true
+		case !inWord[next.c] && !next.in(`/("'[`):
 		case s.match(oracleServer, c.to) >= 0, !isPath && !s.inURL && s.match(portAndService, c.to) >= 0:
 			s.blank(slash.to, c.from)
 			return
