@@ -22,6 +22,7 @@ func (j *judge) checkMarksHaveCause(p Poll) {
 	if j.MayLose || len(j.Restores) > 0 {
 		return
 	}
+	reach := j.lateReach(p)
 	for _, w := range p.Windows {
 		for _, why := range w.Incomplete {
 			var caused bool
@@ -32,7 +33,7 @@ func (j *judge) checkMarksHaveCause(p Poll) {
 				caused = !j.Gentle
 			case strings.Contains(why, "late spans were due"): // that later window's mark is checked in turn
 				caused = slices.ContainsFunc(p.Windows, func(later Window) bool {
-					return later.Region == w.Region && later.Start.After(w.Start) && later.Start.Sub(w.Start) <= 10*time.Minute && later.inOutage()
+					return later.Region == w.Region && later.Start.After(w.Start) && later.Start.Sub(w.Start) <= reach[w.Region] && later.inOutage()
 				})
 			case strings.Contains(why, "twice"): // other clients' spans may be 10 minutes early
 				caused = p.Asked.Sub(w.Start) > horizon-10*time.Minute
@@ -42,6 +43,20 @@ func (j *judge) checkMarksHaveCause(p Poll) {
 			}
 		}
 	}
+}
+
+// lateReach returns how long after a window its spans may come in each region. Other clients' are taken to be at most 10 minutes late.
+func (r *Record) lateReach(p Poll) map[string]time.Duration {
+	reach := map[string]time.Duration{}
+	for _, w := range p.Windows {
+		reach[w.Region] = 10 * time.Minute
+	}
+	for _, item := range r.Items {
+		if item.Service != skewed && !item.Sent.IsZero() {
+			reach[item.Region] = max(reach[item.Region], item.Sent.Sub(item.End)+2*r.Window+r.Grace)
+		}
+	}
+	return reach
 }
 
 // steady reports whether a region kept acknowledging throughout a time.
