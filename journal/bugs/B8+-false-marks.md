@@ -1,6 +1,6 @@
 # B8+: complete windows get false marks
 
-**Status:** partly fixed: a restore of the center marks only what it must, unless a window that it lost had a mark. It is what the fix of [B8](B8-restore-unnoticed.md) left. It was also reported as G34+.
+**Status:** fixed. It is what the fix of [B8](B8-restore-unnoticed.md) left. It was also reported as G34+.
 
 **Found by** a model's reading of the code and the documents.
 
@@ -15,8 +15,10 @@ The day's mark also happened to cover a region that was put back by a snapshot, 
 
 **Cost.** An entry and its labels have about 30 more bytes, and 20 for each step of the list, of which windows of a minute have at most 12. Earlier builds ignore the field.
 
-**What is left.** If the region lost the data, nobody can know which windows it had spans for, so that mark cannot be narrowed.
-A lost entry that had a mark of its own counts as reaching a day back, since some marks do, and the center derives others from them. That could be narrowed by the kind of mark. A mistake there would remove a true mark, so it was left.
+**A second fix.** A lost entry that had a note of its own counted as reaching a day back. It now reaches as far as its notes did.
+The center derives marks for late spans from an outage's note, so after a restore it also marks as far back as the region's spans usually come late.
+
+**What cannot be narrowed.** If the region lost the data, or had yet to read it, nobody can know which windows it had spans for. That marks a day.
 
 **Tests.** `TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld` in `internal/center/ledger`, and `TestAReachCoversEveryEntrySinceAndStaysShort` in `internal/link/spool`.
-Expected to fail: `TestARestoreOfTheCenterMarksNoMoreThanALostMarkDid` in `internal/center/ledger`.
+`TestARestoreOfTheCenterMarksNoMoreThanALostMarkDid` failed before the second fix, and `TestARestoreOfTheCenterKeepsTheMarkOfALostOutagesLateSpans` guards the marks that the center derives.

@@ -7,7 +7,6 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/testenv"
 )
 
 // The center and r1 are put back to the end of window 1, and start again in window 5. r2 had delivered up to window 4.
@@ -57,7 +56,7 @@ func TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld(t *testing.T) {
 		"on time":           {[]int{4}, nil, "1 1 1 1 l 1 1"},
 		"late":              {[]int{2, 4}, nil, "1 1 1? 1? l 1 1"},
 		"early":             {[]int{4, 5}, nil, "1 1 1 1 l 1? 1"},
-		"with a mark":       {[]int{4}, func(p []link.SentWindow) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(0), To: at(5)}} }, all},
+		"with a mark":       {[]int{4}, func(p []link.SentWindow) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(0), To: at(7)}} }, all},
 		"unread before":     {[]int{4}, func(p []link.SentWindow) { p[3].Unread = at(3) }, all},
 		"a new, other past": {[]int{4}, func(p []link.SentWindow) { p[5].Sealer, p[6].Sealer = "second", "second" }, all},
 		"a snapshot of the region with a window in its spool": {[]int{4}, func(p []link.SentWindow) { p[6].Sealer, p[6].SealerStarted = "second", at(7) }, all},
@@ -67,8 +66,30 @@ func TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld(t *testing.T) {
 }
 
 func TestARestoreOfTheCenterMarksNoMoreThanALostMarkDid(t *testing.T) {
-	testenv.KnownBug(t, "B8+", `the windows are \[1\? 1\? 1\? 1\? l`)
 	loseWindowFour(t, []int{4}, func(p []link.SentWindow) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(4), To: at(5)}} }, "1 1 1 1 l 1 1")
+}
+
+// The lost window had an outage, whose mark on the window of its late spans the center would have derived.
+func TestARestoreOfTheCenterKeepsTheMarkOfALostOutagesLateSpans(t *testing.T) {
+	run(t, ledger.Config{}, func(_ *testing.T, c center) {
+		down := c.marked(4, spool.Marks{Notes: []spool.Note{{Reason: "the region was down for 60 s", From: at(4), To: at(5)}}})
+		parcels := withReach(c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 0, 2), c.window(3, 1, 3), down, c.window(5, 5)))
+		time.Sleep(time.Until(at(7)))
+		c.send(parcels[:4]...)
+		c.send(parcels[5:]...)
+		c.expect("2 2 1? 1? l 1")
+	})
+}
+
+// withReach gives each parcel of a chain that began at window 0 the Reach of those before.
+func withReach(parcels []link.SentWindow) []link.SentWindow {
+	reach, prev := spool.Reach{Until: at(0).Unix()}, "a"
+	for i := range parcels {
+		p := &parcels[i]
+		p.Reach, p.Prev = reach, prev
+		reach, prev = reach.With(&p.Entry), p.Hash()
+	}
+	return parcels
 }
 
 // loseWindowFour delivers seven windows but for that one, whose model has a span for each of some windows. Each other has one of its own.
@@ -78,12 +99,7 @@ func loseWindowFour(t *testing.T, lost []int, change func([]link.SentWindow), wa
 		if change != nil {
 			change(parcels)
 		}
-		reach, prev := spool.Reach{Until: at(0).Unix()}, "a"
-		for i := range parcels {
-			p := &parcels[i]
-			p.Reach, p.Prev = reach, prev
-			reach, prev = reach.With(&p.Entry), p.Hash()
-		}
+		parcels = withReach(parcels)
 		time.Sleep(time.Until(at(8)))
 		c.send(parcels[:4]...)
 		c.send(parcels[5:]...)

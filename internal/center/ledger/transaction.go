@@ -163,6 +163,8 @@ func (b *transaction) breakWithin(reach spool.Reach, rec *Record, why string) {
 	from, to, known := reach.Since(b.head.Next)
 	if !known {
 		from, to = b.head.Next.Add(-span.MaxLate), rec.End.Add(span.MaxEarly)
+	} else if lags := usualLags(b.wholeModels(b.head.Next)); len(lags) > 0 { // an outage among those entries would have marked so far back
+		from = clock.Earlier(from, b.head.Next.Add(-lags[0]))
 	}
 	if unread := b.head.Unread; unread != nil && !unread.IsZero() { // that may never be read now
 		from = clock.Earlier(from, clock.Earlier(b.head.Next, *unread).Add(-span.MaxLate))

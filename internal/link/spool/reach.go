@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/span"
 )
 
@@ -22,15 +23,19 @@ const anyLateness = int64(span.MaxLate / time.Second)
 
 // With returns the Reach of the entry that follows e.
 func (r Reach) With(e *Entry) Reach {
-	if len(e.Notes) > 0 || !e.Unread.IsZero() || !e.Restored.IsZero() { // its marks may reach further than its data
+	if !e.Unread.IsZero() || !e.Restored.IsZero() { // nobody knows which windows the data that it lacks is of
 		r = r.withAny(e.End())
 	}
-	until, back := e.End(), int64(0)
+	from, until := e.Start, e.End()
 	if !e.Oldest.IsZero() {
-		until = e.Newest.Add(e.Length)
-		if windows := e.Start.Sub(e.Oldest) / e.Length; windows > 0 { // a power of two keeps the list short
-			back = min(seconds(e.Length<<bits.Len64(uint64(windows-1))), anyLateness)
-		}
+		from, until = e.Oldest, e.Newest.Add(e.Length)
+	}
+	for _, n := range e.Notes { // those would be lost with it
+		from, until = clock.Earlier(from, n.From), clock.Later(until, n.To)
+	}
+	var back int64
+	if windows := (e.Start.Sub(from) + e.Length - 1) / e.Length; windows > 0 { // a power of two keeps the list short
+		back = max(min(seconds(e.Length<<bits.Len64(uint64(windows-1))), anyLateness), seconds(e.Start.Sub(from)))
 	}
 	return r.with(e.End(), back, until)
 }
