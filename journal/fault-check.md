@@ -323,3 +323,29 @@ At be46f6bf three 20-minute mixes with fresh seeds ran at once on six shared cor
 | 21559 | 106 | 21 | 111,563 | 644,979 | 35,715 | 122 s |
 | 31737 | 95 | 23 | 116,822 | 632,552 | 29,954 | 79 s |
 | 61391 | 100 | 19 | 106,082 | 629,816 | 29,025 | 75 s |
+
+## The 32 faults on separate machines, at d04f86d and 1d6cc0e
+
+The set-ups L and M are those of [the manual](../docs/reference/faults.md#method).
+
+Set-up M had [32 faults](#the-plan-of-32-faults), one after another or overlapping, in 19 minutes. A later commit had the last 22 of them. Each time the load went on for over 200 s more.
+No answer was wrong, nothing was lost, and recovery took under 180 s. **Data age and acknowledgement times miss their targets.**
+
+| | d04f86d, 32 faults | 1d6cc0e, 22 faults | Target |
+|---|---|---|---|
+| Answers of centers that broke a promise | none of 17,234 | none of 12,403 | none |
+| `check`, with its limit on data age lifted | passes: 417 million spans counted once | passes: 297 million | passes |
+| The last refusal, from the end of the last fault | 61 s before | 46 s after | 180 s |
+| The longest that a span then waited to show | 117 s | 107 s | 180 s |
+| Push-back in all; no request was given up | 40 s, in 5 windows | 92 s, in 6; for 11 s it took nothing | |
+| A minute's acknowledgement p99, with no fault | **57 to 115 ms** | 41 to **76 ms** | 50 ms |
+| The same during faults, of requests that the first node took | up to **461 ms** | up to **680 ms** | 250 ms |
+| The same just after the whole region was down | 1.4 s | 3.0 s | |
+| Worst data age, with no fault | **107 to 117 s** | 100 to **107 s** | 100 s |
+| Worst data age, with the link and the center failing too | **217 s** | **201 s** | 120 s for one node |
+
+When edges fail less than a minute apart, one failure can mark a window through push-back, and up to 265 services were flagged for their cut trees.
+
+On set-up L, the 20-minute mix passed at d04f86d with three fresh seeds: 84423, 86386 and 89612. Each drew about 100 faults, with old disks, pauses of whole groups, and late and bad-clock spans.
+None of the audit's 110,000 to 123,000 answers in each broke a promise, and `check` found about 620,000 spans counted once and no cut call missing.
+At 1d6cc0e it passed with three more: 11605, 35108 and 83564. At be46f6bf, with its disks in memory, it passed with 21559, 31737 and 61391.
