@@ -35,6 +35,9 @@ Each node lists what it holds beyond etcd's lists, and keeps that *inventory* in
 **A node saves its inventory before it confirms a file that it was handed.** At first it did so half a second later, which we took for too short to matter. The simulation of machines replaced in turn lost the file in 3 of 150 runs:
 the sender was replaced within that time, its replacement saw no inventory with the file and was ready, and the receiver went next.
 
+**A draining node stops listing what it has handed over.** Seed 512 showed why. One edge of two left, and the other was drained onto a third before the first had been removed. The first one's last inventory still named the second as its files' holder.
+So it was never removed, and the one edge that stayed refused all data for want of a second disk.
+
 ## Costs
 
 - A node that starts with no inventory, as each does once at the upgrade, lists the group's files once before it is ready.

@@ -262,6 +262,27 @@ func TestALeavingNodeIsRemovedOnlyOnceTheOtherCopyCanBeRead(t *testing.T) {
 	}
 }
 
+// A member that is never removed would keep a group that has shrunk to one node from storing anything.
+func TestANodeThatHasLeftIsRemovedThoughItsHeirHasGoneToo(t *testing.T) {
+	withHistory(t, []string{"a", "b"}, func(s *site) {
+		ctx := s.t.Context()
+		s.loseVoter("a", vfs.NewMem())
+		s.start("a")
+		s.start("b")
+		s.check(s.remote("b").Leave(ctx, "b"))
+		s.await(func() error { return s.mayGo("a", "b") })
+		s.kill("b")
+		s.replace("c")
+		s.await(func() error { return s.mayGo("c", "a") })
+		s.kill("a")
+		s.await(func() error { return s.remote("c").Forget(ctx, "a") })
+		if time.Sleep(time.Minute); len(s.machines["c"].Cluster.Known()) != 1 {
+			t.Errorf("the members are %v", s.machines["c"].Cluster.Known())
+		}
+		s.requireHistory("c")
+	})
+}
+
 func TestAnOrdinaryRestartHandsNothingOver(t *testing.T) {
 	withHistory(t, []string{"a", "b", "c"}, func(s *site) {
 		s.kill("c")

@@ -44,6 +44,10 @@ type unlistedFiles struct {
 	Files   int
 }
 
+func (u unlistedFiles) holding() holding {
+	return holding{coord.Holding{Holders: u.Holders, Needs: 1}, u.Files}
+}
+
 func groupByHolders(list []coord.Holding) (groups []unlistedFiles) {
 	files := map[string]int{}
 	for _, h := range list {
@@ -107,7 +111,10 @@ func (c *custody) renew(ctx context.Context, settle bool) (inventory, error) {
 			now.Size = c.role.FormerSize()
 		}
 	}
-	if now.Unlisted = groupByHolders(list); err != nil || reflect.DeepEqual(now, c.saved) {
+	if err == nil && len(list) > 0 {
+		now.Unlisted, err = c.withoutHandedOver(ctx, groupByHolders(list))
+	}
+	if err != nil || reflect.DeepEqual(now, c.saved) {
 		return now, err
 	}
 	if _, err := c.Cluster.Txn(ctx, nil, coord.Put(inventoryPrefix+self.Name, inventoryFormat.WrapJSON(now))); err != nil {
@@ -116,6 +123,23 @@ func (c *custody) renew(ctx context.Context, settle bool) (inventory, error) {
 	}
 	c.saved = now
 	return now, nil
+}
+
+// withoutHandedOver leaves out the files that a draining node has handed over. Their new holders list them from then on, and
+// may pass them on in turn. An inventory that went on naming those holders would keep this node a member after it has stopped.
+func (c *custody) withoutHandedOver(ctx context.Context, groups []unlistedFiles) ([]unlistedFiles, error) {
+	members, err := c.Cluster.Members(ctx)
+	i := slices.IndexFunc(members, func(m coord.Member) bool { return m.ID == c.Cluster.Self().ID })
+	if err != nil || i < 0 || !members[i].Draining {
+		return groups, err
+	}
+	var left []unlistedFiles
+	for _, u := range groups {
+		if s := (survey{members: members, holdings: []holding{u.holding()}}); c.dependents(ctx, s, s.drain(members[i])) > 0 {
+			left = append(left, u)
+		}
+	}
+	return left, nil
 }
 
 // announce makes sure that the saved inventory has files with these holders. Their number may lag.
@@ -177,7 +201,7 @@ func (c *custody) survey(ctx context.Context, name string) (s survey, err error)
 		if inv, current := c.readInventory(e, concerned[i]); current {
 			s.inventories[inv.Disk], s.size = inv, max(s.size, inv.Size)
 			for _, u := range inv.Unlisted {
-				s.holdings = append(s.holdings, holding{coord.Holding{Holders: u.Holders, Needs: 1}, u.Files})
+				s.holdings = append(s.holdings, u.holding())
 			}
 		}
 	}
