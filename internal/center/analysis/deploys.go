@@ -131,7 +131,7 @@ func (d *deploy) isToBlame(rise shift, ownBefore, older *tally) bool {
 		}
 		return 0
 	}
-	return rose(ownBefore, d.own) < 0.5 && rose(d.usual, older) < min(0.5, share(d.own.Spans, older.Spans))
+	return rose(ownBefore, d.own) < 0.75 && rose(d.usual, older) < min(0.5, share(d.own.Spans, older.Spans))
 }
 
 // blameDeploy names the version that brought a change, if one did. The change then begins with that version's
