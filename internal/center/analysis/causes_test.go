@@ -91,7 +91,7 @@ func plots(random *rand.Rand) map[string]plot {
 	}
 	tenants := func(c cause, rate float64, then health, failing ...string) plot {
 		start := between(9, 13)
-		return plot{start: start, cause: c, flows: func(_ string, m float64) []flow {
+		return plot{start: start, cause: c, slow: then.takes > healthy.takes, flows: func(_ string, m float64) []flow {
 			return requests("1.0", rate, func(tenant string) health {
 				return map[bool]health{true: then, false: healthy}[m >= start && slices.Contains(failing, tenant)]
 			})
@@ -111,6 +111,7 @@ func plots(random *rand.Rand) map[string]plot {
 		"outage-after-deploy": outage(-between(4, 7)),
 		"deploy-in-an-outage": outage(between(3, 6)),
 		"most-requests":       tenants(cause{"plan", "paid"}, rate, health{between(0.3, 1), 20 * ms}, "a", "b"),
+		"most-are-slow":       tenants(cause{"plan", "paid"}, rate, health{usualFailing, 70 * ms}, "a", "b"),
 		"a-third":             tenants(cause{"tenant", "b"}, rate, bad, "b"),
 		"a-few":               tenants(cause{"tenant", "c"}, rate, health{between(0.6, 1), 20 * ms}, "c"),
 		"a-quiet-service":     quiet,

@@ -103,7 +103,7 @@ func latencyMeasure(i int) measure {
 			}
 			return sample{value: float64(l.bucket), weight: 1, below: float64(l.below), above: float64(l.above)}
 		},
-		noise: func(float64) float64 { return 1 },
+		noise: func(float64) float64 { return 1 }, mayReturn: true,
 		harm: func(usual, run samples, _ float64) (shift, float64) {
 			nanos := func(all samples) float64 {
 				return float64(hist.Value(uint16(all.median(func(s sample) float64 { return s.value }))))

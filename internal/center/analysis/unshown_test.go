@@ -164,3 +164,19 @@ func TestABadCanaryIsNewsWhenItIsRolledOut(t *testing.T) {
 		t.Errorf("the failing values are %+v", failing)
 	}
 }
+
+// Q93. A service may be quicker while a callee is dead, and is no worse off when that one is back.
+func TestLatencyThatReturnsToWhatItWasIsNoChange(t *testing.T) {
+	for _, dip := range [][2]float64{{6.4, 11}, {10, 14}, {8.2, 12.7}} {
+		t.Run(fmt.Sprint(dip), func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			s.play("r1", 22, func(m float64) []flow { return shop(5, when(m, dip[0], dip[1], 1900*time.Microsecond, 3*ms), 0) })
+			for _, to := range []int{16, 22} {
+				if found := s.changes(0, to); len(found) > 0 {
+					t.Errorf("up to minute %d, the changes are %q", to, told(found))
+				}
+			}
+		})
+	}
+}

@@ -588,6 +588,7 @@ components:
         link_bits_per_second: {type: integer, format: int64}
         link_used_bits_per_second: {type: integer, format: int64, description: Over the last 10 s.}
         open_window: {type: string, format: date-time, description: The first window that is not committed.}
+        clock: {type: string, format: date-time, description: "The region's time when it sent the heartbeat. It is absent while the region's log stands still."}
         history: {type: string, description: It changes when the region's etcd may have lost data.}
         confirmed: {type: string, format: date-time, description: The last window that a center confirmed.}
         since: {type: string, format: date-time, description: The first window that any center listed.}

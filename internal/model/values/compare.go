@@ -74,6 +74,7 @@ type compared struct {
 	weighted, received outcomes
 	// inModels compares them with the others of the same operation and model.
 	inModels contrast
+	stark    float64 // the sum of starkEvidence over the quiet models
 
 	// ops has its weighted spans in each operation, in the order of their hashes.
 	ops   []opSpans
@@ -152,11 +153,18 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
 			}
 		}
 	})
+	stark := map[*compared]float64{}
 	for _, v := range seen {
 		i, _ := v.find(v.op)
 		o := &v.ops[i]
-		v.inModels.add(o.inModel, ops[v.op].minus(o.inModel))
+		others := ops[v.op].minus(o.inModel)
+		if v.inModels.add(o.inModel, others); quiet && !c.sampled {
+			stark[v.compared] += starkEvidence(o.inModel, others)
+		}
 		o.inModel = outcomes{}
+	}
+	for v, evidence := range stark {
+		v.stark += min(evidence, mostOfOneModel)
 	}
 	for i, cause := range slow {
 		v := c.value(cause.Pair, cause.Resource)

@@ -1,5 +1,7 @@
 package values
 
+import "math"
+
 // A value goes with failures if its spans fail more than the other spans of the same operations. They are compared within
 // each model, so that an outage does not blame whichever values happened to be busy during it. But a version that has
 // reached every request has no other spans beside it, so such a value is also compared with the time before it appeared.
@@ -23,6 +25,27 @@ type contrast struct {
 	excess, others float64
 	// variance is that of excess, from the spans that passed and from those that failed, if each weighed 1.
 	variance [2]float64
+}
+
+// The bound that a contrast's evidence rests on is loose where a set has a handful of spans. So the sets of quiet models
+// are also put to an exact test, of whether the value's odds of failing are e to the power of starkOdds times the others'.
+const starkOdds = 3
+
+// mostOfOneModel is the most evidence that one model gives in that test, since one request can fail many spans.
+const mostOfOneModel = 4
+
+// starkEvidence is the logarithm of that test's likelihood ratio in one set of spans. By chance, the value's failures are hypergeometric.
+func starkEvidence(own, others outcomes) float64 {
+	n, m, failed := math.Round(own.total()), math.Round(others.total()), math.Round(own[1]+others[1])
+	if failed == 0 || n == 0 || m == 0 {
+		return 0
+	}
+	var byChance, tilted float64
+	for x, ways := max(failed-m, 0), 1.0; x <= min(n, failed); x++ { // ways is relative to those of the fewest failures
+		byChance, tilted = byChance+ways, tilted+ways*math.Exp(starkOdds*(x-own[1]))
+		ways *= (n - x) * (failed - x) / ((x + 1) * (m - failed + x + 1))
+	}
+	return math.Log(byChance / tilted)
 }
 
 // add adds one set of spans: the value's own, and the others.
@@ -61,6 +84,10 @@ func (c *Comparison) Failing() []Finding {
 	return c.rank(func(c *Comparison, v *compared, f *Finding) (difference float64) {
 		own, others := weights(v.weighted, v.received), weights(c.weighted.minus(v.weighted), c.received.minus(v.received))
 		difference, f.Evidence = v.inModels.judge(own, others)
+		// An exact test leaves no margin, and a service has many values, so it counts only well past the least evidence.
+		if difference > 0 && !c.sampled && v.mostlyQuiet() && v.stark >= 2*leastEvidence {
+			f.Evidence = max(f.Evidence, v.stark)
+		}
 		if between := c.quiet.failing(v.quiet); between > f.Evidence {
 			difference, f.Evidence = v.weighted.rate()-c.usualErrorRate(v, false), between
 		}
