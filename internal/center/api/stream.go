@@ -141,6 +141,9 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	if err == nil {
 		err = out.Flush()
 	}
+	if out.Unpaired() { // which shows only as the traces are made
+		w.Header().Set(http.TrailerPrefix+WarningHeader, regen.UnpairedWarning)
+	}
 	result := ResultOK
 	if err != nil {
 		result = Printable(err.Error())
