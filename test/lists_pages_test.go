@@ -96,13 +96,18 @@ func TestAFlameGraphFollowsTheKeyboardItsURLAndItsData(t *testing.T) {
 	s.Play("r1", s.start, 0, played, rollout)
 	s.visit("profile?service=cart&vs=none")
 	s.awaits("#flame svg", "cart.validate")
-	act(s.browser, "go down to the second callee of main", chromedp.SendKeys(chromedp.CSS(".flame"), kb.ArrowDown+kb.ArrowDown+kb.ArrowRight))
-	s.awaits("#frame", "cart.validate: 24%")
+	s.until(`[...document.querySelectorAll("#flame g.frame")].filter((g) => g.textContent.includes("cart.render"))
+		.map((g) => g.dispatchEvent(new MouseEvent("mouseover", { bubbles: true })) && "hovered")[0]`)
+	s.awaits("#flame .cut", "cart.render: 38%")
 
 	// The frame's share is of the profile that is shown now.
 	s.until(`((menu) => (menu.value = "v2", menu.dispatchEvent(new Event("change")), "chosen"))(document.querySelector("[name=version]"))`)
-	s.awaits("#frame", "cart.validate: 50%")
+	s.awaits("#flame .cut", "cart.render: 25%")
 
+	act(s.browser, "go two frames right", chromedp.SendKeys(chromedp.CSS(".flame"), kb.ArrowRight+kb.ArrowRight))
+	s.awaits("#flame .cut", "cart.walk: 25%")
+	act(s.browser, "go to its caller, and that one's widest callee", chromedp.SendKeys(chromedp.CSS(".flame"), kb.ArrowUp+kb.ArrowDown))
+	s.awaits("#flame .cut", "cart.validate: 50%")
 	act(s.browser, "zoom", chromedp.SendKeys(chromedp.CSS(".flame"), kb.Enter))
 	s.open(s.until(`location.search.includes("zoom") && location.href`))
 	s.until(`((text) => text?.includes("regexp.Compile") && !text.includes("cart.render") && "zoomed")(document.querySelector("#flame svg")?.textContent)`)

@@ -90,3 +90,32 @@ func (b *browser) expectsNone(selector, condition string) {
 		b.t.Errorf("%s %s", condition, got)
 	}
 }
+
+func TestTheCardsOfABadDeployANewServiceAndAStoppedOperation(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, 0, played, func(m float64) []flow {
+		return []flow{
+			{Service: "cart", Operation: "GET /", PerSecond: 10, Takes: ms, Failing: after(m, 10, 0.3, 0.003), Attrs: map[string]string{span.DimVersion: after(m, 10, "2.0", "1.0")}},
+			{Service: "newcomer", Operation: "GET /", PerSecond: after(m, 12, 5.0, 0), Takes: ms, Failing: 1},
+			{Service: "shop", Operation: "GET /list", PerSecond: 7, Takes: ms},
+			{Service: "shop", Operation: "POST /pay", PerSecond: after(m, 10, 0, 3.0), Takes: ms},
+		}
+	})
+	s.visit("service?service=cart")
+	s.sees("#card-value", "service.version = 2.0", "before it appeared")
+	s.visit("service?service=newcomer")
+	s.sees("#card-when", "error rate 100% since its first requests")
+	s.visit("service?service=shop")
+	s.sees("#card-operation", "POST /pay", "traffic 3/s → 0/s")
+}
+
+func TestNoPageGivesTheAllClearWhileEveryRegionIsCutOff(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, 0, 12, shop(played))
+	s.Play("r2", s.start, 0, 12, shop(played))
+	s.visit("?")
+	s.sees("#changes .empty", "Unknown in r1, r2")
+	s.visit("service?service=checkout")
+	s.sees("#card-when b", "Unknown in r1, r2")
+	s.lacks("#diagnosis", "No clear change", "No value stands out")
+}

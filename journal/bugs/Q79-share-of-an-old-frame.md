@@ -10,4 +10,4 @@
 
 **Fix.** It keeps a hash of the frame's stack, and looks that up in the profile that is drawn. The same hash puts the zoom into the URL, where a stack of 500 names would not fit, and lets the keyboard move between frames. A waterfall likewise forgets its folds, which are row numbers, when its trace gains spans.
 
-**Tests.** `TestAFlameGraphFollowsTheKeyboardItsURLAndItsData` in `test`. Before, it failed at its first key, so it was not seen to fail on the share itself.
+**Tests.** `TestAFlameGraphFollowsTheKeyboardItsURLAndItsData` in `test` failed before.

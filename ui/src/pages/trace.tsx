@@ -222,7 +222,7 @@ function SpanRow({ span, total, state, choose, fold }: RowProps) {
   const label = left + width < 85 ? { left: `${left + width}%` } : { right: `${left > 15 ? 100 - left : 0}%` };
   return (
     <div class={`span-row ${state}`} onClick={choose}>
-      <span class="line" style={{ paddingLeft: `${Math.min(span.depth, 24) * 10}px` }}>
+      <span class="line" style={{ paddingLeft: `${Math.min(span.depth, 24) * 8}px` }}>
         {fold}
         {span.failed && <Badge kind="error" />} {span.orphan && <Badge kind="incomplete">no parent</Badge>}{" "}
         <button class="plain">

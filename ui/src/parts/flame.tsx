@@ -104,7 +104,7 @@ export function Flame({ root, find }: { root: Frame; find: string }) {
   };
   return (
     <>
-      <div id="frame" class="cut muted" aria-live="polite">
+      <div class="cut muted" aria-live="polite">
         {at && drawn
           ? describe(at.data, drawn.root)
           : "Click a frame to zoom in, and the top one to zoom out. Or use the arrow keys, Enter and Escape."}

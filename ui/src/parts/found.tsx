@@ -2,7 +2,7 @@
 import { useEffect, useState } from "preact/hooks";
 import type { Time } from "../answers";
 import { lines, type Answer } from "../api";
-import { clock, seconds } from "../format";
+import { clock, period, seconds } from "../format";
 import { encode, go, link, param, params, type Params } from "../url";
 import { useView, type View } from "../view";
 import { Await, Empty, Meter, Notice } from "./panel";
@@ -101,6 +101,7 @@ interface FoundProps {
 
 export function Found({ search, filter, opens }: FoundProps) {
   const answer = useSearch(search);
+  const [view, range] = [useView(), search.from !== undefined];
   const { traces = [], regions = [], notes = [], done } = answer.data ?? {};
   const ofCenter = notes.filter((note) => !regions.some((r) => note.startsWith(`${r.region}: `)));
   const whole = regions.every((r) => r.state === "finished" && r.gaps.length === 0);
@@ -108,7 +109,7 @@ export function Found({ search, filter, opens }: FoundProps) {
   const again = (changes: Params) =>
     link("search", {
       ...filter,
-      anytime: search.from ? "" : 1,
+      anytime: range ? "" : 1,
       limit: param("limit"),
       ...changes,
     });
@@ -130,7 +131,14 @@ export function Found({ search, filter, opens }: FoundProps) {
             <TraceList traces={traces.map(summary)} filter={filter} />
           ) : (
             <Empty>
-              {done ? "No span matches in the times that were searched. " : "Searching…"}
+              {done
+                ? `No span matches in the times that were searched${range ? `, within ${period(view)}` : ""}. `
+                : "Searching…"}
+              {done && range && (
+                <a class="spaced" href={again({ anytime: 1 })}>
+                  Search at any time
+                </a>
+              )}
               {done && search.value && (
                 <a href={again({ inside: 1 })} title="This reads every span, so it is much quicker with a service">
                   Look inside longer values, such as URLs
@@ -138,7 +146,7 @@ export function Found({ search, filter, opens }: FoundProps) {
               )}
             </Empty>
           )}
-          <Regions regions={regions} />
+          <Regions regions={regions} from={range ? view.from : 0} />
         </>
       )}
     </Await>
@@ -168,8 +176,9 @@ function progress({ state, held_from, searched_from, searched_to }: Covered) {
   return (seconds(searched_to) - seconds(searched_from)) / (seconds(searched_to) - seconds(held_from));
 }
 
-function Regions({ regions }: { regions: Covered[] }) {
-  const time = (t?: Time) => (t ? clock(seconds(t)) : "");
+/** A region reports how far it has read, but no span from before the range's start can match. */
+function Regions({ regions, from }: { regions: Covered[]; from: number }) {
+  const time = (t?: Time, least = 0) => (t ? clock(Math.max(seconds(t), least)) : "");
   return (
     <div class="searched">
       <Table
@@ -182,7 +191,9 @@ function Regions({ regions }: { regions: Covered[] }) {
             title: "Searched",
             hint: "The spans that arrived in this time",
             cell: (r) => (
-              <Meter share={progress(r)}>{r.searched_from && `${time(r.searched_from)}–${time(r.searched_to)}`}</Meter>
+              <Meter share={progress(r)}>
+                {r.searched_from && `${time(r.searched_from, from)}–${time(r.searched_to)}`}
+              </Meter>
             ),
           },
           { title: "Holds spans since", cell: (r) => time(r.held_from) },

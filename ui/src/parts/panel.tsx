@@ -74,7 +74,9 @@ export function Await<T>({ answer, children }: { answer: Answer<T>; children: (d
 /** A name that loses its middle when it does not fit, since operations often differ only at the end. */
 export function Name({ service, name }: { service?: string; name: string }) {
   const letters = [...name];
-  const cut = letters.length < 28 ? 0 : letters.length - 22;
+  const end = letters.length - 22;
+  // An RPC's method is enough of an end, and leaves more room for the service.
+  const cut = letters.length < 28 ? 0 : /\/\w{12,21}$/.test(name) ? letters.lastIndexOf("/") : end;
   return (
     <span class="two-ends" title={service ? `${service} ${name}` : name}>
       <span>

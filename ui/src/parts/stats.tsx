@@ -36,7 +36,7 @@ export function Shifts({ shifts, after: words, fromStart }: ShiftsProps) {
       {shifts.map(({ measure, before, after }) => {
         const show = measure === "rate" ? rate : shares[measure] ? percent : duration;
         return (
-          <span class="spaced">
+          <span class="shift spaced">
             {measure === "rate" ? "traffic" : (shares[measure] ?? measure)} {!fromStart && `${show(before)} → `}
             <b class={measure === "rate" ? "" : "up"}>{show(after)}</b>{" "}
             {words?.(measure) && <span class="muted">{words(measure)} </span>}
