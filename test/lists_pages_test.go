@@ -21,6 +21,7 @@ func TestARowOfTheOverviewOpensItsOwnIncident(t *testing.T) {
 	s.Play("r1", s.start, 0, played, func(m float64) []flow { return request(10*ms, after(m, 8, 0.1, 0)) })
 	s.Play("r2", s.start, 0, played, func(m float64) []flow { return request(after(m, 8, 50*ms, 10*ms), after(m, 14, 0.9, 0)) })
 	s.visit("?")
+	s.sees("#changes tbody", "r1", "r2")
 	for row := range s.count("#changes tbody tr") {
 		cell := fmt.Sprintf("#changes tbody tr:nth-child(%d) ", row+1)
 		start, regions := s.text(cell+"time"), s.text(cell+"td:nth-child(3)")
@@ -56,7 +57,7 @@ func TestEveryListThatIsCutSaysSo(t *testing.T) {
 	s.lacks("#by-service", "Not listed")
 
 	s.click("#where button", "Filter")
-	s.sees("#where", "Not listed: 100 more values")
+	s.awaits("#where", "Not listed: 100 more values")
 	act(s.browser, "find", chromedp.SendKeys(chromedp.CSS("#where input"), "r077"))
 	s.until(`document.querySelectorAll("#where a").length === 1 && "filtered"`)
 
@@ -67,7 +68,7 @@ func TestEveryListThatIsCutSaysSo(t *testing.T) {
 	s.sees("#regenerated", "The list stops at 20 recent traces")
 	s.click("#regenerated a", "slower than p99")
 	s.until(`location.search.includes("min_duration") && "narrowed"`)
-	s.until(settled + ` && [...document.querySelectorAll("#regenerated tbody .meter")].every((cell) => parseFloat(cell.textContent) > 200) && "slow"`)
+	s.until(settled + ` && [...document.querySelectorAll("#regenerated tbody .meter")].map((cell) => parseFloat(cell.textContent) > 200).sort()[0] && "all slow"`)
 	s.visit("traces?service=api&operation=GET+/r001")
 	s.lacks("#regenerated", "The list stops")
 
