@@ -38,6 +38,8 @@ the sender was replaced within that time, its replacement saw no inventory with 
 **A draining node stops listing what it has handed over.** Seed 512 showed why. One edge of two left, and the other was drained onto a third before the first had been removed. The first one's last inventory still named the second as its files' holder.
 So it was never removed, and the one edge that stayed refused all data for want of a second disk.
 
+**A drain asks the nodes that stay whether they run.** With seed 9112, an edge was drained in the second in which another's machine was replaced. The old machine still had its lease, so its copies counted, and `drain` said that the edge may go. `forget` then rightly refused.
+
 ## Costs
 
 - A node that starts with no inventory, as each does once at the upgrade, lists the group's files once before it is ready.

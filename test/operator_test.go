@@ -29,7 +29,7 @@ import (
 )
 
 var (
-	operatorSeeds = flag.String("operator-seeds", "743,1552,5529,512,80", "the seeds of TestAnOperatorsStepsLoseNothing, such as 101,102")
+	operatorSeeds = flag.String("operator-seeds", "743,2472,5529,512,80", "the seeds of TestAnOperatorsStepsLoseNothing, such as 101,102")
 	operatorSteps = flag.Int("operator-steps", 4, "how many steps each of them draws")
 )
 

@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
 	"tracefold/internal/node/pki"
 	"tracefold/internal/node/store"
 )
@@ -23,6 +24,8 @@ const (
 	safeCopies = 2
 	// vouchWithin is how long one command has copies read. It is well within the command's own limit.
 	vouchWithin = 20 * time.Second
+	// answerWithin is how long a member has to show that it runs.
+	answerWithin = 2 * time.Second
 	// reviewEvery is how often a node renews its inventory.
 	reviewEvery = time.Second / 2
 	// absentFor is how long another node must have been away before this one stops waiting for copies that may need it.
@@ -130,16 +133,17 @@ func (s survey) anyLoss(self coord.Member) departure {
 }
 
 // loss is the end of a member that is away. Others that are away may return.
-func (s survey) loss(leaver coord.Member) departure {
+func loss(_ context.Context, s survey, leaver coord.Member) departure {
 	return departure{leaver: leaver.ID, staying: s.members, copies: 1, proof: true}
 }
 
 // drain is a planned departure, after which the rest can still lose a disk. A member that is down
 // counts towards the number that stay, but its copies do not count.
-func (s survey) drain(leaver coord.Member) departure {
+func (c *custody) drain(ctx context.Context, s survey, leaver coord.Member) departure {
 	staying := slices.DeleteFunc(slices.Clone(s.members), func(m coord.Member) bool { return m.Draining })
 	copies := min(safeCopies, len(staying))
-	return departure{leaver: leaver.ID, staying: slices.DeleteFunc(staying, func(m coord.Member) bool { return m.Session == "" }), copies: copies, proof: true}
+	live := slices.DeleteFunc(staying, func(m coord.Member) bool { return m.Session == "" })
+	return departure{leaver: leaver.ID, staying: c.running(ctx, live), copies: copies, proof: true}
 }
 
 // dependents counts the files that forbid a departure. One whose proof is cut short by ctx counts too.
@@ -183,6 +187,19 @@ func awaitClosed(ctx context.Context, c <-chan struct{}) error {
 	}
 }
 
+// running returns those of some members that answer under their IDs. A machine that has just been taken away keeps its lease for some seconds.
+func (c *custody) running(ctx context.Context, members []coord.Member) []coord.Member {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	ids := make([]string, len(members))
+	var asks sync.WaitGroup
+	for i, m := range members {
+		asks.Go(func() { ids[i], _ = peer.CallJSON[struct{}, string](ctx, c.Peer, m.Addr, idPath, struct{}{}) }) // a failure gives none
+	}
+	asks.Wait()
+	return slices.DeleteFunc(slices.Clone(members), func(m coord.Member) bool { return !slices.Contains(ids, m.ID) })
+}
+
 // Duties is what a group still needs a member for. The member is drained when there are none.
 type Duties struct {
 	Partitions int
@@ -201,7 +218,7 @@ func (d Duties) String() string {
 }
 
 // duties judges the departure of the member called name.
-func (c *custody) duties(ctx context.Context, name string, how func(survey, coord.Member) departure) (m coord.Member, d Duties, _ error) {
+func (c *custody) duties(ctx context.Context, name string, how func(context.Context, survey, coord.Member) departure) (m coord.Member, d Duties, _ error) {
 	s, err := c.survey(ctx, name)
 	i := slices.IndexFunc(s.members, func(m coord.Member) bool { return m.Name == name })
 	if err != nil || i < 0 {
@@ -209,9 +226,10 @@ func (c *custody) duties(ctx context.Context, name string, how func(survey, coor
 	}
 	m = s.members[i]
 	own, listed := s.inventories[m.ID]
+	going := how(ctx, s, m)
 	reading, cancel := context.WithTimeout(ctx, vouchWithin)
 	defer cancel()
-	d = Duties{Files: c.dependents(reading, s, how(s, m)) + own.Unreadable, Unlisted: !listed && m.Lists}
+	d = Duties{Files: c.dependents(reading, s, going) + own.Unreadable, Unlisted: !listed && m.Lists}
 	d.Unproven = d.Files > 0 && reading.Err() != nil
 	return m, d, nil
 }

@@ -283,6 +283,16 @@ func TestANodeThatHasLeftIsRemovedThoughItsHeirHasGoneToo(t *testing.T) {
 	})
 }
 
+// A machine that has just been taken away keeps its lease for some seconds.
+func TestADrainCountsNoCopyOnANodeThatHasJustStopped(t *testing.T) {
+	withHistory(t, []string{"a", "b", "c"}, func(s *site) {
+		s.check(s.mayGo("a", "c"))
+		if s.kill("b"); s.mayGo("a", "c") == nil {
+			t.Error("the node may go, and leave one copy")
+		}
+	})
+}
+
 func TestAnOrdinaryRestartHandsNothingOver(t *testing.T) {
 	withHistory(t, []string{"a", "b", "c"}, func(s *site) {
 		s.kill("c")

@@ -40,7 +40,7 @@ func (e Env) WatchDrains(ctx context.Context, role Role) {
 
 // drainDuties returns what the group still needs a draining member for.
 func (c *custody) drainDuties(ctx context.Context, name string) (Duties, error) {
-	m, d, err := c.duties(ctx, name, survey.drain)
+	m, d, err := c.duties(ctx, name, c.drain)
 	if err != nil {
 		return d, err
 	}
@@ -60,7 +60,7 @@ func (c *custody) forget(ctx context.Context, name string) error {
 		return err
 	}
 	const advice = "Start it, and stop it only once `tracefold drain %[1]s` says that it may go. If its disk is gone for good, run `tracefold forget --accept-loss %[1]s`"
-	switch _, d, err := c.duties(ctx, name, survey.loss); {
+	switch _, d, err := c.duties(ctx, name, loss); {
 	case err != nil:
 		return err
 	case d.Unproven:

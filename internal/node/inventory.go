@@ -134,8 +134,9 @@ func (c *custody) withoutHandedOver(ctx context.Context, groups []unlistedFiles)
 		return groups, err
 	}
 	var left []unlistedFiles
+	going := c.drain(ctx, survey{members: members}, members[i])
 	for _, u := range groups {
-		if s := (survey{members: members, holdings: []holding{u.holding()}}); c.dependents(ctx, s, s.drain(members[i])) > 0 {
+		if c.dependents(ctx, survey{holdings: []holding{u.holding()}}, going) > 0 {
 			left = append(left, u)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 const (
 	drainPath       = "/node/drain"
 	writeOffPath    = "/node/write-off"
+	idPath          = "/node/id"
 	dutiesPath      = "/node/duties"
 	leavePath       = "/node/leave"
 	forgetPath      = "/node/forget"
@@ -34,6 +35,7 @@ func (e *Env) serveMembers() {
 	e.Store.SetAnnounce(e.custody.announce)
 	go e.custody.run(e.Cluster.Context())
 	peer.HandleJSON(e.Peer, inventoryPath, e.custody.serveInventory)
+	peer.HandleJSON(e.Peer, idPath, func(context.Context, struct{}) (string, error) { return e.Cluster.Self().ID, nil })
 	peer.HandleJSON(e.Peer, dutiesPath, e.custody.drainDuties)
 	peer.HandleJSON(e.Peer, drainPath, func(ctx context.Context, r drainRequest) (struct{}, error) {
 		// An operator may run drain to see how far a leaving node has got, which must not end its leaving.
