@@ -18,7 +18,6 @@ package analysis
 
 import (
 	"net/http"
-	"strings"
 
 	"golang.org/x/sync/semaphore"
 
@@ -53,21 +52,19 @@ func New(e *query.Engine) *Server {
 // PageRoutes returns, by name, the routes that the web pages read. They may change in any release.
 func (s *Server) PageRoutes() map[string]api.Handler {
 	return map[string]api.Handler{
-		"status":     s.PageRoute(s.status, ""),
-		"windows":    s.PageRoute(s.windows, ""),
-		"services":   s.PageRoute(s.services, ""),
-		"changes":    s.PageRoute(s.changes, "compare since around around_in"),
-		"series":     s.PageRoute(s.series, ""),
-		"breakdown":  s.PageRoute(s.breakdown, "by"),
-		"trees":      s.PageRoute(s.trees, ""),
-		"attributes": s.PageRoute(s.attributes, ""),
-		"profile":    s.PageRoute(s.profile, "version base_version type"),
-		"keys":       s.PageRoute(s.keys, ""),
-		"values":     s.PageRoute(s.values, "focus_from focus_to key"),
+		"status":     s.PageRoute(s.status),
+		"windows":    s.PageRoute(s.windows),
+		"services":   s.PageRoute(s.services),
+		"changes":    s.PageRoute(s.changes),
+		"series":     s.PageRoute(s.series),
+		"breakdown":  s.PageRoute(s.breakdown),
+		"trees":      s.PageRoute(s.trees),
+		"attributes": s.PageRoute(s.attributes),
+		"profile":    s.PageRoute(s.profile),
+		"keys":       s.PageRoute(s.keys),
+		"values":     s.PageRoute(s.values),
 	}
 }
 
-// PageRoute makes a route of h, which takes the parameters that every page sends and those listed, with spaces between them.
-func (s *Server) PageRoute(h handler, parameters string) api.Handler {
-	return api.JSON(checked(h)).OwnKeys(s.engine).Only(strings.Fields(pageParameters + parameters)...)
-}
+// PageRoute makes a route of h. Package webui says which parameters it takes.
+func (s *Server) PageRoute(h handler) api.Handler { return api.JSON(checked(h)).OwnKeys(s.engine) }

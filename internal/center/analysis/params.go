@@ -12,9 +12,6 @@ import (
 	"tracefold/internal/center/query"
 )
 
-// pageParameters is what a page is about, besides its range, regions and service. It sends them to each of its routes.
-const pageParameters = "where kind operation role base_from base_to "
-
 // checked returns h, which refuses an unknown role, and a range that has only its end.
 func checked(h handler) handler {
 	return func(r *http.Request, f query.Filter) (any, error) {

@@ -48,12 +48,10 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 		handle("ui/"+f.Name(), file(f.Name()))
 	}
 	s, figures := &server{e, a}, analysis.New(e)
-	const search = "errors min_duration max_duration key value empty limit "
 	routes := figures.PageRoutes()
-	routes["traces"], routes["real"] = figures.PageRoute(s.traces, search+"shape"), figures.PageRoute(s.realTraces, search+"refused")
-	routes["trace"] = figures.PageRoute(s.trace, "id key value empty inside")
+	routes["traces"], routes["real"], routes["trace"] = figures.PageRoute(s.traces), figures.PageRoute(s.realTraces), figures.PageRoute(s.trace)
 	for name, route := range routes {
-		handle("ui/api/"+name, api.Answering(e, route))
+		handle("ui/api/"+name, api.Answering(e, route.Taking(parametersOf(name)...)))
 	}
 }
 
