@@ -72,7 +72,7 @@ func TestEveryAnswerAboutAServiceSaysThatItsClockWasBad(t *testing.T) {
 			s.get(fmt.Sprint("/api/traces?limit=1&service=", service, "&start=", during.UnixMicro()), http.StatusOK, &found)
 			check("/api/traces/"+found.Data[0].TraceID, "", during, want)
 		}
-		for range 20 { // until it is rolled up
+		for range 20 { // until it is compacted
 			s.deliver("r1")
 		}
 		for _, path := range []string{"/tracefold/v1/operations", "/api/v1/query?query=sum(increase(traces_span_metrics_calls_total[1h]))"} {

@@ -31,7 +31,7 @@ type budget struct {
 	// Most memory is divided as it is needed, by env.Memory. These parts have fixed bounds.
 	tables int64 // sizes the shards' tables, together; see model.Config
 	frames int64 // new ones, which shards then need not read from the disk
-	// waiting is for chunks and slots' bodies until their commit. More of them go to the disk.
+	// waiting is for chunks and fingerprints until their commit. More of them go to the disk.
 	waiting   int64
 	keysInUse int64 // the shipper's, for answering the center
 	threads   int

@@ -9,7 +9,7 @@ import (
 
 var errTooFast = intake.RegionWide(position.TooFast)
 
-// pace holds a node to its share of the region's Pace.
+// diskLimit holds a node to its share of the region's Pace.
 type diskLimit struct {
 	mu       sync.Mutex
 	all      int64  // spans and profiles that it has admitted

@@ -25,7 +25,7 @@ type pauses struct {
 	mu sync.Mutex
 	// Of the last call. Only the region's time shows a sleep, as a wall clock may just have been set.
 	last   time.Time
-	region int64 // 0 if no cut had been heard
+	region int64 // 0 if no log position had been heard
 	ended  time.Time
 }
 

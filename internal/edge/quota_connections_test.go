@@ -10,6 +10,7 @@ import (
 	"tracefold/internal/edge/intake"
 )
 
+// Edges end each connection after some minutes, and all the senders behind a proxy have one address.
 func TestANewConnectionGetsAsMuchAsTheOthersOfItsHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q rateLimiter

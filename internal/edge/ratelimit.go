@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// quotaDepth is how much of its half a bucket may save up.
+	// bucketDepth is how much of its half a bucket may save up.
 	bucketDepth = 4 * time.Second
 	// A sender with all the traffic needs a full bucket, and one with 2^-rungs of it an empty one.
 	rungs = 12
@@ -25,7 +25,7 @@ const (
 	contestedFor = 10 * time.Second
 )
 
-// quota holds a node to its share of what a region that is behind can take, and divides that fairly.
+// rateLimiter holds a node to its share of what a region that is behind can take, and divides that fairly.
 // Spans and profiles each have a bucket that gets half of it, and what one cannot hold runs over into the other.
 type rateLimiter struct {
 	mu              sync.Mutex

@@ -43,7 +43,7 @@ func (e *Edge) regionTime() time.Time {
 	return time.Unix(0, e.view.Current().Now()).UTC()
 }
 
-// late reports whether work waits that this node may have a part in: a cut, its shards' reading, or a commit.
+// late reports whether work waits that this node may have a part in: a log position, its shards' reading, or a commit.
 func (e *Edge) late() bool {
 	const usual = 3 * position.Every
 	snap := e.view.Current()

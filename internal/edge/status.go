@@ -62,7 +62,7 @@ func (e *Edge) progress() Progress {
 }
 
 func (e *Edge) detail() json.RawMessage {
-	text, _ := json.Marshal(e.progress()) // plain fields
+	text, _ := json.Marshal(e.progress()) // counts-only fields
 	return text
 }
 

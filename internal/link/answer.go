@@ -20,7 +20,7 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// usualCacheBytes is what an answerer keeps in memory, unless it is told. An ask is needed again for each new reserve in its reach, and a reserve for each new ask.
+// usualCacheBytes is what an answerer keeps in memory, unless it is told. An ask is needed again for each new span index in its reach.
 const usualCacheBytes = 192 << 20
 
 // answerer answers the center's asks from the region's reserves, during one term.
@@ -142,7 +142,7 @@ func (a *answerer) search(stored spool.SpanIndex, asks [][]byte, answer *Answer)
 	return err
 }
 
-// Useless reports whether an error in reading a reserve means that no later try can do better.
+// Useless reports whether an error in reading a span index means that no later try can do better.
 func Useless(err error) bool {
 	return errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
 }

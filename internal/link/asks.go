@@ -11,8 +11,9 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// A region keeps the keys of calls that may have crossed a border, and the center asks for those that did.
-// The region polls for a Round, fetches the asks that it names, and sends a Reply.
+// A fragment's parent may be in any region's model, and only that region has the span index that can find it. The center
+// cannot call a region. So the region polls for a Round of lookups, fetches the lists of keys (asks) that it names, and
+// sends a Reply.
 const (
 	routeRound     = "keys/round"
 	routeAsk       = "keys/ask"
@@ -20,8 +21,8 @@ const (
 	routeSpanIndex = "keys/reserve"
 )
 
-// Cursor says how far a region has answered: from the reserves of its windows before
-// its own time, the asks of each region's windows before that one's.
+// Cursor says which lookups a region has answered. It has a time for each region. The answering region has searched its
+// span indexes of the windows before its own time, for the keys from each region's windows before that region's time.
 type Cursor map[string]time.Time
 
 // Round is the work that takes a region from one Cursor to the next.
@@ -71,7 +72,7 @@ type Asker interface {
 	// Ask returns the stitch.Ask of a region's window, which never changes.
 	Ask(ctx context.Context, region string, window time.Time) ([]byte, error)
 	Reply(ctx context.Context, region string, reply *Reply) error
-	// TakeReserve takes over the reserve of a model that was delivered. Replies then say that it is gone.
+	// TakeSpanIndex takes over the reserve of a model that was delivered. Replies then say that it is gone.
 	TakeSpanIndex(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error
 }
 
@@ -115,7 +116,7 @@ func (s *Server) HandleAsks(a Asker) {
 // packedRound has each list of windows as steps in milliseconds, which compress to almost nothing.
 type packedRound struct {
 	Round
-	Steps [][]int64 // of Reserves, and then of Asks in order of region
+	Steps [][]int64 // of SpanIndexes, and then of Asks in order of region
 }
 
 func (r *Round) pack() ([]byte, error) {

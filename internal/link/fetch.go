@@ -31,7 +31,7 @@ func (h fetchHandler) servePart(ctx context.Context, request []byte) ([]byte, er
 	return append(binary.AppendUvarint(nil, uint64(len(b))), part[:min(n, uint64(len(part)))]...), err
 }
 
-// fetch returns what a fetchHandler has, in parts, within the share of the link that a Call has.
+// fetch returns what a fetchHandler has, in parts, within the share of the link that keys have.
 func (l *Lane) fetch(route string, name []byte) ([]byte, error) {
 	size, first, err := l.fetchPart(route, name, 0, firstPart)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 // center, and the first that gets an answer takes over. So a cut of the whole link moves nothing.
 
 const (
-	// reliefKey is empty while the shipper asks, and then has the name of the node that offers.
+	// handoverKey is empty while the shipper asks, and then has the name of the node that offers.
 	handoverKey = "link/relief"
 
 	unreachedLimit = 15 * time.Second // without an answer from any center
@@ -43,7 +43,7 @@ func (t *term) trouble() string {
 	return ""
 }
 
-// awaitRelief returns when this node should give up the role, or ctx ends.
+// awaitHandover returns when this node should give up the role, or ctx ends.
 func (t *term) awaitHandover(ctx context.Context, fence coord.Cond) {
 	asked := true // an earlier shipper may have
 	write := func(op coord.Op) bool {
@@ -89,7 +89,7 @@ func (s *Shipper) follow(ctx context.Context, key string) <-chan coord.Entry {
 	return latest
 }
 
-// offerRelief tries the center whenever the shipper asks, until ctx ends.
+// offerHandover tries the center whenever the shipper asks, until ctx ends.
 func (s *Shipper) offerHandover(ctx context.Context) {
 	asks := s.follow(ctx, handoverKey)
 	var turn <-chan time.Time

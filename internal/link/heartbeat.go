@@ -15,8 +15,8 @@ import (
 const (
 	heartbeatInterval = 2 * time.Second
 
-	// A cut link sends no error, so silence ends a session. Patience grows while
-	// sessions keep ending that way without delivering, as on a very slow link.
+	// A link that is down returns no error, so a session ends after a time of silence. On a very slow link that would
+	// happen again and again. So the time grows while sessions keep ending without a delivery.
 	minPatience, maxPatience = 6 * time.Second, 48 * time.Second
 )
 

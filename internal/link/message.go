@@ -53,7 +53,7 @@ type Node struct {
 	Leaderless bool   `json:"leaderless,omitempty"` // see coord.Cluster.Leaderless
 }
 
-// Parcel is a window as the center gets it.
+// SentWindow is a window as the center gets it.
 type SentWindow struct {
 	spool.Entry
 	Model     []byte // the one of Entry.ModelHash, perhaps without some keys; nil if the region lost every copy
@@ -97,7 +97,7 @@ func packDelivery(headings []heading, payloads [][]byte) ([]byte, error) {
 	return b, err
 }
 
-// completer returns the model of a parcel whose rest is an upload of its own.
+// completer returns the model of a sent window whose rest is an upload of its own.
 type completer func(p *SentWindow, base, names []byte, rest restRef) ([]byte, error)
 
 // unpackDelivery rebuilds a delivery's models. It asks stored for a base that

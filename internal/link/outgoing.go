@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/model"
 )
 
-// A model whose rest has more than splitChunks is sent as two uploads.
+// A model of over a second of the link is streamed if it has more than splitChunks.
 const splitChunks = 4
 
 // outgoing is the rest of a large model. It starts to cross while the difference of the

@@ -31,12 +31,11 @@ func wireBytes(n int) int {
 	return n + (n/packetPayload+2)*packetHeaders
 }
 
-// pacer keeps the bytes on the link in any period under the link's rate.
+// pacer keeps the bytes that cross the link in any period under the link's rate.
 //
-// Spacing out writes is not enough: what is written into a stalled link waits
-// in the kernel and comes out at once when the link heals. So bytes count from
-// when they are written until a whole period after they are known to have
-// arrived. Whichever period they really crossed in, they counted at its end.
+// Spacing out writes is not enough. What is written into a stalled link waits in the kernel, and comes out all at once
+// when the link heals. So bytes count against the rate from when they are written until a whole period after they are
+// known to have arrived. That covers whichever period they really crossed in.
 type pacer struct {
 	smooth *rate.Limiter
 	budget int
@@ -91,8 +90,8 @@ func (p *pacer) admit(n int) bool {
 	return true
 }
 
-// settle says that the bytes taken have arrived, or never will, and that they
-// came to used. Retransmissions are used without being taken.
+// settle reports that the bytes taken from the pacer have arrived, or never will. used is what they really put on the
+// link, which includes retransmissions.
 func (p *pacer) settle(taken, used int) {
 	sentBytes.Add(float64(used))
 	p.mu.Lock()

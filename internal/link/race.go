@@ -15,7 +15,7 @@ import (
 // center node, and then races itself to another. A racer wins only if it is much faster, so a link that is slow for all moves nothing.
 
 const (
-	// raceKey has a challenge, for as long as the shipper waits for an offer in reliefKey.
+	// raceKey has a challenge, for as long as the shipper waits for an offer in handoverKey.
 	raceKey = "link/race"
 
 	// Chunks are timed over slowFor. Once all other nodes of both ends, or mostRacers of each, have lost in turn, the link is taken to be slow for all, for restFor.

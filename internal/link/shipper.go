@@ -64,7 +64,7 @@ type Config struct {
 	Answer bool
 	// CacheBytes is the memory for the asks and reserves that answers need again.
 	CacheBytes int
-	// ReserveRoom, if set, is the bytes that those may take before the oldest are passed to the center.
+	// SpanIndexRoom, if set, is the bytes that those may take before the oldest are passed to the center.
 	SpanIndexRoom func() int64
 	// ReserveLimit, if set, is the bytes past which keys are given up.
 	ReserveLimit func() int64

@@ -38,7 +38,7 @@ const (
 const (
 	kindOK         byte = iota + 16 // body is the result, and n the packets that the center has sent again since its last one
 	kindFailed                      // body is the reason
-	kindNoBase                      // the center lacks a model that the message refers to
+	kindNoBase                      // the center cannot rebuild a model; n is 1 if it only lacks the base
 	kindUnreadable                  // n is the start of a window whose model the center cannot read, and body the cause
 )
 

@@ -73,8 +73,9 @@ func (f *Fitter) Drain(least int, fn func(slot int, part []byte)) {
 	}
 }
 
-// chunk empties a slot's logs into a chunk, for Merger.Add. Only the last has anything in slow, which is the number
-// of pieces, where the slow ones begin, the stretches and the slowness, and in totals, which is the flat cells and the services.
+// chunk empties a slot's logs into a chunk, for Merger.Add. slow and totals are empty except in a window's last chunk.
+// There, slow has the number of pieces, where the slow ones begin, the stretches and the slowness, and totals has the
+// flat cells and the services.
 func (f *Fitter) chunk(slot int, slow, totals []byte) []byte {
 	// The rows that are new to the slot, each after the step from the one before, and then a step of 0.
 	refs, next := f.refs[:0], uint32(0)

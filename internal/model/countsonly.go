@@ -28,14 +28,14 @@ func Guard(fn func() error) (err error) {
 	return fn()
 }
 
-// plainLosses is what a plain service is flagged for.
+// countsOnlyLosses is what a counts-only service is flagged for.
 var countsOnlyLosses = []string{GaveUpShapes, GaveUpJoins, GaveUpStacks, values.GaveUpValues}
 
 func isCountsOnly(plain func(uint64) bool, service uint64) bool {
 	return plain != nil && plain(service)
 }
 
-// addPlain counts the trace at hand flat if all its services are plain, and reports whether it did.
+// addCountsOnly counts the trace at hand flat if all its services are plain, and reports whether it did.
 func (f *Fitter) addCountsOnly(spans []span.Skeleton) bool {
 	if f.CountsOnly == nil || slices.ContainsFunc(spans, func(s span.Skeleton) bool { return !f.CountsOnly(s.Service) }) {
 		return false

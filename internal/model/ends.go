@@ -39,7 +39,7 @@ type Boundary struct {
 	Caller *span.Row
 }
 
-// Role is what a Cut's span is to its join. It is stored.
+// Role is what a Boundary's span is to its join. It is stored.
 type Role uint8
 
 // The roles. The first two are callers. The next four after Below are for servers that share their clients' ids.
@@ -334,12 +334,12 @@ func (f *endFinder) addBelow(c Boundary, root uint32) {
 	}
 }
 
-// deal returns a duration of a path in the block at hand.
+// assign returns a duration of a path in the block at hand.
 func (f *endFinder) assign(path int32) uint16 {
 	return f.unpacked.Grid(path).Index(f.cells[path].next())
 }
 
-// dealing gives out the buckets of a cell's spans, each once.
+// assigning gives out the buckets of a cell's spans, each once.
 type dealing struct {
 	bins     []group.Bin
 	assigned uint32 // of the first
@@ -361,7 +361,7 @@ func (d *dealing) next() uint16 {
 	return d.bins[0].Bucket
 }
 
-// topBuckets deals the durations of a block's top spans to its pieces, which rise within each run.
+// topBuckets assigns the durations of a block's top spans to its pieces, which rise within each run.
 func topBuckets(g *group.Group, b *group.Block) []uint16 {
 	type ranked struct {
 		piece int

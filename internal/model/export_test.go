@@ -15,7 +15,7 @@ func Reseal(file []byte) {
 	copy(file, fileFormat.Wrap(nil, binary.LittleEndian.AppendUint32(header, codec.Checksum(file[headerBytes:][:size]))))
 }
 
-// CompareGuide returns an error unless each group reads from the guide as it decodes from its chunk.
+// CompareQueryIndex returns an error unless each group reads from the query index as it decodes from its chunk.
 func (m *Model) CompareQueryIndex() error {
 	u, err := m.newUnpacker()
 	if err != nil {

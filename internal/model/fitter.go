@@ -46,7 +46,7 @@ const maxTrace = 1 << 20
 
 // Fitter builds one shard's partial model of one window. It is not safe for concurrent use.
 type Fitter struct {
-	// Plain, if set, chooses plain services by their hash.
+	// CountsOnly, if set, chooses plain services by their hash.
 	CountsOnly func(service uint64) bool
 
 	cfg       Config

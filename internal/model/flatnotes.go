@@ -128,7 +128,7 @@ func (g graph) followFlat(cells *flat.Table, pairs []flat.Call, fn func(pair fla
 	}
 }
 
-// deal takes n durations out of a histogram, evenly by rank, and calls fn with each bucket that gave any.
+// assign takes n durations out of a histogram, evenly by rank, and calls fn with each bucket that gave any.
 func assign(h hist.Histogram, n uint64, fn func(index uint16, count uint64)) {
 	all, seen, dealt := h.Count(), uint64(0), uint64(0)
 	for i := 0; i < len(h) && dealt < n; i++ {

@@ -6,7 +6,7 @@ import (
 	"tracefold/internal/model/values"
 )
 
-// treeRung is how much is kept of the trees that a service starts.
+// treeLevel is how much is kept of the trees that a service starts.
 type treeLevel int
 
 // From treesRepeated on, the spans of rare shapes are counted flat.
@@ -14,7 +14,7 @@ const (
 	treesBanded treeLevel = iota // everything
 	treesWhole                   // every shape, but no bands
 	treesRepeated
-	treesCommon // and only an eighth of the keys of cut edges
+	treesCommon // and only an eighth of the keys of split edges
 	treesTypical
 	treesNone
 	treeLevels
@@ -26,7 +26,7 @@ func (r treeLevel) keeps(count uint32, failed bool) bool {
 	return r < treesNone && count >= least[r][bit(failed)]
 }
 
-// fewerShapes returns the next rung that gives up shapes.
+// fewerShapes returns the next level that gives up shapes.
 func (r treeLevel) fewerShapes() treeLevel { return max(r+1, treesRepeated) }
 
 // step is one step of the ladder that a service goes down when bytes are short.

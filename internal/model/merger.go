@@ -24,7 +24,7 @@ import (
 
 // Merger merges one key range of all shards' partial models. It is not safe for concurrent use.
 type Merger struct {
-	// Plain, if set, chooses plain services by their hash.
+	// CountsOnly, if set, chooses plain services by their hash.
 	CountsOnly func(service uint64) bool
 	// Parts is what was added, by shard. Offer lets go of the trees, names and values that it has read from them,
 	// and only a plan that coarsens something reads them again. So they may be taken away until Encode asks for them.
@@ -78,7 +78,7 @@ type owned struct {
 	values *values.Counted           // at step 0
 }
 
-// storedRows is a service's rows at one level, as its shelf and its account have them.
+// storedRows is a service's rows at one level, as its service range and its account have them.
 type storedRows struct {
 	*names.Stored
 	account account

@@ -26,7 +26,7 @@ type note struct {
 	inEdge      bool
 	failed      bool // see Edge
 	orphan      bool // likewise
-	guessed     bool // its count or durations are dealt from a flat cell
+	guessed     bool // its count or durations are assigned from a flat cell
 }
 
 // noteLog is the notes of a chunk, or of the flat cells.

@@ -117,7 +117,7 @@ func (l *lazy[T]) get(build func() (T, error)) (T, error) {
 
 func corrupt(what string) error { return fmt.Errorf("%w: %s in a model", codec.ErrCorrupt, what) }
 
-// Open checks a whole file, which has no guide, and reads its summary. It keeps file.
+// Open checks a whole file, which has no query index, and reads its summary. It keeps file.
 func Open(file []byte) (*Model, error) {
 	m, err := OpenAt(int64(len(file)), inMemory(file).read)
 	if err != nil {
@@ -129,7 +129,7 @@ func Open(file []byte) (*Model, error) {
 	return m, m.verify()
 }
 
-// Bare returns a file without the guide that may follow it.
+// Bare returns a file without the query index that may follow it.
 func Bare(file []byte) ([]byte, error) {
 	m, err := OpenAt(int64(len(file)), inMemory(file).read)
 	if err != nil {

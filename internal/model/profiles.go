@@ -39,7 +39,7 @@ func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series
 	return nil
 }
 
-// largeProfile is the size of a service's coded stacks from which the guide has
+// largeProfile is the size of a service's coded stacks from which the query index has
 // them too. Busy services, whose stacks are whole, are above it.
 const largeProfile = 4 << 10
 
@@ -68,7 +68,7 @@ func (s *Service) profiles() ([]*stacks.Series, error) {
 	return all, in.Err()
 }
 
-// quickProfiles is a service's series as the guide holds them.
+// quickProfiles is a service's series as the query index holds them.
 type quickProfiles struct {
 	service string
 	series  []byte

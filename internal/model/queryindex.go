@@ -25,7 +25,7 @@ var queryIndexFormat = codec.Format{Name: "model's guide", Magic: "TFMG", Versio
 
 var compressor, decompressor = codec.Zstd(zstd.SpeedFastest, 1<<18, 1<<30)
 
-// guide is what a guide's index says.
+// queryIndex is what a guide's index says.
 type queryIndex struct {
 	file
 	catalogBlob, claimBlob, takenBlob blob

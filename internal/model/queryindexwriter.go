@@ -50,7 +50,7 @@ func (c *packedChunk) add(g *unpacked, places *placer) {
 	}
 }
 
-// guideWriter makes a guide from a model's chunks, which come in order.
+// queryIndexWriter makes a guide from a model's chunks, which come in order.
 type queryIndexWriter struct {
 	graph
 	places    *placer

@@ -83,13 +83,13 @@ func (w *withheld) endPage() {
 	}
 }
 
-// parts returns what reserveWriter.add reads.
+// parts returns what spanIndexWriter.add reads.
 func (w *withheld) parts() [][]byte {
 	w.endPage()
 	return slices.Concat(sized(w.prefixes), sized(w.pages), sized(w.index), [][]byte{binary.AppendUvarint(nil, uint64(w.staying))})
 }
 
-// reserveWriter joins the slots' parts of a Reserve, and copies none of them.
+// spanIndexWriter joins the slots' parts of a Reserve, and copies none of them.
 type spanIndexWriter struct {
 	prefixes, pages scratch.Content
 	prefixSum       uint32

@@ -17,7 +17,7 @@ import (
 	"tracefold/internal/span/redact"
 )
 
-// shelfRef is what the index says of a range's services.
+// serviceRangeRef is what the index says of a range's services.
 type serviceRangeRef struct {
 	directory      blob
 	offset, size   int64 // of the blobs that the directory names

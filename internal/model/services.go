@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/model/values"
 )
 
-// A shelf is the part of a file that holds one range's services: a directory,
+// A service range is the part of a file that holds one range's services: a directory,
 // and the blobs that it refers to. The range's Merger makes it whole.
 type serviceRange struct {
 	directory, blobs []byte

@@ -33,7 +33,7 @@ type Sum struct {
 type Tally struct {
 	Ends     Ends
 	Services []*Service // those that have rows
-	// Guide finishes the guide, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
+	// QueryIndex finishes the guide, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
 	QueryIndex func() ([]byte, error)
 
 	graph

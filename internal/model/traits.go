@@ -123,7 +123,7 @@ func (p *placer) arrange() (all []arrangement, _ error) {
 	return slices.DeleteFunc(all, func(a arrangement) bool { return a.cards == nil }), err
 }
 
-// Arranged reports whether traits decide any of the model's cards.
+// Arranged reports whether trees decide any of the model's tuples.
 func (m *Model) Arranged() (bool, error) {
 	x, err := m.openQueryIndex()
 	return err == nil && len(x.arrangements) > 0, err

@@ -178,8 +178,8 @@ func (t *trees) costOf(service uint64) *treeCost {
 	return t.services[service]
 }
 
-// payer returns the service that makes most of a group's trees new shapes, if there is one.
-// The trees that reach it count against it, so that it cannot get its callers coarsened.
+// chargedService returns the service that causes most of a group's distinct shapes, if there is one. The bytes of the
+// trees that reach it are charged to it, so that it is coarsened and its callers are not.
 func (c *counter) chargedService(g *group.Group) (service uint64, ok bool) {
 	const many = 8
 	shapes := 0

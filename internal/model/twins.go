@@ -59,7 +59,7 @@ func (f *endFinder) addStrays(client *Boundary, shape uint32) {
 	}
 }
 
-// cardOf returns a duration of a path in the block at hand, by a piece's rank there. It does not depend on which other anchors have come.
+// tupleOf returns a duration of a path in the block at hand, by a piece's rank there. It does not depend on which other anchors have come.
 func (f *endFinder) tupleOf(piece uint32, path int32) uint16 {
 	at := slices.IndexFunc(f.block.Cells, func(c group.Cell) bool { return c.Path == path })
 	cell := &f.block.Cells[at]

@@ -134,7 +134,7 @@ func (m *Model) Values(service string) (values.Reader, []*span.Row, error) {
 }
 
 // Place says that a path's spans in one band have the ordinals from First on, block after block.
-// A span's band and ordinal decide its values. See values.Seat.
+// A span's band and ordinal decide its values. See values.Recipient.
 type Place struct{ Band, First uint32 }
 
 // CountBands adds the spans of a cell of a class to their bands' counts.

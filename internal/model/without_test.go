@@ -159,7 +159,7 @@ func tally(t *testing.T, file []byte) map[[2]string]float64 {
 	return counts
 }
 
-// Such a model's values are dealt by chance, so the regenerated ones cannot be compared.
+// Such a model's values are assigned by chance, so the regenerated ones cannot be compared.
 func TestAModelOfVersion2LosesAKeyToo(t *testing.T) {
 	file, err := os.ReadFile("../../test/testdata/frozen/file.model")
 	if err != nil {

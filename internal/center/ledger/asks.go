@@ -146,8 +146,8 @@ func (r *Region) silent() bool {
 	return r.Heartbeat != nil && r.now().Sub(r.Heartbeat.At) > 20*time.Second
 }
 
-// Round implements link.Asker. A round costs about as much for one region's ask as for all, so
-// it waits up to a sixth of a window for those that are in touch and one window behind.
+// Round implements link.Asker. A round costs a region about as much for one other region's keys as for those of all. So
+// it waits up to a sixth of a window for the regions that are connected and one window behind.
 func (l *Ledger) Round(ctx context.Context, region string) (*link.Round, error) {
 	v, err := l.View(ctx)
 	for timeout, held := time.After(roundWait), false; err == nil; v, err = l.Cached(), ctx.Err() {

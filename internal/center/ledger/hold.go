@@ -18,7 +18,7 @@ import (
 // patience is how far behind a region may be, and still have others' keys kept for it.
 const patience = 48 * time.Hour
 
-// awaited returns the first window, of any region, whose fragments have yet to meet r's reserves.
+// awaited returns the first window, of any region, whose fragments have yet to meet r's span indexes.
 func (v *View) awaited(r *Region) time.Time {
 	first := r.Next
 	if open, due := v.unanswered(r); due {
@@ -36,7 +36,7 @@ func (v *View) awaited(r *Region) time.Time {
 	return first
 }
 
-// heldFrom returns the first of r's windows whose model a join may still need.
+// retainedFrom returns the first of r's windows whose model a join may still need.
 func (v *View) retainedFrom(r *Region) time.Time {
 	unjoined, _ := r.firstUnjoined(r)
 	return clock.Earlier(v.awaited(r), unjoined).Add(-r.reach())
@@ -74,7 +74,7 @@ func (r *Record) letGo() {
 	}
 }
 
-// TakeReserve implements link.Asker.
+// TakeSpanIndex implements link.Asker.
 func (l *Ledger) TakeSpanIndex(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error {
 	var staged coord.Op
 	var stored File

@@ -35,8 +35,8 @@ const (
 	joinHops = 3
 )
 
-// joinedUpTo says how far a region's ends have been joined: those of its models
-// before its own time, with the ends of each region's models before that one's.
+// joinedUpTo says which of a region's calls have been joined. It has a time for each region. The region's models before
+// its own time have been joined with each region's models before that region's time.
 type joinedUpTo map[string]time.Time
 
 func (r *Record) hasEnds() bool { return r.Sums.Callers+r.Sums.Callees > 0 || r.Withheld }

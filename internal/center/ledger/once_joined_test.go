@@ -7,7 +7,7 @@ import (
 	"tracefold/internal/link"
 )
 
-// The third window has found a parent in the reserve of the second, and the keeper has yet to take that in.
+// The third window has found a parent in the span index of the second, and the keeper has yet to take that in.
 func TestAnAnswerForAnEarlierWindowTakesNoWindowFromAGraph(t *testing.T) {
 	at := func(minute int) time.Time { return time.Unix(60*int64(minute), 0) }
 	r := newRegion("r1", Config{})

@@ -24,7 +24,7 @@ func (p *Piece) Keep(window time.Time) bool {
 	return ok || p.Record == nil
 }
 
-// Windows returns the windows to keep of a model's piece, in order.
+// Windows returns the windows to keep of a record's piece, in order.
 func (p *Piece) Windows() []time.Time { return p.windows }
 
 // Pieces returns the sums that add up to the windows shown in an aligned range,

@@ -93,7 +93,7 @@ type Horizon struct {
 	Repairs int       `json:",omitempty"` // files that were found lost
 }
 
-// Pulse is a region's last heartbeat.
+// Heartbeat is a region's last heartbeat.
 type Heartbeat struct {
 	At     time.Time   `json:"at"`
 	Center string      `json:"center"`
@@ -183,7 +183,7 @@ type Record struct {
 	LastAnswer uint32 `json:",omitempty"`
 	// Parents has those that the keeper found for the model's claims.
 	Parents File `json:",omitzero"`
-	// Held is the model once it has expired, and Reserve the reserve if the region passed it on. Both stay only while joins may need them.
+	// Retained is the model once it has expired, and Reserve the reserve if the region passed it on. Both stay only while joins may need them.
 	Retained  File `json:"Held,omitzero"`
 	SpanIndex File `json:"Reserve,omitzero"`
 

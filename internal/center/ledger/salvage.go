@@ -61,14 +61,14 @@ func readLabel(b []byte) (lab label, err error) {
 	return lab, err
 }
 
-// remains is the nameless files of one window.
+// orphanFiles is the nameless files of one window.
 type orphanFiles struct {
 	label       // of the sums, if they are there
 	model, sums *store.Orphan
 	beside      []nameless
 }
 
-// groupRemains groups a region's orphans by the entry that they are of.
+// groupOrphanFiles groups a region's orphans by the entry that they are of.
 func groupOrphanFiles(region string, orphans []store.Orphan) (all []*orphanFiles) {
 	byHash, beside := map[string]*orphanFiles{}, map[string][]nameless{}
 	for _, o := range orphans {
@@ -102,7 +102,7 @@ func groupOrphanFiles(region string, orphans []store.Orphan) (all []*orphanFiles
 	return all
 }
 
-// remainsOf returns the remains of the windows past a region's last, in order. Any unconfirmed delivery may
+// orphanFilesOf returns the remains of the windows past a region's last, in order. Any unconfirmed delivery may
 // have left some, so it returns only those that are known to be confirmed, or never to come again
 // since the region goes on with an entry of another history. That entry is next, which may be nil.
 // Labels tell that only to a ledger that has nothing of the region, or whose last window one of
@@ -158,7 +158,7 @@ func (l *Ledger) salvage(ctx context.Context, region string, next *spool.Entry) 
 	return nil
 }
 
-// applyRemains applies as many of windows as fit one transaction, if r is still the latest.
+// applyOrphanFiles applies as many of windows as fit one transaction, if r is still the latest.
 func (l *Ledger) applyOrphanFiles(ctx context.Context, r *Region, windows []*orphanFiles) (err error) {
 	arrivals := make([]*arrival, len(windows))
 	for i, w := range windows {

@@ -15,7 +15,7 @@ import (
 // maxNotes is the most notes kept in one record. Past it the oldest are joined.
 const maxNotes = 16
 
-// booking turns arrivals into one transaction. It does no I/O.
+// transaction turns arrivals into one transaction. It does no I/O.
 type transaction struct {
 	change
 	before *Region

@@ -14,7 +14,7 @@ import (
 // Joined returns the end of r's windows whose calls wait for no model to be delivered or joined.
 func (v *View) Joined(r *Region) time.Time { return v.joinedButBefore(r, time.Time{}) }
 
-// OnceJoined is Joined, but does not go back while the keeper takes in the parents that a new window has found in earlier ones.
+// OnceJoined is Joined, but does not go back while the region's owner takes in the parents that a new window has found in earlier ones.
 func (v *View) OnceJoined(r *Region) time.Time {
 	var newest time.Time
 	for _, other := range v.Regions {
@@ -23,7 +23,7 @@ func (v *View) OnceJoined(r *Region) time.Time {
 	return v.joinedButBefore(r, newest)
 }
 
-// joinedButBefore is Joined, but answers that wait for the keeper hold back no window before a time.
+// joinedButBefore is Joined, but answers that wait for the region's owner hold back no window before a time.
 func (v *View) joinedButBefore(r *Region, t time.Time) time.Time {
 	start := r.Next
 	for _, other := range v.Regions {

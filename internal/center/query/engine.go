@@ -120,7 +120,7 @@ type selection struct {
 
 type snapshotKey struct{}
 
-// OneMoment returns a context whose queries share a moment of the ledger, no earlier than
+// OneSnapshot returns a context whose queries share a moment of the ledger, no earlier than
 // the first of them. Making sure of one takes a round trip to the node's peers.
 func OneSnapshot(ctx context.Context) context.Context {
 	return context.WithValue(ctx, snapshotKey{}, new(atomic.Pointer[ledger.View]))

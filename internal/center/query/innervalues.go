@@ -9,8 +9,8 @@ import (
 	"tracefold/internal/span"
 )
 
-// innerValues works out, from a model's shapes, the values that nested spans give to a filter's requests.
-// A filter chooses a request by its outer span, so it need not take the nested one.
+// innerValues works out, from a model's shapes, which values a filter's requests get from the spans nested in them. A
+// filter selects a request by its outer span, so the nested span need not pass the filter itself.
 type innerValues struct {
 	*keyReader
 	has      func(window time.Time) bool // the windows that the keyReader counts
@@ -68,8 +68,9 @@ func (v *innerValues) add(ctx context.Context, m Model, service string, found *M
 	return nil
 }
 
-// countOnce scales the values down to the requests that have them, if each has the same number of spans that stand for it.
-// Otherwise nothing says which values are of the requests with more, so each count stays an upper bound.
+// countOnce turns counts of nested spans into counts of requests. It can do so only if every request has the same number
+// of such spans. Otherwise the model does not say which values belong to the requests with more, and each count stays an
+// upper bound.
 func (v *innerValues) countOnce(found *ModelValues, spans innerSpans) {
 	valued := sumOf(found.Values).Spans
 	requests := spans.requests + valued - min(valued, spans.standing) // the shapes do not show flat spans

@@ -291,8 +291,9 @@ func (e *Engine) hasOpenCalls(ctx context.Context, sc scope, q SumsQuery, u *usa
 	}), cmp.Or(allErr, err)
 }
 
-// flagNesting flags the requests served of each service that lost a fragment's key. That fragment may have
-// lain between two of its requests in other models, which have no flag of their own. In other windows those are in or under unjoined fragments.
+// flagNesting marks the requests served by each service that lost a fragment's key. The fragment may have linked two of
+// the service's requests in other models, of which one is then nested in the other. Those models have no mark of their
+// own. In other windows, such requests are in or under fragments that were not joined.
 func (e *Engine) flagNesting(ctx context.Context, scopes []scope, q SumsQuery, all []*Series) error {
 	lost, a := flagSet{}, &adder{SumsQuery: q}
 	for _, sc := range scopes {

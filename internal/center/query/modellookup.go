@@ -13,7 +13,7 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// shelf is the regen.Shelf of one moment of the ledger. It opens models as traces lead to them.
+// modelLookup is the regen.Shelf of one moment of the ledger. It opens models as traces lead to them.
 type modelLookup struct {
 	engine  *Engine
 	ctx     context.Context

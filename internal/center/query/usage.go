@@ -20,7 +20,7 @@ type usage struct {
 	turn   chan struct{} // of which it holds a slot
 }
 
-// admit waits for a turn to read models, or the sums of many services. So such queries
+// admit waits for a turn to read models. So such queries
 // take no more memory with more operators. Those about one service never wait for the others.
 func (s *selection) admit(ctx context.Context) error {
 	if s.Service != "" {
@@ -123,7 +123,7 @@ func Room(ctx context.Context) int64 {
 	return math.MaxInt64
 }
 
-// Held is the memory of work that learns its size as it goes, such as putting a real trace together.
+// Reservation is the memory of work that learns its size as it goes, such as putting a real trace together.
 // It counts with all queries', for at most one query's limit. It is safe for concurrent use.
 type Reservation struct {
 	mu    sync.Mutex
@@ -133,7 +133,7 @@ type Reservation struct {
 	sure  bool  // see HoldInTurn
 }
 
-// Hold returns a Held on the engine of a request, which it may outlast. Outside a request it counts nothing, like a nil one.
+// Hold returns a Reservation on the engine of a request, which it may outlast. Outside a request it counts nothing, like a nil one.
 func Hold(ctx context.Context) *Reservation {
 	if u, ok := ctx.Value(answeringKey{}).(*usage); ok {
 		return &Reservation{usage: usage{engine: u.engine}}

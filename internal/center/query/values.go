@@ -22,7 +22,7 @@ type ValueCounts struct {
 // ModelValues is the counts that one model has for one window. Those of a model from before version 5 include its late and early spans.
 type ModelValues struct {
 	Region string
-	Start  time.Time // of the window
+	Start  time.Time // of the window, or of the period if its models have expired
 	// Values is by text. Values that were not kept are under their placeholder.
 	Values map[string]ValueCount
 	Absent ValueCount // the spans without the key

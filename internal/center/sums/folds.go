@@ -75,8 +75,7 @@ func (s Source) rows(x *Index, t Table, service string) ([]byte, error) {
 	return x.Unpack(t, s.Data[x.Offset(t, i):x.Offset(t, i+1)])
 }
 
-// shortfall is what the sources of a roll-up may have folded away of one service. A roll-up cannot
-// tell later which source had a name, so it flags the rows that any may have been short of.
+// shortfall is what the sources may have folded away of one service in one step. See Catch.
 type shortfall struct {
 	whole bool
 	folds []Folds

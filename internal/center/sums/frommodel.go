@@ -290,7 +290,7 @@ func (g *group) add(k windowKey, v *Value, s *scratch) {
 	}
 }
 
-// pile is some values. Their histograms wait, to be added up all at once.
+// accumulator is some values. Their histograms wait, to be added up all at once.
 type accumulator struct {
 	value Value
 	parts []hist.Histogram
@@ -314,7 +314,7 @@ type scratch struct {
 	lastCall  Dimensions
 }
 
-// sum returns the pile's sum, which is valid until s is used again.
+// sum returns the accumulator's sum, which is valid until s is used again.
 func (p *accumulator) sum(s *scratch) *Value {
 	if len(p.parts) == 1 {
 		p.value.Durations = p.parts[0]

@@ -9,7 +9,7 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// Cuts is all the ends of one model.
+// Boundaries is all the ends of one model.
 type Boundaries struct{ Callees, Callers, Answers *Ends }
 
 func (c Boundaries) lists() [3]*Ends { return [...]*Ends{c.Callees, c.Callers, c.Answers} }
@@ -298,8 +298,8 @@ func (g *gathering) search(p *Party) error {
 	return g.follow(p, cuts, groups)
 }
 
-// deckSample is how many of a deck's earlier callers a step takes in again. Nearly all that came from a
-// reserve were joined, and one is enough: if their callees differed, an earlier step has flagged them.
+// poolSample is how many of a pool's earlier callers a step takes in again. Nearly all that came from a
+// span index were joined, and one is enough: if their callees differed, an earlier step has flagged them.
 const poolSample = 16
 
 // sample wants so many earlier keys of each of some decks, so that the step sees whether their durations go to several services.

@@ -32,7 +32,7 @@ type spanRow struct {
 	Key
 }
 
-// likeCalls is about the open calls of one deck.
+// likeCalls is about the open calls of one pool.
 type likeCalls struct {
 	caller          node
 	operation, peer string
@@ -155,13 +155,13 @@ func (j *Joins) addCall(e *end, from node, more Dimensions, failed, coarsened bo
 	j.calls.add(edge{e.window, from, e.node, more, failure(failed, e.Failed) | ofTopic(e.Span.OfTopic()) | marks}, &v)
 }
 
-// dealt reports whether the duration that an open call was dealt may be that of a call to another service than its callee.
+// assigned reports whether the duration that an open call was assigned may be that of a call to another service than its callee.
 func (j *Joins) assigned(open, callee *end) bool {
 	meant := open.target.kind != ToService || open.target.name == "" || open.target.name == callee.name
 	return open.mixed || open.varied && !meant || j.shared(open)
 }
 
-// shared reports whether the step has seen several services answer the calls of an open call's deck, and their durations differ.
+// shared reports whether the step has seen several services answer the calls of an open call's pool, and their durations differ.
 func (j *Joins) shared(open *end) bool {
 	return open.varied && len(j.callees[open.like()]) > 1
 }

@@ -20,7 +20,7 @@ var (
 	answersFormat = codec.Format{Name: "list of answered calls", Magic: "TFCA", Version: 1}
 )
 
-// deck is the open calls of one row, status and window, as they were counted. Each that
+// pool is the open calls of one row, status and window, as they were counted. Each that
 // gets a key is dealt one of their durations, which is withdrawn if the call is joined.
 type pool struct {
 	target    node
@@ -33,14 +33,14 @@ type pool struct {
 	step uint64
 }
 
-// decks is a model's decks, by deckOf.
+// pools is a model's pools, by poolOf.
 type pools map[uint64]*pool
 
 func poolOf(e model.End) uint64 {
 	return stitch.Mix(stitch.Mix(e.Row.Hash+uint64(e.Status)) + uint64(e.Window.UnixMilli()))
 }
 
-// deal returns a cut's duration: of those that are left, the nearest to its own, or else to the next card.
+// assign returns a cut's duration: of those that are left, the nearest to its own, or else to the next card.
 func (d *pool) assign(c *model.Boundary) uint16 {
 	if d.left == nil {
 		d.left = slices.Clone(d.durations)
@@ -72,7 +72,7 @@ func (d *pool) take(wanted uint16) uint16 {
 	return index
 }
 
-// card returns the nth duration. Steps of about the golden ratio spread any number of them evenly, and come to each once.
+// duration returns the nth duration. Steps of about the golden ratio spread any number of them evenly, and come to each once.
 func (d *pool) duration(n uint64) uint16 {
 	if d.ends == nil {
 		var count uint64

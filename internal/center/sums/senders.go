@@ -104,7 +104,7 @@ func (s *sender) share(a *model.Adder, target node) []callee {
 	return callees
 }
 
-// deal shares the durations that the model does not tie to a callee, in proportion to the calls that still lack theirs.
+// assign shares the durations that the model does not tie to a callee, in proportion to the calls that still lack theirs.
 func assign(callees []callee, rest hist.Histogram, target node) {
 	var open, answers uint64 // the latter is more than the spans if one has several children
 	var one *node

@@ -36,7 +36,7 @@ const (
 	misplaced               // it shares its id with a span of another piece, without which spans were linked wrongly
 )
 
-// groupID is a model.Cut's Group in its model.
+// groupID is a model.Boundary's Group in its model.
 type groupID struct {
 	party *Party
 	group uint64

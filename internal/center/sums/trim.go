@@ -2,7 +2,7 @@ package sums
 
 import "time"
 
-// From returns a file with only the rows of f whose windows do not begin before first. It has no cut calls.
+// From returns a file with only the rows of f whose windows do not begin before first. It has no split calls.
 func From(f File, first time.Time) (File, error) {
 	x, err := f.index()
 	if err != nil {

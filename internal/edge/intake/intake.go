@@ -28,7 +28,8 @@ const (
 
 	// requestTimeout ends a request whose sender has stalled.
 	requestTimeout = 30 * time.Second
-	// retryAfter spreads an SDK's six tries over its 10 s. With a longer hint than the time that it has left, it drops the batch.
+	// retryAfter is the pause that a refused sender is told to make. It spreads an SDK's six tries over its 10 s. An SDK
+	// drops its batch if the pause is longer than the time that it has left.
 	retryAfter = 2 * time.Second
 )
 

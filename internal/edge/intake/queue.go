@@ -9,15 +9,16 @@ import (
 const (
 	// mostWait is the longest queue that a request may join. Senders give up after 5 to 10 s, and the work would be wasted.
 	mostWait = 2 * time.Second
-	// longWait for a turn makes it the edge's fault if the sender gives up. One that hangs up sooner was not pushed back,
-	// as when a node that was paused or cut off finds hundreds of requests that were sent elsewhere long ago.
+	// If a sender gives up after waiting longWait in the queue, that counts as push-back. If it hangs up sooner, it does
+	// not: a node that was paused or cut off finds hundreds of requests whose senders went elsewhere long ago.
 	longWait = mostWait / 2
-	// longTurn is how long a request may keep its place, if it is made of parts. Its size does not say what they cost.
+	// longTurn is how long a request of several parts may be decoded before it lets others go first. Its size does not
+	// say what its parts cost.
 	longTurn = mostWait / 8
 )
 
-// queue has a place for each request that is being decoded. That bounds the memory that is in use
-// before its amount is known. Spans and profiles have one each, so neither waits for the other.
+// queue limits how many requests are decoded at once. Decoding uses memory before its amount is known, so the budget
+// cannot bound it. Spans and profiles have a queue each, so neither waits for the other.
 type queue struct {
 	places  chan struct{}
 	waiting atomic.Int64
@@ -41,7 +42,7 @@ func (q *queue) run(ctx context.Context, fn func(*turn) error) error {
 	return fn(t)
 }
 
-// A turn is a request's hold on a place.
+// A turn is a request's permission to be decoded.
 type turn struct {
 	*queue
 	ctx   context.Context

@@ -13,7 +13,7 @@ import (
 type worker struct {
 	node, session, addr string
 	cores               int
-	threads             int     // how many tenures it wants, as each runs on one core
+	threads             int     // how many assignments it wants, as each runs on one core
 	busy                float64 // the part of their time that its shards need
 	restarts            int     // lately
 }
@@ -78,14 +78,15 @@ func adopt(st *position.State, live func(session string) bool, workers []worker)
 }
 
 // steady returns the workers that can be expected to live through a replay. A node that keeps crashing has no partitions
-// after each start, and would else always get the next. When nodes restart in turn, none is two restarts ahead of most.
+// after each start, so it would otherwise be the first to get more. It is known by having restarted twice more than most
+// nodes, which never happens in a rolling restart.
 func steady(workers []worker) []worker {
 	sorted := slices.SortedFunc(slices.Values(workers), func(a, b worker) int { return cmp.Compare(a.restarts, b.restarts) })
 	usual := sorted[(len(sorted)-1)/2].restarts
 	return slices.DeleteFunc(slices.Clone(workers), func(w worker) bool { return w.restarts >= usual+2 })
 }
 
-// reissue gives the chosen tenures new ids, so that their workers start again. It reports whether there were any.
+// reissue gives the chosen assignments new ids, so that their workers start again. It reports whether there were any.
 func reissue(st *position.State, chosen func(position.Assignment) bool) bool {
 	st.Assignments = slices.Clone(st.Assignments)
 	issued := st.Issued
@@ -98,14 +99,15 @@ func reissue(st *position.State, chosen func(position.Assignment) bool) bool {
 	return st.Issued > issued
 }
 
-// replaceFailed reissues the tenures whose workers have failed, with more services plain if their data was to blame.
-// It reports whether there were any.
+// replaceFailed reissues the assignments whose workers have failed. If a service's data caused the failure, that service
+// becomes counts-only. It reports whether it reissued any.
 func replaceFailed(st *position.State, failed []shard.Failure) bool {
 	ofDisks := reissue(st, func(t position.Assignment) bool {
 		return slices.ContainsFunc(failed, func(f shard.Failure) bool { return f.Assignment == t.ID && f.Disk })
 	})
 	p := *cmp.Or(st.CountsOnly, new(position.CountsOnly))
-	// Each round costs a replay. So a failure that names no service, or follows too many, makes all plain.
+	// Each round costs a replay. So if a failure names no service, or there have been too many rounds, all services
+	// become counts-only.
 	const mostRounds = 3
 	all := st.CountsOnly != nil && len(p.Services) == 0 || p.Round >= mostRounds
 	replaced := reissue(st, func(t position.Assignment) bool {

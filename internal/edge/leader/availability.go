@@ -138,7 +138,7 @@ func (w *AvailabilityLog) Idle() time.Duration {
 }
 
 // MayHaveSlept reports whether the wall clock has just jumped ahead. The monotonic clock does not count a sleep,
-// so until a cut records the jump, the node cannot tell the region's time.
+// so until a log position records the jump, the node cannot tell the region's time.
 func (w *AvailabilityLog) MayHaveSlept() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -11,7 +11,8 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// standIn has their checkpoints stand in for the tenures whose nodes are gone. It reports whether st changed.
+// standIn marks each assignment whose node is gone, and which has left a checkpoint, so that the commit reads the
+// checkpoint and nobody replays it. It reports whether st changed.
 func standIn(st *position.State, snap *position.Snapshot, live func(session string) bool) (changed bool) {
 	st.Assignments = slices.Clone(st.Assignments)
 	for i, t := range st.Assignments {

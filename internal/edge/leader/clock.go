@@ -26,7 +26,7 @@ func clockTime(told []Testimony, voters int, expected int64) (now int64, steady 
 	return clocks[(len(clocks)-1)/2], steadies[len(steadies)/2], true
 }
 
-// regionTime returns the time of the cut after one at last. It never runs backwards: if the
+// regionTime returns the time of the log position after one at last. It never runs backwards: if the
 // clocks go back, it runs at three quarters of their speed until they catch up, so windows keep coming.
 func regionTime(clocks, last int64, elapsed time.Duration) int64 {
 	return max(clocks, last+1, last+int64(elapsed/4*3))

@@ -76,7 +76,8 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 	return c
 }
 
-// waits returns the earliest arrival of each piece of data that a model lacks, given its seal and the State after it.
+// waits returns, for each piece of acknowledged data that the model lacks, the earliest time at which it can have
+// arrived. st is the State after the commit.
 func waits(st *position.State, seal *position.Position, unproven []coord.Stretch) (since []int64) {
 	for _, u := range seal.UnknownLength {
 		if !u.Lost {
@@ -111,8 +112,8 @@ func waited(cuts []*position.Position) (since []int64) {
 	return since
 }
 
-// counted notes that the window may have counted data that had waited since a time. Other data
-// of that time can hold the same spans, and may come much later, so the fingerprints are kept for it.
+// counted notes that this window may have counted data that had been waiting since a time. Other data from that time may
+// hold copies of the same spans, and may be read much later. So the window's fingerprints must be kept until it has been.
 func (c *commit) counted(since int64) {
 	c.added.Reach = max(c.added.Reach, time.Duration(c.seal.Time-since))
 }
@@ -135,13 +136,14 @@ func (c *commit) updateSkips() {
 	c.state.Skipped = skips
 }
 
-// skipFrom widens a segment's skip to take in s.
+// skipFrom widens a segment's unread range so that it includes s.
 func skipFrom(skips map[segment.ID]position.UnreadRange, id segment.ID, s position.UnreadRange) {
 	old := cmp.Or(skips[id], s)
 	skips[id] = position.UnreadRange{From: min(old.From, s.From), Since: min(old.Since, s.Since)}
 }
 
-// note marks windows for good. Notes of one reason become one, so there are only ever a few.
+// note puts a permanent mark on the windows between two times. Notes with the same reason are joined, so there are only
+// ever a few.
 func (c *commit) note(from, to int64, reason string) {
 	n := spool.Note{Reason: reason, From: time.Unix(0, from), To: time.Unix(0, to)}
 	if i := slices.IndexFunc(c.marks.Notes, func(old spool.Note) bool { return old.Reason == reason }); i >= 0 {

@@ -11,8 +11,9 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// updateAside takes out of each file of records that were set aside the partitions that this
-// model has counted, and adds the window's own files. It returns the arrivals of those that are lost.
+// updateDeferred brings the list of files of deferred records up to date. It takes out of each file the partitions that
+// this model has counted, and adds the files that this window has made. It returns the times of arrival of the records in
+// files that are lost.
 func (c *commit) updateDeferred() (lost []int64) {
 	c.state.Deferred = slices.Clone(c.state.Deferred)
 	for i, r := range c.results {
@@ -44,8 +45,9 @@ func (c *commit) updateDeferred() (lost []int64) {
 	return lost
 }
 
-// leaveInSegments has the shards make the next window again, with no files of records set aside.
-// That goes for all of them, as a segment that one leaves is read again by all.
+// leaveInSegments is for a window whose deferred records do not fit on the disks. It has the shards make the window
+// again, and leave those records in their segments. All shards must do so, since a segment that one leaves unread is read
+// again by all.
 func (l *leader) leaveInSegments(ctx context.Context, snap *position.Snapshot, cause error) error {
 	slog.Warn("Records whose fingerprints are away will stay in their segments", "error", cause)
 	st := *snap.State

@@ -6,7 +6,7 @@ import (
 	"tracefold/internal/edge/position"
 )
 
-// droppedAtIntake returns the keys that intake dropped from all that the next model can hold: the cuts, and the records set aside.
+// droppedAtIntake returns the keys that intake dropped from all that the next model can hold: the log positions, and the deferred records.
 func droppedAtIntake(snap *position.Snapshot) []string {
 	var lists [][]string
 	for _, c := range snap.Positions {

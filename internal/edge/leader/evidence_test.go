@@ -56,7 +56,7 @@ func (s *slowReports) position(ctx context.Context) {
 	s.positions = append(s.positions, c)
 }
 
-// run lets seconds pass, each of which ends with an append and a cut.
+// run lets seconds pass, each of which ends with an append and a log position.
 func (s *slowReports) run(seconds int) {
 	for range seconds {
 		time.Sleep(time.Second)

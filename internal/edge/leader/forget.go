@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// Fingerprints that are past the duplicate horizon go when the disks need the room, after cut.LongestMemory, or when
+// Fingerprints that are past the duplicate horizon go when the disks need the room, after position.LongestMemory, or when
 // the region has mostFiles of them. Each file has about 600 bytes in etcd, and in every node's memory.
 const mostFiles = 32 << 10
 
@@ -69,7 +69,8 @@ func deletion(f *position.Fingerprints) []coord.Op {
 	return ops
 }
 
-// expired returns the fingerprints within whose horizon no data can have arrived that is still to be read, or to be replayed.
+// expired returns the fingerprints that are no longer needed: all data that arrived within their duplicate horizon has
+// been read, and will not be replayed.
 func (c *commit) expired() []*position.Fingerprints {
 	all := c.snap.Fingerprints
 	expired := slices.DeleteFunc(slices.Clone(all), func(f *position.Fingerprints) bool { return !f.Old(c.replay[0]) })

@@ -9,17 +9,19 @@ import (
 )
 
 const (
-	// longestStretch is how many young fingerprints, in time, a region keeps before the horizon runs on in spite of its quota.
-	// Shards have the directories of all those in memory.
+	// The duplicate horizon stands still while the region is at its rate limit, so recent fingerprints pile up.
+	// longestExtension bounds the time that they cover, since shards keep the directories of all those files in memory.
 	longestExtension = 45 * time.Minute
-	// overdue is how far the commits may be behind while resends, which are known only once they are committed, still have time.
+	// A resend is recognised only once its original is committed. overdue is how far the commits may be behind before the
+	// horizon waits for them.
 	overdue = 5 * time.Minute
 )
 
-// horizonRuns reports whether the time of c counts toward the duplicate horizon. It does if a resend would have been taken.
+// horizonRuns reports whether the time of c counts toward the duplicate horizon. A sender needs the chance to resend, so
+// the time counts only if a resend would have been accepted.
 //
-// Nodes take resends while they are short of disk, so that never stops it: fingerprints go only as it runs.
-// To find the resends in an overload costs cores, so the horizon waits for the quota instead, for as long as the disks allow.
+// A node that is short of disk still accepts resends, so the horizon runs, and fingerprints go on expiring. An overloaded
+// node has no cores to tell resends from new data. The horizon then stands still, for as long as the disks allow.
 func horizonRuns(obs observation, last, c *position.Position) bool {
 	unbroken := c.Proves() && !slices.ContainsFunc(c.Up, func(p position.Period) bool { return p.From > last.Proven })
 	switch st := obs.snap.State; {

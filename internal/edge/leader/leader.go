@@ -68,7 +68,7 @@ type leader struct {
 	tookOver               uint64      // the last cut for which takeOver is done
 	found                  atomic.Bool // takeOver has work to do
 	term                   int64       // see cut.Cut
-	quarantined            atomic.Bool // see roster.setApart
+	quarantined            atomic.Bool // see roster.quarantine
 	finishing              atomic.Bool // see observation
 	noRoom                 atomic.Bool // a window waits for room in the spool
 
@@ -126,7 +126,7 @@ func (l *leader) run(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 }
 
-// makeCuts observes, steps and acts, until ctx ends or the leader resigns.
+// makePositions observes, steps and acts, until ctx ends or the leader resigns.
 func (l *leader) makePositions(ctx context.Context) {
 	for s, wait := (state{phase: publishing}), time.Duration(0); s.phase != resigned && clock.Sleep(ctx, wait); {
 		l.publishing.begin(stuckAfter)

@@ -20,9 +20,9 @@ const (
 	mostIdle   = coord.BatchOps / 2
 )
 
-// idleWindows returns the next windows to commit, if they lie in a long outage. Their models are empty:
-// all cuts before them are committed, and later ones go into later models. It leaves out
-// the windows in which no span can ever count, so an outage of any length costs a day's at most.
+// idleWindows returns the next windows to commit, if they lie in a long outage. Their models are empty, since all earlier
+// log positions are committed and later ones go into later models. It leaves out the windows that are too old for any
+// late span. So an outage of any length costs at most a day of windows.
 func idleWindows(schedule position.Schedule, snap *position.Snapshot) (windows []int64) {
 	back, next := snap.Positions[0], snap.State.Next
 	end := schedule.Of(back.Time - int64(schedule.Grace))
@@ -39,8 +39,10 @@ func idleWindows(schedule position.Schedule, snap *position.Snapshot) (windows [
 	return windows
 }
 
-// maySealAgain reports whether the center may have the windows between c and the cut before it: if c is the first, or has a segment that was
-// begun in between, by voters whose log was passed over. It applies no second model of a window, and with that would go the spans of later ones.
+// maySealAgain reports whether the center may already have models for the windows between c and the log position before
+// it. That is so if c is the region's first, or if it has a segment that was begun in between, under voters whose etcd
+// data was given up. The center does not apply a second model of a window as usual, so later windows' spans must stay out
+// of it.
 func maySealAgain(c *position.Position) bool {
 	return c.Seq == 1 || slices.ContainsFunc(c.Ranges, func(r position.Range) bool { return r.Since > c.Since })
 }

@@ -9,16 +9,18 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// Young fingerprints cannot be freed, so a burst that filled the disks with them would stop intake for a whole horizon. A region
-// therefore takes a steady rate and a burst above it, whose fingerprints together leave room for segments and the spool.
+// Recent fingerprints must not be deleted, so a burst that filled the disks with them would stop intake for a whole
+// duplicate horizon. A region therefore limits spans to a steady rate, plus a burst. The fingerprints of both together
+// leave room for segments and the spool.
 const (
-	// steadyPart and burstPart are those two, as parts of the disks.
+	// steadyPart and burstPart are the shares of the disks for the fingerprints of the steady rate, and of the burst.
 	steadyPart, burstPart = 0.65, 0.1
-	// A pause lasts until the region may take this much of its steady rate at once. It also owes no more than that.
+	// Once intake is paused, it resumes when the region has saved up this much time at its steady rate. Its debt is
+	// capped at the same amount.
 	resumeWith = time.Minute
 )
 
-// nextPace returns the Pace of c, given how many spans and profiles the nodes have taken since the cut before.
+// nextDiskLimit returns the Pace of c, given how many spans and profiles the nodes have taken since the log position before.
 func nextDiskLimit(obs observation, last, c *position.Position, taken int64) position.DiskLimit {
 	if obs.disk <= 0 { // the nodes refuse by themselves
 		return position.DiskLimit{Burst: last.DiskLimit.Burst}
@@ -28,7 +30,7 @@ func nextDiskLimit(obs observation, last, c *position.Position, taken int64) pos
 	most, step := burstPart*fit, rate*resumeWith.Seconds()
 
 	freed := c.Accepting - last.Accepting
-	if last.Limit > 0 { // the horizon waits for a quota only while there is room
+	if last.Limit > 0 { // the horizon waits for a rate limit only while there is room
 		freed = min(time.Duration(c.Time-c.Since), 2*position.Every)
 	}
 	burst := min(max(float64(last.DiskLimit.Burst+taken)-math.Ceil(rate*freed.Seconds()), 0), most+step)

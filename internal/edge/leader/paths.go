@@ -24,7 +24,7 @@ const (
 	badTries, keptTries = 3, 5
 	// newTries is how many paths without a failure a node tries at once.
 	newTries = 8
-	// apartAfter gives both ends of every bad path the time to report it.
+	// quarantineAfter gives both ends of every bad path the time to report it.
 	quarantineAfter = 2 * tryEvery
 )
 
@@ -112,7 +112,7 @@ func (p *Paths) leader() (coord.Member, bool) {
 	return coord.Member{}, false
 }
 
-// toSetApart returns few sessions that have an end of every bad path. bad has the last report of each node that has made one.
+// toQuarantine returns few sessions that have an end of every bad path. bad has the last report of each node that has made one.
 // It returns none unless most of the live nodes have, and are left, as the fault is then not that of a few.
 func toQuarantine(live []string, bad map[string][]string, leader string) (apart []string) {
 	ends := map[string]map[string]bool{}

@@ -13,20 +13,21 @@ import (
 	"tracefold/internal/edge/position"
 )
 
-// A leader keeps its role by progress, not by its lease. One that is in the way gives the role up.
-// The cause may be one that no leader can mend, so each tries for as long as all before it have.
+// A leader can keep its lease and yet get nothing done, for example on a hung disk. So one that makes no progress
+// resigns. The cause may be one that no leader can mend, so each new leader tries for as long as all those before it
+// together.
 const (
-	// stuckAfter is how long a leader may take over a round of cutting, or over its own part of a commit.
+	// stuckAfter is how long a leader may take over a round of publishing, or over its own part of a commit.
 	stuckAfter = 40 * time.Second
 	// outOfReach is how long data may be on live nodes that do not answer the leader.
 	outOfReach = 20 * time.Second
-	// deposeAfter leaves the next leader the time to make a cut before Silence.
+	// deposeAfter leaves the next leader the time to make a log position before Silence.
 	deposeAfter = Silence / 3
 	// mostPatience is the longest that a leader tries, since work is also late after an outage.
 	mostPatience = 3 * stuckAfter
 )
 
-// chore is work that only the leader does. It is safe for concurrent use.
+// chore is the deadline of some work that only the leader does. It is safe for concurrent use.
 type chore struct{ due atomic.Pointer[time.Time] }
 
 // begin sets when the work must be done, unless it has begun already.

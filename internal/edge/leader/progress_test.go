@@ -75,7 +75,7 @@ func TestALossMarksTheWindowsOfEarlySpans(t *testing.T) {
 	}
 }
 
-// The Keeper of a new leader knows only what is left of a lost segment, and so does not call it Away.
+// The Repairer of a new leader knows only what is left of a lost segment, and so does not call it Away.
 func TestWhatIsLeftOfALostSegmentIsReadAndTheMarksEnd(t *testing.T) {
 	for name, from := range map[string]int64{"some is unread": 0, "none is": 100} {
 		play(t, name, func(s *script) {

@@ -16,7 +16,7 @@ import (
 // Many minutes of data can be skipped, and all at once they would stall the region.
 const againBytes = 32 << 20
 
-// nextCut returns the cut that follows those observed, given what the voters' clocks say.
+// nextPosition returns the cut that follows those observed, given what the voters' clocks say.
 func nextPosition(obs observation, now int64, steady time.Duration, refused int64) *position.Position {
 	snap := obs.snap
 	last, elapsed := snap.Last(), obs.sincePosition
@@ -83,7 +83,8 @@ func nextPosition(obs observation, now int64, steady time.Duration, refused int6
 	return c
 }
 
-// recordEvidence sets c.Up and c.Proven. Any node's evidence will do, but none from before the clocks last jumped.
+// recordEvidence sets c.Up and c.Proven from the nodes' availability logs. The region was up whenever any node could
+// store data. Times before the clocks last jumped are not used.
 func recordEvidence(c, last *position.Position, stored []Uptime, steady time.Duration) {
 	var periods []position.Period
 	for _, s := range stored {
@@ -125,7 +126,7 @@ func unreadAgain(snap *position.Snapshot, lag time.Duration) (bytes int64) {
 	return bytes
 }
 
-// toCutAgain returns a segment's skip, unless a cut that no model has yet makes up for it.
+// toPublishAgain returns a segment's skip, unless a cut that no model has yet makes up for it.
 func toPublishAgain(snap *position.Snapshot, id segment.ID) (position.UnreadRange, bool) {
 	if snap.State == nil {
 		return position.UnreadRange{}, false
@@ -135,7 +136,7 @@ func toPublishAgain(snap *position.Snapshot, id segment.ID) (position.UnreadRang
 	return skip, ok && !done
 }
 
-// cutAgain reports whether a cut since the last model's seal, and up to a given one, has what is left of a segment's skipped part. It returns where that ends.
+// publishedAgain reports whether a cut since the last model's seal, and up to a given one, has what is left of a segment's skipped part. It returns where that ends.
 func publishedAgain(snap *position.Snapshot, id segment.ID, upTo uint64) (to int64, ok bool) {
 	skip, skipped := snap.State.Skipped[id]
 	for _, c := range snap.Positions {

@@ -49,7 +49,7 @@ const receiptWords = `{"Record":{"window":000000000,"accepting":,"newest":000000
 	`"tenures":[{"partitions":[],"choice":{"left":[null,null],"taken":null}},{"partitions":[`
 
 func (r *receipt) encode() []byte {
-	text, _ := json.Marshal(r) // it is plain data
+	text, _ := json.Marshal(r) // it is counts-only data
 	return receiptFormat.Wrap(nil, receiptEncoder.EncodeAll(text, nil))
 }
 

@@ -20,8 +20,9 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// A model's raw data goes only once somebody has decoded all of the model. That is the center, or else
-// the leader, once the center is holdFor windows behind. See journal/commit-check.md.
+// A bug could make a model that cannot be decoded. So its raw data is retained until the whole model has been decoded
+// once. Usually the center does that. If the center is retainFor windows behind, the region's nodes share the work. See
+// journal/commit-check.md.
 const retainFor = 2
 
 // readSpooled is how long a commit waits for an earlier model. If its holders are silent, the next commit tries again.
@@ -41,15 +42,16 @@ func (l *leader) checkAndHold(ctx context.Context, st *position.State, merges *m
 	return earlier, holds, merges.Check(ctx, w.Model, w.Taken, depth)
 }
 
-// leavesToCenter reports whether a window's segments may stay until the center has decoded its model. A disk that is short needs
-// them gone. But once commits are late they fill it faster by waiting for the leader's decoding, which a death would undo too.
+// leavesToCenter reports whether a window's segments may stay until the center has decoded its model. If the disks are
+// short, the region usually decodes the model itself, to free them at once. But if commits are late already, that check
+// would delay them further, and the disks would fill faster.
 func (l *leader) leavesToCenter(window int64) bool {
 	_, unconfirmed := l.Spool.Usage()
 	late := l.Schedule.Seals(l.View.Current().Last().Time-int64(l.Schedule.Window/3), window)
 	return !l.DiskShort() || late && unconfirmed < retainFor
 }
 
-// held returns the raw data of the commit's model.
+// retained returns the raw data of the commit's model.
 func (c *commit) retained() position.Retained {
 	h := position.Retained{Window: c.window, Segments: map[segment.ID]position.UnreadRange{}}
 	for _, k := range c.snap.Positions[:c.seal.Seq+1-c.snap.Positions[0].Seq] {

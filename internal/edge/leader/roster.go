@@ -18,7 +18,7 @@ import (
 const (
 	reportPath    = "/leader/report"
 	reportTimeout = 400 * time.Millisecond
-	// A node that holds its lease loses its partitions if for this long it has not answered, or has not heard of the last mostUnheard cuts.
+	// A node that holds its lease loses its partitions if for this long it has not answered, or has not heard of the last mostUnheard log positions.
 	unreachableAfter, mostUnheard = 8 * time.Second, 5
 	// A node that keeps a seal failing gets no partitions for this long.
 	excludeFor = 5 * time.Minute
@@ -81,7 +81,7 @@ type node struct {
 	report   Report
 	asked    time.Time // for that report
 	since    time.Time // when it last answered, or was first seen
-	inTouch  time.Time // when it last knew of the latest cuts, or was first seen
+	inTouch  time.Time // when it last knew of the latest log positions, or was first seen
 	answered bool      // ever
 	stalls   int       // reports in a row that were past stalledAfter
 	excluded time.Time
@@ -238,7 +238,7 @@ func (n *node) quarantined() bool {
 	return !n.blamed.IsZero() && time.Since(n.blamed) >= quarantineAfter
 }
 
-// setApart takes their work from the nodes that the bad paths have in common, and reports whether the leader is one.
+// quarantine takes their work from the nodes that the bad paths have in common, and reports whether the leader is one.
 func (r *roster) quarantine() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -283,7 +283,7 @@ func (r *roster) workers() []worker {
 	return ready
 }
 
-// shunStalled shuns the nodes that answer, but whose work is stuck, as on a hung disk.
+// excludeStalled excludes the nodes that answer, but whose work is stuck, as on a hung disk.
 func (r *roster) excludeStalled() {
 	var stalled []coord.Member
 	r.mu.Lock()
@@ -298,7 +298,7 @@ func (r *roster) excludeStalled() {
 	}
 }
 
-// shun takes a session's partitions away, for as long as others can have them.
+// exclude takes a session's partitions away, for as long as others can have them.
 func (r *roster) exclude(m coord.Member, why error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -308,7 +308,7 @@ func (r *roster) exclude(m coord.Member, why error) {
 	}
 }
 
-// pardon ends all shunning.
+// endExclusions ends all exclusions.
 func (r *roster) endExclusions() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

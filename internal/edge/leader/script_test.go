@@ -27,7 +27,7 @@ type script struct {
 	noQuorum bool
 	noCommit bool
 	lag      time.Duration
-	slept    time.Duration // by the leader's boot clock, since the last cut
+	slept    time.Duration // by the leader's boot clock, since the last log position
 	result   shard.Result  // of the next commit
 	unproven []coord.Stretch
 
@@ -68,7 +68,7 @@ func (s *script) each(change func(*actor)) {
 	}
 }
 
-// segment sets what the Keeper says of a segment that has 100 bytes, unless st says otherwise.
+// segment sets what the Repairer says of a segment that has 100 bytes, unless st says otherwise.
 func (s *script) segment(id segment.ID, st segment.State) {
 	st.ID, st.Length = id, max(st.Length, 100)
 	if !st.Away {
@@ -151,7 +151,7 @@ func (s *script) expectPhases(want ...phase) {
 	}
 }
 
-// ranges returns those of a segment in the cuts that are kept.
+// ranges returns those of a segment in the log positions that are kept.
 func (s *script) ranges(id segment.ID) (list []position.Range) {
 	for _, c := range s.snap.Positions {
 		list = append(list, slices.DeleteFunc(slices.Clone(c.Ranges), func(r position.Range) bool { return r.Segment != id })...)

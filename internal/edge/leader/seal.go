@@ -25,9 +25,9 @@ import (
 )
 
 const (
-	// failingOwner is how long a node may fail to deliver a tenure's work before it is replaced.
+	// failingOwner is how long a node may fail to deliver an assignment's work before it is replaced.
 	failingOwner = 20 * time.Second
-	// retryBadWindow is the pause after a window fails even with every service plain.
+	// retryBadWindow is the pause after a window fails even with every service counts-only.
 	retryBadWindow = 30 * time.Second
 )
 
@@ -74,7 +74,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 			if !errors.Is(err, errOutdated) && !errors.Is(err, errWait) && ctx.Err() == nil {
 				slog.Warn("A window could not be committed yet", "window", time.Unix(0, window).UTC(), "error", err)
 			}
-			// With new tenures it goes on at once: the next node may be about to stop.
+			// With new assignments it goes on at once: the next node may be about to stop.
 			pause, cancel := context.WithTimeout(ctx, position.Every/2)
 			l.awaitChange(pause, snap)
 			if cancel(); ctx.Err() != nil {
@@ -199,7 +199,7 @@ func (l *leader) awaitChange(ctx context.Context, snap *position.Snapshot) {
 	_, _ = l.View.Await(ctx, func(s *position.Snapshot) bool { return s.StateRev != snap.StateRev })
 }
 
-// replayPlain has the shards make the next window again, with every service plain. If they already
+// replayCountsOnly has the shards make the next window again, with every service counts-only. If they already
 // have, the region keeps the raw data and waits, since no model can be shown to hold it.
 func (l *leader) replayCountsOnly(ctx context.Context, snap *position.Snapshot, cause error) error {
 	st := *snap.State
@@ -269,7 +269,7 @@ func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *me
 	return file, reserve, results, err
 }
 
-// askTenures returns each tenure's answer about the next window. It shuns a node that keeps failing.
+// askAssignments returns each assignment's answer about the next window. It excludes a node that keeps failing.
 // The leader's own node answers for checkpoints.
 func askAssignments[T any](ctx context.Context, l *leader, snap *position.Snapshot, ask func(shard.Ref, context.Context, *peer.Node) (T, error)) ([]T, error) {
 	st := snap.State

@@ -69,13 +69,13 @@ func (obs observation) readTime(voters int64, steady, agreed time.Duration) time
 
 func quarantined(a, b int64) time.Duration { return time.Duration(a - b).Abs() }
 
-// carried returns the time of the last cut, plus all that this node knows to have passed since.
+// carried returns the time of the last log position, plus all that this node knows to have passed since.
 func (obs observation) carried() int64 {
 	last := obs.snap.Last()
 	return max(last.Time+int64(obs.sincePosition), obs.ownTime) + int64(obs.slept-last.Ahead)
 }
 
-// withoutJump returns what the voters say, less the known skew and less any jump since the last cut.
+// withoutJump returns what the voters say, less the known skew and less any jump since the last log position.
 func (obs observation) withoutJump(voters int64) int64 {
 	skew, carried := obs.snap.Last().Skew, obs.carried()
 	if obs.snap.Heard.IsZero() { // only the voters know how long the region was off

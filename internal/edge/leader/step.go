@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Silence is how long a node goes on accepting data without seeing a cut.
+	// Silence is how long a node goes on accepting data without seeing a log position.
 	Silence = 15 * time.Second
 	// closeWait is how long a seal waits for a dead writer's segment to be
 	// closed, before the window goes out with that segment unread.
@@ -21,9 +21,11 @@ const (
 	gatherFor = 5 * time.Second
 	// resignAfter this long of failing, in case another node is better connected.
 	resignAfter = 10 * time.Second
-	// A jump ahead is doubted for this part of its length, but not so long that data would be over three minutes old.
+	// If the clocks jump ahead, the region waits for 1/doubtShare of the jump before it believes them. It waits at most
+	// mostDoubt, so that data stays under three minutes old.
 	doubtShare, mostDoubt = 40, 90 * time.Second
-	// A region of more than manyNodes makes every other cut, as each costs a request from every node to every other.
+	// A region of more than manyNodes writes log positions half as often, since each costs a request from every node to
+	// every other.
 	manyNodes = 24
 )
 
@@ -44,7 +46,7 @@ type state struct {
 	phase   phase
 	since   time.Time // in that phase
 	agreed  time.Time // since when the center's clock has made the voters' jump, if it has
-	refused int64     // how many of the observed refusals are in cuts
+	refused int64     // how many of the observed refusals are in log positions
 	taken   int64     // and of the spans and profiles
 }
 
@@ -56,8 +58,8 @@ type observation struct {
 	schedule      position.Schedule
 	snap          *position.Snapshot
 	leading       time.Duration // for how long
-	sincePosition time.Duration // since the last cut was heard of, or else leading
-	ownTime       int64         // the region's, as this node has carried it on; news of a cut can come late
+	sincePosition time.Duration // since the last log position was heard of, or else leading
+	ownTime       int64         // the region's, as this node has carried it on; news of a log position can come late
 	slept         time.Duration // since then, which neither of those counts
 
 	size, voters, live int // how many nodes
@@ -67,11 +69,11 @@ type observation struct {
 	unlisted  bool // some node has yet to say which segments it has
 	pushback  string
 	confirmed time.Time // by the center
-	// finishing means that the next window's model is made, and needs its tenures no more. New owners would undo that.
+	// finishing means that the next window's model is made, and needs its assignments no more. New owners would undo that.
 	finishing bool
 }
 
-// action is what the leader does next. It writes owners and cut in one transaction.
+// action is what the leader does next. It writes owners and log position in one transaction.
 type action struct {
 	owners   *position.State
 	position *position.Position
@@ -143,8 +145,8 @@ func (obs observation) clocks() (now int64, steady time.Duration, err error) {
 	return now, steady, err
 }
 
-// doubtFor returns how long the clocks must have been steady, for the region's time to follow them to now.
-// That cannot be undone, so the further ahead they are, the longer the region would rather be down.
+// doubtFor returns for how long the clocks must have been steady before the region's time moves to now. That move cannot
+// be undone, so the further ahead now is, the longer the region waits, even though it accepts no data meanwhile.
 func doubtFor(obs observation, now int64) time.Duration {
 	last := obs.snap.Last()
 	if last == nil {
@@ -181,7 +183,8 @@ func owners(obs observation, c *position.Position) *position.State {
 	return &st
 }
 
-// holdsSeal reports whether c would seal a window without a segment that may be closed in a moment.
+// holdsSeal reports whether c should wait. It should if it would seal a window without a dead writer's segment that may
+// be closed in a moment.
 func holdsSeal(obs observation, c *position.Position) bool {
 	schedule, st := obs.schedule, obs.snap.State
 	window := schedule.Of(c.Time-int64(schedule.Grace)) - int64(schedule.Window) // the latest that c can seal
@@ -198,8 +201,8 @@ func holdsSeal(obs observation, c *position.Position) bool {
 	})
 }
 
-// canWait reports whether c may be left out, so that its data goes into the next cut.
-// Cuts at a window's end, deadline and seal are always made.
+// canWait reports whether c may be left out, so that its data goes into the next log position.
+// Log positions at a window's end, deadline and seal are always made.
 func canWait(last *position.Position, schedule position.Schedule, c *position.Position) bool {
 	passes := func(after time.Duration) bool {
 		return schedule.Of(c.Since-int64(after)) != schedule.Of(c.Time-int64(after))

@@ -226,7 +226,7 @@ func TestSkippedSegmentsAreCutAgainAsFastAsShardsRead(t *testing.T) {
 	})
 }
 
-// A region of the first release could pile up more cuts than a transaction has operations.
+// A region of the first release could pile up more log positions than a transaction has operations.
 func TestACommitFitsOneTransaction(t *testing.T) {
 	snap := &position.Snapshot{State: &position.State{}}
 	for i := range 3 * coord.MaxOps {

@@ -8,8 +8,8 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// tries is how many leaders have had a window as the first that they merged. A merge that ends its leader
-// is the first of the next one too, which must know that to make it coarser.
+// tries counts the leaders whose first merge was of one window. A merge may crash its leader, for example by running out
+// of memory. The next leader begins with the same merge, and must know of the earlier tries to make it coarser.
 type tries struct {
 	Window  int64 `json:"window"`
 	Leaders int   `json:"leaders"`
@@ -41,7 +41,7 @@ func (l *leader) beginMerge(ctx context.Context, window int64, merges *merge.Mer
 	return err
 }
 
-// endMerge forgets the tries once a model is made and checked. Whatever ends this leader now is not the merge.
+// endMerge clears the count once a model is made and checked. If this leader crashes later, the merge was not the cause.
 func (l *leader) endMerge(ctx context.Context) {
 	if !l.first.ended {
 		l.first.ended, _ = l.Cluster.Txn(ctx, []coord.Cond{l.fence}, coord.Delete(triesKey)) // or the next window's does

@@ -11,17 +11,18 @@ import (
 // The model's code bounds a merge by its own estimates. In case those are wrong, a slot that keeps
 // ending its owners, or outlasting them, is merged with ever less memory, and at last plain.
 
-// errNoChunks means that an owner is well, but cannot get a slot's chunks.
+// errNoChunks means that a merge worker is well, but cannot get a slot's chunks.
 var errNoChunks = peer.Sentinel("merge/no-chunks", "a shard's chunks cannot be fetched")
 
 const (
-	// A call that fails sooner than leastStrike found its owner gone already.
+	// If a call fails sooner than shortestAttempt, its worker was gone already, and the slot is not to blame.
 	shortestAttempt = time.Second
-	// From plainAt steps on, a slot with over smallSlot bytes of chunks is plain. A smaller one cannot be what ends a node.
+	// After countsOnlyAt steps of coarsening, a slot keeps only counts. That does not apply to one with at most smallSlot
+	// bytes of chunks, which cannot be what crashes a node.
 	countsOnlyAt, smallSlot = 4, 1 << 20
 )
 
-// isStrike reports whether a slot may be what made a call fail after so long.
+// isFailedAttempt reports whether a slot may be what made a call fail after so long.
 func isFailedAttempt(err error, took time.Duration) bool {
 	return took >= shortestAttempt && !errors.Is(err, errNoChunks)
 }
@@ -46,7 +47,7 @@ func (n *Node) serveStarved(_ context.Context, id slotID) (bool, error) {
 // coarser returns the model.Config.Coarser for so many strikes. One is an ordinary failure of a node.
 func coarser(strikes int) int { return min(max(strikes-1, 0), countsOnlyAt) }
 
-// Inherit says how many earlier leaders ended while they made a window's model. Each is a strike against all its slots.
+// Inherit says how many earlier leaders ended while they made a window's model. Each is a failed attempt against all its slots.
 func (m *Merges) Inherit(window int64, leaders int) {
 	m.turnTo(window)
 	m.inherited = leaders

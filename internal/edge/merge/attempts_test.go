@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// keyed returns a tenure with 40,000 attribute keys in one service, which an owner has room for at first, and the slot of those.
+// keyed returns an assignment with 40,000 attribute keys in one service, which a merge worker has room for at first, and the slot of those.
 func (r *region) keyed() (_ shard.Share, slot int) {
 	share, f := shard.Share{Addr: "shards", Assignment: 1, Chunks: make([]int, model.Ranges)}, model.NewFitter(model.Config{})
 	op := span.NewOp("cart", "op", span.KindServer)

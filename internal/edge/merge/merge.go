@@ -34,7 +34,7 @@ const (
 	watchEvery    = 250 * time.Millisecond
 )
 
-// Owner is a node that can merge slots.
+// Worker is a node that can merge slots.
 type Worker struct {
 	Addr  string
 	Cores int
@@ -131,7 +131,7 @@ func (n *Node) compute(ctx context.Context, fn func() ([]byte, error)) ([]byte, 
 	return out, err
 }
 
-// lanes lists each owner once for each slot that it should work on at a time: one
+// threads lists each owner once for each slot that it should work on at a time: one
 // a core, and one more to be fetched meanwhile, unless too few slots would be
 // left to even out the owners. Every owner comes before any comes again.
 func threads(owners []Worker, slots int) (addrs []string) {

@@ -85,7 +85,7 @@ func run(t *testing.T, test func(*region)) {
 	})
 }
 
-// tenure fits some spans. It makes a chunk in every slot after each number of them.
+// assignment fits some spans. It makes a chunk in every slot after each number of them.
 func (r *region) assignment(id uint64, spans ...int) shard.Share {
 	share, f := shard.Share{Addr: "shards", Assignment: id, Chunks: make([]int, model.Ranges)}, model.NewFitter(model.Config{})
 	keep := func(slot int, data []byte) {
@@ -155,13 +155,13 @@ func TestANewTenureCostsOnlyItsOwnChunks(t *testing.T) {
 		kept := r.assignment(1, 100)
 		r.want(300, kept, r.assignment(2, 200))
 		r.want(500, kept, r.assignment(3, 400))
-		if n := r.fetchedAgain(1); n > model.Ranges/16 { // an owner that is free may take another's slot
+		if n := r.fetchedAgain(1); n > model.Ranges/16 { // a merge worker that is free may take another's slot
 			t.Errorf("%d chunks were fetched again", n)
 		}
 	})
 }
 
-// KEEP: the shards still have what the owner had.
+// KEEP: the shards still have what the merge worker had.
 func TestAnOwnerThatFailsLosesOnlyItsOwnSlots(t *testing.T) {
 	for name, c := range map[string]struct {
 		noticed bool

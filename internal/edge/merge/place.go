@@ -20,7 +20,7 @@ var errGone = errors.New("the node is gone")
 type attempt struct {
 	*Merges
 	load    []int           // by slot
-	failed  map[string]bool // the owners that get no more slots
+	failed  map[string]bool // the merge workers that get no more slots
 	failure error           // the first
 
 	todo     []int // the largest first, as the shards seal them, so that no large slot is begun last

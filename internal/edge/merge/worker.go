@@ -131,7 +131,7 @@ func (n *Node) Run(ctx context.Context, view *position.View) {
 	stop()
 }
 
-// expected returns what the node will probably be asked to merge in a window: the slots and tenures that it had in the last.
+// expected returns what the node will probably be asked to merge in a window: the slots and assignments that it had in the last.
 func (n *Node) expected(window int64) map[shard.Ref]shard.Counts {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -149,7 +149,7 @@ func (n *Node) expected(window int64) map[shard.Ref]shard.Counts {
 	return all
 }
 
-// follow fetches a tenure's chunks as they are made, so that few bytes are left for the seal. It ends at
+// follow fetches an assignment's chunks as they are made, so that few bytes are left for the seal. It ends at
 // the first failure, or when memory is short, since a merge fetches whatever it lacks.
 func (n *Node) follow(ctx context.Context, ref shard.Ref, have shard.Counts) {
 	for {
@@ -313,7 +313,8 @@ func (n *Node) chunk(ctx context.Context, addr string, id shard.ChunkID) ([]byte
 	if ok {
 		return data, nil
 	}
-	// It takes its turn only once the chunk exists, so that a late shard holds up no other's.
+	// Wait for the chunk to exist before taking the semaphore, so that a late shard does not hold up the fetches from
+	// others.
 	if addr != "" {
 		if err := id.Await(ctx, n.peer, addr); err != nil {
 			return nil, err

@@ -7,7 +7,7 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// FromCheckpoint is the Session of a tenure whose node is gone, and whose Checkpoint stands in for it until the commit.
+// FromCheckpoint is the Session of an assignment whose node is gone, and whose Checkpoint stands in for it until the commit.
 const FromCheckpoint = "checkpoint"
 
 // Checkpoint names a stored file with all that a tenure has made of a sealed window, so that it outlasts the tenure's node.

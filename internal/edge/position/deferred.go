@@ -5,7 +5,7 @@ import "tracefold/internal/span/record"
 // AsideDir begins the names of Aside files.
 const AsideDir = "aside/"
 
-// Aside is a stored file of records that no model has yet, since they could not be
+// Deferred is a stored file of records that no model has yet, since they could not be
 // checked for duplicates. The shards read it once they can.
 type Deferred struct {
 	Name       string              `json:"name"`
@@ -17,11 +17,11 @@ type Deferred struct {
 	Writers Writers  `json:"writers,omitzero"` // releases up to c298602d named none
 }
 
-// Plain names the services that keep only counts and percentiles, as the model's code
-// failed on their data. It binds the tenures that are issued with it or later.
+// CountsOnly names the services that keep only counts and percentiles, as the model's code
+// failed on their data. It binds the assignments that are issued with it or later.
 type CountsOnly struct {
 	Window   int64    `json:"window"`             // the last to which it applies
 	Services []uint64 `json:"services,omitempty"` // their hashes; none stands for all
-	Round    int      `json:"round,omitempty"`    // how many times tenures were replaced for it
-	Whole    bool     `json:"whole,omitempty"`    // in every tenure, all services are plain
+	Round    int      `json:"round,omitempty"`    // how many times assignments were replaced for it
+	Whole    bool     `json:"whole,omitempty"`    // in every assignment, all services are counts-only
 }

@@ -37,7 +37,7 @@ type Fingerprints struct {
 	undated bool // the record is of version 1, which had neither Newest nor BadClocks
 }
 
-// FingerprintFile is one tenure's file.
+// FingerprintFile is one assignment's file.
 type FingerprintFile struct {
 	dedup.File
 	Partitions record.PartitionSet `json:"partitions"`
@@ -46,13 +46,13 @@ type FingerprintFile struct {
 // Of returns the window whose model has the data.
 func (f *Fingerprints) Of() int64 { return cmp.Or(f.Original, f.Window) }
 
-// Until is the last Accepting at which f is young.
+// Until is the last Accepting at which f is recent.
 func (f *Fingerprints) Until() time.Duration { return f.Accepting + KeepFingerprints }
 
-// Old reports whether f is past the duplicate horizon at a cut.
+// Old reports whether f is past the duplicate horizon at a log position.
 func (f *Fingerprints) Old(c *Position) bool { return c.Accepting > f.Until() }
 
-// Narrow reports whether an earlier release wrote the files. Those answer only while they are young.
+// Legacy reports whether an earlier release wrote the files. Those answer only while they are young.
 func (f *Fingerprints) Legacy() bool {
 	return len(f.Files) > 0 && !slices.ContainsFunc(f.Files, func(file FingerprintFile) bool { return !file.Legacy() })
 }
@@ -65,7 +65,7 @@ func (f *Fingerprints) Bytes() (n int64) {
 	return n + f.ReceiptBytes
 }
 
-// LatestEnd returns a time after which nothing in the files ends, of all that could be resent with a good clock while they are young.
+// LatestEnd returns a time after which nothing in the files ends, of all that could be resent with a good clock while they are recent.
 func (f *Fingerprints) LatestEnd(s Schedule) int64 {
 	latest, good := s.End(f.Newest), s.End(f.Window)+int64(s.Grace+KeepFingerprints+span.MaxEarly)
 	if f.undated {
@@ -79,7 +79,7 @@ func (f *Fingerprints) LatestEnd(s Schedule) int64 {
 	return latest
 }
 
-// Young returns the last of s.Fingerprints, which are within the duplicate horizon.
+// Recent returns the last of s.Fingerprints, which are within the duplicate horizon.
 func (s *Snapshot) Recent() []*Fingerprints {
 	all := s.Fingerprints
 	return all[sort.Search(len(all), func(i int) bool { return s.Last() == nil || !all[i].Old(s.Last()) }):]

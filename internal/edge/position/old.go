@@ -24,7 +24,7 @@ func (s *State) decode(value []byte) error {
 	}
 	s.Forgotten, s.Skipped = s.Next-int64(KeepFingerprints), map[segment.ID]UnreadRange{}
 	for id, d := range record.Doubts {
-		if d.Unread != nil { // any other is Unsure in the cuts, or is about to be read
+		if d.Unread != nil { // any other is UnknownLength in the log positions, or is about to be read
 			s.Skipped[id] = UnreadRange{From: *d.Unread, Since: d.From}
 		}
 	}

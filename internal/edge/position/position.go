@@ -1,4 +1,4 @@
-// Package cut is what the nodes of a region agree on through etcd: the numbered
+// Package position is what the nodes of a region agree on through etcd: the numbered
 // cuts that order its data, who owns which partitions, and how far it is
 // committed. The leader writes these records, and every node follows them.
 //
@@ -13,16 +13,16 @@ import (
 	"tracefold/internal/link/spool"
 )
 
-// Every is the usual time between cuts.
+// Every is the usual time between log positions.
 const Every = time.Second
 
-// KeepFingerprints is the duplicate horizon, and a little for the way from acknowledgement to cut.
+// KeepFingerprints is the duplicate horizon, and a little for the way from acknowledgement to log position.
 const KeepFingerprints = spool.Horizon + time.Minute
 
-// Lapse is the longest time between two completed appends that is not an outage.
+// LongestPause is the longest time between two completed appends that is not an outage.
 const LongestPause = 2500 * time.Millisecond
 
-// Cut makes a further stretch of each segment visible to the shards.
+// Position makes a further stretch of each segment visible to the shards.
 type Position struct {
 	Seq   uint64 `json:"seq"`
 	Since int64  `json:"since"` // the time of the cut before
@@ -71,17 +71,17 @@ type Position struct {
 	firstBlanked bool // see Snapshot.HasFirstBlanked
 }
 
-// Pace holds a region to the spans and profiles whose fingerprints its disks can keep for the duplicate horizon.
+// DiskLimit holds a region to the spans and profiles whose fingerprints its disks can keep for the duplicate horizon.
 type DiskLimit struct {
 	Burst int64 `json:"burst,omitempty"` // how many came above the rate that they can keep up
-	// Share, if not 0, is how many each node may take until the next cut.
+	// Share, if not 0, is how many each node may take until the next log position.
 	Share  int64 `json:"share,omitempty"`
 	Paused bool  `json:"paused,omitempty"` // only resends are taken
-	// Spent means that the nodes took enough since the cut before for one to have used up its share.
+	// Spent means that the nodes took enough since the log position before for one to have used up its share.
 	Spent bool `json:"spent,omitempty"`
 }
 
-// TooFast is why requests are refused for the Pace.
+// TooFast is why requests are refused for the DiskLimit.
 const TooFast = "the region's disks are too small for the fingerprints of so many spans"
 
 // Load is how near a node is to its limit.
@@ -154,7 +154,7 @@ type Range struct {
 	Holed     bool `json:"holed,omitempty"` // see segment.State
 }
 
-// Unsure is a segment that may hold acknowledged data that no cut can show.
+// UnknownLength is a segment that may hold acknowledged data that no log position can show.
 type UnknownLength struct {
 	Segment segment.ID `json:"segment"`
 	Since   int64      `json:"since"` // what was acknowledged before this is accounted for

@@ -2,7 +2,7 @@ package position
 
 import "tracefold/internal/edge/segment"
 
-// Held is the raw data of a committed model that the center has yet to decode. If that fails, the data is cut again.
+// Retained is the raw data of a committed model that the center has yet to decode. If that fails, the data is cut again.
 type Retained struct {
 	Window   int64                      `json:"window"`
 	Segments map[segment.ID]UnreadRange `json:"segments"`

@@ -50,8 +50,8 @@ type State struct {
 	Issued      uint64       `json:"issued"`  // the highest tenure id so far
 }
 
-// Tenure gives partitions to one session of one node, which starts on them from
-// the State that first shows the tenure. A tenure is replaced, and never changes but to FromCheckpoint.
+// Assignment gives partitions to one session of one node, which starts on them from
+// the State that first shows the assignment. An assignment is replaced, and never changes but to FromCheckpoint.
 type Assignment struct {
 	ID         uint64              `json:"id"`
 	Node       string              `json:"node"` // the member's name
@@ -59,10 +59,10 @@ type Assignment struct {
 	Partitions record.PartitionSet `json:"partitions"`
 }
 
-// Share is the part of the region's traces that the tenure has.
+// Share is the part of the region's traces that the assignment has.
 func (t Assignment) Share() float64 { return float64(t.Partitions.Len()) / record.Partitions }
 
-// Skip is where some shard left a segment unread. It is cut again from there.
+// UnreadRange is where some shard left a segment unread. It is cut again from there.
 type UnreadRange struct {
 	From  int64 `json:"from"`
 	Since int64 `json:"since"` // the earliest that those bytes can have been acknowledged
@@ -87,10 +87,10 @@ func (s *State) Put() coord.Op { return coord.Put(stateKey, format.WrapJSON(s)) 
 // Put returns the write of c.
 func (c *Position) Put() coord.Op { return coord.Put(c.key(), format.WrapJSON(c)) }
 
-// Absent holds if no cut has c's number.
+// Absent holds if no log position has c's number.
 func (c *Position) Absent() coord.Cond { return coord.Unchanged(c.key(), 0) }
 
-// DeleteEarlier returns the removal of all cuts before c.
+// DeleteEarlier returns the removal of all log positions before c.
 func (c *Position) DeleteEarlier() coord.Op { return coord.DeleteRange(positionPrefix, c.key()) }
 
 // Put returns the write of f.

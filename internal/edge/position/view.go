@@ -38,10 +38,10 @@ type Snapshot struct {
 // Outdated is closed once there is a newer snapshot.
 func (s *Snapshot) Outdated() <-chan struct{} { return s.outdated }
 
-// Now is the region's time, once a cut has been heard. It owes nothing to this node's wall clock.
+// Now is the region's time, once a log position has been heard. It owes nothing to this node's wall clock.
 func (s *Snapshot) Now() int64 { return s.then + int64(time.Since(s.Heard)) }
 
-// hear notes that a cut has just been made, or else that the news is late: a paused node hears of old cuts
+// hear notes that a log position has just been made, or else that the news is late: a paused node hears of old log positions
 // when it wakes. So Now goes back only as fast as the region's time can fall behind.
 func (s *Snapshot) hear(c *Position) {
 	now, then := time.Now(), c.Time
@@ -55,7 +55,7 @@ func (s *Snapshot) hear(c *Position) {
 // Unchanged holds while the region's State is that of s.
 func (s *Snapshot) Unchanged() coord.Cond { return coord.Unchanged(stateKey, s.StateRev) }
 
-// Cut returns the cut of that number, or nil.
+// Position returns the log position of that number, or nil.
 func (s *Snapshot) Position(seq uint64) *Position {
 	if len(s.Positions) == 0 || seq-s.Positions[0].Seq >= uint64(len(s.Positions)) {
 		return nil
@@ -63,7 +63,7 @@ func (s *Snapshot) Position(seq uint64) *Position {
 	return s.Positions[seq-s.Positions[0].Seq]
 }
 
-// Last returns the latest cut, or nil.
+// Last returns the latest log position, or nil.
 func (s *Snapshot) Last() *Position {
 	if len(s.Positions) == 0 {
 		return nil
@@ -71,7 +71,7 @@ func (s *Snapshot) Last() *Position {
 	return s.Positions[len(s.Positions)-1]
 }
 
-// Seq returns the number of the latest cut, or 0.
+// Seq returns the number of the latest log position, or 0.
 func (s *Snapshot) Seq() uint64 {
 	if last := s.Last(); last != nil {
 		return last.Seq
@@ -79,7 +79,7 @@ func (s *Snapshot) Seq() uint64 {
 	return 0
 }
 
-// HorizonWaits reports whether the duplicate horizon stood still in the last cut.
+// HorizonWaits reports whether the duplicate horizon stood still in the last log position.
 func (s *Snapshot) HorizonWaits() bool {
 	n := len(s.Positions)
 	return n > 1 && s.Positions[n-1].Accepting == s.Positions[n-2].Accepting
@@ -137,7 +137,7 @@ func NewView() *View {
 // Current returns the latest snapshot.
 func (v *View) Current() *Snapshot { return v.current.Load() }
 
-// Slept returns how long the machine has slept since it heard the last cut of s. Snapshot.Now leaves that out.
+// Slept returns how long the machine has slept since it heard the last log position of s. Snapshot.Now leaves that out.
 func (v *View) Slept(s *Snapshot) time.Duration {
 	if s.Heard.IsZero() {
 		return 0

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// rememberFor covers the time from a frame's sync until shards have read its cut.
+// rememberFor covers the time from a frame's sync until shards have read its log position.
 // Frames are written past the page cache, so later reads go to the disk.
 const rememberFor = 3 * time.Second
 

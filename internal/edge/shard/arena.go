@@ -7,8 +7,9 @@ import (
 	"tracefold/internal/base/reuse"
 )
 
-// allocator hands out numbers from 0 in rising order, and starts again at the end. So what comes at about
-// one time lies together, as in a log, but what stays long keeps nothing else from being reused.
+// allocator hands out free numbers in rising order, and wraps around to 0 at the end. So things that are allocated at
+// about the same time lie together in memory, as in a log. Unlike in a log, one that stays long does not keep its
+// neighbours from being reused.
 type allocator struct {
 	free []uint64 // a bit for each number
 	used int
@@ -76,10 +77,10 @@ func (a *arena) warm(c chain) byte {
 	return a.at(c.tail)[at] + a.at(c.tail)[at|128] + a.at(c.tail)[at|192]
 }
 
-// bytes is the memory that chains hold.
+// bytes returns the memory that is in use by chains.
 func (a *arena) bytes() int { return a.cells.used * (cellBytes + 8) }
 
-// held is the memory that the arena has, for chains or not.
+// held returns all of the arena's memory, whether or not it is in use.
 func (a *arena) held() int { return len(a.slabs) * slabCells * (cellBytes + 8) }
 
 func (a *arena) append(c *chain, b []byte) {

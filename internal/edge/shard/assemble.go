@@ -17,7 +17,7 @@ import (
 const (
 	maxAhead  = int64(span.MaxEarly)
 	maxBehind = int64(span.MaxLate)
-	// anyTime is an end that rules out no narrow file.
+	// anyTime stands for a span's end where every legacy fingerprint file must be searched.
 	anyTime = math.MinInt64
 
 	// maxTraceBytes of runs, about 250,000 ordinary spans, are fitted as one piece.
@@ -78,10 +78,11 @@ type assembler struct {
 	arrived, passed, duplicates int // spans, since the worker last took these counts
 }
 
-// interval is when some data was acknowledged: after since, and by the cut at now.
+// interval is when some data was acknowledged: after since, and by the log position at now.
 type interval struct{ since, now int64 }
 
-// around narrows i to the time of arrival in a frame, if that has one. Across an outage, cuts are far apart.
+// around narrows i to the time of arrival that a frame states, if it states one. That matters after an outage, when log
+// positions are far apart.
 func (i interval) around(arrived int64) interval {
 	if arrived == 0 {
 		return i
@@ -89,8 +90,8 @@ func (i interval) around(arrived int64) interval {
 	return interval{max(i.since, min(arrived, i.now)), min(arrived, i.now)}
 }
 
-// arrival is the time for a frame that is set aside, or 0 if i is too long to give one.
-// Its end would then make data that waited for over a day pass for that of a bad clock.
+// arrival returns the time of arrival to store with a deferred frame, or 0 if i is too long to tell. If the end of a long
+// interval were used, data that had waited for over a day would seem to have a bad clock.
 func (i interval) arrival() int64 {
 	if i.now-i.since > maxAhead {
 		return 0
@@ -117,7 +118,8 @@ type heldProfile struct {
 	body      []byte
 }
 
-// badClock goes by the arrival, so data that has waited for days still counts in its own window.
+// badClock reports whether an end time is impossible. It compares with the time of arrival, and not with the present, so
+// data that has waited for days still counts in its own window.
 func (i interval) badClock(end int64) bool { return end > i.now+maxAhead || end < i.since-maxBehind }
 
 // forLater reports whether data belongs after the open window, given its end
@@ -126,7 +128,7 @@ func (a *assembler) forLater(arrival, end int64) bool {
 	return arrival >= a.schedule.Deadline(a.window) || min(arrival, end) >= a.schedule.End(a.window)
 }
 
-// begin starts a cut.
+// begin starts a log position.
 func (a *assembler) begin(c *position.Position) {
 	a.now, a.accepting = c.Time, c.Accepting
 	a.active = append(a.active, arrivals{time: c.Time})
@@ -228,13 +230,13 @@ func (a *assembler) deferRecord(from *Skip, since, arrived, stamp int64) *record
 	return a.deferred.into(a.schedule.Of(arrived), since, arrived)
 }
 
-// arrival returns the least that the region's Accepting can have been when data came,
-// given the earliest time of that.
+// arrival returns a lower bound on the region's Accepting clock at the time that some data came. since is the earliest
+// that it can have come.
 func (a *assembler) arrival(since int64) time.Duration {
 	return a.accepting - time.Duration(a.now-since)
 }
 
-// waiting returns the traces for which q is not stale.
+// waiting returns the traces in q that are still pending, and have had no span since.
 func (a *assembler) waiting(q arrivals) []int32 {
 	return slices.DeleteFunc(q.slots, func(slot int32) bool { return a.pending.traces[slot].last != q.time })
 }

@@ -68,7 +68,7 @@ func (r *rig) profile(body []byte, end int64) {
 	r.passed = append(r.passed, fmt.Sprintf("w%d:%s@%d", (r.a.window-epoch)/60/second, body, (end-epoch)/second))
 }
 
-// at makes empty cuts up to the given second, and then one that holds spans.
+// at makes empty log positions up to the given second, and then one that holds spans.
 func (r *rig) at(s int64, spans ...sent) {
 	for r.now < s {
 		r.now++

@@ -114,7 +114,7 @@ func (n *Node) name(ctx context.Context, c *position.Checkpoint, ref store.Ref) 
 }
 
 func (o outcome) encode() []byte {
-	result, _ := json.Marshal(o.result) // it is plain data
+	result, _ := json.Marshal(o.result) // it is counts-only data
 	return checkpointFormat.Wrap(nil, codec.AppendBytes(codec.AppendBytes(nil, result), o.deferred))
 }
 
@@ -127,8 +127,8 @@ func ShareOf(c *position.Checkpoint) Share {
 	return share
 }
 
-// StoredChunk returns a chunk from its tenure's checkpoint. If an earlier release stored that, the merge
-// must not get it: it would blame the window's data, and keep only its counts.
+// StoredChunk returns a chunk from its assignment's checkpoint. It refuses one that an earlier release stored. The merge
+// would fail on that, blame the window's data, and keep only its counts.
 func (n *Node) StoredChunk(ctx context.Context, id ChunkID) ([]byte, error) {
 	chunk, err := n.readCheckpoint(ctx, id.Assignment, id.Window, func(c *position.Checkpoint) (offset, size int64) {
 		return sum(c.Chunks[:id.Slot]...) + sum(c.Chunks[id.Slot][:id.Seq]), c.Chunks[id.Slot][id.Seq]

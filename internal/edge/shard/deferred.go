@@ -21,7 +21,7 @@ var deferredFormat = codec.Format{Name: "file of records set aside", Magic: "TFS
 // ErrNoRoom means that a commit lacks room on the disks, and may fit without its files of records set aside.
 var ErrNoRoom = peer.Sentinel("shard/no-room", "the disks have no room for records that are set aside")
 
-// BlameAside returns an error in storing some results or their model, as ErrNoRoom if it is that.
+// BlameDeferred returns an error in storing some results or their model, as ErrNoRoom if it is that.
 func BlameDeferred(err error, results ...Result) error {
 	if errors.Is(err, syscall.ENOSPC) && slices.ContainsFunc(results, func(r Result) bool { return r.Deferred != nil }) {
 		return fmt.Errorf("%w: %w", ErrNoRoom, err)
@@ -29,10 +29,10 @@ func BlameDeferred(err error, results ...Result) error {
 	return err
 }
 
-// asideFrameBytes is the size at which records are compressed as one frame.
+// deferredFrameBytes is the size at which records are compressed as one frame.
 const deferredFrameBytes = 1 << 20
 
-// aside holds the open window's records that could not be checked for duplicates.
+// deferred holds the open window's records that could not be checked for duplicates.
 type deferred struct {
 	byWindow  map[int64]*deferredGroup // of their arrival
 	writers   position.Writers

@@ -29,7 +29,7 @@ func (a accounts) close() {
 	a.windows.Close()
 }
 
-// tableBytes returns what sizes a tenure's tables: its share, by partitions, of what all the node's tenures have for that.
+// tableBytes returns what sizes an assignment's tables: its share, by partitions, of what all the node's assignments have for that.
 func tableBytes(all int64, t position.Assignment, st *position.State) int64 {
 	partitions := 0
 	for _, other := range st.Assignments {

@@ -49,7 +49,7 @@ type Config struct {
 	Rate int64
 	// Detour, if set, returns the address of the node through which to ask a holder, or "" to ask it directly.
 	Detour func(holder coord.Member) string
-	// OnNotable, if set, hears of traces that would make good exemplars. It must
+	// OnCandidate, if set, hears of traces that would make good exemplars. It must
 	// not block, or keep spans.
 	OnCandidate func(span.TraceID, []span.Skeleton, model.Candidate)
 }
@@ -167,7 +167,7 @@ type Progress struct {
 	Failed  []Failure     `json:"failed,omitempty"`
 }
 
-// Behind reports whether some worker has more than a few cuts to read.
+// Behind reports whether some worker has more than a few log positions to read.
 func (n *Node) Behind() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -9,13 +9,14 @@ import (
 
 const morePath = "/shard/more"
 
-// openChunks is the chunks that a tenure has made of its open window so far. Owners fetch them ahead of the seal.
+// openChunks is the chunks that an assignment has made of its open window so far. Merge workers fetch them ahead of the
+// seal.
 type openChunks struct {
 	window int64
 	bySlot [][]*chunk
 }
 
-// showChunks lets owners have the chunks that the open window has gained.
+// showChunks makes the open window's new chunks available to the merge workers.
 func (w *worker) showChunks() {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -13,7 +13,7 @@ const (
 	remember = time.Minute
 	// lately is the same for its share of a core.
 	lately = 8 * time.Second
-	// A worker that keeps up has at most fewCuts to read.
+	// A worker that keeps up has at most fewPositions to read.
 	fewPositions = 2
 	// A node sets a limit once its backlog is over mostCuts and keep, if it has worked for leastWork lately, so that its speed is known.
 	mostCuts, leastWork = 10, 15 * time.Second
@@ -67,7 +67,7 @@ func (a *average) add(sum float64, in, passed, over time.Duration) {
 
 func (a *average) value() float64 { return a.sum / a.seconds }
 
-// pace works out how much data a node can keep up with. It outlasts tenures, so a replay
+// controller works out how much data a node can keep up with. It outlasts tenures, so a replay
 // is judged by the work that it is. It does no I/O, and reads no clock.
 type controller struct {
 	// Since speed was last updated: the bytes of the node's partitions that were read, the time at work, and the time behind.

@@ -25,7 +25,7 @@ type passing struct {
 	linker   tree.Linker
 }
 
-// waits stands for a verdict on the spans of a trace that stays pending.
+// waits takes the place of a verdict for the spans of a trace that stays pending.
 const waits = dedup.Unknown + 1
 
 // unpackedRun is a run whose spans are in the batch.

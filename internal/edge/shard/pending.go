@@ -79,7 +79,7 @@ func newPending() *pending {
 
 func (p *pending) bytes() int { return p.arena.bytes() + p.slots.used*traceOverhead }
 
-// held is bytes, and the cells of the arena that are free.
+// held returns the memory in use, plus that of the arena's free cells.
 func (p *pending) held() int { return p.bytes() + p.arena.held() - p.arena.bytes() }
 
 // shrink moves all traces to a new arena if most of the old one is free, and that is over so many bytes. After a
@@ -103,7 +103,7 @@ func (p *pending) shrink(spare int) {
 func (p *pending) home(hash uint32) int { return int(uint64(hash) * uint64(len(p.index)) >> 32) }
 func (p *pending) after(at int) int     { return (at + 1) & (len(p.index) - 1) }
 
-// find returns where the index has an entry with a hash, from some place on, or else where it has room for one.
+// find probes the index from a place on. It returns the first place that has an entry with this hash, or that is empty.
 func (p *pending) find(hash uint32, at int) int {
 	for p.index[at] != 0 && uint32(p.index[at]>>32) != hash {
 		at = p.after(at)
@@ -187,7 +187,7 @@ func (p *pending) nextRun(runs []byte) (from *source, data, rest []byte) {
 	return &p.sources[uint32(header)], runs[runHeader:end], runs[end:]
 }
 
-// unuse lets go of a run's source, and with the last such run of its dictionary.
+// unuse drops one run's reference to its source. With the last reference, the source lets go of its dictionary.
 func (p *pending) unuse(s *source) {
 	if s.uses--; s.uses == 0 {
 		s.origin, p.freeSources = origin{}, append(p.freeSources, s.number)
@@ -229,7 +229,7 @@ func (p *pending) remove(l *loadedTrace) {
 	for int32(p.index[hole]) != l.slot+1 {
 		hole = p.after(hole)
 	}
-	// An entry that had to pass the hole moves into it.
+	// The index uses linear probing, so an entry that was placed past the hole must move back into it.
 	for at := p.after(hole); p.index[at] != 0; at = p.after(at) {
 		if mask := len(p.index) - 1; (at-p.home(uint32(p.index[at]>>32)))&mask >= (at-hole)&mask {
 			p.index[hole], hole = p.index[at], at

@@ -44,7 +44,7 @@ type puller struct {
 // writer is the reading of one writer's segments, which share a dictionary.
 type writer struct {
 	decoder *record.Decoder
-	used    uint64 // the last cut
+	used    uint64 // the last log position
 	segment segment.ID
 	offset  int64  // how far segment is read
 	buf     []byte // the last slice, for its memory

@@ -16,7 +16,8 @@ import (
 
 const (
 	fingerprintsDir = position.FingerprintsDir
-	// restage is well inside the time for which the store keeps an unnamed file.
+	// restage is the age at which a result's files are staged again. It is well inside the time for which the store keeps
+	// a file without a name.
 	restage = 2 * time.Minute
 )
 
@@ -108,12 +109,12 @@ func (n *Node) outcome(ctx context.Context, ref Ref) (outcome, *worker, error) {
 	return s.outcome(), w, nil
 }
 
-// void reports whether st, which may be out of date, shows that no commit can ever take r's work: its tenure has ended first.
+// void reports whether no commit can ever use r, because its assignment has ended. st may be out of date.
 func (r Ref) void(st *position.State) bool {
 	return r.Window == st.Next && r.Assignment <= st.Issued && !slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.ID == r.Assignment })
 }
 
-// discard frees the room of what a void result set aside, which the next attempt at the commit may need.
+// discard frees the room of what a void result deferred, which the next attempt at the commit may need.
 func (n *Node) discard(ctx context.Context, staged *stagedResult) {
 	if staged.turn.Acquire(ctx, 1) != nil {
 		return

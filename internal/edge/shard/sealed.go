@@ -41,7 +41,7 @@ func (c *chunk) set(data scratch.Piece) {
 	close(c.made)
 }
 
-// ChunkID names a chunk. No other has the name, since a shard that starts again is a new tenure.
+// ChunkID names a chunk. No other has the name, since a shard that starts again is a new assignment.
 type ChunkID struct {
 	Assignment uint64 `json:"tenure"`
 	Window     int64  `json:"window"`
@@ -49,7 +49,7 @@ type ChunkID struct {
 	Seq        int    `json:"seq"`
 }
 
-// among returns the chunk from those of its tenure and window, or nil.
+// among returns the chunk from those of its assignment and window, or nil.
 func (id ChunkID) among(chunks [][]*chunk) *chunk {
 	if uint(id.Slot) >= uint(len(chunks)) || uint(id.Seq) >= uint(len(chunks[id.Slot])) {
 		return nil
@@ -57,7 +57,7 @@ func (id ChunkID) among(chunks [][]*chunk) *chunk {
 	return chunks[id.Slot][id.Seq]
 }
 
-// Manifest names the chunks that make a window's model.
+// ChunkList names the chunks that make a window's model.
 type ChunkList struct {
 	Window int64
 	Shares []Share
@@ -83,12 +83,12 @@ func (m ChunkList) Load() (load []int) {
 	return load
 }
 
-// Ref names one tenure's work on one window.
+// Ref names one assignment's work on one window.
 type Ref struct {
-	Addr       string `json:"addr"` // of the node that holds the tenure
+	Addr       string `json:"addr"` // of the node that holds the assignment
 	Assignment uint64 `json:"tenure"`
 	Window     int64  `json:"window"`
-	// FromCheckpoint asks any node for the Result in the tenure's checkpoint.
+	// FromCheckpoint asks any node for the Result in the assignment's checkpoint.
 	FromCheckpoint bool `json:"from_checkpoint,omitempty"`
 }
 

@@ -7,29 +7,29 @@ import (
 	"tracefold/internal/edge/position"
 )
 
-// gentleCuts is how far a worker may be behind, as after a merge, and still spread its pulls.
+// gentlePositions is how far a worker may be behind, as after a merge, and still spread its pulls.
 const gentlePositions = 12
 
 // phase is what a worker does next, once it may. docs/internals/region.md has the diagram.
 type phase string
 
 const (
-	reading  phase = "reading"  // the next cut
-	resuming phase = "resuming" // one file of records that were set aside, between two cuts
-	sealing  phase = "sealing"  // the open window, as the last cut that was read says
+	reading  phase = "reading"  // the next log position
+	resuming phase = "resuming" // one file of deferred records, between two log positions
+	sealing  phase = "sealing"  // the open window, as the last log position that was read says
 	opening  phase = "opening"  // the window after a seal
 )
 
 // state is all that a worker's decisions depend on, beside what it observes.
 type state struct {
 	phase  phase
-	next   uint64 // the first cut that is not read
-	time   int64  // of the cut before
+	next   uint64 // the first log position that is not read
+	time   int64  // of the log position before
 	window int64  // the open one
 
 	loaded int64    // the State.Next whose fingerprint files the index has
 	away   bool     // the last observation's holdersAway
-	tried  []string // the Aside files that were resumed since that load, with success or not
+	tried  []string // the Deferred files that were resumed since that load, with success or not
 }
 
 // observation is what a worker sees of its region and of itself.
@@ -41,7 +41,7 @@ type observation struct {
 
 	missing     []string // the fingerprint files that could not be read
 	holdersAway bool     // one of them has no holder with a lease
-	passOver    []string // the Aside files that it has read already, or that have no holder with a lease
+	passOver    []string // the Deferred files that it has read already, or that have no holder with a lease
 	full        bool     // the open window has no memory left
 	crowded     bool     // it has none until the window before is committed
 }
@@ -49,11 +49,11 @@ type observation struct {
 type verb string
 
 const (
-	stop   verb = "stop"   // the tenure has ended
-	wait   verb = "wait"   // for the next cut
+	stop   verb = "stop"   // the assignment has ended
+	wait   verb = "wait"   // for the next log position
 	block  verb = "block"  // as two sealed windows wait for their commit, or one needs the memory
 	load   verb = "load"   // the fingerprint files, and let go of committed windows
-	read   verb = "read"   // a cut
+	read   verb = "read"   // a log position
 	resume verb = "resume" // a file
 	seal   verb = "seal"
 	open   verb = "open"
@@ -62,12 +62,12 @@ const (
 // action is what a worker does next.
 type action struct {
 	verb verb
-	// To read: the cut, and the one after it if that exists, which comes while this one is fitted.
+	// To read: the log position, and the one after it if that exists, which comes while this one is fitted.
 	position, ahead pacedPosition
 	deferred        *position.Deferred // to resume
 }
 
-// pacedCut is a cut, and the time over which to pull its slices.
+// pacedPosition is a log position, and the time over which to pull its slices.
 type pacedPosition struct {
 	*position.Position
 	spread time.Duration
@@ -103,7 +103,7 @@ func step(s state, obs observation) (state, action) {
 		s.phase, s.window = opening, schedule.End(s.window)
 		return s, action{verb: seal}
 	case opening:
-		s.phase = after(resuming) // with short windows every cut seals one
+		s.phase = after(resuming) // with short windows every log position seals one
 		return s, action{verb: open}
 	case resuming:
 		s.phase = reading
@@ -123,7 +123,7 @@ func step(s state, obs observation) (state, action) {
 	return s, act
 }
 
-// resumable returns a file with records of the tenure's that can be checked for duplicates by now, or nil.
+// resumable returns a file with records of the assignment's that can be checked for duplicates by now, or nil.
 func (s state) resumable(obs observation) *position.Deferred {
 	for _, file := range obs.snap.State.Deferred {
 		waits := slices.ContainsFunc(file.Awaits, func(name string) bool { return slices.Contains(obs.missing, name) })
@@ -134,8 +134,8 @@ func (s state) resumable(obs observation) *position.Deferred {
 	return nil
 }
 
-// pace spreads a cut's pulls, since all at once they hold up acknowledgements. A worker that
-// is a little behind catches up at three cuts in the time of one. One that is further behind, or
+// pace spreads a log position's pulls, since all at once they hold up acknowledgements. A worker that
+// is a little behind catches up at three log positions in the time of one. One that is further behind, or
 // that a seal is waiting for, goes as fast as it can.
 func (s state) pace(obs observation, c *position.Position) pacedPosition {
 	last := obs.snap.Last()

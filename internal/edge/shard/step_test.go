@@ -11,7 +11,7 @@ import (
 	"tracefold/internal/span/record"
 )
 
-// script drives step through a region with windows of 20 s and a grace of 4 s. Cut n is at n seconds.
+// script drives step through a region with windows of 20 s and a grace of 4 s. Log position n is at n seconds.
 type script struct {
 	t     *testing.T
 	state state
@@ -26,7 +26,7 @@ func newScript(t *testing.T) *script {
 	}}
 }
 
-// cuts makes the cuts up to a number.
+// positions makes the log positions up to a number.
 func (s *script) positions(last uint64) *script {
 	for seq := uint64(len(s.obs.snap.Positions)) + 1; seq <= last; seq++ {
 		s.obs.snap.Positions = append(s.obs.snap.Positions, &position.Position{Seq: seq, Since: epoch + int64(seq-1)*second, Time: epoch + int64(seq)*second})
@@ -96,7 +96,7 @@ func TestOneCutAfterAnOutageSealsSeveralWindows(t *testing.T) {
 	s.commit().commit().want("load, open, wait")
 }
 
-// NEW_ID: a worker never carries on under another tenure, even with the same partitions on the same node.
+// NEW_ID: a worker never carries on under another assignment, even with the same partitions on the same node.
 func TestAWorkerStopsWithItsTenure(t *testing.T) {
 	s := newScript(t)
 	s.positions(24).want("load, read 24, seal, open, wait")

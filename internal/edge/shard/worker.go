@@ -24,7 +24,7 @@ import (
 )
 
 // While the holders of a fingerprint file have leases but do not answer, a worker waits for
-// fingerprintPatience. Then it sets aside the records that the file might hold.
+// fingerprintPatience. Then it defers the records that the file might hold.
 // It waits anew only after forgetFailures without one.
 const (
 	fingerprintPatience = 10 * time.Second
@@ -141,7 +141,7 @@ func (w *worker) run(ctx context.Context, s state) {
 	}
 }
 
-// takeTurn waits for a core, which is no sign of a stall.
+// takeTurn waits for a core. That wait does not count as a stall.
 func (w *worker) takeTurn(ctx context.Context) {
 	urgency := background.Due
 	if w.fit.window > w.node.view.Current().State.Next {
@@ -154,7 +154,7 @@ func (w *worker) takeTurn(ctx context.Context) {
 	w.working.begin()
 }
 
-// breathe notes progress within a step, and lets more urgent work go first.
+// breathe notes that a long step is making progress, and yields the core to more urgent work.
 func (w *worker) breathe(ctx context.Context) {
 	if w.working.touch(); w.turn.Outranked() {
 		w.takeTurn(ctx)

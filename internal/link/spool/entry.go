@@ -96,7 +96,7 @@ type Origin struct {
 type Window struct {
 	Start time.Time
 	Model []byte // a whole model file, also for an idle window
-	// Reserve is the file of its model.Reserve, if any. MoreReserve continues that, and need not be in memory.
+	// SpanIndex is the file of its model.Reserve, if any. MoreReserve continues that, and need not be in memory.
 	SpanIndex   []byte `json:"Reserve"`
 	MoreReserve scratch.Content
 	Taken       model.Totals // by the shards

@@ -26,7 +26,7 @@ const (
 	ReserveFilePrefix = "reserve/"
 )
 
-// Reserve is a stored model.Reserve. It outlasts its window's Item, until the center has no more to ask of it, or has taken it over.
+// SpanIndex is a stored model.Reserve. It outlasts its window's Item, until the center has no more to ask of it, or has taken it over.
 type SpanIndex struct {
 	Start     time.Time
 	ModelHash string
@@ -52,7 +52,7 @@ func (r SpanIndex) deletion() []coord.Op {
 	return []coord.Op{coord.Delete(r.key()), store.DeleteOp(r.File)}
 }
 
-// Reserves returns all that are kept, the oldest first.
+// SpanIndexes returns all that are kept, the oldest first.
 func (s *Spool) SpanIndexes(ctx context.Context) ([]SpanIndex, error) {
 	entries, err := s.kv.List(ctx, spanIndexPrefix)
 	list := make([]SpanIndex, len(entries))
@@ -63,7 +63,7 @@ func (s *Spool) SpanIndexes(ctx context.Context) ([]SpanIndex, error) {
 	return list, err
 }
 
-// stageReserve returns the operations that keep a window's reserve.
+// stageSpanIndex returns the operations that keep a window's reserve.
 func (s *Spool) stageSpanIndex(ctx context.Context, e Entry, w Window) ([]coord.Op, error) {
 	return s.stageKeys(ctx, SpanIndex{Start: e.Start, ModelHash: e.ModelHash, Sealer: e.Sealer}, model.ReserveFile{Head: w.SpanIndex, Rest: w.MoreReserve})
 }
@@ -125,7 +125,7 @@ func (c *Chain) Released(f store.Orphan, window time.Duration) bool {
 	return strings.HasPrefix(f.Name, ReserveFilePrefix) && format.UnwrapJSON(f.Label, &r) == nil && c.Remembers(r.Sealer, r.Start.Add(window))
 }
 
-// followReserves keeps the list of reserves current, until ctx ends.
+// followSpanIndexes keeps the list of reserves current, until ctx ends.
 func (s *Spool) followSpanIndexes(ctx context.Context) {
 	byKey := map[string]SpanIndex{}
 	s.kv.Watch(ctx, spanIndexPrefix, func(all bool, changed []coord.Entry) {
@@ -153,7 +153,7 @@ func BytesOf(reserves []SpanIndex) (bytes int64) {
 	return bytes
 }
 
-// ReserveBytes returns the size of one copy of all reserves, as Run last saw them.
+// SpanIndexBytes returns the size of one copy of all reserves, as Run last saw them.
 func (s *Spool) SpanIndexBytes() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -201,13 +201,13 @@ func keyBytes(file []byte) (int64, error) {
 	return int64(m.Summary().Bytes["links"]), nil
 }
 
-// ReadReserve returns a reserve's file.
+// ReadSpanIndex returns a reserve's file.
 func (s *Spool) ReadSpanIndex(ctx context.Context, r SpanIndex) ([]byte, error) {
 	b, err := s.files.Get(ctx, r.File)
 	return b, s.unlessReplaced(ctx, r, err)
 }
 
-// OpenReserve opens a reserve, which reads under ctx.
+// OpenSpanIndex opens a reserve, which reads under ctx.
 func (s *Spool) OpenSpanIndex(ctx context.Context, r SpanIndex) (*model.SpanIndex, error) {
 	return model.OpenSpanIndex(r.Bytes, func(offset, n int64) ([]byte, error) {
 		b, err := s.files.ReadAt(ctx, r.File, offset, n)

@@ -29,16 +29,16 @@ func (p subset) draw(r *rng) uint32 {
 	return absent
 }
 
-// deck is the cards that are left of a pile.
+// pool is the cards that are left of a pile.
 type pool struct {
 	valueCounts subset   // with counts of 0 too
-	sums        []uint32 // of each blockCards cards, if there are more
+	sums        []uint32 // of each blockValueCounts cards, if there are more
 	left        uint32
 }
 
 const blockValueCounts = 16
 
-// newDeck takes cards over.
+// newPool takes cards over.
 func newPool(cards subset) pool {
 	d := pool{valueCounts: cards, left: cards.total()}
 	if len(cards) > blockValueCounts {

@@ -7,7 +7,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// hand is what is left of the pile of one class, or of a shared one.
+// valueSet is what is left of the pile of one class, or of a shared one.
 type valueSet struct {
 	pool          // without the cards that are dealt by quota
 	subset subset // as in the table
@@ -60,7 +60,7 @@ func (q *quotaState) chance(tilt float32) (plain, paced float32) {
 	return plain, plain * float32(q.n) / max(q.due, plain, 1e-9)
 }
 
-// seat is where a span stands among the causes of a key.
+// recipient is where a span stands among the causes of a key.
 type recipient struct {
 	cell  uint16
 	tilts *[maxKeyCauses]float32
@@ -108,7 +108,7 @@ func (k *keyState) newValueSet(p subset) *valueSet {
 	return &valueSet{pool: newPool(slices.Clone(p)), subset: p, key: k}
 }
 
-// hand returns the hand of a class. It must be asked for once.
+// valueSet returns the hand of a class. It must be asked for once.
 func (k *keyState) valueSet(class int, status int32) *valueSet {
 	if h := k.staked[class]; h != nil {
 		return h

@@ -40,10 +40,10 @@ type domain struct {
 	distinct uint32 // the values in the remainder
 }
 
-// card is a value and the number of spans that have it.
+// valueCount is a value and the number of spans that have it.
 type valueCount struct{ value, n uint32 }
 
-// pile is cards in the order of their values. None has a count of 0.
+// subset is cards in the order of their values. None has a count of 0.
 type subset []valueCount
 
 func (p subset) total() (n uint32) {
@@ -96,7 +96,7 @@ func settle(cards []valueCount) subset {
 type key struct {
 	domain
 	size int // its number of values, absent included
-	// cards[start[c]:start[c+1]] is the own pile of class c. If that is empty,
+	// valueCounts[start[c]:start[c+1]] is the own pile of class c. If that is empty,
 	// the class uses the shared pile of its status.
 	valueCounts []valueCount
 	start       []int32

@@ -230,7 +230,7 @@ type slot struct {
 	count      uint32
 	at         uint32  // where its next bucket goes
 	time, idle float32 // if parallel
-	parallel   bool    // see Habit
+	parallel   bool    // see UsualStart
 }
 
 func (b *Builder) count(g *Group, members []member) Block {

@@ -44,7 +44,7 @@ func (o *Outline) Windows(buf []int64) []int64 {
 	return buf
 }
 
-// Shares are the values that a Habit's Gap and Offset stand for.
+// Shares are the values that a UsualStart's Gap and Offset stand for.
 var Shares = [...]float64{0.004, 0.02, 0.06, 0.15, 0.3, 0.5, 0.75, 0.95}
 
 // Certain is the Chance of what always happens.
@@ -57,7 +57,7 @@ type Junction struct {
 }
 
 // After names a junction by the path of the sibling before. The last of several spans of one
-// path has a junction of its own, as a call that follows a fan-out of like calls has other habits.
+// path has a junction of its own, as a call that follows a fan-out of like calls has other usual starts.
 func After(path, before int32, last bool) int32 {
 	if last && before == path {
 		return path + 1
@@ -80,7 +80,7 @@ type UsualStart struct {
 	Queued bool
 	// Hangs means that its spans or their ancestors may end after their own parents, so that its cells have a Past.
 	Hangs bool
-	// Held says which ancestor, if any, usually waits for those of its spans that outlast their parents.
+	// Awaited says which ancestor, if any, usually waits for those of its spans that outlast their parents.
 	Awaited tree.Finish
 	// Tie is 0 unless it usually ends together with its stage. Then it is 1 plus the eighths of the time that it is last.
 	Tie         uint8

@@ -17,7 +17,7 @@ var (
 	colTiers = entropy.NewColumn("timing/past", tierSizes*tierShares)
 )
 
-// hangs works out Habit.Hangs, once the path and its ancestors have their distances.
+// hangs works out UsualStart.Hangs, once the path and its ancestors have their distances.
 func (g *Group) hangs(path int32) bool {
 	trails := func(h *UsualStart) bool {
 		return h.Distance[tree.Late]|h.Distance[tree.Async]|h.Distance[tree.Beyond] > 0

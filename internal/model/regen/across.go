@@ -32,7 +32,7 @@ func (sc *scope) cutPieces(fn func(piece)) {
 	}
 }
 
-// mayMatch reports, without dealing any, whether the pieces under a top may have a span that passes the filters.
+// mayMatch reports, without assigning any, whether the pieces under a top may have a span that passes the filters.
 func (s *search) mayMatch(top piece) bool {
 	for joints, k := []joint{{child: top}}, 0; k < min(len(joints), maxTraceSpans); k++ {
 		p := joints[k].child

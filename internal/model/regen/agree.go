@@ -11,7 +11,7 @@ import (
 // on them. The first trace that is asked of it waits for that. In a larger one, only like spans of one block trade cards.
 const mostAgreed = 1 << 16
 
-// agreement has the cards of each hand of such a model, by its block's first piece and its path.
+// agreement has the tuples of each value set of such a model, by its block's first piece and its path.
 type agreement map[[2]uint32]values.Tuples
 
 // agreements are kept from call to call, by their sources' seeds. They take about 60 bytes a span.
@@ -20,12 +20,12 @@ var agreements = struct {
 	*lru.Cache[uint64, agreement]
 }{Cache: lru.New[uint64, agreement](16 * mostAgreed)}
 
-// agrees reports whether a source's values are dealt all at once.
+// agrees reports whether a source's values are assigned all at once.
 func (s *source) agrees() bool {
 	return s.spans <= mostAgreed && !s.AsLarge && !must(s.Model.Arranged())
 }
 
-// seat returns the seat of a span of a block.
+// recipient returns the recipient of a span of a block.
 func (e *engine) recipient(d *assigned, i int32) recipient {
 	if s := d.group.source; s.agreement == nil && s.agrees() {
 		agreements.Lock()
@@ -38,7 +38,7 @@ func (e *engine) recipient(d *assigned, i int32) recipient {
 	return d.recipient(i)
 }
 
-// agree deals all of a source's trees, and has their spans trade cards.
+// agree assigns all of a source's trees, and has their spans swap tuples.
 func (e *engine) agree(s *source) {
 	spans, all := make([]values.Sitter, 0, s.spans), agreement{}
 	for g := range s.catalog().Groups {

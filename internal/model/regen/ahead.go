@@ -11,10 +11,10 @@ import (
 // Dealing a block and its values is three quarters of regeneration, and needs no other block.
 // So a search for all traces has other cores deal the blocks that come next.
 
-// aheadSpans and aheadBlocks bound what waits, dealt or not.
+// aheadSpans and aheadBlocks bound what waits, assigned or not.
 const aheadSpans, aheadBlocks = 1 << 19, 256
 
-// job is a block that is dealt ahead. dealt stays nil if that fails.
+// job is a block that is assigned ahead. assigned stays nil if that fails.
 type job struct {
 	stretch
 	shared *groupView
@@ -26,7 +26,7 @@ type job struct {
 	done     chan struct{}
 }
 
-// dealAhead yields the wanted blocks of whole trees in order, each when the engine has it.
+// assignAhead yields the wanted blocks of whole trees in order, each when the engine has it.
 func (sc *scope) assignAhead() iter.Seq[stretch] {
 	return func(yield func(stretch) bool) {
 		jobs := make(chan *job, aheadBlocks)

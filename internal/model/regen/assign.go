@@ -11,7 +11,7 @@ import (
 	"tracefold/internal/model/tree"
 )
 
-// dealt is the trees of one block.
+// assigned is the trees of one block.
 type assigned struct {
 	spans []assignedSpan // each tree in preorder
 	tops  []int32        // in the order in which the model numbers them
@@ -63,7 +63,7 @@ func (n *node) swap(other *node) {
 	n.card, other.card, n.load, other.load = other.card, n.card, other.load, n.load
 }
 
-// dealer deals blocks, and reuses its memory from one to the next.
+// assigner deals blocks, and reuses its memory from one to the next.
 type assigner struct {
 	random
 	salt       uint64
@@ -93,7 +93,7 @@ type assigner struct {
 	mender
 }
 
-// hand is a cell's part of the deck.
+// poolRange is a cell's part of the deck.
 type poolRange struct {
 	from, to int32
 	longest  float32
@@ -106,7 +106,7 @@ type poolRange struct {
 	usual, idle float32
 }
 
-// deal gives every span of a block one of its cell's durations, so that all are
+// assign gives every span of a block one of its cell's durations, so that all are
 // used exactly once, and children fit their parents as well as it can find.
 // slow is the group's slowBuckets, or nil if it does not matter which spans end after their top.
 func (d *assigner) assign(g *group.Group, b *group.Block, slow []uint16, seed uint64) *assigned {
@@ -245,7 +245,7 @@ func (d *assigner) eachChild(cells []group.Cell, test func(path int32) bool, fn 
 	}
 }
 
-// dealCell deals a cell whose children are dealt.
+// assignCell assigns a cell whose children are assigned.
 func (d *assigner) assignCell(c *group.Cell) {
 	d.assignDraws(c)
 	if c.Octaves != nil && !d.g.UsualStarts[c.Path].Skewed {
@@ -253,7 +253,7 @@ func (d *assigner) assignCell(c *group.Cell) {
 	}
 }
 
-// dealCards deals a cell's durations. The longer a span's children take, the longer its card.
+// assignDraws deals a cell's durations. The longer a span's children take, the longer its card.
 func (d *assigner) assignDraws(c *group.Cell) {
 	h, leaf := &d.poolRanges[c.Path], d.g.Paths[c.Path].First == d.g.Paths[c.Path].End
 	holders := d.pool[h.from:h.to]

@@ -175,7 +175,7 @@ func byStamps(lag int64, old bool, s, parent *Span) (offset int64, ok bool) {
 	case lag < -max(slack, 0)-stitch.Tick || lag > stitch.Tick:
 		return slack + lag, true
 	}
-	// It ended with its parent. If it is too long, that is because their durations were dealt apart.
+	// It ended with its parent. If it is too long, that is because their durations were assigned apart.
 	return slack, slack < 0
 }
 

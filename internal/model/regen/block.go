@@ -11,7 +11,7 @@ type Timed struct {
 	Path, Size int32 // Size is that of its subtree
 }
 
-// Blocks deals single blocks, for statistics on their timing. The zero value is ready.
+// Blocks assigns single blocks, for statistics on their timing. The zero value is ready.
 type Blocks struct {
 	assigner assigner
 	tree     []Timed

@@ -240,6 +240,7 @@ func TestABurstInALargeTraceStaysWhereItWas(t *testing.T) {
 	}
 }
 
+// Each region gets one span of each trace. In the second case whole traces follow, as they do on a shard that has just started.
 func TestASpanThatIsAloneInItsModelKeepsItsTenant(t *testing.T) {
 	for _, whole := range []int{0, 100} {
 		near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})

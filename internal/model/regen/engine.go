@@ -68,7 +68,7 @@ type piece struct {
 	number uint32
 }
 
-// flatPiece marks the number of a tree that is dealt from flat cells.
+// flatPiece marks the number of a tree that is assigned from flat cells.
 const flatPiece = 1 << 31
 
 // opView is what each span of a row needs.
@@ -104,7 +104,7 @@ type groupView struct {
 	claims    *resolved
 	places    [][]model.Place
 	cursors   []cursor                        // by path
-	valueSets []int32                         // by path; scratch for seatAll
+	valueSets []int32                         // by path; scratch for findRecipients
 	calls     map[uint16]*[tree.Places]uint32 // see callsNear
 }
 
@@ -194,7 +194,7 @@ func (e *engine) groupOf(p piece) *groupView {
 	return e.group(p.source, p.source.catalog().GroupOf(p.number))
 }
 
-// block returns the dealt block of a piece, and the place of its top span there.
+// block returns the assigned block of a piece, and the place of its top span there.
 func (e *engine) block(p piece) (*assigned, int32) {
 	g := e.groupOf(p)
 	b := g.blockOf(p)
@@ -211,7 +211,7 @@ func (g *groupView) blockOf(p piece) int {
 	return sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
 }
 
-// prepare must come before deal.
+// prepare must come before assign.
 func (g *groupView) prepare() {
 	if g.slow == nil {
 		g.slow = slowBuckets(g.Group)
@@ -224,7 +224,7 @@ func (g *groupView) assign(with *assigner, block int) *assigned {
 	return d
 }
 
-// keep puts a dealt block in its cache.
+// keep puts an assigned block in its cache.
 func (e *engine) keep(d *assigned, g *groupView, block int) {
 	check(e.ctx.Err())
 	d.group = g

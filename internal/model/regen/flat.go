@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// flatForest deals trees from flat cells by arithmetic alone. A cell's spans are
+// flatForest assigns trees from flat cells by arithmetic alone. A cell's spans are
 // ranked by duration. Each call is shared evenly among the parent cell's spans,
 // and each caller's spans are spread evenly through the child cell's ranks, so
 // slow parents get slow children. A call that closes a cycle is left out, and
@@ -146,7 +146,7 @@ func (f *flatForest) trees() uint64 {
 	return f.tops[len(f.tops)-1].end
 }
 
-// deal adds a tree's spans to the engine's trace, and reports whether it is a fragment.
+// assign adds a tree's spans to the engine's trace, and reports whether it is a fragment.
 func (f *flatForest) assign(e *engine, p piece) bool {
 	number := uint64(p.number - flatPiece)
 	top := f.tops[sort.Search(len(f.tops), func(i int) bool { return f.tops[i].end > number })]

@@ -153,7 +153,7 @@ func TestHugeTraces(t *testing.T) {
 	}
 }
 
-// In each slow trace exactly one of two calls is slow. Dealing each call by itself would give some traces both and some neither.
+// In each slow trace exactly one of two calls is slow. Assigning each call by itself would give some traces both and some neither.
 func TestSlowTracesKeepOneCulprit(t *testing.T) {
 	f := model.NewFitter(model.Config{})
 	for i := range int64(2000) {

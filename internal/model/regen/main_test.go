@@ -10,7 +10,7 @@ import (
 var timedSpans int64
 
 // TestMain runs every test twice. The tests' models are small, so all their trees keep their starts and are simply laid out.
-// In a large region most trees do not, and are dealt from histograms. The second run makes models like those.
+// In a large region most trees do not, and are assigned from histograms. The second run makes models like those.
 func TestMain(m *testing.M) {
 	for _, timedSpans = range []int64{0, -1} {
 		if code := m.Run(); code != 0 {

@@ -119,7 +119,7 @@ func (d *assigner) movable(i int32) bool {
 	return h.Strays() && n.up == 1 && d.nodes[i-1].size == n.size+1
 }
 
-// tradePositions looks for another span of a child's cell whose wait or skew would take span i across.
+// swapPositions looks for another span of a child's cell whose wait or skew would take span i across.
 func (d *assigner) swapPositions(i, child int32, spans []assignedSpan) bool {
 	n := &d.nodes[child]
 	h, scale := &d.poolRanges[n.path], d.g.UsualStarts[n.path].Scale

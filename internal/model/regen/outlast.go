@@ -8,7 +8,7 @@ import (
 // A span can end well after its parent, and still within an ancestor that waits for it. Its parent then
 // has a tail: the time from the parent's start to that span's end. Tails pass up the tree as cards are dealt.
 
-// setTail finds a span's tail, once it and its children have their cards.
+// setTail finds a span's tail, once it and its children have their draws.
 func (d *assigner) setTail(i int32) {
 	n := &d.nodes[i]
 	n.tail, n.far = 0, false
@@ -41,7 +41,7 @@ func (d *assigner) heldTail(child *node) float32 {
 	return child.tail
 }
 
-// dealWaits starts each consumer of a cell one of its waits after its producer has ended.
+// assignWaits starts each consumer of a cell one of its waits after its producer has ended.
 func (d *assigner) assignWaits(c *group.Cell, spans []assignedSpan) {
 	if c.Waits == nil {
 		return

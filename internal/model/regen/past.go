@@ -30,14 +30,14 @@ func (t *tier) add(step int32) float32 {
 // ending is where a span ends.
 type ending struct {
 	past int64 // how long after its tree's top
-	at   int32 // that of its card
+	at   int32 // that of its draw
 }
 
 const (
 	pastRounds = 20
 	pastTries  = 8    // for each span that could move another
 	pastWork   = 1500 // times the block's spans: how many may be moved on trial
-	pastHeat   = 0.3  // the mean cost that a trade may add in the first round. The last two allow none.
+	pastHeat   = 0.3  // the mean cost that a swap may add in the first round. The last two allow none.
 	// slowShare of an operation's spans in a group count as slow. Those that are slow in the whole region are mostly among them.
 	slowShare = 0.12
 	// quickWeight is that of the other tiers. One tree can seldom suit all its spans, and people look at the slow ones.

@@ -9,7 +9,7 @@ import (
 	"tracefold/internal/model/tree"
 )
 
-// dealPlaces says which spans lie outside their parents. Without stands, any of an octave may.
+// assignPlaces says which spans lie outside their parents. Without stands, any of an octave may.
 // But under the top, those that end after it do so by their places, so each tier gets as many of those as it had.
 func (d *assigner) assignPlaces(c *group.Cell) {
 	holders, tiers := d.pool[d.poolRanges[c.Path].from:d.poolRanges[c.Path].to], c.Past

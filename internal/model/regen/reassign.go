@@ -7,7 +7,7 @@ import (
 	"tracefold/internal/model/tree"
 )
 
-// redealTries is how many trades redeal tries for one span.
+// reassignTries is how many swaps redeal tries for one span.
 const reassignTries = 30
 
 // formerSpan is a span as it was before a trade on trial.
@@ -18,7 +18,7 @@ type formerSpan struct {
 	index int32
 }
 
-// redeal looks for a trade of cards that helps the tiers of past.go and makes no misfit. It is
+// reassign looks for a swap of draws that helps the tiers of past.go and makes no misfit. It is
 // one of span i or an ancestor with a span on the other side of its top's end, or one of the top with another.
 func (d *assigner) reassign(i int32, heat float32, spans []assignedSpan) {
 	d.queue = append(d.queue[:0], i)

@@ -26,7 +26,7 @@ type Source struct {
 	Answered *model.Answered // may be nil
 	// Sealed is the window that the model was sealed for. The default is its busiest.
 	Sealed time.Time
-	// Shelf, which is the same for all sources of a call, finds the other pieces of cut trees. If it is nil, only the call's sources are joined.
+	// ModelLookup, which is the same for all sources of a call, finds the other pieces of cut trees. If it is nil, only the call's sources are joined.
 	ModelLookup ModelLookup
 	// AsLarge deals the values of a small model without traits as a large one's are, which is quicker, but its spans then agree less
 	// on them. It changes the traces, so only tests set it. See journal/agreement.md.

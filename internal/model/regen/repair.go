@@ -31,9 +31,9 @@ const (
 // mender is the state of a repair.
 type mender struct {
 	penalty float32 // in nanoseconds
-	change  float32 // of the cost, by the trade on trial
+	change  float32 // of the cost, by the swap on trial
 	undo    []formerNode
-	twins   [][2]int32 // see trade
+	twins   [][2]int32 // see swap
 }
 
 type formerNode struct {
@@ -41,7 +41,7 @@ type formerNode struct {
 	index int32
 }
 
-// repair trades cards until no misfit is left, or its allowance of work runs out.
+// repair swaps draws until no misfit is left, or its allowance of work runs out.
 func (d *assigner) repair() {
 	d.queue = d.queue[:0]
 	for i := range int32(len(d.nodes)) {
@@ -60,13 +60,13 @@ func (d *assigner) repair() {
 			d.queue = d.queue[:len(d.queue)-1]
 		}
 	}
-	d.penalty = mean * lastPenalty // for later trades
+	d.penalty = mean * lastPenalty // for later swaps
 }
 
-// allowance draws how much a trade may cost at some heat.
+// allowance draws how much a swap may cost at some heat.
 func (r *random) allowance(heat float32) float32 { return heat * float32(-math.Log(1-r.unit())) }
 
-// time returns the sum of a cell's cards.
+// time returns the sum of a cell's draws.
 func (d *assigner) time(path int32) (sum float32) {
 	for _, lo := range d.draws[d.poolRanges[path].from:d.poolRanges[path].to] {
 		sum += lo
@@ -74,7 +74,7 @@ func (d *assigner) time(path int32) (sum float32) {
 	return sum
 }
 
-// weigh finds the loads of a cell's spans, once they and their children have cards.
+// weigh finds the loads of a cell's spans, once they and their children have draws.
 func (d *assigner) weigh(c *group.Cell) {
 	h := &d.poolRanges[c.Path]
 	if h.parallel = d.g.HasIdle(c); h.parallel {
@@ -109,7 +109,7 @@ func (d *assigner) cost(overrun float32) float32 {
 	return overrun + d.penalty
 }
 
-// try makes one trade for a misfit, and takes it back if it costs more than allowed.
+// try makes one swap for a misfit, and takes it back if it costs more than allowed.
 func (d *assigner) try(i int32, allowed float32) {
 	if d.begin(); !d.propose(i, allowed) {
 		d.takeBack()
@@ -129,7 +129,7 @@ func (d *assigner) try(i int32, allowed float32) {
 	}
 }
 
-// begin starts a trade on trial.
+// begin starts a swap on trial.
 func (d *assigner) begin() { d.undo, d.twins, d.change, d.work = d.undo[:0], d.twins[:0], 0, d.work+4 }
 
 func (d *assigner) takeBack() {
@@ -140,7 +140,7 @@ func (d *assigner) takeBack() {
 	}
 }
 
-// propose gives a misfit or one of its children another card, and reports whether that costs less than allowed.
+// propose gives a misfit or one of its children another draw, and reports whether that costs less than allowed.
 func (d *assigner) propose(i int32, allowed float32) bool {
 	mover, by := i, d.misfit(i)
 	if d.unit() >= ownChance {
@@ -161,8 +161,8 @@ func (d *assigner) propose(i int32, allowed float32) bool {
 	return d.settleAbove(long, short, allowed)
 }
 
-// settleAbove follows a trade up, and reports whether it costs less than allowed. While it does not,
-// and the longer card overruns its new parent, the parents trade too.
+// settleAbove follows a swap up, and reports whether it costs less than allowed. While it does not,
+// and the longer draw overruns its new parent, the parents swap too.
 func (d *assigner) settleAbove(long, short int32, allowed float32) bool {
 	for d.refreshAbove(long, short); d.change >= allowed; d.refreshAbove(long, short) {
 		if d.nodes[long].up == 0 {
@@ -256,7 +256,7 @@ func (d *assigner) swapDraws(i, j int32) {
 	d.refresh(j)
 }
 
-// trade swaps two spans' cards, and those of their matching descendants: all, or those that the first has no room for any more.
+// trySwap swaps two spans' cards, and those of their matching descendants: all, or those that the first has no room for any more.
 // Twins, which have one shape, swap whole subtrees. That changes no cost within them, so it is put off until the trade is kept.
 func (d *assigner) trySwap(i, j int32, all bool) {
 	d.work += 2
@@ -298,7 +298,7 @@ func (d *assigner) swapBelow(i, j int32) {
 	}
 }
 
-// tradeLinks lets a span join the stage before it, if another of its cell, drawn at random, can open one in return.
+// swapLinks lets a span join the stage before it, if another of its cell, drawn at random, can open one in return.
 func (d *assigner) swapLinks(i int32) bool {
 	h := &d.poolRanges[d.nodes[i].path]
 	partner := d.pool[h.from+int32(d.below(int(h.to-h.from)))]

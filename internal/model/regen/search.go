@@ -153,7 +153,7 @@ func (sc *scope) wantsBlock(g *groupView, b int) bool {
 type stretch struct {
 	source   *source
 	from, to uint32
-	spans    uint32 // that must be dealt for any of them
+	spans    uint32 // that must be assigned for any of them
 }
 
 // blocks returns the blocks of a group that may have a span that the query wants.
@@ -186,8 +186,8 @@ func (sc *scope) flatTops() (tops []stretch) {
 	return tops
 }
 
-// all emits every trace. It first finds the tops above the wanted cut pieces, so
-// that it can then deal each block of whole trees once, in order.
+// all emits every trace. It first finds the tops above the wanted split pieces, so
+// that it can then assign each block of whole trees once, in order.
 func (s *search) all() {
 	across, above, opened := s.Clip && s.filtered(), map[*source][]uint32{}, map[*source]*scope{}
 	climb := func(p piece) {
@@ -263,7 +263,7 @@ func (sc *scope) emitAll(tops []uint32) []uint32 {
 }
 
 // sample emits up to Limit traces. It takes a few from each of several groups,
-// since each costs the dealing of a block. If that is not enough, it goes through everything.
+// since each costs the assigning of a block. If that is not enough, it goes through everything.
 func (s *search) sample() {
 	r, scopes := random(s.Seed), s.scopes()
 	drawOrder(&r, scopes, func(sc *scope) float64 { return float64(sc.spans) })

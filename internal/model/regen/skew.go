@@ -115,7 +115,7 @@ func (d *assigner) displace(s *shifted) {
 }
 
 // hide makes random changes to d.shifted, and keeps those that bring the excess of hidden shares nearer
-// to 0. Spans of a skewed path first trade places. What is left is made up by moving spans within their places.
+// to 0. Spans of a skewed path first swap places. What is left is made up by moving spans within their places.
 func (d *assigner) hide(strays int, excess float32, skewed bool) {
 	tries, enough := 12+6*strays, float64(len(d.shifted))/500
 	better := func(change float32) bool {
@@ -133,7 +133,7 @@ func (d *assigner) hide(strays int, excess float32, skewed bool) {
 	}
 }
 
-// tradePlaces keeps the spans that are outside ahead of the others in d.shifted.
+// swapPlaces keeps the spans that are outside ahead of the others in d.shifted.
 func (d *assigner) swapPlaces(a, b *shifted, better func(float32) bool) {
 	if a.place == b.place {
 		return

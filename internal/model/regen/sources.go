@@ -21,7 +21,7 @@ type ModelLookup interface {
 	Near(Source) ([]Source, error)
 }
 
-// given is the Shelf of a call that has all its sources from the start.
+// given is the ModelLookup of a call that has all its sources from the start.
 type given []*source
 
 func (g given) Holding(region string, window int64) (found []Source, _ error) {

@@ -66,6 +66,7 @@ func TestATimedTreeKeepsHowItsSpansLie(t *testing.T) {
 	}
 }
 
+// The caller's clock is 20 s behind. In the other region, a call is off the other way by a millisecond, which undoes none of that.
 func TestASlightSkewDoesNotUndoAFarOneAcrossACut(t *testing.T) {
 	near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
 	near.AddTrace(span.TraceID{1}, []span.Span{sp("root", span.KindServer, 1, 0, 10_000, 10_052), sp("client", span.KindClient, 2, 1, 10_001, 10_051)})
@@ -79,6 +80,7 @@ func TestASlightSkewDoesNotUndoAFarOneAcrossACut(t *testing.T) {
 	}
 }
 
+// One host's clock is 40 s ahead, so its trees are timed. Another's is 3 ms ahead, and its trees are assigned.
 func TestADealtTreeTakesNoSkewFromTimedOnes(t *testing.T) {
 	f := model.NewFitter(model.Config{})
 	for i := range 40 {

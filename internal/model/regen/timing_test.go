@@ -183,7 +183,7 @@ func TestTimingGatesHoldInHardCases(t *testing.T) {
 			s.end(producer, 25_003, 25_004)
 			s.end(consumer, 35_004, 35_005)
 		}},
-		// Their durations are dealt apart, so some consumers must be moved.
+		// Their durations are assigned apart, so some consumers must be moved.
 		"every consumer ends just after its root, and in the next window": {"queue_wait", 0.10, func(s *script) {
 			root, wait, takes := s.add("root", 0), 100+s.Float64(), s.around(300, 0.3)
 			producer := s.add("send", root)
@@ -216,7 +216,7 @@ func TestTimingGatesHoldInHardCases(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// Where trees are dealt, this measure rests on 250 spans and moves by over a point from one seed to the next.
+			// Where trees are assigned, this measure rests on 250 spans and moves by over a point from one seed to the next.
 			seeds, mean, fitted := uint64(1), 0.0, fitScript(t, c.write)
 			if timedSpans < 0 && c.measure == "after_root" {
 				seeds = 3

@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/model/values"
 )
 
-// seat is where a span has its values: a seat of a hand.
+// recipient is where a span has its values: a recipient of a value set.
 type recipient struct {
 	valueSet    *values.ValueSet
 	recipient   int32
@@ -31,7 +31,7 @@ type pathValueSet struct {
 	spans       []int32
 	recipients  []values.Recipient
 	class       int
-	path, above int32 // the hand of its parent, or -1
+	path, above int32 // the value set of its parent, or -1
 	*values.ValueSet
 }
 
@@ -86,7 +86,7 @@ func cellOf(cells []group.Cell, path int32) int {
 	return sort.Search(min(len(cells), int(path)), func(i int) bool { return cells[i].Path >= path })
 }
 
-// seat returns the seat of one of the block's spans.
+// recipient returns the recipient of one of the block's spans.
 func (d *assigned) recipient(i int32) recipient {
 	if d.recipients == nil {
 		d.findRecipients()
@@ -124,7 +124,7 @@ func (d *assigned) findRecipients() {
 	}
 }
 
-// dealHand deals a hand, after those of its ancestors.
+// assignValueSet deals a hand, after those of its ancestors.
 func (d *assigned) assignValueSet(hand int32) {
 	g, todo, next := d.group, make([]int32, 0, 32), make([]uint32, 0, 32)
 	for ; hand >= 0 && d.valueSets[hand].ValueSet == nil; hand = d.valueSets[hand].above { // not by recursion, since a trace may be very deep
@@ -176,14 +176,14 @@ func (d *assigned) homes(hand int32, first []uint32) []values.Home {
 	return homes
 }
 
-// flatSeats is some of an input's spans in a flat cell, which have consecutive ordinals.
+// flatRecipients is some of an input's spans in a flat cell, which have consecutive ordinals.
 type flatRecipients struct {
 	from, to uint64 // their places in the input
 	class    int
 	values.Recipient
 }
 
-// seatFlat gives the spans of a row and status in all flat cells the ordinals that the trees have left. A flat cell knows neither
+// findFlatRecipients gives the spans of a row and status in all flat cells the ordinals that the trees have left. A flat cell knows neither
 // which durations came under which caller, nor the callers that close a cycle. So a span takes an ordinal of its own class and band
 // while there are any, then of its class, and then any that its row has in its window. Each is then taken once. A span that is left has no values.
 func (f *flatForest) findFlatRecipients(op *opView, key flat.Key) {
@@ -242,7 +242,7 @@ func (f *flatForest) findFlatRecipients(op *opView, key flat.Key) {
 	}
 }
 
-// seatOf returns the seat of a span of the trace at hand.
+// recipientOf returns the recipient of a span of the trace at hand.
 func (e *engine) recipientOf(i int) recipient {
 	f := &e.facts[i]
 	if f.assigned != nil {
@@ -261,7 +261,7 @@ func (e *engine) recipientOf(i int) recipient {
 	return recipient{f.op.table().Assign(at.class, []values.Recipient{at.Recipient}, nil, nil), 0, at.class, at.Band}
 }
 
-// dealValues gives the trace at hand its attributes and resources.
+// assignValues gives the trace at hand its attributes and resources.
 func (e *engine) assignValues() {
 	spans := e.trace.Spans
 	if slices.ContainsFunc(e.facts, func(f fact) bool { return f.op.table() == nil }) {

@@ -20,7 +20,7 @@ type Check uint32
 // CheckBits is the length of a Check.
 const CheckBits = 24
 
-// Doubted is set in the Check of a fragment whose shard may have lost or forgotten its parent.
+// Doubted is set, in a model of version 4, in the Check of a fragment whose shard may have lost or forgotten its parent.
 const Doubted Check = 1 << CheckBits
 
 // Fallbacks is the same bit in the Check of an anchor whose key is a Key.Fallback.
@@ -82,6 +82,7 @@ func (l *Links) writeChecks(w *entropy.Writer) {
 	}
 }
 
+// readChecks reads those of the ends of a model of version 4, which are in order of key.
 func (l *Links) readChecks(r *entropy.Reader) {
 	for _, ends := range [][]End{l.Fragments, l.Anchors} {
 		var last Check

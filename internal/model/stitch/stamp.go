@@ -164,7 +164,7 @@ func (s Stamp) encode(w *entropy.Writer) {
 	}
 }
 
-// decodeStamp reads what encode wrote, or if old is set, the stamp of a model of version 2.
+// decodeStamp reads one of a model before version 5. old is set for version 2.
 func decodeStamp(r *entropy.Reader, old bool) Stamp {
 	if old {
 		return oldStamp | Stamp(r.Bits(colStamp, oldDialBits))
@@ -188,7 +188,7 @@ func (l *Links) MarkOld() {
 // Lag is the time from an anchor's stamp to its fragment's, but for whole turns of their dial. The zero Lag says nothing.
 type Lag struct {
 	time, turn int64
-	Exact      bool // it is a wait from a producer to its consumer. Any other is off by up to a Tick.
+	Exact      bool // both stamps are. Any other is off by up to a Tick.
 	Old        bool // it is from start to start
 }
 

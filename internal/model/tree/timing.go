@@ -31,7 +31,7 @@ func (p Place) Measured() bool { return p == Early || p == Late || p >= Before }
 // Slight bounds the part of an Early or Late span that is outside its parent: one in so many.
 const Slight = 16
 
-// Finish is how a span ends in a stage of several. For one that Outlasts its parent, see HeldNear.
+// Finish is how a span ends in a stage of several. For one that Outlasts its parent, see AwaitedNear.
 type Finish uint8
 
 // The finishes.

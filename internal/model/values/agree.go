@@ -29,7 +29,7 @@ func (t *Table) ValueSet(class int, cards Tuples) *ValueSet {
 	return h
 }
 
-// holding is the card that a span has of one factor, or a value that is fixed in its class. It may trade with the others of its pool.
+// holding is the tuple that a span has of one factor, or a value that is fixed in its class. It may swap with the others of its pool.
 type holding struct {
 	tuple      *int32
 	table      *Table
@@ -49,10 +49,10 @@ type market struct {
 	fixed  []uint64
 }
 
-// mostMarkets is how many columns are traded.
+// mostMarkets is how many columns are swapped.
 const mostMarkets = 12
 
-// Agree trades cards among the spans of each class, so that those of one tree have the same values where they can.
+// Agree swaps tuples among the spans of each class, so that those of one tree have the same values where they can.
 // Every count stays as it is, and so does each cause's in each band. journal/agreement.md has the reasons.
 func Agree(spans []Sitter) {
 	x := &trader{}
@@ -61,7 +61,7 @@ func Agree(spans []Sitter) {
 	}
 }
 
-// trader trades one column after another. Spans that then agree go on trading only with those that have the same value.
+// trader swaps one column after another. Spans that then agree go on swapping only with those that have the same value.
 type trader struct {
 	holdings []holding
 	pools    uint32 // how many numbers they have had
@@ -80,25 +80,25 @@ const (
 	ofValues = iota // by hash
 	ofLots          // by pool
 	ofStocks        // the first, by lot and value
-	ofQuotas        // by lot, pile and band
+	ofQuotas        // by lot, subset and band
 )
 
-// seeker is a wish that is being traded.
+// seeker is a wish that is being swapped.
 type seeker struct {
 	holding, band int32
 	lot           uint32
-	tuple, under  int32 // what it brought, and who brought the card under that in its stock
+	tuple, under  int32 // what it brought, and who brought the tuple under that in its stock
 }
 
-// lot is a pool's cards that nobody has taken yet.
+// lot is a pool's tuples that nobody has taken yet.
 type lot struct {
 	left   int32
 	stocks []uint32
 }
 
-// stock is those with one value and one pile.
+// stock is those with one value and one subset.
 type stock struct {
-	value, next uint32 // the stock of another pile
+	value, next uint32 // the stock of another subset
 	left, top   int32
 	subset      uint16 // 0 if its factor has no quotas
 }
@@ -236,7 +236,7 @@ func (x *trader) find(s *seeker, value uint32) (at, quota uint32) {
 	return 0, 0
 }
 
-// trade gives each of a market's wishes a card.
+// swap gives each of a market's wishes a tuple.
 func (x *trader) swap(m *market) {
 	trees := x.collect(m)
 	// A small lot says most about a tree, and leaves it the least choice.

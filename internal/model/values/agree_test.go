@@ -40,7 +40,7 @@ func theSpansOfATraceAgree(t *testing.T) {
 	}
 }
 
-// The cards of a small model are not where their places say, which a search must not rely on.
+// The tuples of a small model are not where their places say, which a search must not rely on.
 func aSearchFindsATenantsTraces(t *testing.T) {
 	sent := repeat(3000, func(rng *rand.Rand, _ int) trace {
 		tenant := rng.IntN(60)

@@ -97,10 +97,10 @@ type arranger struct {
 	draws   uint64
 }
 
-// heap is the cards that are left with one face and one pile.
+// heap is the tuples that are left with one face and one subset.
 type heap struct {
 	subset     int32
-	next       uint32 // the same face's in another pile
+	next       uint32 // the same face's in another subset
 	from, left uint32 // in arranger.stacked
 }
 

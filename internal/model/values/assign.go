@@ -75,7 +75,7 @@ func (t *Table) Assign(class int, seats []Recipient, homes []Home, above *ValueS
 
 var noClass = new(Class)
 
-// cardAt returns the card at a place of a factor without quotas.
+// tupleAt returns the tuple at a place of a factor without quotas.
 func (f *factor) tupleAt(place uint32) int32 {
 	p := 0
 	for ; place >= f.subsets[p].spans; p++ {
@@ -84,7 +84,7 @@ func (f *factor) tupleAt(place uint32) int32 {
 	return f.subsets[p].tupleAt(place)
 }
 
-// cardAt searches without branches, since places are shuffled.
+// tupleAt searches without branches, since places are shuffled.
 func (p *subset) tupleAt(place uint32) int32 {
 	at := 0
 	for n := len(p.ends); n > 1; n -= n / 2 {
@@ -93,7 +93,7 @@ func (p *subset) tupleAt(place uint32) int32 {
 	return p.tuples[at]
 }
 
-// deck says which card of a factor each place has.
+// pool says which card of a factor each place has.
 type pool struct {
 	*factor
 	bands []band

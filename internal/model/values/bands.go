@@ -188,5 +188,5 @@ func (c *Class) widen(edges *[buckets + 1]uint16) {
 	}
 }
 
-// band returns each pile's spans in a band.
+// band returns each subset's spans in a band.
 func (f *factor) band(band int) []uint32 { return f.quotas[band*len(f.subsets):][:len(f.subsets)] }

@@ -7,7 +7,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// card is where a value is counted. In the columns of events and rare keys its value is a pair plus one.
+// tuple is where a value is counted. In the columns of events and rare keys its value is a pair plus one.
 type tuple struct{ column, value uint32 }
 
 // classMemory is what a service's classes are made of.
@@ -76,7 +76,7 @@ func (b *builder) count(bytes int64) bool {
 	return true
 }
 
-// numberResources gives each resource its card. Those that differ only in trimmed values share one.
+// numberResources gives each resource its tuple. Those that differ only in trimmed values share one.
 func (b *builder) numberResources(trees *bundler) {
 	type resource struct {
 		id    uint32

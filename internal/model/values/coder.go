@@ -47,7 +47,7 @@ type columnState struct {
 	below   []uint64 // by value: the weights of those before it, and then of all
 	forks   []fork   // by their middles, as they are needed; the first leads to the top one
 	guesses []uint32 // by the value of its given column: its last value with that, plus one
-	known   uint32   // its value in the cards at hand, plus one
+	known   uint32   // its value in the tuples at hand, plus one
 	fixed   uint32   // the last that a class had
 	form    int      // likewise
 }
@@ -507,7 +507,7 @@ func (c *coder) fixedValue(column int, v uint32) uint32 {
 	return v
 }
 
-// cards codes the n spans of a factor that have the same values in its first columns.
+// tuples codes the n spans of a factor that have the same values in its first columns.
 // A writer's are the cards from one place up to another.
 func (c *coder) tuples(f *factor, depth, from, to int, n uint32) {
 	if depth == len(f.columns) {
@@ -547,7 +547,7 @@ func (c *coder) tuples(f *factor, depth, from, to int, n uint32) {
 	s.known, c.shares = 0, c.shares[:top]
 }
 
-// quotas codes each pile's spans in each band, but for the last pile and band, which have the rest.
+// quotas codes each subset's spans in each band, but for the last subset and band, which have the rest.
 func (c *coder) quotas(class *Class, f *factor) {
 	if c.r != nil {
 		f.quotas = make([]uint32, len(class.bands)*len(f.subsets))
@@ -559,7 +559,7 @@ func (c *coder) quotas(class *Class, f *factor) {
 	for i, b := range class.bands {
 		room, others := b.n, all
 		for p := range left {
-			// It has what the later piles cannot fill, and no more than it has left.
+			// It has what the later subsets cannot fill, and no more than it has left.
 			others -= left[p]
 			least, most := room-min(room, others), min(room, left[p])
 			q := &f.band(i)[p]

@@ -8,12 +8,12 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// dealing is the scratch space of Deal. Most hands have a few seats, so allocating it would cost more than dealing.
+// assigning is the scratch space of Assign. Most value sets have a few recipients, so allocating it would cost more than assigning.
 type dealing struct {
 	firsts []uint32 // by band: the spans of those before
 
-	own, theirs   []shown // the columns that a factor shares with the hand above
-	open          []int32 // the seats whose cards may still go elsewhere
+	own, theirs   []shown // the columns that a factor shares with the value set above
+	open          []int32 // the recipients whose tuples may still go elsewhere
 	wishes, faces []uint64
 	held          []int32
 	stacks
@@ -21,11 +21,11 @@ type dealing struct {
 
 var dealings = sync.Pool{New: func() any { return new(dealing) }}
 
-// shown is where a hand has its values of a column.
+// shown is where a value set has its values of a column.
 type shown struct {
 	hashes []uint64 // by value
-	tuples []int32  // by seat; nil if all have the first of hashes
-	values []uint32 // by card, a stride apart
+	tuples []int32  // by recipient; nil if all have the first of hashes
+	values []uint32 // by tuple, a stride apart
 	stride int
 }
 
@@ -42,7 +42,7 @@ func (h *ValueSet) show(f *factor, j int, cards []int32) shown {
 	return shown{col.hashes, cards, f.values[j:], len(f.columns)}
 }
 
-// column returns the hand's column that has a hash, if there is one.
+// column returns the value set's column that has a hash, if there is one.
 func (h *ValueSet) column(hash uint64) (_ shown, ok bool) {
 	if h.columnBits == 0 {
 		h.columnBits = 1

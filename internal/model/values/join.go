@@ -10,7 +10,7 @@ import (
 )
 
 // A class keeps its combinations whole while they are few: a quarter of its spans up to
-// mostRepeated, and its share of the serviceCards that any service may have, and leastCards.
+// mostRepeated, and its share of the serviceTuples that any service may have, and leastTuples.
 const (
 	mostRepeated  = 4096
 	serviceTuples = 512
@@ -54,7 +54,7 @@ func (j *joiner) sample(values []uint32) []uint32 {
 }
 
 // dependence is the share of spans that would get a combination that never came, if two samples
-// were dealt apart, beyond what the sample is too small to show. It is 0 unless that is sure.
+// were assigned apart, beyond what the sample is too small to show. It is 0 unless that is sure.
 func (j *joiner) dependence(a, b []uint32, sizeOfB int) float64 {
 	stride, n := uint32(sizeOfB|1), len(a)
 	once, never := 0, 0

@@ -9,7 +9,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// policy says what a rung keeps. It always keeps a cause's value.
+// policy says what a level keeps. It always keeps a cause's value.
 type policy struct {
 	many     int     // how many values a key with more than gatedValues keeps, whatever their shares
 	share    float64 // the share of its key at which a value is kept anyway
@@ -18,7 +18,7 @@ type policy struct {
 	joint    bool    // combinations, callers and causes are kept
 }
 
-// policies has one entry for each rung but the last.
+// policies has one entry for each level but the last.
 var policies = [Levels - 1]policy{
 	{many: 4096, share: 0.0025, specific: true, joint: true},
 	{share: 0.01, specific: true, joint: true},

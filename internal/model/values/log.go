@@ -31,7 +31,7 @@ const (
 	tagCounts          // each form's spans. Then codes, aliases and forms start anew
 )
 
-// A span's head is its duration's bucket and these bits.
+// A span's head is its duration's bucket, these bits, and in its third byte its Moment.
 const (
 	newTraceOfRow = 1 << (10 + iota)
 	newTraceOfService

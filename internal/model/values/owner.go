@@ -33,7 +33,7 @@ func NewOwner(wordBytes int64) Owner {
 	return Owner{words: allowance{limit: wordBytes}, spans: allowance{limit: 4 * wordBytes}}
 }
 
-// memory is what one Owner hands to the next.
+// memory is what one Owner value sets to the next.
 type memory struct {
 	reader   shardReader
 	formList reuse.Slab[formOwner]
@@ -183,7 +183,7 @@ type Place struct {
 // Levels is the number of steps of coarsening. Level 0 is the default, and the last keeps no values.
 const Levels = 5
 
-// FirstFlagged is the first rung that gives up something that a gate depends on.
+// FirstFlagged is the first level that gives up something that a gate depends on.
 const FirstFlagged = 2
 
 // What a service's values may give up.

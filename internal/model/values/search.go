@@ -141,7 +141,7 @@ type Verdict struct {
 
 	pool   *pool // nil if all match
 	factor int
-	tuples []bool // by band and card
+	tuples []bool // by band and tuple
 }
 
 // Judge looks in a class for spans that have all the tags.

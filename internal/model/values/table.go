@@ -62,7 +62,7 @@ type subset struct {
 	spans  uint32
 	// Only a reader has these.
 	tuples []int32
-	ends   []uint32 // the spans of each card and of those before it
+	ends   []uint32 // the spans of each tuple and of those before it
 }
 
 func (f *factor) tuple(i int) []uint32 { return f.values[i*len(f.columns):][:len(f.columns)] }
@@ -238,7 +238,7 @@ func (t *Table) causesOf(f *factor, card int) (causes uint16) {
 	return causes
 }
 
-// pile appends a factor's piles to none, in order and without their cards.
+// subset appends a factor's piles to none, in order and without their cards.
 func (t *Table) subset(f *factor, piles []subset) []subset {
 	for card, n := range f.counts {
 		causes := t.causesOf(f, card)
