@@ -158,7 +158,8 @@ func (c *custody) dependents(ctx context.Context, s survey, d departure) (files 
 		case !slices.Contains(h.Holders, d.leaver):
 			continue
 		}
-		if len(others) < max(h.Needs, d.copies) || d.proof && len(others) == 1 && !c.readable(ctx, others[0], h.Holding) {
+		// Any of an open segment's holders may lack its last frames, so each further copy takes one more than Needs.
+		if len(others) < h.Needs+max(d.copies-1, 0) || d.proof && len(others) == 1 && !c.readable(ctx, others[0], h.Holding) {
 			files += h.files
 		}
 	}

@@ -63,6 +63,23 @@ func TestTwoDrainingNodesOfThreeStillCoverAFault(t *testing.T) {
 	}
 }
 
+// L171: with a draining third holder, an acknowledged frame could be on that node and on only one of the two that stay.
+func TestNoOpenSegmentKeepsADrainingHolderBesideTwoThatStay(t *testing.T) {
+	simulate(t, 3, Options{}, func(r *region) {
+		tr := r.load(30*time.Millisecond, r.machines...)
+		r.setDraining(true, r.machines[2])
+		time.Sleep(10 * time.Second)
+		for _, rec := range r.records() {
+			if !rec.Closed && slices.Contains(rec.Holders, r.machines[2].running().id) {
+				r.Errorf("%+v is open", rec)
+			}
+		}
+		r.expect(tr, 100*time.Millisecond)
+		r.setDraining(false, r.machines[2])
+		r.drain()
+	})
+}
+
 func TestADrainMovesClosedSegments(t *testing.T) {
 	for _, nodes := range []int{4, 7} {
 		simulate(t, nodes, Options{}, func(r *region) {

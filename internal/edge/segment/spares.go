@@ -64,6 +64,9 @@ func (w *writer) plan() (holders []coord.Member, urgent bool) {
 	if len(holders) == copies && !holders[0].Draining && count(holders, draining) == quorum {
 		holders = holders[:quorum] // so the one that stays has every acknowledged frame, and can prove it
 	}
+	if len(holders) == copies && count(holders[:quorum], draining) == 0 && holders[quorum].Draining {
+		holders = holders[:quorum] // so both that stay have every acknowledged frame, whenever the third is stopped
+	}
 	leaving := count(holders, draining)
 	best := workingScore(len(holders)-leaving, leaving)
 	good := count(w.spares, func(s *openSegment) bool { return w.usable(s) && w.score(s) >= best })

@@ -205,12 +205,12 @@ func (w *writer) score(s *openSegment) int {
 	return workingScore(staying, leaving)
 }
 
-// workingScore is lowest if draining holders could acknowledge a frame by themselves.
+// workingScore is lowest if draining holders could acknowledge a frame by themselves. Otherwise each holder that stays raises it, and a draining one lowers it by less.
 func workingScore(staying, leaving int) int {
 	if leaving >= quorum {
 		return working
 	}
-	return working + staying
+	return working + max(2*staying-leaving, 0)
 }
 
 func (w *writer) suspected(m coord.Member) bool { return time.Since(w.suspects[m.ID]) < suspectFor }
