@@ -49,4 +49,5 @@ So it was never removed, and the one edge that stayed refused all data for want 
 
 ## The test
 
-`TestAnOperatorsStepsLoseNothing` draws steps on real processes, since a simulated etcd has no voters to change. Its first run found [L170](bugs/L170-first-window-chosen-too-early.md).
+`TestAnOperatorsStepsLoseNothing` draws steps on real processes, since a simulated etcd has no voters to change. Its first run found [L170](bugs/L170-first-window-chosen-too-early.md), and fresh seeds found [L171](bugs/L171-drain-leaves-one-copy-of-the-last-frames.md).
+On the code before this design, seed 743 loses the center's history within two steps.

@@ -10,4 +10,4 @@
 
 **Fix.** A node's [inventory](../when-a-node-may-go.md) has the segments that etcd does not list it for. Once they are registered again, the same rule holds them to a second copy. The same steps then lost none of 2,740 spans.
 
-**Tests.** `TestASegmentThatLostItsRecordIsListedByItsHolder` in `internal/edge/segment`, and `TestAnOperatorsStepsLoseNothing`.
+**Tests.** `TestASegmentThatLostItsRecordIsListedByItsHolder` in `internal/edge/segment`. Seed 2472 of `TestAnOperatorsStepsLoseNothing` takes the same steps.
