@@ -59,7 +59,10 @@ func ingestDecoder(r *http.Request) (decoder, error) {
 		if err == nil {
 			err = g.add(u)
 		}
-		return record.ProfileBatch(g.profiles...), err
+		if err != nil {
+			return nil, err
+		}
+		return g.batch()
 	}, nil
 }
 

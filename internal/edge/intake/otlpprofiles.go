@@ -41,7 +41,7 @@ func protobufProfiles(c *call, body []byte) (*record.Batch, error) {
 	} else if err != nil {
 		return nil, unreadable(err)
 	}
-	return record.ProfileBatch(g.profiles...), nil
+	return g.batch()
 }
 
 // serviceOf names a profile's service. The eBPF profiler samples every process of a host, and most have no service.name.

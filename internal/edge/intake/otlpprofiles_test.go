@@ -82,11 +82,13 @@ func TestBadOTLPProfilesAreRefusedWhole(t *testing.T) {
 		{typeProtobuf, changed(func(r *otlptest.Request) { r.Add("", "main").Values().Append(5, -1) }), 400, "negative"},
 		{typeProtobuf, changed(func(r *otlptest.Request) { r.Add("", "main") }), 400, "neither values nor timestamps"},
 		{typeProtobuf, changed(func(r *otlptest.Request) { r.Profile.SetTime(0) }), 400, "has no time"},
-		{typeProtobuf, changed(func(r *otlptest.Request) { // 200 kB that stand for 1 GB of stacks
+		{typeProtobuf, changed(func(r *otlptest.Request) { // 600 kB that stand for 1 GB of stacks
 			deep := r.Add("", make([]string, 100_000)...)
 			deep.Values().Append(1)
-			for range 10_000 {
-				deep.CopyTo(r.Profile.Samples().AppendEmpty())
+			for i := range 10_000 {
+				again := r.Profile.Samples().AppendEmpty()
+				deep.CopyTo(again)
+				r.Label(again, "thread.id", fmt.Sprint(i)) // samples that differ in nothing would be one
 			}
 		}), 413, "over 16 MiB"},
 		{typeJSON, []byte(`{"resourceProfiles":[`), 400, "JSON"},

@@ -31,6 +31,18 @@ type gathered struct {
 	profiles []record.Profile
 	size     int // decompressed
 	spent    stacks.Spent
+	// unknown is the refusal of the last profile that gave stacks.ErrNoSignOfTime.
+	unknown error
+}
+
+// batch returns what there is to store. Collectors put many senders' profiles into one request, and never send
+// a refused one again. So an unknown profile that shows no sign of time is refused only if that costs no other.
+func (g *gathered) batch() (*record.Batch, error) {
+	if g.unknown != nil && len(g.profiles) == 0 {
+		return nil, g.unknown
+	}
+	ignoredProfiles.Add(float64(g.ignored))
+	return record.ProfileBatch(g.profiles...), nil
 }
 
 // upload is one profile as it was sent.
@@ -95,6 +107,9 @@ func (g *gathered) add(u upload) error {
 		return g.turn.abandoned()
 	case errors.Is(err, stacks.ErrNotCPU):
 		return g.ignore()
+	case errors.Is(err, stacks.ErrNoSignOfTime):
+		g.unknown = unreadable(err)
+		return g.ignore()
 	case err != nil:
 		return unreadable(err)
 	}
@@ -151,6 +166,5 @@ func (g *gathered) takeTurns() error {
 // same place by default, and would log an error for each one refused.
 func (g *gathered) ignore() error {
 	g.ignored++
-	ignoredProfiles.Inc()
 	return nil
 }

@@ -29,7 +29,7 @@ func pushedProfiles(c *call, body []byte) (*record.Batch, error) {
 	if err := eachField(body, 1, g.addSeries); err != nil {
 		return nil, err
 	}
-	return record.ProfileBatch(g.profiles...), nil
+	return g.batch()
 }
 
 // maxJSONValues bounds the series of a push in JSON, and the values of each. It has room for the most profiles and labels.
@@ -63,7 +63,7 @@ func pushedJSON(c *call, body []byte) (*record.Batch, error) {
 	if unread > 0 { // unknown fields are ignored, but not with a profile in them
 		return nil, notPush(errors.New(`profiles belong in "series", "samples" and "rawProfile"`))
 	}
-	return record.ProfileBatch(g.profiles...), nil
+	return g.batch()
 }
 
 // eachElement decodes a JSON array by a call for each element, so that only one is in memory.

@@ -15,6 +15,9 @@ import (
 // ErrUnknownTypes is returned for a profile that may be of CPU time, but does not show it. Passing over it would hide the fault from its sender.
 var ErrUnknownTypes = errors.New("the profile's sample types are not known")
 
+// ErrNoSignOfTime is the ErrUnknownTypes of a profile in which nothing names CPU time, wall time or samples, such as one of a GPU.
+var ErrNoSignOfTime = fmt.Errorf("%w", ErrUnknownTypes)
+
 var (
 	// cpuClock matches the events by which perf, simpleperf and async-profiler sample a running thread.
 	cpuClock = regexp.MustCompile(`^(?:event_)?(?:task[-_]clock|cpu[-_]clock|ctimer|on[-_]?cpu|(?:(?:cpu|ref)[-_])?cycles(?::\w+)?_samples?$)`)
@@ -26,6 +29,10 @@ var (
 type sampleType struct{ sent, name, unit string }
 
 func (t sampleType) isCount() bool { return t.unit == "count" || t.unit == "samples" }
+
+func (t sampleType) hintsAtTime() bool {
+	return timeType(t.name) >= 0 || cpuClock.MatchString(t.name) || t.name == "time" || t.name == "samples" || t.name == "sample"
+}
 
 // isOther reports whether its name or its unit shows that it is neither CPU nor wall time.
 func (t sampleType) isOther() bool {
@@ -72,22 +79,26 @@ func (p *parser) unusualColumns(c *columns, meta Meta, periodName string, timed 
 		}
 	}
 	if c.scale == [2]uint64{} {
-		p.fail(p.whyNoTime(types, periodName))
+		p.fail(p.whyNoTime(types, periodName, meta.Type))
 	}
 }
 
-// whyNoTime returns ErrNotCPU for a profile that is known to measure something else, and otherwise ErrUnknownTypes.
-func (p *parser) whyNoTime(types []sampleType, periodName string) error {
+// whyNoTime returns ErrNotCPU for a profile that is known to measure something else, and otherwise ErrUnknownTypes. sentAs is Meta.Type.
+func (p *parser) whyNoTime(types []sampleType, periodName, sentAs string) error {
 	var names []string
 	for _, t := range types[:min(len(types), 8)] {
 		names = append(names, span.Shorten(t.sent+"/"+t.unit, 64))
 	}
-	_, unit := p.valueType(p.periodType)
+	statedPeriod, unit := p.valueType(p.periodType)
 	period := sampleType{name: periodName, unit: unit}
 	countsEvents := period.isCount() && timeType(periodName) < 0          // as a profile that a Go program defines itself does
 	isProbe := unit == "" && len(types) == 1 && types[0].name == "events" // the eBPF profiler's
 	if len(p.tables[fieldSample]) == 0 || countsEvents || isProbe || period.isOther() || slices.ContainsFunc(types, sampleType.isOther) {
 		return fmt.Errorf("%w: its sample types are %q", ErrNotCPU, names)
 	}
-	return fmt.Errorf("%w: they are %q. If it is of CPU or wall time, name a type cpu or wall, or give it a period of that type", ErrUnknownTypes, names)
+	unknown := ErrNoSignOfTime
+	if timeType(statedPeriod) >= 0 || timeType(sentAs) >= 0 || slices.ContainsFunc(types, sampleType.hintsAtTime) {
+		unknown = ErrUnknownTypes
+	}
+	return fmt.Errorf("%w: they are %q. If it is of CPU or wall time, name a type cpu or wall, or give it a period of that type", unknown, names)
 }

@@ -1,17 +1,14 @@
 package topprof
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"tracefold/internal/model/stacks"
 )
 
-// Profile is one profile of an OTLP request. Its bytes are valid only during the call that gets it.
+// Profile is one profile of an OTLP request, or several that are the sample types of one pprof. Its bytes are valid only during the call that gets it.
 type Profile struct {
 	Pprof    []byte
 	Resource map[string]string // those of its attributes that are in resourceKeys
@@ -75,8 +72,8 @@ func OTLP(request []byte, reserve func(bytes int) error, fn func(Profile) error)
 					p.Digest += o.keyValue(pair).hash
 				}
 			}
-			for profile := range o.messages(scope, 2) {
-				if p := o.profile(profile, p); o.err == nil {
+			for columns := range o.measurements(scope) {
+				if p := o.convert(columns, p); o.err == nil {
 					o.fail(fn(p))
 				}
 			}
@@ -203,96 +200,6 @@ func (o *otlp) resource(resourceProfiles []byte) (p Profile) {
 		}
 	}
 	return p
-}
-
-func (o *otlp) profile(message []byte, p Profile) Profile {
-	o.profiles++
-	o.w = newWriter(o.failure, o.buf)
-	for _, text := range p.Resource {
-		o.used += len(text)
-	}
-	for f := range o.fields(message) {
-		switch f.id {
-		case 1:
-			o.valueType(pprofSampleType, f)
-		case 2:
-			p.Digest += o.sample(o.bytes(f))
-		case 3:
-			o.w.buf = appendNumbers(o.w.buf, pprofTime, o.expect(f, protowire.Fixed64Type).number)
-		case 4:
-			o.w.buf = appendNumbers(o.w.buf, pprofDuration, o.number(f))
-		case 5:
-			o.valueType(pprofPeriodType, f)
-		case 6:
-			o.w.buf = appendNumbers(o.w.buf, pprofPeriod, o.number(f))
-		case 7:
-			if id := o.bytes(f); len(bytes.Trim(id, "\x00")) > 0 {
-				p.ID = id
-			}
-		case 11:
-			for index := range o.varints(f) {
-				p.Digest += o.attribute(index).hash
-			}
-		}
-	}
-	p.Pprof, o.buf = o.w.buf, o.w.buf
-	return p
-}
-
-func (o *otlp) valueType(as protowire.Number, message field) {
-	f := o.firstFields(o.bytes(message))
-	o.w.valueType(as, o.text(f[1]), o.text(f[2]))
-}
-
-// sample writes one, and returns its part of the profile's Digest. Its weight is the sum of its values, or else the number of its timestamps.
-func (o *otlp) sample(message []byte) (digest uint64) {
-	var stack, operation, sum, timestamps uint64
-	hasValues := false
-	for f := range o.fields(message) {
-		switch f.id {
-		case 1:
-			stack = o.number(f)
-		case 2:
-			for index := range o.varints(f) {
-				a := o.attribute(index)
-				if digest += a.hash; operation == 0 && len(a.text) > 0 && namesOperation(a.key) {
-					operation = o.w.operation(a.text)
-				}
-			}
-		case 3:
-			if o.number(f) != 0 {
-				digest += xxh3.Hash(o.entry(otlpLinks, f.number))
-			}
-		case 4:
-			for v := range o.varints(f) {
-				sum, hasValues = stacks.Plus(sum, v), true
-			}
-		case 5:
-			if f.typ == protowire.Fixed64Type {
-				timestamps, digest = timestamps+1, digest+f.number
-			} else {
-				timestamps, digest = timestamps+uint64(len(o.bytes(f))/8), digest+xxh3.Hash(f.bytes)
-			}
-		}
-	}
-	if !hasValues {
-		sum = timestamps
-	}
-	if !hasValues && timestamps == 0 { // earlier versions have the values under another number, and would count as nothing
-		o.malformed("a sample has neither values nor timestamps")
-	}
-	o.stack = o.stack[:0]
-	for f := range o.fields(o.entry(otlpStacks, stack)) {
-		if f.id == 1 {
-			for index := range o.varints(f) {
-				if o.stack = binary.AppendUvarint(o.stack, o.copy(otlpLocations, index)); len(o.stack) > MaxBytes {
-					o.fail(errTooLarge)
-				}
-			}
-		}
-	}
-	o.w.sample(o.stack, operation, sum)
-	return digest
 }
 
 func namesOperation(label []byte) bool {

@@ -30,8 +30,8 @@ const (
 	pprofLocation   = 4
 	pprofFunction   = 5
 	pprofString     = 6
+	pprofDropFrames = 7
 	pprofTime       = 9
-	pprofDuration   = 10
 	pprofPeriodType = 11
 	pprofPeriod     = 12
 )

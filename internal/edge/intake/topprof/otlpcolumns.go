@@ -1,0 +1,209 @@
+package topprof
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tracefold/internal/model/stacks"
+)
+
+// An OTLP profile has one sample type, so a sender with several writes a profile for each. Go's CPU profile becomes one of
+// samples/count and one of cpu/nanoseconds, and either alone is read as all of the CPU time. So they are put back into one pprof.
+
+// maxColumns is the most profiles that become one pprof.
+const maxColumns = 64
+
+var errTooManyValues = fmt.Errorf("%w: its samples have more than %d values in all", stacks.ErrTooLarge, stacks.MaxFrames)
+
+// valueType has the texts of a type and its unit, as they lie in the request.
+type valueType [2][]byte
+
+func (t valueType) equal(u valueType) bool { return bytes.Equal(t[0], u[0]) && bytes.Equal(t[1], u[1]) }
+
+// column is a profile, with all but its samples read.
+type column struct {
+	message, id            []byte
+	sampleType, periodType valueType
+	start, duration        uint64
+	period                 uint64
+	attributes             uint64    // their digest
+	patterns               [2][]byte // pprof's drop_frames and keep_frames
+}
+
+// goesWith reports whether c is another sample type of the same measurement as some profiles.
+func (c column) goesWith(others []column) bool {
+	first := others[0]
+	return c.start == first.start && c.duration == first.duration && c.period == first.period && c.periodType.equal(first.periodType) &&
+		c.attributes == first.attributes && !slices.ContainsFunc(others, func(other column) bool { return other.sampleType.equal(c.sampleType) })
+}
+
+// measurements yields the profiles of a scope, together with those that follow and go with them.
+func (o *otlp) measurements(scope []byte) iter.Seq[[]column] {
+	return func(yield func([]column) bool) {
+		var columns []column
+		for message := range o.messages(scope, 2) {
+			c := o.column(message)
+			if len(columns) == maxColumns || len(columns) > 0 && !c.goesWith(columns) {
+				if !yield(columns) {
+					return
+				}
+				columns = columns[:0]
+			}
+			columns = append(columns, c)
+		}
+		if len(columns) > 0 {
+			yield(columns)
+		}
+	}
+}
+
+func (o *otlp) column(message []byte) column {
+	c := column{message: message}
+	for f := range o.fields(message) {
+		switch f.id {
+		case 1:
+			c.sampleType = o.typeIn(f)
+		case 3:
+			c.start = o.expect(f, protowire.Fixed64Type).number
+		case 4:
+			c.duration = o.number(f)
+		case 5:
+			c.periodType = o.typeIn(f)
+		case 6:
+			c.period = o.number(f)
+		case 7:
+			if id := o.bytes(f); len(bytes.Trim(id, "\x00")) > 0 {
+				c.id = id
+			}
+		case 11:
+			for index := range o.varints(f) {
+				a := o.attribute(index)
+				switch c.attributes += a.hash; string(a.key) {
+				case "pprof.profile.drop_frames":
+					c.patterns[0] = a.text
+				case "pprof.profile.keep_frames":
+					c.patterns[1] = a.text
+				}
+			}
+		}
+	}
+	return c
+}
+
+func (o *otlp) typeIn(message field) valueType {
+	f := o.firstFields(o.bytes(message))
+	return valueType{o.entry(otlpStrings, o.number(f[1])), o.entry(otlpStrings, o.number(f[2]))}
+}
+
+// convert completes p, which has what its resource and scope say.
+func (o *otlp) convert(columns []column, p Profile) Profile {
+	o.profiles++
+	o.w = newWriter(o.failure, o.buf)
+	first := columns[0]
+	p.ID, p.Digest = first.id, p.Digest+first.attributes
+	o.used += len(first.patterns[0]) + len(first.patterns[1])
+	for _, text := range p.Resource {
+		o.used += len(text)
+	}
+	text := func(b []byte) uint64 { return o.w.text(string(b)) }
+	for _, c := range columns {
+		o.w.valueType(pprofSampleType, text(c.sampleType[0]), text(c.sampleType[1]))
+	}
+	o.w.valueType(pprofPeriodType, text(first.periodType[0]), text(first.periodType[1]))
+	drop, keep := text(first.patterns[0]), text(first.patterns[1])
+	o.w.buf = appendNumbers(appendNumbers(o.w.buf, pprofDropFrames, drop, keep, first.start, first.duration), pprofPeriod, first.period)
+	p.Digest += o.writeSamples(columns)
+	p.Pprof, o.buf = o.w.buf, o.w.buf
+	return p
+}
+
+// sampleKey is equal for a sample in each column. A sender may leave it out of those in which its value is 0.
+type sampleKey struct{ stack, operation, labels uint64 }
+
+// writeSamples returns the samples' part of the Digest.
+func (o *otlp) writeSamples(columns []column) (digest uint64) {
+	var keys []sampleKey
+	var values []uint64 // for each key, one of each column
+	places, width := map[sampleKey]int{}, len(columns)
+	for i, c := range columns {
+		for message := range o.messages(c.message, 2) {
+			key, weight, times := o.sample(message)
+			digest += key.labels + times
+			at := once(places, key, func() int {
+				keys, values = append(keys, key), append(values, make([]uint64, width)...)
+				return len(values) - width
+			})
+			switch values[at+i] = stacks.Plus(values[at+i], weight); {
+			case len(keys) > stacks.MaxStacks:
+				o.fail(errTooMany)
+			case len(values) > stacks.MaxFrames:
+				o.fail(errTooManyValues)
+			}
+		}
+	}
+	for i := 0; i < len(keys) && o.err == nil; i++ {
+		o.w.sample(o.locations(keys[i].stack), keys[i].operation, values[i*width:][:width]...)
+	}
+	return digest
+}
+
+// sample reads one. Its weight is the sum of its values, or else the number of its timestamps, of which times is a digest.
+func (o *otlp) sample(message []byte) (key sampleKey, weight, times uint64) {
+	var timestamps uint64
+	hasValues := false
+	for f := range o.fields(message) {
+		switch f.id {
+		case 1:
+			key.stack = o.number(f)
+		case 2:
+			for index := range o.varints(f) {
+				a := o.attribute(index)
+				if key.labels += a.hash; key.operation == 0 && len(a.text) > 0 && namesOperation(a.key) {
+					key.operation = o.w.operation(a.text)
+				}
+			}
+		case 3:
+			if o.number(f) != 0 {
+				key.labels += xxh3.Hash(o.entry(otlpLinks, f.number))
+			}
+		case 4:
+			for v := range o.varints(f) {
+				weight, hasValues = stacks.Plus(weight, v), true
+			}
+		case 5:
+			if f.typ == protowire.Fixed64Type {
+				timestamps, times = timestamps+1, times+f.number
+			} else {
+				timestamps, times = timestamps+uint64(len(o.bytes(f))/8), times+xxh3.Hash(f.bytes)
+			}
+		}
+	}
+	if !hasValues {
+		weight = timestamps
+	}
+	if !hasValues && timestamps == 0 { // earlier versions have the values under another number, and would count as nothing
+		o.malformed("a sample has neither values nor timestamps")
+	}
+	return key, weight, times
+}
+
+// locations returns a stack as writer.sample takes it. That is valid until the next call.
+func (o *otlp) locations(stack uint64) []byte {
+	o.stack = o.stack[:0]
+	for f := range o.fields(o.entry(otlpStacks, stack)) {
+		if f.id == 1 {
+			for index := range o.varints(f) {
+				if o.stack = binary.AppendUvarint(o.stack, o.copy(otlpLocations, index)); len(o.stack) > MaxBytes {
+					o.fail(errTooLarge)
+				}
+			}
+		}
+	}
+	return o.stack
+}
