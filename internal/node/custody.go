@@ -209,6 +209,8 @@ type Duties struct {
 	Unlisted bool
 	// Unproven is set if some of the Files count only as there was no time to read their other copies.
 	Unproven bool
+	// Closing is set if it wrote an open segment that running nodes are about to close. Until then the last frames may be on only one of those.
+	Closing bool
 }
 
 func (d Duties) String() string {
@@ -232,5 +234,9 @@ func (c *custody) duties(ctx context.Context, name string, how func(context.Cont
 	defer cancel()
 	d = Duties{Files: c.dependents(reading, s, going) + own.Unreadable, Unlisted: !listed && m.Lists}
 	d.Unproven = d.Files > 0 && reading.Err() != nil
+	d.Closing = m.Session == "" && slices.ContainsFunc(s.holdings, func(h holding) bool {
+		others := slices.DeleteFunc(slices.Clone(s.members), func(o coord.Member) bool { return o.Session == "" || !slices.Contains(h.Holders, o.ID) })
+		return h.Needs > 1 && len(others) == h.Needs && h.Holders[0] == m.ID // its writer comes first
+	})
 	return m, d, nil
 }

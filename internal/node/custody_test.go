@@ -293,6 +293,21 @@ func TestADrainCountsNoCopyOnANodeThatHasJustStopped(t *testing.T) {
 	})
 }
 
+// L171
+func TestANodeIsForgottenOnlyOnceItsOpenSegmentsAreClosed(t *testing.T) {
+	withHistory(t, []string{"a", "b", "c"}, func(s *site) {
+		segment := coord.Holding{Holders: []string{s.machines["c"].id, s.machines["a"].id, s.machines["b"].id}, Needs: 2}
+		s.kill("c")
+		time.Sleep(time.Minute)
+		s.machines["a"].custody.Holdings = func(context.Context, coord.KV) ([]coord.Holding, error) { return []coord.Holding{segment}, nil }
+		if err := s.remote("a").Forget(s.t.Context(), "c"); err == nil || !strings.Contains(err.Error(), "repeat") {
+			t.Fatal(err)
+		}
+		segment.Needs = 1
+		s.check(s.remote("a").Forget(s.t.Context(), "c"))
+	})
+}
+
 func TestAnOrdinaryRestartHandsNothingOver(t *testing.T) {
 	withHistory(t, []string{"a", "b", "c"}, func(s *site) {
 		s.kill("c")

@@ -67,6 +67,8 @@ func (c *custody) forget(ctx context.Context, name string) error {
 		return fmt.Errorf("the node that has the only other copy of some of %s's files has yet to read them all; repeat this command", name)
 	case d.Files > 0:
 		return fmt.Errorf("%[1]s has data that no other node has, in %[2]d files. "+advice, name, d.Files)
+	case d.Closing:
+		return fmt.Errorf("the other nodes have yet to copy the last data that %s acknowledged; repeat this command in a few seconds", name)
 	case d.Unlisted:
 		return fmt.Errorf("%[1]s has not told the group what it holds, so it may have data that no other node has. "+advice, name)
 	}

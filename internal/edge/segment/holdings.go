@@ -11,7 +11,7 @@ import (
 	"tracefold/internal/node/peer"
 )
 
-// Holdings lists the registered segments from etcd.
+// Holdings lists the registered segments from etcd. A segment's writer comes first among its holders.
 func Holdings(ctx context.Context, kv coord.KV) (list []coord.Holding, _ error) {
 	records, err := listRecords(ctx, kv)
 	for _, r := range records {
@@ -23,6 +23,9 @@ func Holdings(ctx context.Context, kv coord.KV) (list []coord.Holding, _ error) 
 		}
 		if !r.Closed && r.Since != 0 { // nobody knows yet whose copy is the longest
 			h.Holders, h.Needs = r.Holders, len(r.Holders)
+		}
+		if i := slices.Index(h.Holders, r.Node); i > 0 {
+			h.Holders[0], h.Holders[i] = h.Holders[i], h.Holders[0]
 		}
 		list = append(list, h)
 	}
