@@ -13,7 +13,7 @@ More are stored: the default or only plausible count beside a period of time, an
 The new rules run only where the old ones find no time, so every profile that 1672ed94 stored keeps its fingerprint.
 
 **A trade-off.** A request is refused whole, so one unknown profile costs the others in its push. Storing those and passing over the unknown one would have kept the silent loss.
-So the types that senders are known to mix with CPU time, such as the eBPF profiler's `off_cpu` and `events`, are listed as other things. [L180](L180-unknown-profile-costs-others.md) narrowed the refusal.
+So the types that senders are known to mix with CPU time, such as the eBPF profiler's `off_cpu` and `events`, are listed as other things. [L195](L195-unknown-profile-costs-others.md) narrowed the refusal.
 
 **Changed tests.** Two rows expected this bug. `ticks` with the display name `cpu` is now stored (`TestTheSampleTypeConfigSaysWhatAProfileCounts`), and `events` with a period of 1 ns of CPU is now refused (`TestAPprofSaysWhatItsOwnCountsAre`).
 

@@ -1,4 +1,4 @@
-# L180: a profile of an unknown kind costs the CPU profiles in its request
+# L195: a profile of an unknown kind costs the CPU profiles in its request
 
 **Status:** fixed. It came with the fix of [L164](L164-unknown-sample-types-confirmed.md), and no release had it.
 
