@@ -120,7 +120,9 @@ func (p *provider) callback(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	tokens, err := client.Exchange(oidc.ClientContext(ctx, p.client), r.FormValue("code"), oauth2.VerifierOption(a.Verifier))
-	if err != nil {
+	if failed, ok := errors.AsType[*oauth2.RetrieveError](err); ok && failed.ErrorCode == "invalid_client" {
+		return fmt.Errorf("the provider refuses the center's client_id or its secret, which must be alone in client_secret_file: %w", err)
+	} else if err != nil {
 		return err
 	}
 	idToken, _ := tokens.Extra("id_token").(string)

@@ -72,6 +72,9 @@ func (g Gate) Handler(next http.Handler) http.Handler {
 		switch unknown := errors.Is(err, errUnknown); {
 		case unknown && provider == nil:
 			access.Challenge(w)
+		case unknown && strings.HasSuffix(r.URL.Path, signInPath) && r.Method == http.MethodGet: // another redirect would come back here
+			http.Error(w, fmt.Sprintf("You cannot be signed in: the center was asked for %.200q, and not for %s. "+
+				"sign_in.oidc.url must be the center's own address, and a proxy must remove any path that it has.", r.URL.Path, signInPath), http.StatusNotFound)
 		case unknown && r.Method == http.MethodGet && strings.Contains(r.Header.Get("Accept"), "text/html"):
 			provider.sendToSignIn(w, r)
 		case err != nil:

@@ -74,11 +74,16 @@ func New(t testing.TB) *Provider {
 	mux.HandleFunc("/token", func(w http.ResponseWriter, r *http.Request) {
 		stored, _ := grants.LoadAndDelete(r.FormValue("code"))
 		grant, _ := stored.(url.Values)
-		if id, secret, _ := r.BasicAuth(); id != ClientID || secret != ClientSecret || grant.Get("code_challenge") != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
+		w.Header().Set("Content-Type", "application/json")
+		if id, secret, _ := r.BasicAuth(); id != ClientID || secret != ClientSecret {
+			w.WriteHeader(http.StatusUnauthorized)
+			fmt.Fprint(w, `{"error": "invalid_client"}`)
+			return
+		}
+		if grant.Get("code_challenge") != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
 			http.Error(w, "invalid_grant", http.StatusBadRequest)
 			return
 		}
-		w.Header().Set("Content-Type", "application/json")
 		changes := map[string]any{"nonce": grant.Get("nonce")}
 		maps.Copy(changes, p.Changes)
 		fmt.Fprintf(w, `{"access_token": "for-userinfo", "id_token": %q}`, p.Token(grant.Get("user"), changes))
