@@ -3,6 +3,8 @@ package intake
 import (
 	"cmp"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,6 +20,10 @@ const (
 	MaxPushedProfiles = 10_000           // in one request
 	MaxLabels         = 256
 )
+
+// freshProfile is the age up to which a profile is not read a second time, for the digest that 1672ed94 gave it.
+// A region knows so early a resend by its fingerprint, which is the same in both releases.
+const freshProfile = time.Minute
 
 var errNoTime = malformed.errorf("the profile has no time, so a resend could not be told from the next profile: " +
 	"give /ingest the parameter until, as a Unix time, or give the pprof a time or the push an ID")
@@ -123,9 +129,18 @@ func (g *gathered) add(u upload) error {
 	for _, scope := range u.scopes[1:] {
 		p.Former = append(p.Former, xxh3.HashSeed(data, scope))
 	}
+	formerly := func() (stacks.Compacted, error) {
+		u.meta.Spent = nil // the same work has just been within the limits
+		return u.compact(whole, u.meta.Without(append(slices.Clip(g.dropKeys), stacks.OperationLabel)))
+	}
+	if c.HasOperations && time.Since(time.Unix(0, end)) > freshProfile {
+		if was, err := formerly(); err == nil {
+			p.WithoutOperations = was.Body
+		}
+	}
 	if !u.meta.StoresAlike(u.formerLabels) {
-		u.meta.Labels, u.meta.Spent = u.formerLabels, nil // the same work has just been within the limits
-		if was, err := u.compact(whole, u.meta.Without(g.dropKeys)); err == nil {
+		u.meta.Labels = u.formerLabels
+		if was, err := formerly(); err == nil {
 			p.Route, p.Was = xxh3.HashString(was.Service), &record.Profile{Service: was.Service, Body: was.Body}
 		}
 	}

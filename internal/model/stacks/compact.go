@@ -90,6 +90,8 @@ type Compacted struct {
 	Body    []byte // for Table.Add; equal input gives equal bytes
 	Service string
 	End     int64 // in Unix nanoseconds, by the profile's own fields; 0 if it has no time
+
+	HasOperations bool
 }
 
 var bodyFormat = codec.Format{Name: "profile record", Magic: "TFpr", Version: 3, Oldest: 1}
@@ -117,7 +119,7 @@ func (r *record) add(typ string, part Part, b *builder) {
 
 func (r *record) finish(end int64) Compacted {
 	r.draft = bodyFormat.Wrap(r.draft[:0], r.body)
-	return Compacted{bytes.Clone(r.draft), r.service, end}
+	return Compacted{Body: bytes.Clone(r.draft), Service: r.service, End: end}
 }
 
 // ServiceOf returns the service of a Compacted's Body.

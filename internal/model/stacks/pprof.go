@@ -40,7 +40,9 @@ func Compact(pprof []byte, meta Meta) (Compacted, error) {
 	if start := int64(p.numbers[fieldTime]); start > 0 {
 		end = max(start+max(int64(p.numbers[fieldDuration]), 0), start)
 	}
-	return p.record.finish(end), nil
+	compacted := p.record.finish(end)
+	compacted.HasOperations = len(p.operationNames) > 0
+	return compacted, nil
 }
 
 var parsers reuse.Pool[parser]

@@ -55,7 +55,7 @@ type Batch struct {
 	rewritten  bool // buf is a copy of the request, without its credentials
 	unscreened bool // the attributes of its spans may hold credentials, until Encode has looked
 
-	formerDigest Digest // if c298602d gave it another
+	formerDigests [2]Digest // what c298602d and 1672ed94 gave it, if that is another
 	formerPrints
 	encoded
 }
@@ -69,6 +69,8 @@ type Profile struct {
 	Former   []uint64 // the other identities that earlier releases gave it
 	// Was has the Service and the Body that c298602d gave it, if those differ. It is not stored.
 	Was *Profile
+	// WithoutOperations is the Body that releases up to 1672ed94 gave it, if that differs and a region may look for its digest. It is not stored.
+	WithoutOperations []byte
 	// Route gives the partition, and 0 stands for the hash of Service. A resend must go where its former identity is.
 	Route uint64
 	// Unblanked is the Route of releases up to 732badbd, if a later one blanked the service. It is not stored.
@@ -204,7 +206,7 @@ var batches reuse.Pool[Batch]
 // ProfileBatch returns a batch of profiles.
 func ProfileBatch(profiles ...Profile) *Batch {
 	b := &Batch{profiles: profiles}
-	b.digest, b.formerDigest = digestProfiles(profiles)
+	b.digestProfiles(profiles)
 	return b
 }
 
@@ -276,7 +278,7 @@ func (b *Batch) Size() int {
 		n += len(p.request)
 	}
 	for _, p := range b.profiles {
-		if n += len(p.Body); p.Was != nil {
+		if n += len(p.Body) + len(p.WithoutOperations); p.Was != nil {
 			n += len(p.Was.Body)
 		}
 	}

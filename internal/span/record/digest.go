@@ -27,10 +27,13 @@ func (b *Batch) Digest() (Digest, bool) { return b.digest, len(b.spans)+len(b.pr
 
 // Digests returns the batch's digest, and any other that an earlier release gave it.
 func (b *Batch) Digests() []Digest {
-	if b.formerDigest == (Digest{}) {
-		return []Digest{b.digest}
+	all := []Digest{b.digest}
+	for _, d := range b.formerDigests {
+		if d != (Digest{}) && !slices.Contains(all, d) {
+			all = append(all, d)
+		}
 	}
-	return []Digest{b.digest, b.formerDigest}
+	return all
 }
 
 // add adds the hash of one part of a request. The order of the parts does not matter.
@@ -65,20 +68,20 @@ func (b *Batch) digestSpans() {
 	}
 }
 
-// digestProfiles also returns the digest that they had in c298602d, if that is another. Its identity is the last of each.
-func digestProfiles(profiles []Profile) (d, former Digest) {
+// digestProfiles also sets the digests that they had in earlier releases. In c298602d, the identity was the last of each.
+func (b *Batch) digestProfiles(profiles []Profile) {
 	for _, p := range profiles {
-		hash := func(as *Profile, identity uint64) xxh3.Uint128 {
+		add := func(d *Digest, as *Profile, identity uint64) {
 			body := xxh3.Hash128(as.Body).Bytes()
-			return xxh3.Hash128(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], identity), uint64(p.End)), as.Service...))
+			d.add(xxh3.Hash128(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], identity), uint64(p.End)), as.Service...)), p.End)
 		}
-		d.add(hash(&p, p.Identity), p.End)
-		former.add(hash(cmp.Or(p.Was, &p), p.Identities()[len(p.Former)]), p.End)
+		add(&b.digest, &p, p.Identity)
+		if p.WithoutOperations != nil {
+			p.Body = p.WithoutOperations
+		}
+		add(&b.formerDigests[0], cmp.Or(p.Was, &p), p.Identities()[len(p.Former)])
+		add(&b.formerDigests[1], &p, p.Identity)
 	}
-	if former == d {
-		return d, Digest{}
-	}
-	return d, former
 }
 
 // appendItem writes d like a profile that has no body.

@@ -49,7 +49,7 @@ func (p *Parser) findFormer(b, sent *Batch, charge func(int) error) error {
 	}
 	old.identify(false)
 	if old.digest != b.digest {
-		b.formerDigest = old.digest
+		b.formerDigests[0] = old.digest
 	}
 	for g := range b.groups {
 		for i := b.groups[g].spans.from; i < b.groups[g].spans.to; i++ {
