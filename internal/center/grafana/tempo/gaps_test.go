@@ -2,6 +2,7 @@ package tempo_test
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -32,6 +33,26 @@ func TestAGraphSaysWhatItLacksWhereGrafanaShowsIt(t *testing.T) {
 			if status, body := c.Ask(route, "", c.during("q", `{} | rate()`)...); status != http.StatusNotFound || !strings.Contains(string(body), "is pending") {
 				t.Errorf("%s of regions that are cut off: %d %s", route, status, body)
 			}
+		}
+	})
+}
+
+func (c *center) wantRate(q string, want float64) {
+	c.T.Helper()
+	answer := tempotest.Get[tempotest.Instant](c.Client, "metrics/query", c.during("q", q)...)
+	if s := answer.Series[0]; math.Abs(s.Value-want) > 1e-9 || !strings.Contains(string(s.Labels), "windows are missing") {
+		c.T.Errorf("%s gives %+v, want %g", q, answer, want)
+	}
+}
+
+func TestOneRateForARangeLeavesOutTheTimeOfMissingWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCenter(t, 0)
+		for range 2 {
+			c.wantRate(`{ .service.name = "back" && name = "get" && .cloud.region = "r2" } | rate()`, 0.4)
+			c.wantRate(`{ .service.name = "back" && name = "get" } | rate()`, 0.8)
+			c.wantRate(`{ .service.name = "back" && duration <= 100ms } | rate() by (name)`, 0.8)
+			c.to = c.to.Add(10 * time.Minute) // both regions are overdue there
 		}
 	})
 }
@@ -72,6 +93,7 @@ func TestAnOutageIsNotDrawnAsAFall(t *testing.T) {
 				t.Errorf("%s gives %s", q, got)
 			}
 		}
+		c.wantRate(`{ .service.name = "back" } | rate()`, 2.0/60)
 	})
 }
 

@@ -41,6 +41,8 @@ type metricsQuery struct {
 	// outages are those of the regions that have spans for the query. An outage says no more of their traffic than a gap does.
 	outages []ledger.Range
 	counted map[string]bool // those regions, if any region had an outage
+	// instant is set if the query has one step, which has a value even if it lacks windows.
+	instant bool
 	verdict
 }
 
@@ -49,6 +51,7 @@ type group struct {
 	values []string
 	region string              // if that is among them
 	sums   map[int]*sums.Value // by step
+	counts map[string]uint64   // by region, for an instant rate
 }
 
 // prepare reads a request for metrics. It returns the range that was asked for.
@@ -168,7 +171,7 @@ func (s *server) metricsInstant(r *request) (any, error) {
 				whole.start, whole.end = clock.Earlier(whole.start, start), clock.Later(whole.end, end)
 			}
 		}
-		m.steps = []step{whole}
+		m.steps, m.instant = []step{whole}, true
 		if err := s.read(r.Context(), m, 0, 0); err != nil {
 			return nil, err
 		}
@@ -181,6 +184,7 @@ func (s *server) metricsInstant(r *request) (any, error) {
 	} else if len(lacks) > 0 { // without the reasons, whose times would give an alert a new identity at each run
 		warning = append(warning, textPair(keyWarning, "some windows have marks"))
 	}
+	absent := slices.Concat(m.coverage.Gaps, m.outages)
 	m.coverage.Incomplete, m.coverage.Gaps, m.outages = append(m.coverage.Incomplete, m.coverage.Gaps...), nil, nil
 	all, err := m.series(r.Context())
 	if err == nil && len(all) == 0 && missing {
@@ -188,9 +192,31 @@ func (s *server) metricsInstant(r *request) (any, error) {
 	}
 	answer := instantAnswer{[]instantSeries{}, m.verdict}
 	for _, one := range all {
-		answer.Series = append(answer.Series, instantSeries{slices.Concat(one.Labels, warning), one.Samples[0].Value})
+		value := one.Samples[0].Value
+		if missing && m.Function == traceql.Rate {
+			value = one.group.rateOutside(absent, m.steps[0])
+		}
+		answer.Series = append(answer.Series, instantSeries{slices.Concat(one.Labels, warning), value})
 	}
 	return answer, err
+}
+
+// rateOutside returns a group's rate in a step that lacks some windows. Dividing by the whole step would take those for
+// windows without traffic. So it adds up each region's rate in the windows that the region has.
+func (g *group) rateOutside(absent []ledger.Range, s step) (rate float64) {
+	slices.SortFunc(absent, func(a, b ledger.Range) int { return a.Start.Compare(b.Start) })
+	for _, region := range slices.Sorted(maps.Keys(g.counts)) {
+		present, done := s.end.Sub(s.start), s.start
+		for _, r := range absent {
+			if from, to := clock.Later(r.Start, done), clock.Earlier(r.End, s.end); r.Region == region && from.Before(to) {
+				present, done = present-to.Sub(from), to
+			}
+		}
+		if present > 0 {
+			rate += float64(g.counts[region]) / present.Seconds()
+		}
+	}
+	return rate
 }
 
 func roundUp(d, unit time.Duration) time.Duration {
@@ -236,7 +262,8 @@ func (s *server) readSteps(ctx context.Context, m *metricsQuery, length time.Dur
 func (s *server) read(ctx context.Context, m *metricsQuery, first int, length time.Duration) error {
 	q := m.question(m.Filter(), m.by)
 	q.From, q.To, q.Step, q.CountsOnly = m.steps[first].start, m.steps[len(m.steps)-1].end, length, !m.readsDurations()
-	if len(m.outages) > 0 {
+	q.WithoutLost = m.instant && m.Function == traceql.Rate // see rateOutside
+	if len(m.outages) > 0 || q.WithoutLost {
 		q.By |= query.ByRegion
 	}
 	found, err := s.data.Sums(ctx, q)
@@ -255,7 +282,9 @@ func (s *server) read(ctx context.Context, m *metricsQuery, first int, length ti
 			if length > 0 {
 				i += int(p.Start.Sub(ledger.Floor(q.From, length)) / length)
 			}
-			g.add(i, m.withinDurations(p.Value))
+			v := m.withinDurations(p.Value)
+			g.add(i, v)
+			g.counts[row.Region] += v.Count
 		}
 	}
 	return nil
@@ -277,7 +306,7 @@ func (m *metricsQuery) groupOf(l *query.Labels) *group {
 	}
 	key := fmt.Sprintf("%q", g.values)
 	if m.groups[key] == nil {
-		m.groups[key], g.sums = g, map[int]*sums.Value{}
+		m.groups[key], g.sums, g.counts = g, map[int]*sums.Value{}, map[string]uint64{}
 	}
 	return m.groups[key]
 }
