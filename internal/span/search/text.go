@@ -16,15 +16,15 @@ func (c Condition) TextTest() (func(text string) bool, error) {
 	return func(text string) bool { return text != "" && want.passes(scalarOf(text, c.Type)) != want.negated }, err
 }
 
-// scalarOf reads a text as a value of a type, or else as a string.
+// scalarOf reads a dimension's text as a value of a type, or else as a string. No number is written like 007 or 1.10, so those are strings.
 func scalarOf(text string, typ Type) record.Scalar {
 	if typ == Bool && (text == "true" || text == "false") {
 		return record.Scalar{Type: span.TypeBool, Text: text}
 	}
 	if typ == Number {
-		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil && strconv.FormatInt(n, 10) == text {
 			return record.Scalar{Type: span.TypeInt, Int: n}
-		} else if f, err := strconv.ParseFloat(text, 64); err == nil {
+		} else if f, err := strconv.ParseFloat(text, 64); err == nil && strconv.FormatFloat(f, 'f', -1, 64) == text {
 			return record.Scalar{Type: span.TypeDouble, Float: f}
 		}
 	}
