@@ -11,6 +11,9 @@
 **Fix.** `search.Value` is the one comparison, with the rules of the rings, which were the widest. It also takes an array or a map by its JSON, which the rings could not find. "Any value" is now something that a route asks for, and no longer a meaning of the empty text.
 A tag for the kind or the status is searched for in both ways, as a field and as an attribute, and the answers are joined.
 
+`where` compares a dimension's text, and so missed a double that pages show as `1e-7`. Counts, regenerated traces, rings, stored traces and the waterfall now share `span.DimensionTexts`, which adds the digits of a number that has an exponent.
+It does not take every notation, as `search.Value` does. A dimension has no type, so `where=service.version=1.10` would then count version 1.1 too. `TestWhereFindsADoubleAsPagesShowItAndKeepsVersionsApart` in `internal/center` has both cases.
+
 **Considered.** To test each regenerated trace for the tag, in one pass, would give up the filter on rows that makes `span.kind=server` quick. The second pass runs only if the first leaves room in the limit.
 
 **Kept.** An empty value still means any for a tag that Jaeger derives, such as `error=`, since those are never empty and older tests ask for it. `error=true` still follows the status ([Q66](Q66-searches-by-tags-with-a-meaning-of-their-own.md)).

@@ -55,7 +55,7 @@ func (q *Query) SpanFilter(trace []Part) func(region string, _ pcommon.Resource,
 			return false
 		}
 		for key, want := range q.Dimensions {
-			if Dimension(resource, scope, s, key) != want {
+			if !span.DimensionIs(Dimension(resource, scope, s, key), want) {
 				return false
 			}
 		}

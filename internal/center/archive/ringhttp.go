@@ -46,7 +46,14 @@ func Conditions(q query.TraceQuery) (all []search.Condition) {
 		add(true, search.Condition{Field: search.Status, Op: search.NotEqual, Value: search.StatusNames[status]})
 	}
 	for _, key := range slices.Sorted(maps.Keys(q.Dimensions)) {
-		add(true, search.Condition{Field: search.Dimension, Key: key, Value: q.Dimensions[key]})
+		var either search.Condition
+		for _, text := range span.DimensionTexts(q.Dimensions[key]) {
+			either.Any = append(either.Any, search.Condition{Field: search.Dimension, Key: key, Value: text})
+		}
+		if len(either.Any) == 1 {
+			either = either.Any[0]
+		}
+		add(true, either)
 	}
 	return all
 }

@@ -126,7 +126,8 @@ func (q *SumsQuery) filters() map[string]func(value string) bool {
 		add(key, takes)
 	}
 	for key, want := range q.Dimensions {
-		add(key, func(value string) bool { return value == want })
+		texts := span.DimensionTexts(want)
+		add(key, func(value string) bool { return slices.Contains(texts, value) })
 	}
 	return filters
 }

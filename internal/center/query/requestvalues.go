@@ -47,7 +47,7 @@ func (e *Engine) nesting(ctx context.Context, m Model, f Filter, partOf func(win
 				all.inRange += n
 			}
 			for key, want := range f.Dimensions {
-				if r.Key().Dimensions.Value(key) != want {
+				if !span.DimensionIs(r.Key().Dimensions.Value(key), want) {
 					return
 				}
 			}

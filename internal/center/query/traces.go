@@ -197,7 +197,7 @@ func (f *Filter) takesRow(row *span.Row) (takes, judged bool) {
 			takes, judged = takes && want == "", false
 		case value == "" && (row.Unknown || !sums.SplitBy(added, key)):
 			takes, judged = false, false
-		case value != want:
+		case !span.DimensionIs(value, want):
 			return false, true
 		}
 	}

@@ -219,7 +219,7 @@ func (w *waterfall) filtered(f query.Filter, sought tag) *waterfall {
 		b := &w.Spans[i]
 		b.Filtered = !hasTag(b.Region, b.resource, b.scope, b.span)
 		for key, want := range f.Dimensions {
-			b.Filtered = b.Filtered || archive.Dimension(b.resource, b.scope, b.span, key) != want
+			b.Filtered = b.Filtered || !span.DimensionIs(archive.Dimension(b.resource, b.scope, b.span, key), want)
 		}
 	}
 	return w
