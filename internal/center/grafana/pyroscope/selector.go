@@ -14,7 +14,6 @@ import (
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
-	"tracefold/internal/span/redact"
 )
 
 const (
@@ -164,11 +163,7 @@ func (sel *selector) only(name string) string {
 
 // filters returns filters that together have all that the selector takes, each once.
 func (sel *selector) filters() []query.Filter {
-	services := sel.listed(labelService)
-	if slices.ContainsFunc(services, redact.HasBlank) { // an earlier release may have stored it with its credential
-		services = nil
-	}
-	return sel.filtersOf(services)
+	return sel.filtersOf(sel.listed(labelService))
 }
 
 // filtersOf is filters for some services, or if that is nil, for all. A few are far quicker to read one by one than all together.
