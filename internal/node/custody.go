@@ -78,6 +78,9 @@ func newCustody(e Env) *custody {
 // An operator waits until every node is ready. While one is absent that wait goes on anyway, and the copies may
 // have to wait for that node, so this one serves meanwhile.
 func (c *custody) Ready() error {
+	if c.Cluster.MayBeForgotten() {
+		return errors.New("this node is out of touch with its group's only voter, and may have the only copy of some data")
+	}
 	if u := c.unready.Load(); u != nil && len(c.Cluster.Live()) >= u.size {
 		return u.reason
 	}
@@ -124,6 +127,11 @@ type departure struct {
 	proof   bool           // a file's only other copy counts once its holder has read it
 }
 
+// staying returns the members that are not draining.
+func (s survey) staying() []coord.Member {
+	return slices.DeleteFunc(slices.Clone(s.members), func(m coord.Member) bool { return m.Draining })
+}
+
 // anyLoss is the replacement of any one machine. A node that is the only one to stay has nobody to wait for.
 func (s survey) anyLoss(self coord.Member) departure {
 	if !slices.ContainsFunc(s.members, func(m coord.Member) bool { return m.ID != self.ID && !m.Draining }) && !self.Draining || len(s.members) == 1 {
@@ -132,15 +140,15 @@ func (s survey) anyLoss(self coord.Member) departure {
 	return departure{staying: s.members, copies: 1}
 }
 
-// loss is the end of a member that is away. Others that are away may return.
+// loss is the end of a member that is away. Others that are away may return, but a draining one may have been told to go.
 func loss(_ context.Context, s survey, leaver coord.Member) departure {
-	return departure{leaver: leaver.ID, staying: s.members, copies: 1, proof: true}
+	return departure{leaver: leaver.ID, staying: s.staying(), copies: 1, proof: true}
 }
 
 // drain is a planned departure, after which the rest can still lose a disk. A member that is down
 // counts towards the number that stay, but its copies do not count.
 func (c *custody) drain(ctx context.Context, s survey, leaver coord.Member) departure {
-	staying := slices.DeleteFunc(slices.Clone(s.members), func(m coord.Member) bool { return m.Draining })
+	staying := s.staying()
 	copies := min(safeCopies, len(staying))
 	live := slices.DeleteFunc(staying, func(m coord.Member) bool { return m.Session == "" })
 	return departure{leaver: leaver.ID, staying: c.running(ctx, live), copies: copies, proof: true}

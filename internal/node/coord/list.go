@@ -21,8 +21,8 @@ import (
 
 const votersKey = ownPrefix + "voters"
 
-// listenFor is long enough for every running node to ask a voter once.
-const listenFor = beatEvery + 2*surveyTimeout
+// listenFor is long enough for every running node to ask a voter once, and for the lease of any that cannot to run out.
+const listenFor = max(beatEvery+2*surveyTimeout, leaseLife)
 
 // voterList is one version of a group's voters.
 type voterList struct {

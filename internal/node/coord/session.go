@@ -32,12 +32,14 @@ type session struct {
 	sure   context.Context
 	unsure context.CancelFunc
 	timer  *time.Timer
+	until  time.Time // when the timer is due. After a pause of the process, it may have yet to fire
 }
 
 // extend notes that a renewal sent at the given time succeeded, and reports whether
 // the session had been in doubt.
 func (s *session) extend(sent time.Time) (wasUnsure bool) {
-	left := time.Until(sent.Add(leaseLife))
+	s.until = sent.Add(leaseLife)
+	left := time.Until(s.until)
 	if s.timer != nil && s.timer.Stop() {
 		s.timer.Reset(left)
 		return false
@@ -50,6 +52,15 @@ func (s *session) extend(sent time.Time) (wasUnsure bool) {
 func (s *session) close() {
 	s.timer.Stop()
 	s.unsure()
+}
+
+// MayBeForgotten reports whether the group's only voter is another node, and has been silent for so long that a new machine
+// may serve in its place. That one would know nothing of this node or its files. See listenFor.
+func (c *Cluster) MayBeForgotten() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	voters := c.view[votersKey].list.Voters
+	return len(voters) == 1 && voters[0].Name != c.self.Name && time.Now().After(c.session.until)
 }
 
 // newID returns name with a random suffix.

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+// L181
+func TestForgetCountsNoCopyOnANodeThatWasToldToGo(t *testing.T) {
+	for _, stopped := range []bool{true, false} {
+		withHistory(t, []string{"a", "b", "c"}, func(s *site) {
+			ctx, disk := s.t.Context(), fullDisk() // so that d is slow to make its copy
+			s.install("d", disk)
+			s.start("d")
+			s.await(func() error { return s.mayGo("d", "a") })
+			if stopped {
+				s.kill("a")
+			}
+			s.kill("b")
+			s.await(func() error { return s.remote("d").Forget(ctx, "b") })
+			s.kill("c")
+			if time.Sleep(time.Minute); s.remote("d").Forget(ctx, "c") == nil {
+				t.Fatal("the last holder that was to stay is forgotten")
+			}
+
+			disk.SetFault(nil)
+			s.start("c")
+			time.Sleep(5 * time.Minute)
+			s.kill("c")
+			s.await(func() error { return s.remote("d").Forget(ctx, "c") })
+			s.kill("a")
+			_, err := s.machines["d"].Store.Get(ctx, "model")
+			s.check(err)
+		})
+	}
+}
