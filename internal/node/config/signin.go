@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // SignIn says how a center learns who an operator is, and what each may see. docs/reference/sign-in.md describes it.
@@ -108,7 +110,12 @@ func (p *problems) signIn(s SignIn) {
 		p.need(o.ClientID != "", "sign_in.oidc.client_id is missing")
 		p.need(len(o.ClientSecret) >= minSecret, "sign_in.oidc.client_secret_file must hold a secret of at least %d characters", minSecret)
 	}
-	p.need(s.Proxy == nil || s.Proxy.TokenFile != "" && s.Proxy.UserHeader != "", "sign_in.proxy needs token_file and user_header")
+	if proxy := s.Proxy; proxy != nil {
+		p.need(proxy.TokenFile != "" && proxy.UserHeader != "", "sign_in.proxy needs token_file and user_header")
+		for key, name := range map[string]string{"user_header": proxy.UserHeader, "groups_header": proxy.GroupsHeader} {
+			p.need(name == "" || httpguts.ValidHeaderFieldName(name), "sign_in.proxy.%s is %q: write only the header's name", key, name)
+		}
+	}
 }
 
 // entry checks that an entry of viewers or investigators can match somebody, and does not match strangers.
@@ -120,10 +127,20 @@ func (p *problems) entry(s SignIn, entry string) {
 		p.need(s.OIDC == nil, `sign_in lists "*", which would admit anyone who can open an account at the provider: %s`, forms)
 	case isDomain:
 		p.need(dnsPattern.MatchString(domain), "sign_in lists %q: write a domain as in domain:example.net", entry)
-	case strings.HasPrefix(entry, GroupPrefix), strings.HasPrefix(entry, IDPrefix):
+	case hasPrefix(entry):
 		_, name, _ := strings.Cut(entry, ":")
 		p.need(name != "" && name == strings.TrimSpace(name), "sign_in lists %q: write the name right after the colon", entry)
+	case hasPrefix(strings.ToLower(entry)):
+		p.need(false, "sign_in lists %q: write the word before the colon in lower case", entry)
+	case strings.Count(entry, "@") > 1:
+		p.need(false, "sign_in lists %q as one user: put a comma between addresses, and no quotes around the list", entry)
 	default: // only a proxy can name a user by something other than an address
 		p.need(entry != "" && !strings.ContainsAny(entry[:1], "*@") && (s.Proxy != nil || strings.Contains(entry, "@")), "sign_in lists %q: %s", entry, forms)
 	}
+}
+
+// hasPrefix reports whether an entry names a domain, a group or an id.
+func hasPrefix(entry string) bool {
+	word, _, hasColon := strings.Cut(entry, ":")
+	return hasColon && slices.Contains([]string{DomainPrefix, GroupPrefix, IDPrefix}, word+":")
 }

@@ -28,10 +28,15 @@ func TestMistakesInSignInAreNamed(t *testing.T) {
 		listing("'domain:@example.net'"):  "write a domain",
 		listing("'group: sre'"):           "right after the colon",
 		listing("sre"):                    "group:NAME",
-		"viewers: ['*', a], proxy: {user_header: User, token_file: long}": "<nil>",
-		good + "}, token_file: empty, peers: {":                           "<nil>", // J9: it still admits those who sign in
-		"viewers: [a]":                                                    "needs oidc or proxy",
-		"viewers: [a], proxy: {user_header: User}":                        "needs token_file",
+		listing("a@b.c d@b.c"):            "put a comma",
+		listing("'a@b.c, d@b.c'"):         "put a comma",
+		"viewers: [Group:sre], proxy: {user_header: User, token_file: long}":                  "in lower case",
+		"viewers: [a], proxy: {user_header: 'User:', token_file: long}":                       "only the header's name",
+		"viewers: [a], proxy: {user_header: User, groups_header: X Groups, token_file: long}": "only the header's name",
+		"viewers: ['*', a], proxy: {user_header: User, token_file: long}":                     "<nil>",
+		good + "}, token_file: empty, peers: {":                                               "<nil>", // J9: it still admits those who sign in
+		"viewers: [a]":                                                                        "needs oidc or proxy",
+		"viewers: [a], proxy: {user_header: User}":                                            "needs token_file",
 	} {
 		if err := errors.Join(write("long", "\ufeff0123456789abcdef\r\n"), write("short", "abc"), write("empty", ""), write("node.yaml", fmt.Sprintf(center, signIn))); err != nil {
 			t.Fatal(err)
