@@ -1,4 +1,4 @@
-# L196: a profile with operations counts twice if it is resent long after an upgrade
+# L196: a profile with operations counts twice if it is resent after an upgrade
 
 **Status:** fixed, before any release kept operations in profiles.
 
@@ -12,6 +12,8 @@
 
 **Considered.** To leave operations out of every digest would need the second reading for each profile that has them, for good.
 
-**What is left.** A profile of over 262,144 nodes is pruned as it is read, and with operations it is pruned otherwise. Its fingerprint then differs from that of 1672ed94. That is from reading the code, and was not run.
+**A second cause.** A profile of over 262,144 nodes is pruned as it is read, and the fingerprint covers what is left. With operations other branches were left. On real processes, such a profile counted twice though it was resent at once after the upgrade.
+It is now cut back to the branches that it would keep without operations. To store it without them was simpler, but would have cost the largest services their operations for good.
 
 **Tests.** `TestAProfileWithOperationsHasTheDigestThat1672ed94Stored` in `internal/edge/intake` has the digest that 1672ed94 gave when the test was run there. This code gave another before the fix.
+`TestOperationsDoNotChangeTheFingerprintOfAProfileThatIsPruned` in `internal/model/stacks` failed before.

@@ -17,6 +17,7 @@ type builder struct {
 	names     []string
 	raw       bool     // the names are as they were sent: not normalized, and perhaps not distinct
 	verbatim  bool     // names are only normalized, as a Fingerprint needs them
+	isPruned  bool     // a draft is to have all of it, though operations may take it past the limits of a series
 	countedAs []uint32 // by name: the name that it has once normalized
 	folded    []times  // by name, as far as any has some
 	text      []byte   // holds the last names that were copied; never overwritten
@@ -71,6 +72,7 @@ func (b *builder) release() {
 	}
 	clear(b.names)
 	b.names, b.countedAs, b.folded, b.text, b.raw, b.verbatim = b.names[:0], b.countedAs[:0], b.folded[:0], nil, false, false
+	b.isPruned = false
 	builders.Put(b)
 }
 

@@ -27,7 +27,7 @@ func nonzero(v uint64) uint32 { return uint32((v | -v) >> 63) }
 
 // appendDraft appends the builder's sum, pruned if it is past the limits of a series. It returns the number of nodes too.
 func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
-	if b.mayNeedPruning() {
+	if b.mayNeedPruning() && !b.isPruned {
 		if s := b.normalized(); len(s.nodes) > maxNodes || len(s.names) > maxNames || b.raw {
 			return appendDraftOf(dst, s.fit(maxNodes, maxNames))
 		}

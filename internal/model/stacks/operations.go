@@ -136,3 +136,34 @@ func (s *Series) WithoutOperations() *Series {
 	b.add(&out) // it merges the siblings that now have one name
 	return b.series(&Series{Key: s.Key})
 }
+
+// prunedLike returns a builder with s, which is whole, cut back to the branches of plain. That is s without its operations, and pruned.
+func (s *Series) prunedLike(plain *Series) *builder {
+	kept, out := newBuilder(), newBuilder()
+	defer kept.release()
+	kept.add(plain)
+	size := uint32(len(kept.vertices))
+	out.samples, out.nanos, out.slack, out.isPruned = s.Samples, s.Nanos, plain.slack, true
+	numbers := make([]uint32, len(plain.names))
+	for fn, name := range plain.names {
+		numbers[fn] = out.name(name)
+	}
+	out.addFolded(plain.folded, numbers)
+	type place struct{ kept, out uint32 } // kept is size or more in a branch that is cut
+	path := []place{{}}
+	out.vertices[0].self = s.nodes[0].self
+	for _, n := range s.nodes[1:] {
+		at, name := path[n.depth-1], s.names[n.fn]
+		if at.kept < size && !isOperation(name) {
+			at.kept = kept.child(at.kept, kept.name(name))
+		}
+		if at.kept < size {
+			at.out = out.child(at.out, out.name(name))
+			out.vertices[at.out].self += n.self
+		} else {
+			out.vertices[at.out].pruned += n.self
+		}
+		path = append(path[:n.depth], at)
+	}
+	return out
+}

@@ -12,12 +12,27 @@ func (p *parser) readSamples(c *columns, typ int) {
 		part, p.samples = TimeOnly, 0
 	}
 	if p.err == nil {
-		p.record.add(typeNames[typ], part, p.builder)
+		p.addEntry(c, typ, part)
 	}
 	if part == TimeOnly && p.err == nil {
 		p.readStacks(c, typ, SamplesOnly)
-		p.record.add(typeNames[typ], SamplesOnly, p.builder)
+		p.addEntry(c, typ, SamplesOnly)
 	}
+}
+
+// addEntry adds the builder's stacks to the record. A Fingerprint covers what pruning leaves of them, and must not depend on
+// whether an edge keeps operations. So a tree with operations loses just the branches that it would lose without them.
+func (p *parser) addEntry(c *columns, typ int, part Part) {
+	b := p.builder
+	if len(p.operationNames) > 0 && p.mayNeedPruning() && p.err == nil {
+		whole, spent := p.normalized(), p.spent
+		p.keepOperations, p.spent = false, new(Spent) // the same work has just been within the limits
+		p.readStacks(c, typ, part)
+		p.keepOperations, p.spent = true, spent
+		b = whole.prunedLike(p.normalized().fit(maxNodes, maxNames))
+		defer b.release()
+	}
+	p.record.add(typeNames[typ], part, b)
 }
 
 // readStacks fills the builder, and reports whether the samples of all stacks are of about one length.
