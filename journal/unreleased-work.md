@@ -7,4 +7,4 @@ It was set aside for two reasons. It failed CI three times, each time in one tes
 
 Its `journal/bugs` was read against the released code. The bugs that the release has too are in [bugs](bugs) under the same ids. D103 is L5 there. The release did not have D101, D120, D143, F28, F29, H25, N11, P40 or P41.
 
-Whoever takes it up must give its stored formats new version numbers, as later fixes have used the same numbers for other changes.
+It is now being [ported in slices](porting-in-slices.md). Its stored formats get new version numbers, as later fixes have used the same numbers for other changes.
