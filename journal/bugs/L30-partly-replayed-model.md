@@ -66,3 +66,5 @@ In all that is left, the region and the center must agree on which model counts,
 | Let the larger model count in each window | That only picks which spans are lost |
 | Ship each receipt's progress, and have the center give it back | It covers a model that was delivered first, and the segment without a receipt. But the grace needs each shard's choice of traces, up to 768 KiB a window, and the region would have to join the progress of two histories. A model that was still spooled is not covered |
 | Hold the segments of those windows while a voter is unheard, and withdraw their models when it returns with more | It covers both orders. But it withdraws confirmed models, which takes a new message, counts that fall and rise again, and raw data that is held without a bound in time |
+
+[A later design](../counted-bytes.md) has the center keep each model's bytes and refuse a model that conflicts, whose segments the region then reads again. It is checked in Spin, where today's rules show this bug. It is not built.

@@ -20,6 +20,7 @@ And the writer's other segments were deleted before the damaged one was cut agai
 
 **What is left.** Only the center could tell whether an old segment that no receipt knows was counted, and the region does not ask it. To read it regardless would count twice the stale copies of any node that returns late, as the region has by then told the center that it remembers those models.
 The test has two losses of etcd's data while all its holders are away. Receipts could go on listing the writers from before each loss, but nothing tells when a writer has no copies left, so they would grow for good. [L30](L30-partly-replayed-model.md#what-a-whole-fix-needs) needs the same answer from the center.
+[A design that gives it](../counted-bytes.md) is checked in Spin, where today's rules show this bug. It is not built.
 
 **Tests.** `TestARecoveredSegmentWithADamagedStartCountsItsSoundFrames` and `TestTheFramesAfterDamageToEveryCopyCount` in `test/sim`, `holes_test.go` in `internal/edge/segment`, and `gaps_test.go` in `internal/span/record`.
 Expected to fail: `TestAnOldSegmentThatNoRecordSpeaksForCounts` in `test/sim`.
