@@ -42,7 +42,20 @@ For spans that miss their seal, the center has each model's share of each window
 | Ten spans of one lag in each of the last three models, up to ten minutes | The old rule. It missed a service that is 2 to 9 windows late, one that flushes every third window, and one with five spans |
 | Each service's own lateness | Not built. It needs the sums to book an outage, and still misses the late part of a service that is mostly on time |
 | Every lag of the last models | Not built. One backlog would mark its whole reach at the next outage |
-| **A lag is expected to go on for as long again as it has lasted** | Chosen. It has no count of spans and no reach. A lag that came once has lasted no time, and a sender that flushes every tenth window is known after its second flush |
+| A lag is expected to go on for as long again as it has lasted | Built, and replaced. Any two spans that were equally late by chance made a lag, and a finished backfill counted for as long again ([W240](bugs/W240-outage-marks-sound-windows.md)) |
+| **A lag must also be frequent, or keep a schedule by which it is due** | Chosen. Frequent is one model in ten, or the last two. A schedule takes ten spans, or three even turns. A lag has ended once it has missed three turns |
+
+On real processes, one-edge regions with windows of 1 s were killed for 3 s after 120 windows. These are the windows that got the mark for late spans, of about 125 before the outage, in one run each.
+
+| Traffic | 1672ed94 | As long again | Frequent or due |
+|---|---|---|---|
+| Five stragglers a window, at random up to 1,440 windows late | 0 | all | 0 |
+| A backfill over 300 windows that ran for 30 and ended 20 before | 0 | all | 0 |
+| A job that came twice, 60 windows apart, and was not due | 0 | 58 | 0 |
+| The workload `fleet` | 4 | 5 | 5 |
+| The workload `messy` | 3 | 79 | 76 |
+
+`messy` always has spans that are up to 100 s late, so those marks are meant. With windows of a minute that is two or three.
 
 Spans for the windows of an earlier outage do not count, since their senders only waited. The models of the same delivery do count, which the old rule forgot after a cut link.
 
@@ -57,7 +70,8 @@ Whether the window itself then lacks spans depends on how late they come within 
 
 ## What it costs
 
-A region with regular stragglers now has their windows marked at an outage, however few they are, and up to a day back. Those windows can really lack spans, but most lack few.
-In one simulation such a window had been required to be unmarked, though 16 of its spans were not acknowledged before the outage. That test now allows this one mark, and only if it finds such spans.
+Spans that are regularly late by the same time now have their windows marked at an outage, however few they are, and up to a day back. Those windows can really lack spans, but most lack few.
+In one simulation such a window had been required to be unmarked, though the outage turned away 5 of its spans. That test now allows this one mark, and only if it finds such spans.
 
-Lateness that begins with the outage is still not marked. The region has then stored the same bytes as one that lost nothing.
+Scattered stragglers that an outage refuses are not marked, since each window of a day is as unlikely to have lost one.
+Nor is lateness that begins with the outage. The region has then stored the same bytes as one that lost nothing.

@@ -9,7 +9,7 @@ After the first fix, so did those of a service with 40 spans a window that came 
 
 **Cause.** The ledger wanted ten spans that were equally late in each of the last three models, and looked back ten minutes. It also did not see the models of the same delivery, or an outage that began while a model waited for its seal.
 
-**Fix.** A lateness is expected to go on for as long again as it has lasted, however few its spans (`ledger/outages.go`). A region tells the center of an outage in a window's grace,
+**Fix.** A lateness that is frequent, or due by its schedule, is expected to go on however few its spans (`ledger/outages.go`). A region tells the center of an outage in a window's grace,
 and marks that window if its own spans usually still come then. See [the options](../outage-marks.md).
 
 **Cost.** Regular stragglers have their windows marked too, and so has a lateness that ended just as the outage began.

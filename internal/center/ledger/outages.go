@@ -33,7 +33,7 @@ func (r *Region) Outages(from, to time.Time) (runs []Range) {
 // noteLateSpans marks the windows that a model usually adds to, as the region turned senders away while this one was open.
 func (b *transaction) noteLateSpans(name string, outage spool.Note) {
 	whole, outages := b.wholeModels(outage.From)
-	for _, lag := range usualLags(whole, outages) {
+	for _, lag := range dueLags(whole, outages, Period{outage.From, outage.To}) {
 		from, to := outage.From.Add(-lag), clock.Earlier(outage.To.Add(-lag), whole[len(whole)-1].End) // later windows have the outage's own mark
 		if from.Before(to) {
 			b.note(name, spool.Note{Reason: spool.LateTurnedAway, From: from, To: to})
@@ -72,26 +72,60 @@ func (b *transaction) wholeModels(before time.Time) (whole []*Record, outages sp
 	return whole, outages
 }
 
-// usualLags returns how far before its own window the next of some models may have spans, longest first.
-// A lag is expected to go on for as long again as it has lasted. So a backlog is soon forgotten, but not a sender that flushes every tenth window.
-func usualLags(models []*Record, outages spool.Times) (lags []time.Duration) {
-	first, last := map[time.Duration]int{}, map[time.Duration]int{}
+// dueLags returns how far before their own windows the models of an outage would have had spans, longest first.
+func dueLags(models []*Record, outages spool.Times, outage Period) (lags []time.Duration) {
+	habits := map[time.Duration]habit{}
 	for i, rec := range models {
 		for share := range rec.Shares(rec.Oldest, rec.Start) {
 			if outages.Overlaps(timesOf([]time.Time{share.Window}, rec.Length)) { // its senders had to wait, which is no habit of theirs
 				continue
 			}
 			lag := rec.Start.Sub(share.Window)
-			if _, seen := first[lag]; !seen {
-				first[lag] = i
-			}
-			last[lag] = i
+			habits[lag] = habits[lag].with(i, share.Spans)
 		}
 	}
-	for _, lag := range slices.Backward(slices.Sorted(maps.Keys(last))) {
-		if len(models)-last[lag] <= last[lag]-first[lag] {
+	for _, lag := range slices.Backward(slices.Sorted(maps.Keys(habits))) {
+		if habits[lag].due(models, outage) {
 			lags = append(lags, lag)
 		}
 	}
 	return lags
+}
+
+// habit says in which of a list of models there were spans of one lag. Models are given by their index.
+type habit struct {
+	times, first, last int
+	pause              int    // the longest from one of those models to the next
+	running            bool   // the last two were adjacent
+	spans              uint64 // of the last
+}
+
+func (h habit) with(model int, spans uint64) habit {
+	if h.times == 0 {
+		return habit{times: 1, first: model, last: model}
+	}
+	return habit{h.times + 1, h.first, model, max(h.pause, model-h.last), model == h.last+1, spans}
+}
+
+// due reports whether the lag would have come again in an outage that follows the models.
+// Stray spans are often equally late by chance, so a lag must either be frequent or keep a schedule.
+func (h habit) due(models []*Record, outage Period) bool {
+	const often, missedTurns, manySpans = 10, 3, 10
+	lasted, idle := h.last-h.first, len(models)-h.last
+	switch {
+	case idle > min(lasted, missedTurns*h.pause): // it came once, or has ended
+		return false
+	case lasted <= often*(h.times-1) || h.running && idle == 1:
+		return true
+	case h.spans < manySpans && (h.times < 3 || lasted != h.pause*(h.times-1)): // only many spans or even pauses show a schedule
+		return false
+	}
+	// A job's run may fall into the model before or after the expected one.
+	last := models[h.last]
+	period := time.Duration(h.pause) * last.Length
+	next := last.Start.Add(period)
+	for next.Add(last.Length).Before(outage.From) {
+		next = next.Add(period)
+	}
+	return !next.After(outage.To)
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// maxNotes is the most notes kept in one record. Past it the oldest are joined.
+// maxNotes is the most notes kept in one record. Past it some are joined.
 const maxNotes = 16
 
 // transaction turns arrivals into one transaction. It does no I/O.
@@ -161,9 +162,10 @@ func (b *transaction) breakWithin(reach spool.Reach, rec *Record, why string) {
 	b.loseUntil(rec, why)
 	b.head.Broke = clock.Later(b.before.now(), rec.End)
 	from, to, known := reach.Since(b.head.Next)
+	whole, outages := b.wholeModels(b.head.Next)
 	if !known {
 		from, to = b.head.Next.Add(-span.MaxLate), rec.End.Add(span.MaxEarly)
-	} else if lags := usualLags(b.wholeModels(b.head.Next)); len(lags) > 0 { // an outage among those entries would have marked so far back
+	} else if lags := dueLags(whole, outages, Period{b.head.Next, rec.Start}); len(lags) > 0 { // an outage among those entries would have marked so far back
 		from = clock.Earlier(from, b.head.Next.Add(-lags[0]))
 	}
 	if unread := b.head.Unread; unread != nil && !unread.IsZero() { // that may never be read now
@@ -210,7 +212,7 @@ func (b *transaction) note(name string, n spool.Note) {
 	b.notes[name] = b.notes[name].with(n, maxNotes)
 }
 
-// with adds a note. Past so many, the oldest are joined.
+// with adds a note. Past so many, two are joined.
 func (ns notes) with(n spool.Note, most int) notes {
 	touching := func(old spool.Note) bool {
 		return old.Reason == n.Reason && !old.From.After(n.To) && !n.From.After(old.To)
@@ -218,10 +220,29 @@ func (ns notes) with(n spool.Note, most int) notes {
 	if i := slices.IndexFunc(ns, touching); i >= 0 {
 		ns[i] = joined(ns[i], n)
 	} else if ns = append(ns, n); len(ns) > most {
-		ns[1] = joined(ns[0], ns[1])
-		ns = ns[1:]
+		a, b := ns.nearest()
+		ns[b] = joined(ns[a], ns[b])
+		ns = slices.Delete(ns, a, a+1)
 	}
 	return ns
+}
+
+// nearest returns the two notes of one reason that have the least time between them, since joining them marks that time too.
+// If all reasons differ, it returns the oldest two.
+func (ns notes) nearest() (a, b int) {
+	a, b = 0, 1
+	least := time.Duration(math.MaxInt64)
+	for j, y := range ns {
+		for i, x := range ns[:j] {
+			if x.Reason != y.Reason {
+				continue
+			}
+			if between := max(y.From.Sub(x.To), x.From.Sub(y.To)); between < least {
+				a, b, least = i, j, between
+			}
+		}
+	}
+	return a, b
 }
 
 func joined(a, b spool.Note) spool.Note {
