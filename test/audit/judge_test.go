@@ -290,6 +290,28 @@ func TestDoctoredMarks(t *testing.T) {
 	})
 }
 
+// The window of second 0 is marked for its late spans, and the outage came 20 minutes later.
+func TestAMarkFarBeforeAnOutageNeedsSpansThatCameSoLate(t *testing.T) {
+	for name, c := range map[string]struct {
+		late   []time.Duration // of one span in each of the last minutes
+		caused bool
+	}{
+		"none was late":        {nil, false},
+		"one was":              {[]time.Duration{20 * time.Minute}, false},
+		"two were later still": {[]time.Duration{30 * time.Minute, 30 * time.Minute}, false},
+		"two were as late":     {[]time.Duration{20 * time.Minute, 20 * time.Minute}, true},
+	} {
+		r, outage := honest(), Window{Region: "r1", Start: second(1200)}
+		for i, late := range c.late {
+			sent := second(1170 - 60*i)
+			r.Items = append(r.Items, &Item{Region: "r1", End: sent.Add(-late), Sent: sent})
+		}
+		if r.cameSoLate(outage, 20*time.Minute) != c.caused {
+			t.Errorf("%s: the mark has a cause: %v", name, !c.caused)
+		}
+	}
+}
+
 func TestDoctoredRecalls(t *testing.T) {
 	recalled := func(caveats []string, digests ...uint64) func(*Record) {
 		return func(r *Record) { r.Recalls[0].Digests, r.Recalls[0].Caveats = digests, caveats }

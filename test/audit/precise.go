@@ -22,7 +22,6 @@ func (j *judge) checkMarksHaveCause(p Poll) {
 	if j.MayLose || len(j.Restores) > 0 {
 		return
 	}
-	reach := j.lateReach(p)
 	for _, w := range p.Windows {
 		for _, why := range w.Incomplete {
 			var caused bool
@@ -33,7 +32,7 @@ func (j *judge) checkMarksHaveCause(p Poll) {
 				caused = !j.Gentle
 			case strings.Contains(why, "late spans were due"): // that later window's mark is checked in turn
 				caused = slices.ContainsFunc(p.Windows, func(later Window) bool {
-					return later.Region == w.Region && later.Start.After(w.Start) && later.Start.Sub(w.Start) <= reach[w.Region] && later.inOutage()
+					return later.Region == w.Region && later.Start.After(w.Start) && later.inOutage() && j.cameSoLate(later, later.Start.Sub(w.Start))
 				})
 			case strings.Contains(why, "twice"): // other clients' spans may be 10 minutes early
 				caused = p.Asked.Sub(w.Start) > horizon-10*time.Minute
@@ -45,18 +44,24 @@ func (j *judge) checkMarksHaveCause(p Poll) {
 	}
 }
 
-// lateReach returns how long after a window its spans may come in each region. Other clients' are taken to be at most 10 minutes late.
-func (r *Record) lateReach(p Poll) map[string]time.Duration {
-	reach := map[string]time.Duration{}
-	for _, w := range p.Windows {
-		reach[w.Region] = 10 * time.Minute
+// cameSoLate reports whether spans of at least two windows had come about so late before an outage.
+// Other clients' spans are taken to be up to 10 minutes late.
+func (r *Record) cameSoLate(outage Window, lag time.Duration) bool {
+	if lag <= 10*time.Minute {
+		return true
 	}
+	windows := map[time.Time]bool{}
 	for _, item := range r.Items {
-		if item.Service != skewed && !item.Sent.IsZero() {
-			reach[item.Region] = max(reach[item.Region], item.Sent.Sub(item.End)+2*r.Window+r.Grace)
+		if item.Region != outage.Region || item.Service == skewed || !item.Sent.Before(outage.Start.Add(r.Grace)) {
+			continue
+		}
+		// A model takes spans from its window's start until a grace after its end.
+		own, earliest := r.windowOf(item.End), r.windowOf(item.Sent.Add(-r.Grace-clockSlack))
+		if model := own.Add(lag); !model.Before(earliest) && !model.After(item.Sent.Add(max(item.Acked.Sub(item.Sent), 0)+r.Window)) {
+			windows[own] = true
 		}
 	}
-	return reach
+	return len(windows) >= 2
 }
 
 // steady reports whether a region kept acknowledging throughout a time.

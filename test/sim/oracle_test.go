@@ -36,6 +36,7 @@ type sentSpan struct {
 	odd               func(ptrace.Span) // changes what must not change its count
 	offered, acked    time.Time         // first; zero if never
 	resent            time.Time         // when an edge last admitted it again
+	turnedAway        time.Time         // when an attempt last failed, before any succeeded
 }
 
 // oracle sends spans as real senders do, remembers every one, and holds the
@@ -146,6 +147,11 @@ func (o *oracle) offer(ctx context.Context, m *machine, spans []*sentSpan) (acke
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.attempts = append(o.attempts, attempt{m, start, time.Now(), acked})
+		for _, s := range spans {
+			if !acked && s.acked.IsZero() {
+				s.turnedAway = time.Now()
+			}
+		}
 	}(time.Now())
 	e, ticket := m.edge.Load(), new(intake.Ticket)
 	if e == nil || e.Admit(ticket) != nil {

@@ -23,12 +23,12 @@ func slowSegments(machines ...*machine) {
 	}
 }
 
-// notAckedBy returns how many spans of a window were not acknowledged by some time.
-func (o *oracle) notAckedBy(window, t time.Time) (n int) {
+// turnedAwaySince returns how many spans of a window were sent in vain after some time.
+func (o *oracle) turnedAwaySince(window, t time.Time) (n int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, s := range o.spans {
-		if s.end.Truncate(o.w.cfg.Window).Equal(window) && (s.acked.IsZero() || s.acked.After(t)) {
+		if s.end.Truncate(o.w.cfg.Window).Equal(window) && s.turnedAway.After(t) {
 			n++
 		}
 	}
@@ -54,8 +54,8 @@ func TestAppendsThatFinishWhileAllNodesRefuseHideNoOutage(t *testing.T) {
 		}
 		// The only mark that the window before may have is for its late spans, and only if the outage did keep some out.
 		win := w.windowAt(refusing.Add(-w.cfg.Window))
-		keptOut := w.oracle.notAckedBy(win.Start, refusing)
-		if w.t.Logf("%d spans of that window were not acknowledged before the outage", keptOut); keptOut > 0 {
+		keptOut := w.oracle.turnedAwaySince(win.Start, refusing)
+		if w.t.Logf("the outage turned away %d spans of that window", keptOut); keptOut > 0 {
 			win.Incomplete = slices.DeleteFunc(win.Incomplete, func(why string) bool { return why == spool.LateTurnedAway })
 		}
 		if win.marked("") {

@@ -53,12 +53,13 @@ func TestARestoreOfTheCenterMarksOnlyWhatTheLostModelsHeld(t *testing.T) {
 		change func(parcels []link.SentWindow)
 		want   string
 	}{
-		"on time":           {[]int{4}, nil, "1 1 1 1 l 1 1"},
-		"late":              {[]int{2, 4}, nil, "1 1 1? 1? l 1 1"},
-		"early":             {[]int{4, 5}, nil, "1 1 1 1 l 1? 1"},
-		"with a mark":       {[]int{4}, func(p []link.SentWindow) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(0), To: at(7)}} }, all},
-		"unread before":     {[]int{4}, func(p []link.SentWindow) { p[3].Unread = at(3) }, all},
-		"a new, other past": {[]int{4}, func(p []link.SentWindow) { p[5].Sealer, p[6].Sealer = "second", "second" }, all},
+		"on time":                        {[]int{4}, nil, "1 1 1 1 l 1 1"},
+		"late":                           {[]int{2, 4}, nil, "1 1 1? 1? l 1 1"},
+		"early":                          {[]int{4, 5}, nil, "1 1 1 1 l 1? 1"},
+		"with a mark":                    {[]int{4}, func(p []link.SentWindow) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(0), To: at(7)}} }, all},
+		"with a mark on earlier windows": {[]int{4}, func(p []link.SentWindow) { p[4].Notes = []spool.Note{{Reason: "a loss", From: at(0), To: at(5)}} }, "1? 1? 1? 1? l 1 1"},
+		"unread before":                  {[]int{4}, func(p []link.SentWindow) { p[3].Unread = at(3) }, all},
+		"a new, other past":              {[]int{4}, func(p []link.SentWindow) { p[5].Sealer, p[6].Sealer = "second", "second" }, all},
 		"a snapshot of the region with a window in its spool": {[]int{4}, func(p []link.SentWindow) { p[6].Sealer, p[6].SealerStarted = "second", at(7) }, all},
 	} {
 		t.Run(name, func(t *testing.T) { loseWindowFour(t, tc.lost, tc.change, tc.want) })
