@@ -143,15 +143,20 @@ func (s *system) failSyncs(d time.Duration, nodes ...cluster.Process) {
 	s.failCalls(d, "fsync,fdatasync", args...)
 }
 
-// failCalls makes those system calls fail for d, where strace's args select them. That takes the right to use it.
+// failCalls makes those system calls fail for d, where strace's args select them.
 func (s *system) failCalls(d time.Duration, calls string, args ...string) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), d)
 	defer cancel()
-	args = append(args, "-f", "-qq", "-o", os.DevNull, "-e", "trace="+calls, "-e", "inject="+calls+":error=EIO")
+	s.tamper(ctx, calls, "error=EIO", args...)
+}
+
+// tamper has strace inject a fault into those system calls until ctx ends. That takes the right to use it.
+func (s *system) tamper(ctx context.Context, calls, fault string, args ...string) {
+	args = append(args, "-f", "-qq", "-o", os.DevNull, "-e", "trace="+calls, "-e", "inject="+calls+":"+fault)
 	cmd := exec.CommandContext(ctx, testenv.Program(s.t, "strace"), args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	if out, err := cmd.CombinedOutput(); err != nil && ctx.Err() == nil {
-		testenv.Lacks(s.t, "cannot make %s fail: %v: %s", calls, err, out)
+		testenv.Lacks(s.t, "cannot tamper with %s: %v: %s", calls, err, out)
 	}
 }
 

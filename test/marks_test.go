@@ -1,7 +1,11 @@
 package test
 
 import (
+	"context"
+	"fmt"
+	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -28,6 +32,48 @@ func TestShortOutagesAreMarked(t *testing.T) {
 			t.Errorf("%v lies in an outage", w)
 		}
 	}
+}
+
+// W205. Every sync takes longer than the senders wait. Over HTTP/1.1 the append of a sender that has left still completes.
+func TestAWindowInWhichEveryHTTPSenderHungUpIsMarked(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 1, Centers: 1})
+	edge := s.edges()[0]
+	s.awaitCommitted(time.Now())
+	slow, mend := context.WithCancel(t.Context())
+	defer mend()
+	answered := make(chan time.Time, 1)
+	go func() {
+		defer mend()
+		last := time.Now()
+		for slow.Err() == nil && time.Since(last) < 3*window {
+			if answersWithin(edge.HTTP, 300*time.Millisecond) {
+				last = time.Now()
+			}
+		}
+		answered <- last
+	}()
+	s.tamper(slow, "fsync,fdatasync", "delay_enter=700000", "-p", strconv.Itoa(edge.PID))
+	unanswered := (<-answered).Add(2 * window).Truncate(window)
+	s.awaitDecided(unanswered.Add(window))
+	var list struct{ Windows []audit.Window }
+	s.get(fmt.Sprintf("/tracefold/v1/windows?from=%d&to=%d", unanswered.Unix(), unanswered.Add(window).Unix()), &list)
+	if len(list.Windows) != 1 || len(list.Windows[0].Incomplete) == 0 {
+		t.Errorf("no request of this window was answered: %+v", list.Windows)
+	}
+}
+
+// answersWithin sends a span over a connection of its own, and hangs up once it has waited so long.
+func answersWithin(address string, patience time.Duration) bool {
+	conn, err := net.Dial("tcp", address)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	body := fmt.Sprintf(`{"resourceSpans":[{"scopeSpans":[{"spans":[{"name":"x","startTimeUnixNano":"%d","endTimeUnixNano":"%[1]d"}]}]}]}`, time.Now().UnixNano())
+	fmt.Fprintf(conn, "POST /v1/traces HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", address, len(body), body)
+	_ = conn.SetReadDeadline(time.Now().Add(patience)) // if it is closed, reading fails too
+	_, err = conn.Read(make([]byte, 1))
+	return err == nil
 }
 
 func TestADeadLeaderMakesNoLiveNodeRefuse(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/intake/http1"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
@@ -131,7 +132,9 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
 	service := b.Service()
 	err := e.store(ctx, came, b, func(size int) { e.admission.rateLimiter.settle(t, service, size) })
-	switch {
+	switch left := http1.HungUp(ctx); {
+	case !left.IsZero(): // over HTTP/1.1 the append goes on without its sender
+		e.availability.GaveUp(left.Sub(came))
 	case err == nil && e.inTouch(): // or else it refuses all, while slow disks finish what it took before
 		e.availability.Stored()
 	case err != nil && ctx.Err() != nil:

@@ -12,8 +12,13 @@
 
 **Fix.** While senders keep giving up, on any node, a probe counts only if it is quicker than they were (`edge/leader/availability.go`). An acknowledgement always counts. See [the options](../outage-marks.md).
 
+**A second fix.** That had been tested only in the simulation. On real processes, windows in which all 49 requests over HTTP/1.1 timed out still had no mark.
+That server does not end a request when its client hangs up, so each append completed and counted as an acknowledgement. The poller now notes when a connection was closed, and the edge takes that as the time at which its sender gave up.
+Ending the request instead would fail a client that closes its own direction and waits for the answer. Such a client does pass for one that has left, which matters only while probes take over 250 ms and nobody else is answered.
+
 **Cost.** The mark also comes if the region stored every request that timed out. The duplicate horizon does not run in that time, as in any outage.
 A request whose sender leaves before intake has parsed it is not counted as given up.
 
 **Tests.** `TestAWindowInWhichEveryRequestTimedOutIsMarked` in `test/sim` failed before. Its senders wait 0.5 s, and each sync takes 0.7 s. The test beside it sends to one edge only.
 `TestAProbeCountsOnlyIfSendersWouldHaveWaitedForIt` in `internal/edge/leader` has the cases that must mark nothing.
+`TestAWindowInWhichEveryHTTPSenderHungUpIsMarked` in `test` failed before the second fix.

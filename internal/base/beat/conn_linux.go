@@ -35,6 +35,7 @@ type conn struct {
 	fd             int  // negative once it is closed
 	drained        bool // the last read emptied the socket, and the poller has seen nothing since
 	reader, writer waiter
+	hungUpAt       time.Time
 }
 
 // waiter is one direction of a connection.
@@ -182,6 +183,20 @@ func (c *conn) ready(run *Run) {
 			run.Wake(t)
 		}
 	}
+}
+
+func (c *conn) noteHangUp() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.hungUpAt.IsZero() {
+		c.hungUpAt = time.Now()
+	}
+}
+
+func (c *conn) hungUp() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.hungUpAt
 }
 
 func (c *conn) alert() {

@@ -35,6 +35,17 @@ func Attach(conn net.Conn, t *Task, between func() bool) {
 	}
 }
 
+// HungUp returns when the other end of conn was seen to stop sending, or zero. conn is as for Attach.
+func HungUp(conn net.Conn) time.Time {
+	switch c := conn.(type) {
+	case interface{ hungUp() time.Time }:
+		return c.hungUp()
+	case interface{ NetConn() net.Conn }:
+		return HungUp(c.NetConn())
+	}
+	return time.Time{}
+}
+
 // NoteRequest tells the listener that accepted conn, if it cares, that a request has come on it.
 func NoteRequest(conn net.Conn) {
 	switch c := conn.(type) {

@@ -88,6 +88,9 @@ func (p *poller) wake(set int) (total int) {
 		n, _ = unix.EpollWait(set, p.events[:], 0) // which no signal interrupts
 		for _, e := range p.events[:max(n, 0)] {
 			if c := p.conns[e.Fd]; c != nil {
+				if e.Events&unix.EPOLLRDHUP != 0 {
+					c.noteHangUp()
+				}
 				c.ready(p.next)
 			}
 		}
@@ -99,7 +102,7 @@ func (p *poller) add(c *conn) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.conns[int32(c.fd)] = c
-	return errors.Join(watch(p.all, unix.EPOLL_CTL_ADD, c.fd, unix.EPOLLIN), watch(p.urgent, unix.EPOLL_CTL_ADD, c.fd, unix.EPOLLONESHOT))
+	return errors.Join(watch(p.all, unix.EPOLL_CTL_ADD, c.fd, unix.EPOLLIN|unix.EPOLLRDHUP), watch(p.urgent, unix.EPOLL_CTL_ADD, c.fd, unix.EPOLLONESHOT))
 }
 
 // remove closes a descriptor.

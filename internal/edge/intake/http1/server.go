@@ -2,7 +2,7 @@
 //
 // Package net/http parses the requests and formats the answers. Its server is not used, since it wakes
 // threads several times for each request (journal/beat.md). Unlike that, this one does
-// not end a request's context when its client hangs up.
+// not end a request's context when its client hangs up. A handler can ask HungUp.
 package http1
 
 import (
@@ -62,6 +62,15 @@ func (s *Server) Serve(ctx context.Context, ln net.Listener) error {
 	return beat.Serve(ctx, ln, func(ctx context.Context, t *beat.Task, socket net.Conn) { s.serve(ctx, t, socket, others) })
 }
 
+type socketKey struct{}
+
+// HungUp returns when the client of a request's context closed its connection, or zero.
+// A client that closes only its own direction, and waits for the answer, looks the same.
+func HungUp(ctx context.Context) time.Time {
+	socket, _ := ctx.Value(socketKey{}).(net.Conn)
+	return beat.HungUp(socket)
+}
+
 // conn is one client's connection.
 type conn struct {
 	*Server
@@ -78,7 +87,7 @@ type conn struct {
 func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn, others *handOver) {
 	c := &conn{Server: s, socket: socket, wire: socket, from: socket.RemoteAddr().String()}
 	beat.Attach(socket, t, c.idle.Load)
-	ctx, cancel := context.WithCancel(t.Context(context.Background()))
+	ctx, cancel := context.WithCancel(t.Context(context.WithValue(context.Background(), socketKey{}, socket)))
 	end := func() { cancel(); socket.Close(); t.Wake() }
 	handedOver := false
 	defer func() {
