@@ -110,7 +110,7 @@ func (c *custody) run(ctx context.Context) {
 		} else if time.Since(complete) > absentFor {
 			u.size = s.size
 		}
-		if files := c.dependents(ctx, s, s.anyLoss(c.Cluster.Self())) + own.Unreadable; files > 0 {
+		if files := c.dependents(ctx, s, s.anyLoss()) + own.Unreadable; files > 0 {
 			u.reason = fmt.Errorf("this node is catching up: %d files would be lost with one node", files)
 			c.unready.Store(u)
 		} else if _, err := c.renew(ctx, true); err == nil {
@@ -132,12 +132,13 @@ func (s survey) staying() []coord.Member {
 	return slices.DeleteFunc(slices.Clone(s.members), func(m coord.Member) bool { return m.Draining })
 }
 
-// anyLoss is the replacement of any one machine. A node that is the only one to stay has nobody to wait for.
-func (s survey) anyLoss(self coord.Member) departure {
-	if !slices.ContainsFunc(s.members, func(m coord.Member) bool { return m.ID != self.ID && !m.Draining }) && !self.Draining || len(s.members) == 1 {
-		return departure{}
+// anyLoss is the replacement of any one machine, after the draining ones have gone. If only one stays, it needs just its own copy.
+func (s survey) anyLoss() departure {
+	staying := s.staying()
+	if len(staying) == 0 {
+		staying = s.members
 	}
-	return departure{staying: s.members, copies: 1}
+	return departure{staying: staying, copies: min(safeCopies, len(staying))}
 }
 
 // loss is the end of a member that is away. Others that are away may return, but a draining one may have been told to go.
@@ -157,17 +158,16 @@ func (c *custody) drain(ctx context.Context, s survey, leaver coord.Member) depa
 // dependents counts the files that forbid a departure. One whose proof is cut short by ctx counts too.
 func (c *custody) dependents(ctx context.Context, s survey, d departure) (files int) {
 	for _, h := range s.holdings {
-		others := slices.DeleteFunc(slices.Clone(d.staying), func(m coord.Member) bool { return m.ID == d.leaver || !slices.Contains(h.Holders, m.ID) })
-		switch {
-		case h.Needs <= 0:
-			continue
-		case d.leaver == "" && len(others) > 0:
-			others = others[1:]
-		case !slices.Contains(h.Holders, d.leaver):
+		holds := func(m coord.Member) bool { return slices.Contains(h.Holders, m.ID) }
+		others := slices.DeleteFunc(slices.Clone(d.staying), func(m coord.Member) bool { return m.ID == d.leaver || !holds(m) })
+		atStake, need := slices.Contains(h.Holders, d.leaver), max(h.Needs, d.copies)
+		if d.leaver == "" { // a lone node has nobody to wait for, and nobody can copy a file that no member holds
+			atStake, need = len(s.members) > 1 && slices.ContainsFunc(s.members, holds), h.Needs+d.copies-1
+		}
+		if h.Needs <= 0 || !atStake {
 			continue
 		}
-		// Any of an open segment's holders may lack its last frames, so each further copy takes one more than Needs.
-		if len(others) < h.Needs+max(d.copies-1, 0) || d.proof && len(others) == 1 && !c.readable(ctx, others[0], h.Holding) {
+		if len(others) < need || d.proof && len(others) == 1 && !c.readable(ctx, others[0], h.Holding) {
 			files += h.files
 		}
 	}

@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 	"time"
+
+	"tracefold/internal/base/vfs"
 )
 
 // L181
@@ -31,6 +33,34 @@ func TestForgetCountsNoCopyOnANodeThatWasToldToGo(t *testing.T) {
 			s.kill("a")
 			_, err := s.machines["d"].Store.Get(ctx, "model")
 			s.check(err)
+		})
+	}
+}
+
+// L182
+func TestANewDiskCountsNoCopyOnANodeThatWasToldToGo(t *testing.T) {
+	for _, names := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+		withHistory(t, names, func(s *site) {
+			s.loseVoter("a", vfs.NewMem())
+			for _, name := range names {
+				s.start(name)
+			}
+			s.await(s.unready)
+			s.await(func() error { return s.mayGo("b", "b") })
+
+			disk, name := fullDisk(), names[len(names)-1]
+			if name == "b" {
+				name = "a"
+			}
+			s.install(name, disk)
+			s.start(name)
+			if time.Sleep(time.Minute); s.unready() == nil {
+				t.Errorf("in a group of %d, all are ready though %s lacks the file", len(names), name)
+			}
+			disk.SetFault(nil)
+			s.await(s.unready)
+			s.kill("b")
+			s.requireHistory(name)
 		})
 	}
 }

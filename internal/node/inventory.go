@@ -186,9 +186,12 @@ func (c *custody) survey(ctx context.Context, name string) (s survey, err error)
 	if s.members, err = c.Cluster.Members(ctx); err != nil {
 		return s, err
 	}
-	concerned := slices.DeleteFunc(slices.Clone(s.members), func(m coord.Member) bool {
-		return name != "" && (m.Name != name || m.Draining && m.Session != "" && !c.haveRenewed(ctx, m))
-	})
+	// A draining member leaves out what it has handed over, perhaps to a machine that has been replaced since.
+	outdated := func(m coord.Member) bool { return m.Draining && m.Session != "" && !c.haveRenewed(ctx, m) }
+	if name == "" && slices.ContainsFunc(s.members, outdated) {
+		return s, errors.New("a draining node has yet to list what it holds")
+	}
+	concerned := slices.DeleteFunc(slices.Clone(s.members), func(m coord.Member) bool { return name != "" && (m.Name != name || outdated(m)) })
 	entries, err := c.Cluster.List(ctx, inventoryPrefix+name)
 	if err != nil {
 		return s, err
