@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/node/coord"
 )
 
 // L181
@@ -63,4 +65,23 @@ func TestANewDiskCountsNoCopyOnANodeThatWasToldToGo(t *testing.T) {
 			s.requireHistory(name)
 		})
 	}
+}
+
+// Scripts stop a node and call forget once.
+func TestForgetWaitsForOpenSegmentsToClose(t *testing.T) {
+	withHistory(t, []string{"a", "b", "c"}, func(s *site) {
+		s.kill("c")
+		time.Sleep(time.Minute)
+		closes := time.Now().Add(10 * time.Second)
+		segment := coord.Holding{Holders: []string{s.machines["c"].id, s.machines["a"].id, s.machines["b"].id}, Needs: 2}
+		s.machines["a"].custody.Holdings = func(context.Context, coord.KV) ([]coord.Holding, error) {
+			if time.Now().After(closes) {
+				segment.Needs = 1
+			}
+			return []coord.Holding{segment}, nil
+		}
+		if s.check(s.remote("a").Forget(s.t.Context(), "c")); time.Now().Before(closes) {
+			t.Error("the node was forgotten while its segment was open")
+		}
+	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -53,8 +54,22 @@ func (c *custody) drainDuties(ctx context.Context, name string) (Duties, error) 
 	return d, err
 }
 
-// forget forgets a member, unless data would go with it.
+// forget forgets a member, unless data would go with it. It waits for the others to close that member's segments.
 func (c *custody) forget(ctx context.Context, name string) error {
+	for began := time.Now(); ; {
+		err := c.tryForget(ctx, name)
+		if !errors.Is(err, errClosing) || time.Since(began) > closeWithin || !clock.Sleep(ctx, reviewEvery) {
+			return err
+		}
+	}
+}
+
+// closeWithin is well within the command's own limit.
+const closeWithin = 20 * time.Second
+
+var errClosing = errors.New("the other nodes have yet to copy the last data that it acknowledged; repeat this command")
+
+func (c *custody) tryForget(ctx context.Context, name string) error {
 	unchanged, err := c.Cluster.SameMembers(ctx) // or two members could each be forgotten for the other's copies
 	if err != nil {
 		return err
@@ -63,12 +78,12 @@ func (c *custody) forget(ctx context.Context, name string) error {
 	switch _, d, err := c.duties(ctx, name, loss); {
 	case err != nil:
 		return err
+	case d.Closing:
+		return fmt.Errorf("%s is not forgotten, as %w", name, errClosing)
 	case d.Unproven:
 		return fmt.Errorf("the node that has the only other copy of some of %s's files has yet to read them all; repeat this command", name)
 	case d.Files > 0:
 		return fmt.Errorf("%[1]s has data that no other node has, in %[2]d files. "+advice, name, d.Files)
-	case d.Closing:
-		return fmt.Errorf("the other nodes have yet to copy the last data that %s acknowledged; repeat this command in a few seconds", name)
 	case d.Unlisted:
 		return fmt.Errorf("%[1]s has not told the group what it holds, so it may have data that no other node has. "+advice, name)
 	}

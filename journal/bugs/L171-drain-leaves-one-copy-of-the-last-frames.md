@@ -10,7 +10,7 @@
 
 **Fix.** Beside two nodes that stay, no segment has a draining holder. A drain waits until the open segments that have one are closed.
 
-Seed 80 then showed the same for an edge that was killed and forgotten without a drain. So `forget` asks to be repeated while running nodes have yet to close such a segment.
+Seed 80 then showed the same for an edge that was killed and forgotten without a drain. So `forget` waits up to 20 s for running nodes to close such a segment, and then asks to be repeated.
 
 **Cost.** While one edge of three drains, segments have two holders, as they will once it has gone. A slow one then delays acknowledgements.
 
