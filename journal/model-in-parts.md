@@ -64,12 +64,12 @@ With [counted bytes](counted-bytes.md) that is the path of any refused model, an
 - **We expected b28d206d's `REPORTED` and `OLDEST` to be needed.** They keep a receipt from outliving a part. Once a lost model is made again, it only must not outlive the manifest. The search passes without `REPORTED` (211,576 states), and the model has nothing like `OLDEST`.
 - **We expected `OWN` of `takeover.pml` to be needed.** With rules 3 and 10 the search passes without it (157,868 states). Keep it, since a failed attempt would otherwise be spooled after each change of leader.
 
-## To check in today's code
+## Bugs in today's code
 
-Neither of these was reproduced. `takeover.pml` cannot show them, as it has no withdrawal, and deletes a failed attempt's model only after the loss.
+Both were found by reading, and then reproduced in the simulator. `takeover.pml` cannot show them, as it has no withdrawal, and deletes a failed attempt's model only after the loss.
 
-- We found nothing that enforces rule 3, for a failed attempt or a withdrawn model.
-- Rule 4 here covers all attempts that have the span. `pickWinners` compares only those of one commit. If the winner is withdrawn and deleted, an earlier attempt that is still on the disks could be taken over beside the model that replaced it.
+- [L210](bugs/L210-failed-attempts-receipt-outlives-its-model.md): nothing enforces rule 3, so a failed attempt's receipt can hide its spans.
+- [L211](bugs/L211-failed-attempt-outlives-a-withdrawal.md): rule 4 here covers all attempts that have the span. `pickWinners` compares only those of one commit. If the winner is withdrawn and deleted, an earlier attempt that is still on the disks is taken over beside the model that replaced it.
 
 ## Not modelled
 
