@@ -16,9 +16,12 @@
 That server does not end a request when its client hangs up, so each append completed and counted as an acknowledgement. The poller now notes when a connection was closed, and the edge takes that as the time at which its sender gave up.
 Ending the request instead would fail a client that closes its own direction and waits for the answer. Such a client does pass for one that has left, which matters only while probes take over 250 ms and nobody else is answered.
 
-**Cost.** The mark also comes if the region stored every request that timed out. The duplicate horizon does not run in that time, as in any outage.
+With all senders on one of four slow edges, the mark also began only about 11 s late. The idle edges heard of the senders a poll after the leader did, and etcd's slow syncs put polls seconds apart.
+The leader now tells them in the same poll, and what it said holds until the next. In two runs the mark then began 5 and 7 s late. Only letting it hold longer changed nothing in three runs.
+
+**Cost.** The first seconds of such a time are not marked, since senders must first be seen to keep giving up. The mark also comes if the region stored every request that timed out. The duplicate horizon does not run in that time, as in any outage.
 A request whose sender leaves before intake has parsed it is not counted as given up.
 
 **Tests.** `TestAWindowInWhichEveryRequestTimedOutIsMarked` in `test/sim` failed before. Its senders wait 0.5 s, and each sync takes 0.7 s. The test beside it sends to one edge only.
 `TestAProbeCountsOnlyIfSendersWouldHaveWaitedForIt` in `internal/edge/leader` has the cases that must mark nothing.
-`TestAWindowInWhichEveryHTTPSenderHungUpIsMarked` in `test` failed before the second fix.
+`TestAWindowInWhichEveryHTTPSenderHungUpIsMarked` in `test` failed before the second fix, and so did `TestNodesHearOfSendersThatGiveUpInThePollThatFindsThem` in `internal/edge/leader`.

@@ -2,11 +2,14 @@ package leader
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tracefold/internal/link/spool"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
 )
 
 func TestAProbeCountsOnlyIfSendersWouldHaveWaitedForIt(t *testing.T) {
@@ -31,7 +34,9 @@ func TestAProbeCountsOnlyIfSendersWouldHaveWaitedForIt(t *testing.T) {
 		"and one has been answered":     {func(w *AvailabilityLog) { keepGivingUp(w, patience); w.Stored() }, slow, true},
 		"they give up on another node":  {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}) }, slow, false},
 		"which is the only slow one":    {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}) }, quick, true},
-		"as a leader said that is gone": {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}); time.Sleep(3 * time.Second) }, slow, true},
+		"as a slow leader has said":     {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}); time.Sleep(3 * time.Second) }, slow, false},
+		"but no longer says":            {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}); w.Hear(Poll{}) }, slow, true},
+		"as a leader said that is gone": {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}); time.Sleep(Silence) }, slow, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := NewAvailabilityLog(time.Now)
@@ -42,6 +47,27 @@ func TestAProbeCountsOnlyIfSendersWouldHaveWaitedForIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Slow disks also slow the leader, so its next poll can be seconds away.
+func TestNodesHearOfSendersThatGiveUpInThePollThatFindsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &roster{
+			peer: peer.New(peer.NewMem().Host("n"), nil), starts: map[string][]time.Time{},
+			cluster: coord.NewMem(1).Join(t.Context(), coord.Member{Name: "n", ID: "n", Addr: "n"}),
+		}
+		var heard atomic.Int64
+		ServeReports(r.peer, func(p Poll) Report {
+			heard.Store(int64(p.Patience))
+			return Report{Testimony: Testimony{Patience: time.Second}}
+		})
+		if err := r.peer.Start(t.Context(), "n"); err != nil {
+			t.Fatal(err)
+		}
+		if r.poll(t.Context(), time.Now(), 0); time.Duration(heard.Load()) != time.Second {
+			t.Errorf("the node last heard that senders wait %v", time.Duration(heard.Load()))
+		}
+	})
 }
 
 func TestTheCenterIsToldOfAnOutageBetweenAWindowsEndAndItsSeal(t *testing.T) {

@@ -119,7 +119,8 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	question := Poll{Patience: r.patience}
 	r.patience = 0
 	var wg sync.WaitGroup
-	for _, n := range r.refresh() {
+	nodes := r.refresh()
+	for _, n := range nodes {
 		wg.Go(func() {
 			asked := time.Now()
 			report, err := peer.CallJSON[Poll, Report](ctx, r.peer, n.Addr, reportPath, question)
@@ -155,6 +156,14 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 		})
 	}
 	wg.Wait()
+	if question.Patience == 0 && r.patience > 0 { // slow disks also put off the next poll, and until then slow probes would count
+		for _, n := range nodes {
+			wg.Go(func() {
+				_, _ = peer.CallJSON[Poll, Report](ctx, r.peer, n.Addr, reportPath, Poll{Patience: r.patience})
+			})
+		}
+		wg.Wait()
+	}
 	r.excludeStalled()
 	c.quarantined = r.quarantine()
 	if c.workers = r.workers(); len(c.workers) == 0 {
