@@ -68,17 +68,30 @@ const trafficRatio = 2
 
 // trafficMeasure is a rise, or with a negative sign a fall. It must come in a step.
 func trafficMeasure(sign float64) measure {
-	const leastWindows, step, leastBursts = 3, 4, 5 * leastEvidence
+	const leastWindows, step, leastBursts, stopRatio = 3, 4, 5 * leastEvidence, 20
 	return measure{
 		sample: func(r *reading) sample {
 			return sample{value: sign * float64(r.count), weight: 1}
 		},
 		noise: math.Abs, mayReturn: sign > 0,
 		harm: func(usual, run samples, window float64) (shift, float64) {
+			// The silence after a service has stopped is no usual level for what came before it.
+			if i := usual.from(run[0].window); sign > 0 && i >= leastBefore && i < len(usual) {
+				earlier, _ := usual[:i].mean()
+				if later, _ := usual[i:].mean(); trafficRatio*later < earlier {
+					usual = usual[:i]
+				}
+			}
 			before, m := usual.mean()
 			after, n := run.mean()
 			low, high := min(sign*before, sign*after), max(sign*before, sign*after)
-			if n < leastWindows || high < trafficRatio*low || max(usual.bursts()/m, run.bursts()/n)*n < leastBursts || high-low < step*math.Sqrt(usual.variance()) {
+			variance := usual.variance()
+			// A quiet service's count varies by chance nearly as much as it could fall. So a stop need only stand out from what varies beyond chance.
+			if sign < 0 && low < high/stopRatio {
+				perBurst := high * m / usual.bursts()
+				variance = max(variance-high*perBurst, 0)
+			}
+			if n < leastWindows || high < trafficRatio*low || max(usual.bursts()/m, run.bursts()/n)*n < leastBursts || high-low < step*math.Sqrt(variance) {
 				return shift{}, 0
 			}
 			// The windows in which it began and ended have some of both rates. It may have moved again since.
