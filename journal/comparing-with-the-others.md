@@ -33,6 +33,7 @@ After a rollout no other version is left to compare with. There were three optio
 
 A new value is cleared if it ran well at first, or if the older ones fail too. Those two rules keep a harmless deploy from being blamed for an outage a few minutes before or after it.
 An outage that begins in the very window of an instant deploy is blamed on the deploy. Nothing in the spans tells the two apart.
+The two rules had gaps for a deploy one window before or after an outage, and for one in a single region ([Q120](bugs/Q120-harmless-deploy-is-blamed.md)).
 
 **Wrong at first.**
 

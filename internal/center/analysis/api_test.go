@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -112,6 +113,18 @@ func TestTheStableAPINamesWhatARequestLacks(t *testing.T) {
 	} {
 		if w := s.request(path); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), want) {
 			t.Errorf("%s: %d %s, want %q", path, w.Code, w.Body, want)
+		}
+	}
+}
+
+// Q124. A script that gates a deploy takes an empty list of changes for an all-clear.
+func TestWhatHasNoSpansIsNotJudged(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.play("r1", 12, func(m float64) []flow { return []flow{version(when(m, 11, never, "v2", "v1"), 2, 0)} })
+	for asked, want := range map[string]bool{"service=shop": true, "service=shpo": false, "service=shop&operation=nope": false, "service=shop&where=service.version=v2": false} {
+		if got := get[changesAnswer](s, fmt.Sprintf("/tracefold/v1/changes?from=%d&to=%d&%s", at(0).Unix(), at(12).Unix(), asked)); got.Judged != want {
+			t.Errorf("%s gives %+v", asked, got)
 		}
 	}
 }

@@ -67,8 +67,8 @@ type causes struct {
 	Models  int       `json:"models"`
 }
 
-// addDeploy judges a version that has taken over most spans since the baseline. Its pods and hosts are
-// as new as it is, and say nothing more, so it stands for all the values that are.
+// addDeploy judges the versions that have taken over most spans since the baseline. Their pods and hosts are
+// as new as they are, and say nothing more, so they stand for all the values that are.
 func (s *Server) addDeploy(ctx context.Context, to *causes, q selection, base query.Filter) error {
 	regions, err := s.regions(ctx, q.Filter)
 	if err != nil || base.To.After(q.From) {
@@ -77,16 +77,23 @@ func (s *Server) addDeploy(ctx context.Context, to *causes, q selection, base qu
 	window := longestWindow(regions)
 	// A change's baseline ends a window before the change.
 	all, err := s.deploys(ctx, q, interval{base.From, clock.Earlier(base.To.Add(window), q.From)}, rangeOf(q.Filter), window)
-	if len(all) == 0 || all[0].share < 0.5 || all[0].usual.Count == 0 {
+	var share float64
+	var failing, slow []suspect
+	for _, d := range all {
+		if d.usual.Count > 0 {
+			itsFailing, itsSlow := d.findings()
+			share, failing, slow = share+d.share, append(failing, itsFailing...), append(slow, itsSlow...)
+		}
+	}
+	if share < 0.5 {
 		return err
 	}
 	with := func(found, deployed []suspect) []suspect {
 		found = slices.DeleteFunc(found, func(f suspect) bool {
-			return f.New && !f.Symptom || len(deployed) > 0 && f.Key == span.DimVersion && f.Value == all[0].version
+			return f.New && !f.Symptom || f.Key == span.DimVersion && slices.ContainsFunc(deployed, func(d suspect) bool { return d.Value == f.Value })
 		})
 		return first(slices.Concat(deployed, found), maxFindings)
 	}
-	failing, slow := all[0].findings()
 	to.Failing, to.Slow = with(to.Failing, failing), with(to.Slow, slow)
 	return err
 }

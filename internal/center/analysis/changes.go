@@ -13,7 +13,7 @@ import (
 )
 
 // maxChanges is how many are listed. Working one out as its service's page does takes reads of its own. So after
-// the first maxSettled, the overview does that only for those whose windows it has merely sampled.
+// the first maxSettled, the overview does that only for those whose start or cause it could otherwise have wrong.
 const maxChanges, maxSettled = 100, 24
 
 // change is a time in which a service, or one of its operations, was not as usual.
@@ -52,6 +52,8 @@ type change struct {
 	roughEnd  bool      // windows just before End were not read
 	tentative bool      // see tentativeT
 	clear     bool      // it is about no one value, or see clearT
+	deployed  bool      // a new version ran when it began, which may be its cause
+	byTiming  bool      // its cause is a version that only blameDeploy named
 	present   []string  // the regions that have its subject
 	apart     []string  // the other regions that have such trouble at that time, but from or to another
 	focus     interval  // see comparison
@@ -94,7 +96,7 @@ func (s *Server) verdict(ctx context.Context, q selection) (*verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.judge(ctx, all, q, q.To)
+	found, windows, err := s.judge(ctx, all, q, q.To)
 	if err == nil {
 		found, err = s.finish(ctx, all, q, found)
 	}
@@ -121,6 +123,7 @@ func (s *Server) verdict(ctx context.Context, q selection) (*verdict, error) {
 		}
 		v.Judged = v.Judged || !slices.Contains(absent, d.Name) && len(d.sampled(asked)) > leastBefore
 	}
+	v.Judged = v.Judged && (q.Service == "" || windows > leastBefore) // its name may be misspelt, or it may have just started
 	return v, err
 }
 
@@ -145,10 +148,11 @@ func (s *Server) finish(ctx context.Context, all []delivery, q selection, found 
 	found = first(found, maxChanges)
 	var rough []*change
 	if q.Service == "" && len(found) > maxSettled {
-		rest := slices.DeleteFunc(slices.Clone(found[maxSettled:]), func(c *change) bool { return !c.clear || !c.Start.Before(q.To) })
+		rest := slices.DeleteFunc(slices.Clone(found[maxSettled:]), func(c *change) bool { return c.tentative || !c.Start.Before(q.To) })
 		found = found[:maxSettled]
 		for _, c := range rest {
-			if c.Roughly || c.roughEnd { // its service's page may date it quite otherwise, or find that it was chance
+			// Its service's page may date it quite otherwise, find that it was chance, or name a version.
+			if c.Roughly || c.roughEnd || !c.clear || c.deployed {
 				found = append(found, c)
 			} else {
 				rough = append(rough, c)
@@ -185,8 +189,8 @@ func (s *Server) finish(ctx context.Context, all []delivery, q selection, found 
 // joined makes one change of those that chance had split, and that the windows around their starts date alike.
 func joined(all []*change) []*change {
 	return distinct(all, func(a, b *change) bool {
-		same := a.Service == b.Service && a.Operation == b.Operation && a.Start.Equal(b.Start) && a.Cause == b.Cause && a.isLike(b) &&
-			(a.End.Equal(b.End) || a.covers(b))
+		same := a.Service == b.Service && a.Operation == b.Operation && a.Start.Equal(b.Start) && a.Cause == b.Cause &&
+			(a.isLike(b) || len(b.Shifts) == 1 && b.isLike(a) && a.covers(b)) && (a.End.Equal(b.End) || a.covers(b))
 		if same && len(a.Regions) > 0 {
 			a.Regions = union(a.Regions, b.Regions)
 		}
@@ -226,14 +230,18 @@ func distinct(all []*change, repeats func(earlier, later *change) bool) (kept []
 }
 
 // judge returns the changes in the history of q's range, the foremost first. What is over only at until or later is grouped as if it lasted.
-func (s *Server) judge(ctx context.Context, all []delivery, q selection, until time.Time) (found []*change, _ error) {
+// It also returns in how many windows it found any of q's spans, in the region that has most.
+func (s *Server) judge(ctx context.Context, all []delivery, q selection, until time.Time) (found []*change, windows int, _ error) {
 	histories, err := inEach(ctx, all, func(ctx context.Context, d delivery) (*history, error) { return s.history(ctx, d, q) })
 	if err != nil {
-		return nil, err
+		return nil, 0, err
+	}
+	for _, h := range histories {
+		windows = max(windows, len(slices.DeleteFunc(slices.Clone(h.windows), func(entries []entry) bool { return len(entries) == 0 })))
 	}
 	subjects, err := s.requests(ctx, histories, q.Filter)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	ofValues, err := s.blameValues(ctx, q, subjects)
 	reckon(q.Filter, func() {
@@ -252,7 +260,7 @@ func (s *Server) judge(ctx context.Context, all []delivery, q selection, until t
 		return !c.Served && slices.ContainsFunc(ofRequests[c.Service], func(o *change) bool { return c.Start.Sub(o.Start).Abs() <= leastBefore*c.window })
 	})
 	slices.SortFunc(found, compareChanges)
-	return found, err
+	return found, windows, err
 }
 
 // reckon does work that reads nothing. That on all services gives way to other queries.

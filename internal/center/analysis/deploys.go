@@ -102,27 +102,54 @@ func (s *Server) deploys(ctx context.Context, q selection, before, during interv
 	const maxDeploys = 8
 	slices.SortStableFunc(found, func(a, b deploy) int { return cmp.Compare(b.share, a.share) })
 	found = first(found, maxDeploys)
-	since, err := s.spansByVersion(ctx, q, interval{before.To.Add(window), during.To})
-	for i := range found {
-		d, version := &found[i], []string{found[i].version}
-		d.own, d.usual = is.sum(version, d.regions), was.sum(old, d.regions)
-		// Where regions differ, a version that runs more in a slow one is slower in all together.
-		var regional []shift
-		for region := range slices.Chunk(d.regions, 1) {
-			regional = append(regional, sigmas(1).shifts(was.sum(old, region), is.sum(version, region))...)
-		}
-		for _, rise := range tableSigmas.shifts(d.usual, d.own) {
-			if rise.After > rise.Before && rise.agrees(regional) && d.isToBlame(rise, was.sum(version, d.regions), since.sum(old, d.regions)) {
-				d.worse = append(d.worse, rise)
-			}
-		}
+	course := course{old: old, was: was, is: is}
+	if course.opening, err = s.spansByVersion(ctx, q, interval{before.To, during.From.Add(window)}); err != nil {
+		return nil, err
 	}
+	course.since, err = s.spansByVersion(ctx, q, interval{before.To.Add(window), during.To})
+	for i := range found {
+		d := &found[i]
+		d.own, d.usual = is.sum([]string{d.version}, d.regions), was.sum(old, d.regions)
+		d.worse = course.broughtBy(d)
+	}
+	// A later version may only have kept the fault of the one that was there when the trouble began.
+	later := func(d deploy) int { return 1 - min(len(course.opening[d.version]), 1) }
+	slices.SortStableFunc(found, func(a, b deploy) int { return later(a) - later(b) })
 	return found, err
 }
 
-// isToBlame reports whether a rise came with the version. It did not if the version had run well
-// at first, or if the older versions got much worse too, as when a database failed during the rollout.
-func (d *deploy) isToBlame(rise shift, ownBefore, older *tally) bool {
+// course is how each version fared before some trouble and during it.
+type course struct {
+	old     []string // the versions that are not new
+	was, is byVersion
+	// The trouble's first window may have only a part of it. opening ends with that window, and since begins after it.
+	opening, since byVersion
+}
+
+// broughtBy returns the rises that came with a version.
+func (c course) broughtBy(d *deploy) (brought []shift) {
+	// Where regions differ, a version that runs more in a slow one is slower in all together.
+	var regional []shift
+	for region := range slices.Chunk(d.regions, 1) {
+		regional = append(regional, sigmas(1).shifts(c.was.sum(c.old, region), c.is.sum([]string{d.version}, region))...)
+	}
+	var cleared []shift
+	for _, rise := range tableSigmas.shifts(d.usual, d.own) {
+		switch {
+		case rise.After <= rise.Before || !rise.agrees(regional):
+		case slices.ContainsFunc(cleared, rise.isLike): // a few spans can clear it of a low percentile, and not of a high one
+		case c.clears(d, rise):
+			cleared = append(cleared, rise)
+		default:
+			brought = append(brought, rise)
+		}
+	}
+	return brought
+}
+
+// clears reports whether a rise did not come with a version, as when a database failed during the rollout.
+func (c course) clears(d *deploy, rise shift) bool {
+	// rose returns what part of the rise lies between two sets of spans.
 	rose := func(from, to *tally) float64 {
 		for _, s := range tableSigmas.shifts(from, to) {
 			if s.Measure == rise.Measure {
@@ -131,7 +158,17 @@ func (d *deploy) isToBlame(rise shift, ownBefore, older *tally) bool {
 		}
 		return 0
 	}
-	return rose(ownBefore, d.own) < 0.75 && rose(d.usual, older) < min(0.5, share(d.own.Spans, older.Spans))
+	version, older := []string{d.version}, c.since.sum(c.old, d.regions)
+	var elsewhere []string
+	for _, v := range c.old {
+		elsewhere = union(elsewhere, except(slices.Collect(maps.Keys(c.since[v])), d.regions))
+	}
+	ranWell := rose(c.was.sum(version, d.regions), d.own) >= 0.75
+	olderToo := rose(d.usual, older) >= min(0.5, share(d.own.Spans, older.Spans))
+	elsewhereToo := rose(c.was.sum(c.old, elsewhere), c.since.sum(c.old, elsewhere)) >= 0.5
+	early := rose(d.usual, c.opening.sum(c.old, d.regions))
+	cameLater := early >= 0.5 || early >= 0.1 && c.opening.sum(version, d.regions).Count == 0
+	return ranWell || olderToo || elsewhereToo || cameLater
 }
 
 // blameDeploy names the version that brought a change, if one did. The change then begins with that version's
@@ -147,12 +184,14 @@ func (s *Server) blameDeploy(ctx context.Context, page selection, c *change) err
 	during := interval{c.Start, clock.Earlier(c.seen, c.Start.Add(valueBaseline*c.window))}
 	all, err := s.deploys(ctx, q, interval{c.Base.From, c.Start}, during, c.window)
 	for _, d := range all {
-		// A change's errors are shown as those of its cause. A value that is named already yields only to a version on most spans, such as its pod's.
+		// A change's errors are shown as those of its cause.
+		// A value that is named already yields only to a version that is on most spans and fails about as often, such as its pod's.
 		needed := c.Shifts
 		if i := slices.IndexFunc(c.Shifts, func(s shift) bool { return s.Measure == errorShare }); i >= 0 {
 			needed = c.Shifts[i : i+1]
 		}
-		if c.Cause != (cause{}) && d.share < 0.5 || !slices.ContainsFunc(needed, func(s shift) bool { return slices.ContainsFunc(d.worse, s.isLike) }) {
+		yields := c.Cause == cause{} || d.share >= 0.5 && d.own.errorShare() >= needed[0].After*2/3
+		if !yields || !slices.ContainsFunc(needed, func(s shift) bool { return slices.ContainsFunc(d.worse, s.isLike) }) {
 			continue
 		}
 		arrived, ok, err := s.arrival(ctx, q, d.version, c)
@@ -162,12 +201,25 @@ func (s *Server) blameDeploy(ctx context.Context, page selection, c *change) err
 		if !ok {
 			continue
 		}
+		c.byTiming = c.Cause == cause{}
 		if c.Cause = (cause{span.DimVersion, d.version}); arrived.Before(c.Start) && arrived.Add(-c.window).After(c.Base.From) {
 			c.Start, c.Base.To = arrived, clock.Earlier(c.Base.To, arrived.Add(-c.window))
 		}
 		break
 	}
 	return err
+}
+
+// hasNewVersion reports whether a track has a version around a change's start that it did not have some time before.
+func (t *track) hasNewVersion(start time.Time) bool {
+	at := t.index(start)
+	earlier := max(at-valueBaseline, slices.IndexFunc(t.readings, func(r reading) bool { return r.count > 0 }))
+	for c, windows := range t.values {
+		if c.Key == span.DimVersion && len(windows.between(at, at+2)) > 0 && len(windows.between(earlier, earlier+1)) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // arrival returns the first of the windows in a row that have a version, up to a change's start.

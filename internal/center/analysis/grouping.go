@@ -237,6 +237,7 @@ func (c *change) locate(group, others []finding, tracks []*track, until time.Tim
 		}
 		if found || len(lead.regions) == 0 && lead.region == "" {
 			c.rate += t.busiest(c.Start.Add(-leastBefore*c.window), c.seen)
+			c.deployed = c.deployed || t.hasNewVersion(c.Start)
 		}
 	}
 }

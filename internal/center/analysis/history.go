@@ -334,9 +334,14 @@ func (t *track) busiest(from, to time.Time) (rate float64) {
 // tracks returns those of the requests that each service serves, and if it is not among those that serve any, of its other spans.
 func (h *history) tracks(serves map[string]bool) map[subject]*track {
 	all, varied := map[subject]*track{}, map[unique.Handle[subject]]bool{}
+	firstVersion := map[unique.Handle[subject]]unique.Handle[cause]{}
 	for _, entries := range h.windows {
 		for _, e := range entries {
-			if e.alone == (unique.Handle[cause]{}) {
+			version, seen := firstVersion[e.subject]
+			if !seen {
+				firstVersion[e.subject] = e.alone
+			}
+			if e.alone == (unique.Handle[cause]{}) || seen && version != e.alone {
 				varied[e.subject] = true
 			}
 		}

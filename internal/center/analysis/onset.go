@@ -99,7 +99,8 @@ func (s *Server) judgeAround(ctx context.Context, q selection, at time.Time, win
 		if err != nil {
 			return nil, err
 		}
-		return s.judge(ctx, all, q, at.Add((ahead+1)*window))
+		found, _, err := s.judge(ctx, all, q, at.Add((ahead+1)*window))
+		return found, err
 	})
 }
 

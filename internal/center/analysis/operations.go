@@ -35,7 +35,7 @@ func (s *Server) judgeOperations(ctx context.Context, all []delivery, page selec
 	}
 	each := page
 	each.among = func(name string) bool { return parts[name] > 0 }
-	found, err := s.judge(ctx, all, each, page.To)
+	found, _, err := s.judge(ctx, all, each, page.To)
 	for i := 0; i < len(found) && err == nil; i++ {
 		c := found[i]
 		c.harm *= parts[c.Operation]

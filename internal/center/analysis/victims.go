@@ -156,8 +156,12 @@ func (c *change) coincides(o *change) bool {
 
 // sharesShift reports whether another change could have passed one of its shifts on to this one.
 func (c *change) sharesShift(o *change, s shift) bool {
-	return slices.ContainsFunc(o.Shifts, s.isLike) && (s.Measure != errorShare || c.Cause == cause{} || c.Cause == o.Cause) && c.isExplainedBy(o.harmed())
+	return slices.ContainsFunc(o.Shifts, s.isLike) && (s.Measure != errorShare || !c.hasOwnCause() || c.Cause == o.Cause) && c.isExplainedBy(o.harmed())
 }
+
+// hasOwnCause reports whether a value marks out a change's failures. Services are often deployed
+// together, so a version that merely came at the same time does not rule out a callee.
+func (c *change) hasOwnCause() bool { return c.Cause != cause{} && !c.byTiming }
 
 // isExplainedBy takes a number of requests a second. A few failures do not explain many.
 func (c *change) isExplainedBy(harmed float64) bool { return harmed >= c.harmed()/4 }
@@ -202,7 +206,7 @@ func (s *Server) culprits(ctx context.Context, changes []*change, n int) (map[*c
 		if c.sharesShift(o, which) && (near && graph(usual, o.Base.To, o, s.usualCalls).reaches(from.Service, to.Service) || calledAcross()) {
 			return true
 		}
-		if which.Measure == traffic || c.Cause != (cause{}) || !o.mayNotAnswer() || !slices.ContainsFunc(c.Shifts, func(s shift) bool { return s.Measure == errorShare }) {
+		if which.Measure == traffic || c.hasOwnCause() || !o.mayNotAnswer() || !slices.ContainsFunc(c.Shifts, func(s shift) bool { return s.Measure == errorShare }) {
 			return false
 		}
 		g := graph(failing, o.Start, o, s.failingCalls)

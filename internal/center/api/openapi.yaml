@@ -818,7 +818,7 @@ components:
       required: [changes, judged, unknown]
       properties:
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}, description: "Up to 100. Those that still last come first, and then the worst."}
-        judged: {type: boolean, description: "There were enough windows to find a change. If not, an empty list means nothing."}
+        judged: {type: boolean, description: "There were enough windows to find a change, and with `service`, enough that have the selected spans. If not, an empty list means nothing."}
         unknown: {type: array, items: {type: string}, description: "The regions that delivered too little of the range, or whose latest windows are overdue. An empty list of changes says nothing of them."}
         comparison: {allOf: [{$ref: "#/components/schemas/Comparison"}], description: Only with `service`.}
 
