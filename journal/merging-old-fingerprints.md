@@ -41,8 +41,31 @@ The two builds took turns on a 32-core machine with a load of about 50.
 ## Costs
 
 - A new shard merges again what it needs, within the look-up, at about 0.35 s for each million fingerprints here. It shows progress meanwhile, so it is not replaced, but its backlog grows.
-- The worst sender has a random clock, which puts every tick into every file. After two days of that, a new shard would in the end read and merge all its old fingerprints, with a read for each file and group: three million. That was not run.
+- The worst sender has a random clock, which puts every tick into every file. A new shard then merges all its old fingerprints at once, those of other senders too: see [below](#wide-files).
 - The runs take 10 bytes of the shard's own disk for each merged fingerprint, so old files give way a little sooner on disks that are nearly full.
 - Once the filters of blocks are full, at about 26 million fingerprints, a span costs a read of its own disk for each run.
 
 **Wrong at first.** A look-up in a run read 16 blocks, as one in a stored file does for the sake of replays. But look-ups in a run are far apart, so they now read one.
+
+## Wide files
+
+At first every group was merged by itself. With a random clock that took a read for each file and group ([Y140](bugs/Y140-random-clock-merges-group-by-group.md)).
+
+A stored run has its groups in rising order. So a group's number, followed by the top 54 bits of a hash, rises through the whole run, and the same merge can take a file in one pass. The lost bits do no harm, as a run only says which file to ask.
+That is done for files with over 256 groups, or with over 64 and as many ranges of ticks as a file can list. The others are still merged by group, so that a clock that stands still does not have all other spans merged too.
+
+The index had 2,880 files of 3,000 random ends, in memory, and was allowed 32 MiB. Each was run once, on a busy machine.
+
+| | By group | Whole |
+|---|---|---|
+| Reads for the first 3,000 spans | 2,647,033 | 21,819 |
+| Their time, with free reads, s | 20.1 | 8.3 |
+| Heap after them, MB | 516 | 27 |
+| Heap three windows later, MB | 257 | 28 |
+| Reads in that window | 295 | 5,288 |
+
+The last row is the cost of up to 32 files of a tick that stay unmerged, as they may with any sender.
+
+**Not built.** A shard could put spans with wild ends into a group of their own, so that no other span is merged for them. That is a new format, and does nothing for ends that are random within the last day.
+
+**What is left.** The first merge still takes about 0.35 s for each million old fingerprints of the shard, whoever sent them. And while the scratch disk is full or distrusted, every file is asked and its directory is in memory.

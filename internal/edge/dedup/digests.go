@@ -42,4 +42,4 @@ func EncodeDigests(name string, lists ...Digests) ([]byte, File) {
 }
 
 // MayHoldEnd reports whether the file may have the digest of a request with that end.
-func (f *File) MayHoldEnd(end int64) bool { return f.mayHold(SpanKey(end, span.Fingerprint{})) }
+func (f *File) MayHoldEnd(end int64) bool { return f.MayHold(SpanKey(end, span.Fingerprint{})) }

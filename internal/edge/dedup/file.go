@@ -37,8 +37,8 @@ type File struct {
 // Legacy reports whether the file is of a release up to 2416ff7, which stored only hashes, and no ticks.
 func (f *File) Legacy() bool { return len(f.Ends) == 0 }
 
-// mayHold goes by k's group and tick.
-func (f *File) mayHold(k Key) bool {
+// MayHold goes by k's group and tick.
+func (f *File) MayHold(k Key) bool {
 	if int(k.group/8) >= len(f.Groups) || f.Groups[k.group/8]>>(k.group%8)&1 == 0 {
 		return false
 	}

@@ -19,6 +19,7 @@ type file struct {
 	traces   traceFilters // until the commit after its own
 	merged   groupSet     // those that are in a mergedRun
 	sparse   bool         // its look-ups are too far apart to need the neighbours of a block
+	wide     bool         // see isWide
 	gone     bool         // the Index no longer has it
 }
 
@@ -40,7 +41,7 @@ func (x *Index) SetFiles(next int64, files []File) {
 	for _, loc := range files {
 		f := known[loc.Name]
 		if delete(known, loc.Name); f == nil {
-			if f = (&file{read: x.read}); loc.Own != nil && committed[*loc.Own] != nil {
+			if f = (&file{read: x.read, wide: loc.isWide()}); loc.Own != nil && committed[*loc.Own] != nil {
 				f.dir, f.traces = committed[*loc.Own].dir, committed[*loc.Own].traces
 			}
 		} else if len(committed) > 0 {

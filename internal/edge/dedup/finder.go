@@ -17,7 +17,7 @@ func NewFinder() *Finder {
 
 // Has reports whether a file holds k.
 func (f *Finder) Has(read ReadFunc, loc *File, k Key) (bool, error) {
-	if !loc.mayHold(k) {
+	if !loc.MayHold(k) {
 		return false, nil
 	}
 	if k.group == profileGroup && len(loc.Profiles) >= BytesEach {

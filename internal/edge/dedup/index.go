@@ -56,23 +56,26 @@ type Index struct {
 	holders     [2 * timeGroups]holders
 	cache       *simplelru.LRU[*block, list]
 	filters     filters
-	missing     []string             // see Missing
-	tracesBytes int64                // of the files' filters of traces
-	doubts      Doubts               // of the open window
-	merged      [groups][]*mergedRun // the oldest first
-	mergesWait  bool                 // for the next SetFiles, as one has lacked room or was lost
-	lost        error                // see Lost
+	missing     []string                   // see Missing
+	tracesBytes int64                      // of the files' filters of traces
+	doubts      Doubts                     // of the open window
+	merged      [allTicks + 1][]*mergedRun // the oldest first
+	mergesWait  bool                       // for the next SetFiles, as one has lacked room or was lost
+	lost        error                      // see Lost
 }
 
 // holders is the files that may hold the spans, or the profiles, of one tick.
 type holders struct {
 	known bool
 	tick  Tick
-	files []*file // the newest first
+	files []*file // the newest first, without those that are merged under allTicks
+	wide  bool    // there are some of those
 	// If they are many, unmerged has those that no mergedRun answers for, once they are divided.
 	divided  bool
 	unmerged []*file
 }
+
+func (h *holders) any() bool { return len(h.files) > 0 || h.wide }
 
 // Doubts is what an Index could not check in one window.
 type Doubts struct {
@@ -140,7 +143,7 @@ func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.D
 		verdicts[i] = New
 		if again && open.has(k) || inRuns && x.inDrafts(trace, k) {
 			verdicts[i] = Duplicate
-		} else if h := x.holdersOf(k); len(h.files) > 0 {
+		} else if h := x.holdersOf(k); h.any() {
 			verdicts[i] = x.inHolders(h, trace, k, arrival)
 		}
 		if verdicts[i] != New {
@@ -179,7 +182,7 @@ func (x *Index) uncommitted(trace uint64, k Key) bool {
 // inDrafts reports whether a run of an uncommitted window has k.
 func (x *Index) inDrafts(trace uint64, k Key) bool {
 	return slices.ContainsFunc(x.drafts, func(d *draft) bool {
-		if !d.traces.mayHave(trace) || !d.mayHold(k) {
+		if !d.traces.mayHave(trace) || !d.MayHold(k) {
 			return false
 		}
 		found, err := x.has(&d.file, k)
@@ -193,14 +196,14 @@ func (x *Index) inDrafts(trace uint64, k Key) bool {
 func (x *Index) FindLegacy(k Key, end int64, arrival time.Duration) Verdict {
 	var files []*file
 	for _, f := range x.legacy {
-		if end <= f.Latest && f.mayHold(k) {
+		if end <= f.Latest && f.MayHold(k) {
 			files = append(files, f)
 		}
 	}
 	return x.inFiles(files, k.fingerprint.Hash, k, arrival)
 }
 
-// Find is Add that records nothing, and looks only within the horizon.
+// Find is Add of a profile, except that it records nothing, and looks only within the horizon.
 func (x *Index) Find(k Key, arrival time.Duration) Verdict {
 	if x.uncommitted(k.fingerprint.Hash, k) {
 		return Duplicate
@@ -219,7 +222,9 @@ func (x *Index) holdersOf(k Key) *holders {
 	if !h.known || h.tick != k.tick {
 		*h = holders{known: true, tick: k.tick, files: h.files[:0]}
 		for _, f := range slices.Backward(x.files) {
-			if f.mayHold(k) {
+			if k.group != profileGroup && f.merged.has(allTicks) {
+				h.wide = h.wide || f.MayHold(k)
+			} else if f.MayHold(k) {
 				h.files = append(h.files, f)
 			}
 		}
@@ -255,7 +260,7 @@ func (x *Index) inFiles(files []*file, trace uint64, k Key, arrival time.Duratio
 
 // InFiles reports whether a look-up of a span with that end may have to read a file.
 func (x *Index) InFiles(end int64) bool {
-	return len(x.holdersOf(SpanKey(end, span.Fingerprint{})).files) > 0
+	return x.holdersOf(SpanKey(end, span.Fingerprint{})).any()
 }
 
 // Seal closes the open window, and keeps answering for it from its scratch file until

@@ -58,6 +58,8 @@ func ProfileKey(end int64, identity, hash uint64) Key {
 // Ticks is a few ranges in rising order, each with its first and last tick. It may have ticks that were never added.
 type Ticks [][2]Tick
 
+const mostRanges = 16
+
 // find returns the first range that does not end before t, and whether it has t.
 func (ts Ticks) find(t Tick) (int, bool) {
 	i := sort.Search(len(ts), func(i int) bool { return ts[i][1] >= t })
@@ -66,7 +68,6 @@ func (ts Ticks) find(t Tick) (int, bool) {
 
 // add joins the two nearest ranges if they touch, or if there are too many.
 func (ts Ticks) add(t Tick) Ticks {
-	const most = 16
 	at, found := ts.find(t)
 	if found {
 		return ts
@@ -79,7 +80,7 @@ func (ts Ticks) add(t Tick) Ticks {
 				nearest = i
 			}
 		}
-		if gap(nearest) > 1 && len(ts) <= most {
+		if gap(nearest) > 1 && len(ts) <= mostRanges {
 			break
 		}
 		ts[nearest-1][1] = ts[nearest][1]

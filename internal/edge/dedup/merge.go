@@ -14,6 +14,7 @@ const leftOut = -1
 type cursor struct {
 	file   *file
 	blocks []block // those that are not read yet
+	groups []Group // of each of those, if the run is of a wide file
 	// numbers has the number of the file among the merge's sources. If the run
 	// is a merged one, it is numbered, and there is one for each of its own sources.
 	numbers  []int
@@ -32,9 +33,18 @@ func (c *cursor) number() int {
 	return c.numbers[0]
 }
 
+// together returns how many blocks to read next. Those of a wide file may be tiny.
+func (c *cursor) together() int {
+	const blocks, bytes = 4, 32 << 10
+	n := min(blocks, len(c.blocks))
+	for c.groups != nil && n < len(c.blocks) && c.blocks[n].offset-c.blocks[0].offset < bytes {
+		n++
+	}
+	return n
+}
+
 // advance moves a cursor to its first or next hash. It returns false at the end of the run, or if the file is broken.
 func (x *Index) advance(c *cursor) bool {
-	const together = 4
 	if len(c.read) > 0 {
 		if c.at++; c.at < len(c.read[0].hashes) {
 			return true
@@ -44,12 +54,17 @@ func (x *Index) advance(c *cursor) bool {
 	if len(c.read) > 0 || len(c.blocks) == 0 || c.file.broken != nil {
 		return len(c.read) > 0
 	}
-	near := c.blocks[:min(together, len(c.blocks))]
+	near := c.blocks[:c.together()]
 	c.blocks = c.blocks[len(near):]
 	decode, err := c.file.readBlocks(near)
 	for i := 0; i < len(near) && err == nil; i++ {
 		var l list
-		l, err = decode(&near[i])
+		if l, err = decode(&near[i]); c.groups != nil {
+			for k, hash := range l.hashes {
+				l.hashes[k] = wideHash(c.groups[0], hash)
+			}
+			c.groups = c.groups[1:]
+		}
 		c.read = append(c.read, l)
 	}
 	x.fail(c.file, err)

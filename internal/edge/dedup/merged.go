@@ -18,7 +18,7 @@ const (
 	mostSources = 1 << 16
 )
 
-// mergedRun has the hashes of one group of some files. In place of its check, each has the number of its source.
+// mergedRun has the hashes of one group of some files, or of all their spans if they are wide. In place of its check, each has the number of its source.
 type mergedRun struct {
 	file
 	spill
@@ -33,7 +33,7 @@ type source struct {
 	n int
 }
 
-// groupSet has a bit for each group.
+// groupSet has a bit for each group, and for allTicks.
 type groupSet [groups/8 + 1]byte
 
 func (s *groupSet) has(g Group) bool { return s[g/8]>>(g%8)&1 != 0 }
@@ -42,39 +42,46 @@ func (s *groupSet) remove(g Group)   { s[g/8] &^= 1 << (g % 8) }
 
 // inHolders looks for k in all of the files that may hold it.
 func (x *Index) inHolders(h *holders, trace uint64, k Key, arrival time.Duration) Verdict {
-	if len(h.files) <= mostUnmerged {
+	if len(h.files) <= mostUnmerged && !h.wide {
 		return x.inFiles(h.files, trace, k, arrival)
 	}
 	if !h.divided {
-		x.mergeOld(h.files, k.group)
+		x.mergeOld(h.files, k.group, allTicks)
+		h = x.holdersOf(k)
+		x.mergeOld(h.files, k.group, k.group)
 		h.divided, h.unmerged = true, slices.DeleteFunc(slices.Clone(h.files), func(f *file) bool { return f.merged.has(k.group) })
 	}
-	if len(h.unmerged) == len(h.files) { // the group's runs are of other ticks
-		return x.inFiles(h.files, trace, k, arrival)
-	}
 	files := slices.Clip(h.unmerged)
-	for _, m := range x.merged[k.group] {
-		having, err := x.sourcesWith(m, k)
-		if err != nil {
-			x.dropMerged(k.group, func(other *mergedRun) bool { return other == m })
-			x.mergesWait = true
-			return x.inFiles(h.files, trace, k, arrival)
+	for _, under := range [...]Group{k.group, allTicks} {
+		if under == allTicks && !h.wide || under != allTicks && len(h.unmerged) == len(h.files) { // the runs are of other ticks
+			continue
 		}
-		files = append(files, having...)
+		for _, m := range x.merged[under] {
+			having, err := x.sourcesWith(m, under, k)
+			if err != nil {
+				x.dropMerged(under, func(other *mergedRun) bool { return other == m })
+				x.mergesWait = true
+				return x.inHolders(x.holdersOf(k), trace, k, arrival)
+			}
+			files = append(files, having...)
+		}
 	}
 	return x.inFiles(files, trace, k, arrival)
 }
 
 // sourcesWith returns the files of a run that have k's hash, and that the Index still has.
-func (x *Index) sourcesWith(m *mergedRun, k Key) (files []*file, _ error) {
+func (x *Index) sourcesWith(m *mergedRun, under Group, k Key) (files []*file, _ error) {
 	hash := k.fingerprint.Hash
+	if under == allTicks {
+		hash = wideHash(k.group, hash)
+	}
 	for i, end := blocksOf(m.blocks, hash); i < end; i++ {
 		l, err := x.block(&m.file, m.blocks, i, hash)
 		if err != nil {
 			return nil, err
 		}
 		for at := l.search(hash); at < len(l.hashes) && l.hashes[at] == hash; at++ {
-			if f := m.sources[l.checks[at]].file; !f.gone && f.mayHold(k) {
+			if f := m.sources[l.checks[at]].file; !f.gone && f.MayHold(k) {
 				files = append(files, f)
 			}
 		}
@@ -82,10 +89,12 @@ func (x *Index) sourcesWith(m *mergedRun, k Key) (files []*file, _ error) {
 	return files, nil
 }
 
-// mergeOld merges a group of those holders of a tick that are old and not merged yet, if they are many.
+// mergeOld merges those holders of a tick of some group that belong under g, are old and are not merged yet, if they are many.
 // A file that cannot be read, or for which there is no room, stays unmerged.
-func (x *Index) mergeOld(holders []*file, g Group) {
-	files := slices.DeleteFunc(slices.Clone(holders), func(f *file) bool { return !f.Old || f.Legacy() || f.broken != nil || f.merged.has(g) })
+func (x *Index) mergeOld(holders []*file, of, g Group) {
+	files := slices.DeleteFunc(slices.Clone(holders), func(f *file) bool {
+		return f.mergedUnder(of) != g || !f.Old || f.Legacy() || f.broken != nil || f.merged.has(g)
+	})
 	if len(files) <= mostUnmerged {
 		return
 	}
@@ -95,7 +104,10 @@ func (x *Index) mergeOld(holders []*file, g Group) {
 		var cursors []*cursor
 		for ; len(files) > 0 && len(cursors) < mergedTogether && len(sources) < mostSources; files = files[1:] {
 			f := files[0]
-			x.open(f)
+			if x.open(f); g == allTicks {
+				cursors = append(cursors, wideCursors(f, len(sources))...)
+				f.dir, f.traces = nil, traceFilters{} // only a resend will need it
+			}
 			for _, r := range f.dir[g] {
 				cursors = append(cursors, &cursor{file: f, blocks: r.blocks, numbers: []int{len(sources)}})
 			}
@@ -178,6 +190,10 @@ func (m *mergedRun) stale() bool {
 
 // redivide has the holders of a group's ticks work out again which of them are merged.
 func (x *Index) redivide(g Group) {
+	if g == allTicks {
+		clear(x.holders[:profileGroup])
+		return
+	}
 	ticks := x.holders[g : g+1]
 	if g == profileGroup {
 		ticks = x.holders[g:]
