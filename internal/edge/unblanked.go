@@ -46,11 +46,15 @@ type lookUp func(*dedup.File, dedup.Key) (bool, error)
 
 // routeProfiles goes by the committed fingerprints. A first copy that is not committed yet was taken lately, and its time tells by which release.
 func routeProfiles(profiles []record.Profile, snap *position.Snapshot, s position.Schedule, has lookUp) error {
+	if !followsEarlyRelease(snap) {
+		return nil
+	}
+	oldUntil := time.Now().Add(lookUpWithin / 2)
 	for i, p := range profiles {
 		if p.Unblanked == 0 {
 			continue
 		}
-		route, found, err := committedRoute(p, snap, has)
+		route, found, err := committedRoute(p, snap, has, oldUntil)
 		switch early := mayBeUnblanked(p, snap, s); {
 		case found:
 			profiles[i].Route = route
@@ -66,15 +70,28 @@ func routeProfiles(profiles []record.Profile, snap *position.Snapshot, s positio
 }
 
 // committedRoute returns a Route of the profile whose shard has a file with its fingerprint, if there is one.
-func committedRoute(p record.Profile, snap *position.Snapshot, has lookUp) (route uint64, found bool, failure error) {
-	keys := shard.EveryProfileKey(p)
-	for _, p.Route = range []uint64{p.Route, p.Unblanked} {
-		partition := p.Partition()
-		for _, window := range snap.Fingerprints {
+//
+// A profile that says no time, or a random clock, makes every file a candidate. So it asks only a few old ones, those nearest to
+// the profile's end first, and none after oldUntil. Otherwise a profile that is in no file would be refused at every try.
+func committedRoute(p record.Profile, snap *position.Snapshot, has lookUp, oldUntil time.Time) (route uint64, found bool, failure error) {
+	keys, windows, askedOld := shard.EveryProfileKey(p), slices.Clone(snap.Fingerprints), 0
+	distance := func(w *position.Fingerprints) int64 { return max(w.Of()-p.End, p.End-w.Of()) }
+	slices.SortStableFunc(windows, func(a, b *position.Fingerprints) int { return cmp.Compare(distance(a), distance(b)) })
+	routes := []uint64{p.Route, p.Unblanked}
+	for _, window := range windows {
+		old := window.Old(snap.Last())
+		for _, p.Route = range routes {
+			partition := p.Partition()
 			for i := range window.Files {
 				f := &window.Files[i]
-				if !f.Partitions.Has(partition) || f.Legacy() && window.Old(snap.Last()) {
+				if !f.Partitions.Has(partition) || !f.MayHold(keys[0]) {
 					continue
+				}
+				if old {
+					if f.Legacy() || askedOld == sureDigestFiles || time.Now().After(oldUntil) {
+						continue
+					}
+					askedOld++
 				}
 				for _, k := range keys {
 					found, err := has(&f.File, k)
@@ -87,6 +104,12 @@ func committedRoute(p record.Profile, snap *position.Snapshot, has lookUp) (rout
 		}
 	}
 	return 0, false, failure
+}
+
+// followsEarlyRelease reports whether the region may have a profile that a release up to c298602d took. Their records name no term.
+func followsEarlyRelease(snap *position.Snapshot) bool {
+	return snap.UnblankedUntil() != 0 || snap.HasFirstBlanked() ||
+		slices.ContainsFunc(snap.Fingerprints, func(f *position.Fingerprints) bool { return f.Seal.Term == 0 })
 }
 
 // mayBeUnblanked reports whether a release up to 732badbd may have taken a profile lately.

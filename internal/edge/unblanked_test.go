@@ -60,10 +60,15 @@ func committedAt(t *testing.T, p record.Profile, receipt string) ([]*position.Fi
 
 // L87: c298602d has committed the backlog that 732badbd left, or has itself taken a profile just after 732badbd stopped.
 func TestAProfileGoesToItsPartitionAcrossTwoUpgrades(t *testing.T) {
-	for first, until := range map[uint64]time.Duration{2: 0, 1: 3 * time.Minute} {
+	for _, c := range []struct {
+		first   uint64
+		until   time.Duration
+		receipt string
+	}{{2, 0, ""}, {2, 0, "receipt"}, {1, 3 * time.Minute, "receipt"}} {
+		first := c.first
 		p := record.Profile{Identity: 7, End: int64(4 * time.Minute), Route: first}
-		committed, has := committedAt(t, p, "receipt")
-		snap := &position.Snapshot{State: &position.State{UnblankedUntil: int64(until)}, Positions: lastPosition, Fingerprints: committed}
+		committed, has := committedAt(t, p, c.receipt)
+		snap := &position.Snapshot{State: &position.State{UnblankedUntil: int64(c.until)}, Positions: lastPosition, Fingerprints: committed}
 		p.Route, p.Unblanked = 1, 2
 		profiles := []record.Profile{p, p}
 		profiles[1].Identity++
@@ -88,5 +93,53 @@ func TestAProfileWaitsWhileItsPartitionCannotBeKnown(t *testing.T) {
 		if err := routeProfiles([]record.Profile{p}, snap, position.Schedule{Window: time.Minute}, nil); !errors.Is(err, want) {
 			t.Errorf("after a stop at %s: %v", since, err)
 		}
+	}
+}
+
+// Y141: a sender that says no time is in every file. Its look-up ran out of time, so it was refused at every try.
+func TestAProfileWithNoTimeIsRoutedWithFewReads(t *testing.T) {
+	p := record.Profile{Identity: 7, Route: 1, Unblanked: 2}
+	one, _ := committedAt(t, p, "receipt")
+	for upgraded, most := range map[bool]int{false: 0, true: 3 * sureDigestFiles} {
+		snap := &position.Snapshot{Positions: []*position.Position{{Accepting: 72 * time.Hour}}}
+		for minute := range 2 * 24 * 60 {
+			f := *one[0]
+			if f.Window = int64(minute) * int64(time.Minute); !upgraded || minute > 1000 {
+				f.Seal = position.Point{Term: 1, Time: 1}
+			}
+			snap.Fingerprints = append(snap.Fingerprints, &f)
+		}
+		asked := 0
+		err := routeProfiles([]record.Profile{p}, snap, position.Schedule{Window: time.Minute}, func(*dedup.File, dedup.Key) (bool, error) { asked++; return false, nil })
+		if err != nil || asked > most || upgraded && asked == 0 {
+			t.Errorf("in a region that was upgraded (%v), it took %d look-ups: %v", upgraded, asked, err)
+		}
+	}
+}
+
+// A random clock puts every time into every file.
+func TestAProfileIsSoughtFirstInTheOldFilesOfItsOwnTime(t *testing.T) {
+	p := record.Profile{Identity: 7, End: int64(1000 * time.Minute), Route: 2}
+	first, has := committedAt(t, p, "receipt")
+	other, _ := committedAt(t, record.Profile{Identity: 8, End: p.End, Route: 2}, "receipt")
+	snap := &position.Snapshot{Positions: []*position.Position{{Accepting: 72 * time.Hour}}}
+	for minute := range int64(2000) {
+		f := *other[0]
+		if minute == 1003 {
+			f = *first[0]
+		}
+		f.Window = minute * int64(time.Minute)
+		snap.Fingerprints = append(snap.Fingerprints, &f)
+	}
+	p.Route, p.Unblanked = 1, 2
+	profiles := []record.Profile{p}
+	err := routeProfiles(profiles, snap, position.Schedule{Window: time.Minute}, func(f *dedup.File, k dedup.Key) (bool, error) {
+		if f != &first[0].Files[0].File {
+			return false, nil
+		}
+		return has(f, k)
+	})
+	if err != nil || profiles[0].Route != 2 {
+		t.Errorf("it has the route %d: %v", profiles[0].Route, err)
 	}
 }

@@ -15,7 +15,7 @@ A first copy that is not committed is in no file. So while data that c298602d to
 
 **Wrong at first.** We had thought that this needed a second route in the segment's format, and a look-up across shards. But intake can read any shard's files, as it already does to find resends during push-back.
 
-**Cost.** Only profiles whose service's name is blanked pay. Each goes through the list of files, and they are refused for about two windows after an upgrade from c298602d. A sender that never retries loses those.
+**Cost.** Only profiles whose service's name is blanked pay, within the bounds of [Y141](Y141-profile-without-time-refused-for-ever.md). Each goes through the list of files, and they are refused for about two windows after an upgrade from c298602d. A sender that never retries loses those.
 
 **Tests.** In `internal/edge`, `TestAProfileOfAnEarlyReleasesBacklogGoesToItsPartition`, `TestAProfileGoesToItsPartitionAcrossTwoUpgrades` and `TestAProfileWaitsWhileItsPartitionCannotBeKnown`. The second had no fingerprint in its file, and now has the first copy's.
 `restore/resent_profile_of_blanked_service` in `test/cases` runs the three releases with `--through` and `--briefly`.
