@@ -64,5 +64,7 @@ By then, release 1672ed94 had gained filters of blocks of its own, with a bound 
 
 The cost for fresh spans is within the noise, or up to about 17 ns. A whole region was not measured.
 
+`TestAFileHasAllItsRuns` takes the place of `TestAFileHasWhatCameBeforeAndAfterItWasPrepared`, with the same checks, as a file is no longer prepared.
+
 **Wrong at first.** Filters that were made while blocks were written stayed when the bound was lowered afterwards, which `TestLateSpansKeepToTheMemoryThatIsAllowed` showed.
 b28d206d also ended a shard without telling the leader if a run failed for any reason but the disk's. Any such failure now has the shard replaced.

@@ -12,4 +12,6 @@
 
 **Tests.** `TestADuplicateIsFoundInAFloodOfLateSpans` in `internal/edge/dedup` now makes a real flood, and fails without the fix. The other tests of `merged_test.go` cover files that come, go or break, and a disk that is full or fails.
 `TestAClockThatStandsStillCostsBoundedReads` had asserted the budget and its doubt. It now asserts that each file is read once, and that nothing is forgotten.
-It also takes the place of `TestLateSpansThatWereNotLookedForEverywhereAreMarked` in `internal/edge/leader`, as no such spans are left.
+It is looser in one way: the first look-up may now cost two reads for each file, where it had a fixed bound.
+`TestLateSpansThatWereNotLookedForEverywhereAreMarked` in `internal/edge/leader` is gone with the budget. `TestNoTroubleOfTheScratchDiskChangesAVerdictOnOldFiles` shows that no file is skipped without a merge either,
+and `TestSpansThatAShardCouldNotLookForAreMarked` in `internal/edge/leader` guards the mark for the one doubt that is left, a lost file.

@@ -7,6 +7,7 @@ import (
 
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/shard"
 )
 
 func minutes(n int) int64 { return int64(n) * int64(time.Minute) }
@@ -55,6 +56,16 @@ func TestFingerprintsThatDataWaitsForLeaveOthersToMakeRoom(t *testing.T) {
 	snap.Last().Crowded, snap.Last().UnknownLength = 100, []position.UnknownLength{{Since: minutes(1)}}
 	if gone := newCommit(schedule, snap, nil, nil, nil).forget; len(gone) != 1 || gone[0].Window < minutes(16) {
 		t.Errorf("%+v go", gone)
+	}
+}
+
+func TestSpansThatAShardCouldNotLookForAreMarked(t *testing.T) {
+	for _, blind := range []bool{true, false} {
+		snap := remembering(2500, 1)
+		got := newCommit(schedule, snap, []shard.Result{{}, {Blind: blind}}, nil, nil).marks.Forgotten
+		if got.IsZero() == blind || blind && got.UnixNano() != schedule.End(snap.State.Next) {
+			t.Errorf("with a file lost (%v), it has forgotten up to %v", blind, got)
+		}
 	}
 }
 
