@@ -89,6 +89,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 		DropKeys: env.Config.DropKeys, Dimensions: env.Config.Dimensions,
 		Memory: requests, Allow: guard.Allow, OnBusy: e.Refused, Sampled: e.real.Sampled, OnStored: e.OnStored,
 	}, startingSink{e, sync.OnceFunc(func() { e.awaitReady(ctx) })})
+	e.followDroppedKeys(ctx, g, door)
 	mux := env.Routes(func(ctx context.Context) error {
 		if stopping.Err() != nil {
 			return errStopping

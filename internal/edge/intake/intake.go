@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -88,21 +89,23 @@ type Request struct {
 
 // Server takes requests for one Sink.
 type Server struct {
-	cfg    Config
-	sink   Sink
-	parser *record.Parser
-	budget *budget
+	cfg      Config
+	sink     Sink
+	budget   *budget
+	dropping atomic.Pointer[dropping]
 
 	spans, profiles *queue
 }
 
 // New returns a server. Its GRPC and Handler share one memory budget.
 func New(cfg Config, sink Sink) *Server {
-	return &Server{
-		cfg: cfg, sink: sink, parser: record.NewParser(cfg.DropKeys, cfg.Dimensions...),
+	s := &Server{
+		cfg: cfg, sink: sink,
 		budget: &budget{account: cfg.Memory, now: time.Now},
 		spans:  newQueue(background.Cores() + 1), profiles: newQueue(background.Cores() / 2),
 	}
+	s.DropAlso(nil)
+	return s
 }
 
 // call is one request on its way through the server.
@@ -112,8 +115,8 @@ type call struct {
 	encoding Encoding
 	wire     []byte // the body as it came, or as plain protobuf if it was JSON or had to be changed
 	sent     int    // its size as it came
-	dropKeys []string
-	ignored  int // profiles of other things than CPU
+	*dropping
+	ignored int // profiles of other things than CPU
 
 	unread  body  // zero once it is read
 	readErr error // of that
@@ -147,7 +150,7 @@ func (s *Server) allowed(authorization string, state *tls.ConnectionState) error
 
 // open starts a request that holds so many bytes before it has a body. Unless it fails, the call must be released.
 func (s *Server) open(bytes int) (*call, error) {
-	c := &call{lease: lease{budget: s.budget}, dropKeys: s.cfg.DropKeys}
+	c := &call{lease: lease{budget: s.budget}, dropping: s.dropping.Load()}
 	return c, s.noteBusy(c.charge(bytes))
 }
 
@@ -240,7 +243,7 @@ func (c *call) decode(decode decoder) (*record.Batch, error) {
 }
 
 func (s *Server) protobufTraces(c *call, body []byte) (*record.Batch, error) {
-	b, err := s.parser.Encoded(body, c.charge, s.sink.Encode)
+	b, err := c.parser.Encoded(body, c.charge, s.sink.Encode)
 	switch {
 	case errors.Is(err, errBusy):
 		return nil, err
