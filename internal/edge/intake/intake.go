@@ -102,7 +102,7 @@ func New(cfg Config, sink Sink) *Server {
 	s := &Server{
 		cfg: cfg, sink: sink,
 		budget: &budget{account: cfg.Memory, now: time.Now},
-		spans:  newQueue(background.Cores() + 1), profiles: newQueue(background.Cores() / 2),
+		spans:  newQueue(background.Cores() + 1), profiles: newQueue(profilePlaces(background.Cores(), cfg.Memory)),
 	}
 	s.DropAlso(nil)
 	return s

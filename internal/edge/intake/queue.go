@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"tracefold/internal/base/memory"
 )
 
 const (
@@ -26,6 +28,13 @@ type queue struct {
 }
 
 func newQueue(places int) *queue { return &queue{places: make(chan struct{}, max(places, 1))} }
+
+// profilePlaces is how many requests of profiles are decoded at once. A profile at the limits takes over 100 MB while it is read,
+// so a node with many cores and little memory has a place for about each 256 MiB of memory_bytes, of which requests have an eighth.
+func profilePlaces(cores int, requests *memory.Account) int {
+	const each = 30 << 20
+	return int(min(int64(cores/2), max(requests.Sure()/each, 2)))
+}
 
 // tooLong reports whether a new request would wait for more than mostWait.
 func (q *queue) tooLong() bool {
