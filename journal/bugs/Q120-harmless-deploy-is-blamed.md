@@ -21,4 +21,4 @@ A value yields to a version only if that fails at least two thirds as often. Att
 
 A deploy that reaches every request in the very window in which an outage begins is still named, as [the journal](../comparing-with-the-others.md) explains.
 
-**Tests.** `TestADeployIsNotBlamedForTroubleThatItDidNotBring`, `TestTheCauseThatSaysMostIsNamedDuringDeploys` and `TestARolloutThatFailsAndIsSlowIsOneChange` in `internal/center/analysis` failed before.
+**Tests.** `TestADeployIsNotBlamedForTroubleThatItDidNotBring` and `TestTheCauseThatSaysMostIsNamedDuringDeploys` in `internal/center/analysis` failed before. `TestARolloutThatFailsAndIsSlowIsOneChange` was not seen to fail; that duplicate showed only on real processes.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/net/http/httpguts"
 )
 
@@ -17,8 +18,22 @@ type SignIn struct {
 	OIDC  *OIDC  `yaml:"oidc,omitempty"`
 	Proxy *Proxy `yaml:"proxy,omitempty"`
 	// Each entry is a user's address or name, or begins with one of the prefixes below, or is Everyone.
-	Viewers       []string `yaml:"viewers,omitempty"`
-	Investigators []string `yaml:"investigators,omitempty"`
+	Viewers       People `yaml:"viewers,omitempty"`
+	Investigators People `yaml:"investigators,omitempty"`
+}
+
+// People is a list of viewers or of investigators.
+type People []string
+
+// UnmarshalYAML reads the list. YAML takes an entry with a space after its colon, such as `group: sre`, for a map.
+// Such an entry is kept as it was typed, so that the check of entries can say what is wrong with it.
+func (p *People) UnmarshalYAML(list *yaml.Node) error {
+	for _, entry := range list.Content {
+		if entry.Kind == yaml.MappingNode && len(entry.Content) == 2 {
+			*entry = yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: entry.Content[0].Value + ": " + entry.Content[1].Value}
+		}
+	}
+	return list.Decode((*[]string)(p))
 }
 
 // The forms of an entry in the lists of viewers and investigators.

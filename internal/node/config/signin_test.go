@@ -27,6 +27,7 @@ func TestMistakesInSignInAreNamed(t *testing.T) {
 		listing("'*@example.net'"):        "domain:example.net",
 		listing("'domain:@example.net'"):  "write a domain",
 		listing("'group: sre'"):           "right after the colon",
+		listing("group: sre"):             "right after the colon",
 		listing("sre"):                    "group:NAME",
 		listing("a@b.c d@b.c"):            "put a comma",
 		listing("'a@b.c, d@b.c'"):         "put a comma",
