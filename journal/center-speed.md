@@ -47,7 +47,7 @@ On one core, a span of the reference minute took 6.3 µs, where the release took
 | Leave the guide of a bare model uncompressed | About 8% of `regenerate`, by its profile |
 
 **One core regenerates 190,000 spans a second, against the release's 490,000 and a target of a million.** The release lost more than that in writing JSON, so an export is quicker all the same.
-[Performance](../docs/reference/performance.md#files) has the times. The first 4 GB of a whole reference model took 25 s against 32, before values were decoded on the other cores too: making its guide and decoding its values come first.
+[The figures of release 2416ff7](release-2416ff7-figures.md#files) have the times. The first 4 GB of a whole reference model took 25 s against 32, before values were decoded on the other cores too: making its guide and decoding its values come first.
 Next we would write JSON on the other cores too, and try the repair only on blocks that need it.
 
 `fit` found a file's requests, converted them and read them in turn, which was 70% of its time. Those now overlap, and ranges are merged on all cores.

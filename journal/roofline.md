@@ -4,7 +4,7 @@
 
 [Tuning](edge-speed.md) had stopped at a flat profile and about 8,700 ns of an edge's CPU a span. Flat is not near the limit, so we wrote a kernel for each stage, gave each a budget,
 and rebuilt the stages. The aim was 3,300 ns. **A first attempt at each stage reached 6,700 on the reference workload, and [a second](#the-second-attempt) 4,900.**
-[Performance](../docs/reference/performance.md#release-2416ff7-on-one-machine) has the runs. This entry ties together those of the stages.
+[The figures of release 2416ff7](release-2416ff7-figures.md) have the runs. This entry ties together those of the stages.
 
 ## The limits
 
