@@ -17,7 +17,8 @@ That server does not end a request when its client hangs up, so each append comp
 Ending the request instead would fail a client that closes its own direction and waits for the answer. Such a client does pass for one that has left, which matters only while probes take over 250 ms and nobody else is answered.
 
 With all senders on one of four slow edges, the mark also began only about 11 s late. The idle edges heard of the senders a poll after the leader did, and etcd's slow syncs put polls seconds apart.
-The leader now tells them in the same poll, and what it said holds until the next. In two runs the mark then began 5 and 7 s late. Only letting it hold longer changed nothing in three runs.
+The leader now tells them in the same poll. In two runs the mark then began 5 and 7 s late.
+Those runs also let the leader's word hold for 15 s in place of 2, which by itself had changed nothing in three runs. That was undone, since a leader that died would then cause a false mark. The delay was not measured again.
 
 **Cost.** The first seconds of such a time are not marked, since senders must first be seen to keep giving up. The mark also comes if the region stored every request that timed out. The duplicate horizon does not run in that time, as in any outage.
 A request whose sender leaves before intake has parsed it is not counted as given up.

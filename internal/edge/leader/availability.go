@@ -94,11 +94,11 @@ func (w *AvailabilityLog) GaveUp(waited time.Duration) {
 	g.patience, g.last, g.until = max(waited, leastPatience), now, now.Add(min(now.Sub(g.first), Silence))
 }
 
-// Hear takes what the leader knows of the region's senders. That holds until its next poll, which slow disks can put off.
+// Hear takes what the leader knows of the region's senders.
 func (w *AvailabilityLog) Hear(p Poll) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.elsewhere = impatience{patience: p.Patience, until: time.Now().Add(Silence)}
+	w.elsewhere = impatience{patience: p.Patience, until: time.Now().Add(2 * position.Every)}
 }
 
 // Probed notes that an empty append has just completed. It stands in for a sender's, so it shows nothing if senders would not have waited so long.

@@ -34,9 +34,8 @@ func TestAProbeCountsOnlyIfSendersWouldHaveWaitedForIt(t *testing.T) {
 		"and one has been answered":     {func(w *AvailabilityLog) { keepGivingUp(w, patience); w.Stored() }, slow, true},
 		"they give up on another node":  {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}) }, slow, false},
 		"which is the only slow one":    {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}) }, quick, true},
-		"as a slow leader has said":     {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}); time.Sleep(3 * time.Second) }, slow, false},
 		"but no longer says":            {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}); w.Hear(Poll{}) }, slow, true},
-		"as a leader said that is gone": {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}); time.Sleep(Silence) }, slow, true},
+		"as a leader said that is gone": {func(w *AvailabilityLog) { w.Hear(Poll{Patience: patience}); time.Sleep(3 * time.Second) }, slow, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := NewAvailabilityLog(time.Now)
