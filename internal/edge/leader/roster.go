@@ -183,7 +183,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			c.silent++
 		}
 		if n.usable() {
-			if n.report.Load.Percent > c.load.Percent {
+			if n.report.Load.Percent > c.load.Percent || c.load.Node == "" {
 				c.load = n.report.Load
 			}
 			if n.answered {

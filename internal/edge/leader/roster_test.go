@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tracefold/internal/edge/position"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 )
@@ -46,5 +47,22 @@ func TestANodeThatAnswersButHearsNoCutsLosesItsPartitions(t *testing.T) {
 		pass(10, []string{"sound"}, "deaf", "sound")
 		pass(5, []string{"sound"}, "sound")
 		pass(1, []string{"deaf", "sound"}, "deaf", "sound")
+	})
+}
+
+func TestAnIdleRegionStillHasALoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &roster{
+			peer: peer.New(peer.NewMem().Host("n"), nil), starts: map[string][]time.Time{},
+			cluster: coord.NewMem(1).Join(t.Context(), coord.Member{Name: "n", ID: "n", Addr: "n"}),
+		}
+		idle := position.Load{Of: "memory", Node: "n"}
+		ServeReports(r.peer, func(Poll) Report { return Report{Load: idle} })
+		if err := r.peer.Start(t.Context(), "n"); err != nil {
+			t.Fatal(err)
+		}
+		if got := r.poll(t.Context(), time.Now(), 0).load; got != idle {
+			t.Errorf("the load is %+v", got)
+		}
 	})
 }
