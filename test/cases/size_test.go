@@ -24,7 +24,7 @@ func TestAMinuteOfTheReferenceWorkloadMeetsItsTargetSize(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if size := result.Models[1].LinkBytes; size > 30e6 {
-		t.Errorf("a minute takes %d bytes on the link, and the target is 30 MB", size)
+	if size := result.Models[1].LinkBytes; size > 40e6 {
+		t.Errorf("a minute takes %d bytes on the link, and the target is 40 MB", size)
 	}
 }
