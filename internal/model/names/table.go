@@ -10,6 +10,7 @@ import (
 	"math"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
@@ -156,6 +157,13 @@ func (t *Table) Again(entry uint32) bool {
 	}
 	t.use(entry)
 	return true
+}
+
+// Prefetch begins to load what Again will need.
+func (t *Table) Prefetch(entry uint32) {
+	prefetch.At(t.Entries, int(entry))
+	prefetch.At(t.Entries, int(entry)+1) // as it may end in the next cache line
+	prefetch.At(t.counts, int(entry))
 }
 
 // Service returns the service of an entry that the window has.

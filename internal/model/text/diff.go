@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -14,16 +15,19 @@ import (
 	"tracefold/internal/model/entropy"
 )
 
-// Section is where one blob lies in a file.
+// Section is one blob, and where it lies in a file.
 type Section struct {
-	Key      string // the same for the same list in every file
-	From, To int
+	Key  string // the same for the same list in every file
+	From int
+	Blob []byte
 }
 
-// File is bytes of any format, some of which are blobs.
+func (s Section) to() int { return s.From + len(s.Blob) }
+
+// File is the blobs in a file of any format, without its other bytes.
 type File struct {
-	Bytes    []byte
-	Sections []Section // must not overlap
+	Size     int
+	Sections []Section // in order, and they must not overlap
 }
 
 var (
@@ -56,7 +60,7 @@ func (f File) blob(i int) []byte {
 	if i < 0 {
 		return nil
 	}
-	return f.Bytes[f.Sections[i].From:f.Sections[i].To]
+	return f.Sections[i].Blob
 }
 
 // change is how one blob differs from the base's.
@@ -94,7 +98,7 @@ func Diff(old, file File) ([]byte, error) {
 		for j := range parts[i] {
 			c := &parts[i][j]
 			had, err := before.decode(old.blob(c.base))
-			has, err2 := after.decode(file.Bytes[c.From:c.To])
+			has, err2 := after.decode(c.Blob)
 			if err = cmp.Or(err, err2); err != nil {
 				return err
 			}
@@ -108,7 +112,7 @@ func Diff(old, file File) ([]byte, error) {
 	common, places := commonNames(parts)
 	blocks, starts := make([][]byte, len(parts)), make([]int, len(parts)+1)
 	for i, part := range parts {
-		starts[i+1] = part[len(part)-1].To
+		starts[i+1] = part[len(part)-1].to()
 	}
 	_ = inParallel(len(parts), func(i int) error {
 		blocks[i] = writePart(parts[i], starts[i], places)
@@ -118,25 +122,36 @@ func Diff(old, file File) ([]byte, error) {
 	for i := range parts {
 		diff = binary.AppendUvarint(codec.AppendBytes(diff, blocks[i]), uint64(starts[i+1]-starts[i]))
 	}
-	return binary.AppendUvarint(diff, uint64(len(file.Bytes)-starts[len(parts)])), nil
+	return binary.AppendUvarint(diff, uint64(file.Size-starts[len(parts)])), nil
 }
 
-// Rest returns the bytes that are not in blobs, which a diff leaves out.
-func (f File) Rest() []byte {
-	size := len(f.Bytes)
-	for _, s := range f.Sections {
-		size -= s.To - s.From
+// within returns the sections that begin in a stretch of the file.
+func (f File) within(from, size int) []Section {
+	at := func(offset int) int {
+		return sort.Search(len(f.Sections), func(i int) bool { return f.Sections[i].From >= offset })
 	}
-	rest, at := make([]byte, 0, size), 0
-	for _, s := range f.inOrder() {
-		rest = append(rest, f.Bytes[at:s.From]...)
-		at = s.To
-	}
-	return append(rest, f.Bytes[at:]...)
+	return f.Sections[at(from):at(from+size)]
 }
 
-func (f File) inOrder() []Section {
-	return slices.SortedFunc(slices.Values(f.Sections), func(a, b Section) int { return cmp.Or(a.From-b.From, a.To-b.To) })
+// RestBytes returns the length of the Rest of a stretch.
+func (f File) RestBytes(from, size int) int {
+	for _, s := range f.within(from, size) {
+		size -= len(s.Blob)
+	}
+	return size
+}
+
+// Rest returns the bytes of a stretch of the file that are not in blobs, which a diff leaves out. No blob may cross its ends.
+func (f File) Rest(from int, stretch []byte) []byte {
+	sections := f.within(from, len(stretch))
+	if len(sections) == 0 {
+		return stretch
+	}
+	rest, at := make([]byte, 0, f.RestBytes(from, len(stretch))), 0
+	for _, s := range sections {
+		rest, at = append(rest, stretch[at:s.From-from]...), s.to()-from
+	}
+	return append(rest, stretch[at:]...)
 }
 
 // plan pairs file's blobs with old's, and splits them into parts of about equal size.
@@ -146,15 +161,15 @@ func plan(old, file File) (parts [][]change) {
 		sections[s.Key] = i + 1
 	}
 	for _, s := range file.Sections {
-		total += s.To - s.From
+		total += len(s.Blob)
 	}
 	room := 0
-	for _, s := range file.inOrder() {
+	for _, s := range file.Sections {
 		if room <= 0 {
 			parts = append(parts, nil)
 			room = max(total/maxParts+1, partBytes)
 		}
-		room -= s.To - s.From
+		room -= len(s.Blob)
 		parts[len(parts)-1] = append(parts[len(parts)-1], change{Section: s, base: sections[s.Key] - 1})
 	}
 	return parts
@@ -214,7 +229,7 @@ func writePart(part []change, at int, places []int32) []byte {
 		w.Uint(colGap, uint64(c.From-at))
 		w.Int(colBase, int64(c.base-lastBase))
 		c.write(w, places)
-		at, lastBase = c.To, c.base
+		at, lastBase = c.to(), c.base
 	}
 	return w.Finish(nil)
 }

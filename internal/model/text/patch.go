@@ -44,6 +44,9 @@ func (d *Draft) Fill(offset int, b []byte) {
 // check the whole file: it is wrong if old is another file than Diff's, or if this build
 // compresses names to other bytes than the build that made the file.
 func Patch(old File, diff []byte, restBytes int) (*Draft, error) {
+	if len(diff) == 0 { // the Rest is all of the file
+		return &Draft{make([]byte, restBytes), []gap{{size: restBytes}}}, nil
+	}
 	r := codec.NewReader(diff)
 	common, err := Decode(r.Bytes())
 	type part struct {
@@ -57,7 +60,7 @@ func Patch(old File, diff []byte, restBytes int) (*Draft, error) {
 	}
 	size := end + min(r.Uvarint(), maxFile)
 	// No real diff is this much smaller than its file, so damage cannot ask for much memory.
-	if size > uint64(min(maxFile, 4*len(old.Bytes)+1000*len(diff)+restBytes)) {
+	if size > uint64(min(maxFile, 4*old.Size+1000*len(diff)+restBytes)) {
 		r.Fail("a diff of too large a file")
 	}
 	if err = cmp.Or(err, r.Err()); err != nil {

@@ -36,21 +36,29 @@ func list(r *rand.Rand, service string, share float64) (names []string) {
 	return names
 }
 
-func fileOf(lists map[string][]string) (f File) {
+// whole is a File with all its bytes.
+type whole struct {
+	File
+	Bytes []byte
+}
+
+func (f whole) Rest() []byte { return f.File.Rest(0, f.Bytes) }
+
+func fileOf(lists map[string][]string) (f whole) {
 	for key, names := range lists {
 		f.Bytes = append(f.Bytes, "other bytes"...)
 		from := len(f.Bytes)
 		f.Bytes = Append(f.Bytes, names)
-		f.Sections = append(f.Sections, Section{key, from, len(f.Bytes)})
+		f.Sections = append(f.Sections, Section{key, from, f.Bytes[from:]})
 	}
 	f.Bytes = append(f.Bytes, "the end"...)
-	slices.Reverse(f.Sections)
+	f.Size = len(f.Bytes)
 	return f
 }
 
 // patch fills in the rest backwards, in small pieces.
-func patch(old File, diff, rest []byte) ([]byte, error) {
-	d, err := Patch(old, diff, len(rest))
+func patch(old whole, diff, rest []byte) ([]byte, error) {
+	d, err := Patch(old.File, diff, len(rest))
 	if err != nil {
 		return nil, err
 	}
@@ -60,9 +68,9 @@ func patch(old File, diff, rest []byte) ([]byte, error) {
 	return d.Bytes, nil
 }
 
-func roundTrip(t *testing.T, old, file File) (diff []byte) {
+func roundTrip(t *testing.T, old, file whole) (diff []byte) {
 	t.Helper()
-	diff, err := Diff(old, file)
+	diff, err := Diff(old.File, file.File)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,7 +95,7 @@ func TestANameThatManyListsGainCrossesOnce(t *testing.T) {
 		lists[fmt.Sprint(i)] = names[i:]
 	}
 	file := fileOf(lists)
-	if diff := roundTrip(t, File{}, file); len(diff) > len(file.Bytes)/50 || len(plan(File{}, file)) < 2 {
+	if diff := roundTrip(t, whole{}, file); len(diff) > len(file.Bytes)/50 || len(plan(File{}, file.File)) < 2 {
 		t.Errorf("a file of %d bytes takes %d", len(file.Bytes), len(diff))
 	}
 }
@@ -95,7 +103,7 @@ func TestANameThatManyListsGainCrossesOnce(t *testing.T) {
 func TestPatchRebuildsAnyFile(t *testing.T) {
 	for seed := range uint64(30) {
 		r := rand.New(rand.NewPCG(seed, 3))
-		var files [2]File
+		var files [2]whole
 		for i := range files {
 			lists := map[string][]string{}
 			for range r.IntN(5) {
@@ -117,7 +125,7 @@ func TestPatchRefusesAnotherBase(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 4))
 	old, file := fileOf(map[string][]string{"a": list(r, "a", 0.9)}), fileOf(map[string][]string{"a": list(r, "a", 0.5)})
 	diff := roundTrip(t, old, file)
-	for _, other := range []File{{}, fileOf(map[string][]string{"a": list(r, "a", 1)})} {
+	for _, other := range []whole{{}, fileOf(map[string][]string{"a": list(r, "a", 1)})} {
 		if got, err := patch(other, diff, file.Rest()); !errors.Is(err, codec.ErrCorrupt) && (err != nil || bytes.Equal(got, file.Bytes)) {
 			t.Errorf("got %v", err)
 		}
@@ -140,7 +148,7 @@ func FuzzPatch(f *testing.F) {
 	r := rand.New(rand.NewPCG(1, 6))
 	old := fileOf(map[string][]string{"a": list(r, "a", 0.02)})
 	file := fileOf(map[string][]string{"a": list(r, "a", 0.02)})
-	diff, _ := Diff(old, file)
+	diff, _ := Diff(old.File, file.File)
 	f.Add(diff)
 	f.Fuzz(func(t *testing.T, diff []byte) {
 		if _, err := patch(old, diff, file.Rest()); err != nil && !errors.Is(err, codec.ErrCorrupt) {
