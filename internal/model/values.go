@@ -3,16 +3,17 @@ package model
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync/atomic"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/legacy/attrs"
 	"tracefold/internal/model/names"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/text"
-	"tracefold/internal/model/trait"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
@@ -44,7 +45,7 @@ func (m *Merger) offerValues() {
 	m.encoded = values.Encode(counted)
 	for i, price := range m.encoded.Prices(counted) {
 		o := m.offers[m.order[i].hash]
-		o.attrs, o.words = price.Bytes, price.Words
+		o.attrs, o.words, o.derived = price.Bytes, price.Words, price.Derived
 	}
 }
 
@@ -65,24 +66,28 @@ func (m *Merger) encodeValues(p *plan) (_ values.Encoded, counted []*values.Coun
 		}
 		counted = append(counted, c)
 	}
+	e := m.encoded
 	if changed {
-		return values.Encode(counted), counted
+		e = values.Encode(counted)
 	}
-	return m.encoded, counted
+	if p.wholeTrees {
+		e = e.LeaveOutDerived()
+	}
+	return e, counted
 }
 
 // Values returns the service's attributes: a *values.Table, or an *attrs.Table in a model of version 2.
 // It numbers rows as Rows does.
 func (s *Service) Values() (values.Reader, error) {
-	return s.values.get(&s.model.spares, func(held *atomic.Int64) (values.Reader, error) {
-		held.Add(valuesExpansion * s.attrBlob.size)
-		return s.decodeValues()
+	return s.values.get(&s.model.spares, func(bytes *atomic.Int64) (values.Reader, error) {
+		bytes.Add(valuesExpansion * s.attrBlob.size)
+		return s.decodeValues(bytes)
 	})
 }
 
 const valuesExpansion = 40 // from encoded bytes to memory
 
-// words returns those of the service's shelf.
+// words returns those of the service's service range.
 func (s *Service) words() (*values.Words, error) {
 	m := s.model
 	return s.serviceRange.words.get(&m.spares, func(held *atomic.Int64) (*values.Words, error) {
@@ -96,20 +101,45 @@ func (s *Service) words() (*values.Words, error) {
 	})
 }
 
-func (s *Service) decodeValues() (values.Reader, error) {
-	m := s.model
+// valueBlock returns the service's encoded attributes, and the words that they use.
+func (s *Service) valueBlock() ([]byte, *values.Words, error) {
 	words, err := s.words()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	b, err := m.load(s.attrBlob)
+	b, err := s.model.load(s.attrBlob)
+	return slices.Concat(s.layout, b), words, err
+}
+
+// decodeShipped decodes the service's attributes from the model alone. That may give values.ErrLeftOut.
+func (s *Service) decodeShipped() (values.Reader, error) {
+	return s.decodeWith(func([]byte) ([]byte, error) { return nil, values.ErrLeftOut })
+}
+
+// decodeValues takes any counts that follow from the trees from the query index, and adds their memory to bytes.
+func (s *Service) decodeValues(bytes *atomic.Int64) (values.Reader, error) {
+	return s.decodeWith(func(block []byte) ([]byte, error) {
+		derived, err := s.arranged(arrangedCounts, bytes)
+		bytes.Add(valuesExpansion * int64(len(derived)))
+		return values.Restore(block, derived), err
+	})
+}
+
+func (s *Service) decodeWith(restore func(block []byte) ([]byte, error)) (values.Reader, error) {
+	m := s.model
+	block, words, err := s.valueBlock()
 	if err != nil {
 		return nil, err
 	}
 	if m.old {
-		return attrs.Decode(b, words, m.usage)
+		return attrs.Decode(block, words, m.usage)
 	}
-	table, err := values.Decode(slices.Concat(s.layout, b), m.HasTimelines(), words, m.usage)
+	table, err := values.Decode(block, m.HasTimelines(), words, m.usage)
+	if errors.Is(err, values.ErrLeftOut) {
+		if block, err = restore(block); err == nil {
+			table, err = values.Decode(block, true, words, m.usage)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -149,43 +179,46 @@ func CountBands(counts []uint32, g *group.Group, c *group.Cell, layout *values.L
 	}
 }
 
-// placer gives each span its ordinal, group after group. That takes all groups, so the guide keeps the result.
+// placer gives each span its ordinal, group after group. That takes all groups, so the query index keeps the result.
 type placer struct {
-	services map[*Service]*placed
-	rows     []placedRow
-	scopes   trait.Scopes
+	services   map[*Service]*placed
+	rows       []placedRow
+	sets       shared.Sets
+	renumbered []shared.Set // scratch
+	steps      uint32       // of a window
 }
 
-// seats is how many spans some groups' paths have in each band.
+// recipients is how many spans some groups' paths have in each band.
 type seats struct {
 	paths   []placedPath
 	counts  []uint32
 	callers []values.Caller // scratch
 	windows []int64         // likewise
-	scoped
+	occupier
 }
 
 type placed struct {
 	*values.Layout
-	next   []uint32        // by values.Layout.FirstBand
-	scopes [][]trait.Scope // likewise, and by ordinal
+	next      []uint32            // by values.Layout.FirstBand
+	occupants [][]values.Occupant // by class
 }
 
 // placedRow has all that is needed of a row in one place.
 type placedRow struct {
 	*placed
+	service uint32                      // its FirstRow
 	caller  values.Caller               // that it is
 	classes [span.StatusError + 2]int32 // those of each status begin here
 }
 
 type placedPath struct {
 	*placed
-	class, from, to int  // its counts
-	scoped          bool // its spans have scopes
+	class, from, to int // its counts
+
 }
 
 func newPlacer(g graph) (*placer, error) {
-	p := &placer{services: map[*Service]*placed{}, rows: make([]placedRow, len(g.rows))}
+	p := &placer{steps: group.Steps(g.summary.Window), services: map[*Service]*placed{}, rows: make([]placedRow, len(g.rows))}
 	for n, s := range g.owners {
 		if uint32(n) == s.FirstRow {
 			layout, err := values.DecodeLayout(s.layout, g.HasTimelines())
@@ -195,6 +228,7 @@ func newPlacer(g graph) (*placer, error) {
 			p.services[s] = &placed{Layout: layout, next: make([]uint32, layout.AllBands())}
 		}
 		row := &p.rows[n]
+		row.service = s.FirstRow
 		row.placed, row.caller = p.services[s], values.CallerOf(g.rows[n].Op.ServiceHash, g.rows[n].Hash)
 		for status := range span.StatusError + 1 {
 			from, to := row.Classes(n-int(s.FirstRow), status)

@@ -19,13 +19,13 @@ type Sitter struct {
 // Tuples is what a ValueSet holds. It keeps no Table alive.
 type Tuples [][]int32
 
-// Tuples returns what the set holds.
+// Tuples returns what the value set holds.
 func (h *ValueSet) Tuples() Tuples { return h.tuples }
 
-// ValueSet returns the set of a class that held some tuples.
-func (t *Table) ValueSet(class int, cards Tuples) *ValueSet {
+// ValueSet returns the ValueSet of a class that held some tuples.
+func (t *Table) ValueSet(class int, tuples Tuples) *ValueSet {
 	h := t.Assign(class, nil, nil, nil)
-	h.tuples = cards
+	h.tuples = tuples
 	return h
 }
 
@@ -181,11 +181,11 @@ func (c *Class) columns(fn func(column int)) {
 
 func stockKey(lot, value uint32) uint64 { return uint64(lot)<<32 | uint64(value) }
 
-func (s *seeker) quotaKey(pile uint16) uint64 {
-	return uint64(s.lot)<<32 | uint64(pile)<<16 | uint64(s.band)
+func (s *seeker) quotaKey(subset uint16) uint64 {
+	return uint64(s.lot)<<32 | uint64(subset)<<16 | uint64(s.band)
 }
 
-// collect puts the cards of a market's wishes in stocks, and returns each tree's seekers.
+// collect puts the tuples of a market's wishes in stocks, and returns each tree's seekers.
 func (x *trader) collect(m *market) (trees [][]int32) {
 	for i := range x.numbers {
 		x.numbers[i].Reset(1 << 10)
@@ -194,23 +194,23 @@ func (x *trader) collect(m *market) (trees [][]int32) {
 	places, from := make([]int32, len(m.wishes)), 0
 	for i, w := range m.wishes {
 		h := &x.holdings[w.holding]
-		s, pile := seeker{holding: w.holding, band: h.band}, uint16(0)
+		s, subset := seeker{holding: w.holding, band: h.band}, uint16(0)
 		var hash uint64
 		if f := h.factor; f == nil {
 			hash = m.fixed[w.at]
 		} else if s.tuple, hash = *h.tuple, h.table.columns[f.columns[w.at]].hashes[f.tuple(int(*h.tuple))[w.at]]; f.quotas != nil {
-			pile = h.table.causesOf(f, int(s.tuple))
+			subset = h.table.causesOf(f, int(s.tuple))
 		}
 		value := x.numbers[ofValues].Add(hash, uint32(len(x.uses)+1)) - 1
 		s.lot = x.numbers[ofLots].Add(uint64(h.pool), uint32(len(x.lots)+1)) - 1
-		quota := x.numbers[ofQuotas].Add(s.quotaKey(pile), uint32(len(x.quotas)))
+		quota := x.numbers[ofQuotas].Add(s.quotaKey(subset), uint32(len(x.quotas)))
 		x.uses, x.lots, x.quotas = reuse.Extend(x.uses, int(value)+1), reuse.Extend(x.lots, int(s.lot)+1), reuse.Extend(x.quotas, int(quota)+1)
 		at := x.numbers[ofStocks].Add(stockKey(s.lot, value), uint32(len(x.stocks)))
-		for ; int(at) < len(x.stocks) && x.stocks[at].subset != pile; at = x.stocks[at].next {
+		for ; int(at) < len(x.stocks) && x.stocks[at].subset != subset; at = x.stocks[at].next {
 			x.stocks[at].next = cmp.Or(x.stocks[at].next, uint32(len(x.stocks)))
 		}
 		if int(at) == len(x.stocks) {
-			x.stocks, x.lots[s.lot].stocks = append(x.stocks, stock{value: value, subset: pile}), append(x.lots[s.lot].stocks, at)
+			x.stocks, x.lots[s.lot].stocks = append(x.stocks, stock{value: value, subset: subset}), append(x.lots[s.lot].stocks, at)
 		}
 		s.under, x.stocks[at].top = x.stocks[at].top, int32(i)
 		x.stocks[at].left++

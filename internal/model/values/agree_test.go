@@ -10,17 +10,17 @@ import (
 	"tracefold/internal/tools/workload"
 )
 
-func TestASmallModelWithoutTraits(t *testing.T) {
-	noTraits, asSmall = true, true
-	defer func() { noTraits, asSmall = false, false }()
+func TestASmallModelWithoutSharedValues(t *testing.T) {
+	noShared, asSmall = true, true
+	defer func() { noShared, asSmall = false, false }()
 	t.Run("the spans of a trace agree", theSpansOfATraceAgree)
 	t.Run("a search finds a tenant's traces whole", aSearchFindsATenantsTraces)
 	keepsItsCounts(t)
 }
 
-func TestALargeModelWithoutTraits(t *testing.T) {
-	noTraits = true
-	defer func() { noTraits = false }()
+func TestALargeModelWithoutSharedValues(t *testing.T) {
+	noShared = true
+	defer func() { noShared = false }()
 	keepsItsCounts(t)
 }
 
@@ -33,9 +33,9 @@ func keepsItsCounts(t *testing.T) {
 func theSpansOfATraceAgree(t *testing.T) {
 	_, sent := generate(workload.Config{Seed: 5, SpansPerSecond: 500, Variant: workload.Incident, Services: 30})
 	f := fit(t, sent, fitOptions{shards: 2})
-	dealt := f.export()
-	wantExact(t, f, sent, dealt)
-	if tenant, pod := agreement(dealt, "tenant.id", false), agreement(dealt, "k8s.pod.name", true); tenant < 0.9 || pod < 0.85 {
+	assigned := f.export()
+	wantExact(t, f, sent, assigned)
+	if tenant, pod := agreement(assigned, "tenant.id", false), agreement(assigned, "k8s.pod.name", true); tenant < 0.9 || pod < 0.85 {
 		t.Errorf("%.3f of the spans have their parent's tenant, and %.3f its pod", tenant, pod)
 	}
 }

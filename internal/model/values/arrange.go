@@ -3,96 +3,218 @@ package values
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math/bits"
 	"slices"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
-	"tracefold/internal/model/trait"
 )
 
-// order is the card of each place of a factor, band by band, where traits have decided it. Each takes as few bytes as the last card does.
-type order []byte
+// order is the tuple of each place of a factor, band by band. Each takes as few bytes as the last tuple does.
+// An empty one says that the trees have all of the factor's values, so that each span's tuple is read from its tree.
+type order = []byte
 
 func (f *factor) tupleBytes() int { return (bits.Len(uint(len(f.counts)-1)) + 7) / 8 }
 
-func (f *factor) tupleOf(o order, place uint32) (card int32) {
+func (f *factor) tupleOf(o order, place uint32) (tuple int32) {
 	size := f.tupleBytes()
 	for i, b := range o[int(place)*size:][:size] {
-		card |= int32(b) << (8 * i)
+		tuple |= int32(b) << (8 * i)
 	}
-	return card
+	return tuple
 }
 
-// Arranged returns a Table that deals by what Arrange returned.
+// Arranged returns a Table that assigns by what Arrange returned.
 func (t *Table) Arranged(arrangement []byte) (*Table, error) {
 	arranged, in := *t, codec.NewReader(arrangement)
 	arranged.orders = map[*factor]order{}
 	for in.Len() > 0 {
-		class, at, cards := in.Uvarint(), in.Uvarint(), in.Bytes()
+		class, at, tuples := in.Uvarint(), in.Uvarint(), in.Bytes()
 		if class >= uint64(len(t.classes)) || at >= uint64(len(t.classes[class].factors)) {
-			in.Fail("an order of cards without a factor")
+			in.Fail("an order of tuples without a factor")
 			break
 		}
-		arranged.orders[&t.classes[class].factors[at]] = cards
+		arranged.orders[&t.classes[class].factors[at]] = tuples
 	}
 	return &arranged, in.Err()
 }
 
-// Arrange gives each place a card that has its span's traits, as far as the counts and quotas allow. If the traits are
-// true, that is nearly always. places has each one's scope, by Layout.FirstBand and ordinal. Any may be missing.
-func (t *Table) Arrange(scopes *trait.Scopes, places [][]trait.Scope) (arrangement []byte) {
-	if t.partial { // its cards are not those of the spans that get them
-		return nil
-	}
+// Arrangement is what the center works out from a table and all trees, so that any one tree can be given its values alone.
+type Arrangement struct {
+	Tuples  []byte // for Arranged
+	Aims    []byte // for ReadAims
+	Derived []byte // for Restore
+}
+
+// Arrange finds the factors whose tuples the trees decide. Most of those have only shared values, and need nothing more. In the others,
+// shared values are counted together with a span's own, or by period, or some spans lack them. There it gives each place a tuple.
+//
+// It takes a service's block, which may lack its derived counts, and also returns the table.
+func Arrange(block []byte, byWindow bool, words *Words, trees Trees) (t *Table, all Arrangement, err error) {
 	a := arrangers.Get()
 	defer arrangers.Put(a)
-	a.index(t)
-	for number := range t.classes {
+	defer a.end()
+	if t, err = Decode(block, byWindow, words, nil); errors.Is(err, ErrLeftOut) {
+		t, all.Derived, err = a.derive(block, words, trees)
+	} else if err == nil {
+		a.begin(t, trees.Sets)
+	}
+	if err != nil || t.partial { // its tuples are not those of the spans that get them
+		return t, all, err
+	}
+	a.draws = 0 // so that a model always gets the same query index
+	for number, occupants := range trees.Occupants {
+		const mostFlat = 64 // for each span of a tree. Past that the class is not worth its memory
 		c := &t.classes[number]
-		if !a.readWishes(c, scopes, places[c.before:][:len(c.bands)]) {
+		if !c.varies || int(c.spans()) > mostFlat*len(occupants) {
 			continue
 		}
+		a.turnTo(occupants[:min(len(occupants), int(c.spans()))])
+		a.factors, a.places = a.factors[:0], a.places[:0]
+		put := func(f *factor, assigned []int32) {
+			at := 0
+			for &c.factors[at] != f {
+				at++
+			}
+			all.Tuples = codec.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(all.Tuples, uint64(number)), uint64(at)), a.order(f, assigned))
+		}
 		for i := range c.factors {
-			if f := &c.factors[i]; a.arrange(t, c, f) {
-				size := f.tupleBytes()
-				for _, n := range [...]int{number, i, size * len(a.assigned)} {
-					arrangement = binary.AppendUvarint(arrangement, uint64(n))
-				}
-				for _, card := range a.assigned {
-					arrangement = binary.LittleEndian.AppendUint32(arrangement, uint32(card))[:len(arrangement)+size]
-				}
+			if assigned, final := a.assign(t, c, &c.factors[i]); final {
+				put(&c.factors[i], assigned)
 			}
 		}
+		if a.aim(t, c, a.occupants) {
+			a.findPlaces(c)
+			all.Aims = a.appendAims(binary.AppendUvarint(all.Aims, uint64(number)), a.places)
+		}
+		for _, f := range a.factors {
+			put(f.factor, f.tuples)
+		}
 	}
-	return arrangement
+	return t, all, nil
+}
+
+// assign returns the tuple of each place of a factor, or none if the trees have them all. That is not final
+// if the trees say nothing about the factor, or if it has quotas and so goes to the aimer.
+func (a *arranger) assign(t *Table, c *Class, f *factor) (assigned []int32, final bool) {
+	if a.isShared(c, f) {
+		if f.quotas != nil {
+			a.findSubsets(t, f, a.add(f, len(a.occupants)).subsets)
+		}
+		return nil, f.quotas == nil
+	}
+	led, ok := a.arrange(t, c, f)
+	if !ok || f.quotas == nil {
+		return a.assigned, ok
+	}
+	added := a.add(f, len(a.occupants))
+	added.tuples, added.led = append(added.tuples, a.assigned...), led
+	for i := range added.subsets {
+		added.subsets[i] = uint16(a.subsets[a.assigned[i]])
+	}
+	return nil, false
+}
+
+// order encodes a factor's tuples, given that of each place.
+func (a *arranger) order(f *factor, assigned []int32) order {
+	size := f.tupleBytes()
+	a.encoded = reuse.Resize(a.encoded, size*len(assigned))
+	for i, tuple := range assigned {
+		for j := range size {
+			a.encoded[int(a.places[i].number)*size+j] = byte(tuple >> (8 * j))
+		}
+	}
+	return a.encoded
+}
+
+// isShared reports whether the trees' values make exactly a factor's tuples.
+func (a *arranger) isShared(c *Class, f *factor) bool {
+	if len(a.occupants) != int(c.spans()) || slices.ContainsFunc(f.columns, func(column int) bool { return a.shared>>column&1 == 0 }) {
+		return false
+	}
+	if a.table.derived && f.periods == 0 && f.leading(c.derived) == len(f.columns) {
+		return true
+	}
+	a.counter.room.Reset()
+	counted := a.count(f.columns)
+	return slices.Equal(counted.counts, f.counts) && slices.Equal(counted.values, f.values)
+}
+
+// findSubsets gives each occupant its subset of a factor that isShared.
+func (a *arranger) findSubsets(t *Table, f *factor, subsets []uint16) {
+	clear(subsets)
+	for _, column := range f.columns {
+		for i, v := range a.column(column) {
+			subsets[i] |= t.columns[column].causes[v]
+		}
+	}
+	for p := range f.subsets {
+		a.subsetOf[f.subsets[p].causes] = uint16(p)
+	}
+	for i, causes := range subsets {
+		subsets[i] = a.subsetOf[causes]
+	}
+}
+
+// place is a span of the class at hand. The occupants come first, and then the flat spans.
+type place struct {
+	number uint32 // in an order
+	band   uint8
+	moment Moment
+	sure   bool
+}
+
+func (a *arranger) findPlaces(c *Class) {
+	if len(a.places) > 0 {
+		return
+	}
+	a.firsts, a.free = a.firsts[:0], a.free[:0]
+	for i, first := 0, uint32(0); i < len(c.bands); i++ {
+		a.firsts, a.free, first = append(a.firsts, first), append(a.free, c.bands[i].n), first+c.bands[i].n
+	}
+	o := Occupant{}
+	for i := range int(c.spans()) {
+		if o.Moment, o.Flags = NoMoment, Sure; i < len(a.occupants) {
+			o = a.occupants[i]
+		}
+		for a.free[o.Band] == 0 {
+			o.Band = uint8((int(o.Band) + 1) % len(c.bands))
+		}
+		a.places = append(a.places, place{a.firsts[o.Band], o.Band, o.Moment, o.Flags&Sure != 0})
+		a.firsts[o.Band]++
+		a.free[o.Band]--
+	}
 }
 
 var arrangers reuse.Pool[arranger]
 
 // arranger is the memory of Arrange.
 type arranger struct {
-	numbers reuse.Numbers // by trait: its place in known, plus one
-	known   []fixed
-	traits  []trait.Value
+	treeReader
+	aimer
+	subsetOf [1 << maxCauses]uint16
 
-	// Of the class at hand, by place.
-	wishes [maxColumns][]uint32 // by column: the value, or absent. Empty if no place has one
-	bands  []uint16
+	// Of the class at hand.
+	places       []place
+	firsts, free []uint32 // by band
 
 	// Of the factor at hand.
+	encoded       order
 	assigned      []int32  // by place
-	open          []int32  // the places that have no card yet
-	wished, shown []uint64 // by place and by card: a bit for each of the factor's columns in which it has a value
-	left          []uint32 // by card
-	subsets       []int32  // by card; all 0 without quotas
-	quotas, inAll []uint32 // what is left of each pile in each band, and in all
+	open          []int32  // the places that have no tuple yet
+	wished, shown []uint64 // by place and by tuple: a bit for each of the factor's columns in which it has a value
+	left          []uint32 // by tuple
+	subsets       []int32  // by tuple; all 0 without quotas
+	byQuota       bool     // a place that is sure of its band takes only a tuple that is due there
+	byPeriod      bool     // a place takes only a tuple of its period
+	quotas, inAll []uint32 // what is left of each subset in each band, and in all
 
 	// Of the round at hand.
 	faces   reuse.Numbers // each one's first heap
 	heaps   []heap        // from 1
-	heapOf  []uint32      // by card
+	heapOf  []uint32      // by tuple
 	stacked []int32
 	draws   uint64
 }
@@ -104,71 +226,23 @@ type heap struct {
 	from, left uint32 // in arranger.stacked
 }
 
-func (a *arranger) index(t *Table) {
-	a.numbers.Reset(len(t.pairs))
-	a.known, a.draws = a.known[:0], 0
-	for column := range t.columns {
-		for v, hash := range t.columns[column].hashes {
-			if v != absent && (column == resourceColumn || column >= bundles) {
-				a.known = append(a.known, fixed{column, uint32(v)})
-				a.numbers.Add(uint64(trait.ValueOf(hash)), uint32(len(a.known)))
-			}
-		}
-	}
-}
-
-// readWishes finds the values that a class's places should have, and reports whether there are any.
-func (a *arranger) readWishes(c *Class, scopes *trait.Scopes, places [][]trait.Scope) (some bool) {
-	const mostFlat = 64 // for each span of a tree. Past that the class is not worth its memory
-	var varies uint64
-	for _, f := range c.factors {
-		for _, column := range f.columns {
-			varies, a.wishes[column] = varies|1<<column, a.wishes[column][:0]
-		}
-	}
-	inTrees, n := 0, int(c.spans())
-	for _, list := range places {
-		inTrees += len(list)
-	}
-	if varies == 0 || n > mostFlat*inTrees {
-		return false
-	}
-	a.bands = a.bands[:0]
-	for band, b := range c.bands {
-		for ordinal, scope := range places[band][:min(len(places[band]), int(b.n))] {
-			a.traits = scopes.Append(a.traits[:0], scope)
-			for _, value := range slices.Backward(a.traits) { // so that the nearest wins
-				if at := a.numbers.Find(uint64(value)); at > 0 && varies>>a.known[at-1].column&1 == 1 {
-					wishes := &a.wishes[a.known[at-1].column]
-					if some = true; len(*wishes) == 0 {
-						*wishes = reuse.Zeroed(*wishes, n)
-					}
-					(*wishes)[len(a.bands)+ordinal] = a.known[at-1].value
-				}
-			}
-		}
-		for range b.n {
-			a.bands = append(a.bands, uint16(band))
-		}
-	}
-	return some
-}
-
-// arrange deals a factor's cards, unless no place has a wish for any of its columns.
-func (a *arranger) arrange(t *Table, c *Class, f *factor) bool {
-	var led uint64
-	a.wished = reuse.Zeroed(a.wished, len(a.bands))
+// arrange assigns a factor's tuples, unless no place has a wish for any of its columns. It returns a bit for each column that the trees have.
+func (a *arranger) arrange(t *Table, c *Class, f *factor) (led uint64, ok bool) {
 	for j, column := range f.columns {
-		led |= uint64(bit(len(a.wishes[column]) > 0)) << j
-		for place, v := range a.wishes[column] {
-			a.wished[place] |= uint64(bit(v != absent)) << j
+		led |= uint64(bit(a.shared>>column&1 == 1 && a.leads(f, j))) << j
+	}
+	if led == 0 && f.periods == 0 || len(f.counts) < 2 {
+		return 0, false
+	}
+	a.findPlaces(c)
+	a.wished = reuse.Zeroed(a.wished, len(a.places))
+	for j, column := range f.columns {
+		for i := 0; led>>j&1 == 1 && i < len(a.occupants); i++ {
+			a.wished[i] |= uint64(bit(a.values[column][i] != absent)) << j
 		}
 	}
-	if led == 0 || len(f.counts) < 2 {
-		return false
-	}
-	a.begin(t, c, f, led)
-	// A span inherits a trait whether it had the key or not, so a card that lacks the key does not contradict it.
+	a.beginFactor(t, f, led)
+	// A span inherits a shared value whether it had the key or not, so a tuple that lacks the key does not contradict it.
 	type meeting struct{ wished, shown uint64 }
 	var meetings []meeting
 	shown := kindsOf(a.shown)
@@ -184,11 +258,28 @@ func (a *arranger) arrange(t *Table, c *Class, f *factor) bool {
 		a.round(f, m.wished&m.shown, func(wished uint64) bool { return wished == m.wished }, func(shown uint64) bool { return shown == m.shown })
 	}
 	all := func(uint64) bool { return true }
-	for ; led != 0; led &= led - 1 {
-		a.round(f, led&-led, func(wished uint64) bool { return wished&led&-led != 0 }, all)
+	for rest := led; rest != 0; rest &= rest - 1 {
+		a.round(f, rest&-rest, func(wished uint64) bool { return wished&rest&-rest != 0 }, all)
 	}
 	a.round(f, 0, all, all)
-	return true
+	a.byQuota = false
+	a.round(f, 0, all, all)
+	a.byPeriod = false
+	a.round(f, 0, all, all)
+	return led, true
+}
+
+// leads reports whether trees have one of a factor's columns for more than a few of the spans that have its key.
+// A shard may take any key for a shared one for a while.
+func (a *arranger) leads(f *factor, j int) bool {
+	var given, had uint64
+	for _, v := range a.column(f.columns[j]) {
+		given += uint64(min(v, 1))
+	}
+	for tuple, n := range f.counts {
+		had += uint64(n * min(f.tuple(tuple)[j], 1))
+	}
+	return 8*given > had
 }
 
 // kindsOf returns the first few distinct sets of columns.
@@ -202,95 +293,108 @@ func kindsOf(sets []uint64) (kinds []uint64) {
 	return kinds
 }
 
-func (a *arranger) begin(t *Table, c *Class, f *factor, led uint64) {
-	a.assigned, a.open = reuse.Resize(a.assigned, len(a.bands)), reuse.Resize(a.open, len(a.bands))
-	for place := range a.open {
-		a.open[place] = int32(place)
+func (a *arranger) beginFactor(t *Table, f *factor, led uint64) {
+	a.byPeriod, a.byQuota = f.periods != 0, f.quotas != nil
+	a.assigned, a.open = reuse.Resize(a.assigned, len(a.places)), a.open[:0]
+	for _, sure := range [...]bool{true, false} {
+		for i := range a.places {
+			if a.places[i].sure == sure {
+				a.open = append(a.open, int32(i))
+			}
+		}
 	}
 	a.left, a.shown, a.subsets = append(a.left[:0], f.counts...), reuse.Zeroed(a.shown, len(f.counts)), reuse.Zeroed(a.subsets, len(f.counts))
-	for card := range a.shown {
-		for j, v := range f.tuple(card) {
-			a.shown[card] |= uint64(bit(v != absent)) << j & led
+	for tuple := range a.shown {
+		for j, v := range f.tuple(tuple) {
+			a.shown[tuple] |= uint64(bit(v != absent)) << j & led
 		}
 	}
 	a.quotas, a.inAll = append(a.quotas[:0], f.quotas...), a.inAll[:0]
 	if f.quotas == nil {
-		for _, b := range c.bands {
-			a.quotas = append(a.quotas, b.n)
-		}
-		a.inAll = append(a.inAll, c.spans())
 		return
 	}
 	for _, p := range f.subsets {
 		a.inAll = append(a.inAll, p.spans)
 	}
-	for card := range a.subsets {
-		a.subsets[card] = int32(findSubset(f.subsets, t.causesOf(f, card)))
+	for tuple := range a.subsets {
+		a.subsets[tuple] = int32(findSubset(f.subsets, t.causesOf(f, tuple)))
 	}
 }
 
-// face returns a hash of some columns' values.
-func face(columns uint64, value func(j int) uint32) (hash uint64) {
+// face returns a hash of a period and some columns' values.
+func face(period int, columns uint64, value func(j int) uint32) uint64 {
+	hash := uint64(period) << 32
 	for ; columns != 0; columns &= columns - 1 {
 		hash = stitch.Mix(hash + uint64(value(bits.TrailingZeros64(columns))))
 	}
 	return hash
 }
 
-// round gives the open places that pass one test cards that pass another, and have their wishes in some columns.
-func (a *arranger) round(f *factor, columns uint64, places, cards func(uint64) bool) {
+// round gives the open places that pass one test tuples that pass another, and have their wishes in some columns.
+func (a *arranger) round(f *factor, columns uint64, places, tuples func(uint64) bool) {
 	if !slices.ContainsFunc(a.open, func(place int32) bool { return places(a.wished[place]) }) {
 		return
 	}
-	a.stack(f, columns, cards)
-	for _, choosy := range [...]bool{false, true} { // those that only one pile can serve go first
+	a.stack(f, columns, tuples)
+	for _, choosy := range [...]bool{false, true} { // those that only one subset can serve go first
 		a.open = slices.DeleteFunc(a.open, func(place int32) bool {
-			if !places(a.wished[place]) {
+			if !places(a.wished[place]) || a.byPeriod && a.places[place].moment == NoMoment {
 				return false
 			}
-			first := a.faces.Find(face(columns, func(j int) uint32 { return a.wishes[f.columns[j]][place] }))
+			first := a.faces.Find(face(f.periods.of(a.places[place].moment)*bit(a.byPeriod), columns, func(j int) uint32 { return a.values[f.columns[j]][place] }))
 			return first != 0 && choosy == (a.heaps[first].next != 0) && a.serve(place, first)
 		})
 	}
 }
 
-// stack puts the cards that are left and pass a test in heaps.
+// stack puts the tuples that are left and pass a test in heaps.
 func (a *arranger) stack(f *factor, columns uint64, test func(uint64) bool) {
 	a.faces.Reset(min(len(a.left), len(a.open)))
 	a.heaps, a.heapOf = reuse.Zeroed(a.heaps, 1), reuse.Zeroed(a.heapOf, len(a.left))
-	for card, n := range a.left {
-		if n == 0 || !test(a.shown[card]) {
+	for tuple, n := range a.left {
+		if n == 0 || !test(a.shown[tuple]) {
 			continue
 		}
 		next := uint32(len(a.heaps))
-		at := a.faces.Add(face(columns, func(j int) uint32 { return f.tuple(card)[j] }), next)
-		for ; at != next && a.heaps[at].subset != a.subsets[card]; at = a.heaps[at].next {
+		at := a.faces.Add(face(f.periodOf(tuple)*bit(a.byPeriod), columns, func(j int) uint32 { return f.tuple(tuple)[j] }), next)
+		for ; at != next && a.heaps[at].subset != a.subsets[tuple]; at = a.heaps[at].next {
 			a.heaps[at].next = cmp.Or(a.heaps[at].next, next)
 		}
 		if at == next {
-			a.heaps = append(a.heaps, heap{subset: a.subsets[card]})
+			a.heaps = append(a.heaps, heap{subset: a.subsets[tuple]})
 		}
-		a.heapOf[card], a.heaps[at].from = at, a.heaps[at].from+n
+		a.heapOf[tuple], a.heaps[at].from = at, a.heaps[at].from+n
 	}
 	var all uint32
 	for i := range a.heaps {
 		a.heaps[i].from, all = all, all+a.heaps[i].from
 	}
 	a.stacked = reuse.Resize(a.stacked, int(all))
-	for card, at := range a.heapOf {
-		for n, h := a.left[card], &a.heaps[at]; at != 0 && n > 0; n-- {
-			a.stacked[h.from+h.left], h.left = int32(card), h.left+1
+	for tuple, at := range a.heapOf {
+		for n, h := a.left[tuple], &a.heaps[at]; at != 0 && n > 0; n-- {
+			a.stacked[h.from+h.left], h.left = int32(tuple), h.left+1
 		}
 	}
 }
 
-// serve draws a card for a place from the likeliest of a face's heaps, and reports whether any had one for its band.
+// serve draws a tuple for a place from the likeliest of a face's heaps, and reports whether any had one for its band.
 func (a *arranger) serve(place int32, first uint32) bool {
-	quotas := a.quotas[int(a.bands[place])*len(a.inAll):]
+	var quotas []uint32
+	slack := 0.0
+	if !a.places[place].sure { // its aim may yet take it to a band where its tuple is due
+		slack = 1e-6
+	}
+	if a.byQuota {
+		quotas = a.quotas[int(a.places[place].band)*len(a.inAll):]
+	}
 	var best *heap
 	for at, most := first, 0.0; at != 0; at = a.heaps[at].next {
 		h := &a.heaps[at]
-		if odds := float64(h.left) * float64(quotas[h.subset]) / float64(max(a.inAll[h.subset], 1)); odds > most {
+		odds := float64(h.left)
+		if quotas != nil {
+			odds *= (float64(quotas[h.subset]) + slack) / float64(max(a.inAll[h.subset], 1))
+		}
+		if odds > most {
 			best, most = h, odds
 		}
 	}
@@ -298,12 +402,14 @@ func (a *arranger) serve(place int32, first uint32) bool {
 		return false
 	}
 	a.draws++
-	cards := a.stacked[best.from:][:best.left]
-	drawn := &cards[stitch.Mix(a.draws)>>32*uint64(len(cards))>>32]
-	a.assigned[place], *drawn = *drawn, cards[len(cards)-1]
+	tuples := a.stacked[best.from:][:best.left]
+	drawn := &tuples[stitch.Mix(a.draws)>>32*uint64(len(tuples))>>32]
+	a.assigned[place], *drawn = *drawn, tuples[len(tuples)-1]
 	best.left--
-	quotas[best.subset]--
-	a.inAll[best.subset]--
+	if quotas != nil && quotas[best.subset] > 0 {
+		quotas[best.subset]--
+		a.inAll[best.subset]--
+	}
 	a.left[a.assigned[place]]--
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tracefold/internal/model/shared"
 	"tracefold/internal/span"
 )
 
@@ -12,32 +13,35 @@ import (
 type Recipient struct {
 	Band    int
 	Ordinal uint32 // among the class's spans in that band, in the whole model
-	Parent  int32  // its parent's seat in the hand above
+	Parent  int32  // its parent's recipient in the value set above
 }
 
-// Home is the place that a seat's span had by its grade. The homes of a hand are the places of its seats, in another order.
+// Home is what a recipient's span has whichever duration it is assigned. The homes of a value set have the places of its recipients, in another order.
 type Home struct {
 	Band    int
 	Ordinal uint32
+	// What its tree gives it.
+	Resource shared.Value
+	Shared   []shared.Pair
 }
 
-// ValueSet is the values of some spans of one class, seat by seat.
+// ValueSet is the values of some spans of one class, recipient by recipient.
 type ValueSet struct {
 	table      *Table
 	class      *Class
-	tuples     [][]int32 // by factor and seat
-	columnBits uint64    // a bit for the hash of each of its columns, once a hand below has asked
+	tuples     [][]int32 // by factor and recipient
+	columnBits uint64    // a bit for the hash of each of its columns, once a value set below has asked
 }
 
-// Assign returns the cards that some places have. Of a factor that is arranged, each seat gets the card of its home. Of any
-// other, a card goes to a seat whose parent has the same values, wherever it can. homes and above may be nil.
-func (t *Table) Assign(class int, seats []Recipient, homes []Home, above *ValueSet) *ValueSet {
+// Assign returns the tuples that some places have. Of a factor that is arranged, each recipient gets the tuple of its home. Of any
+// other, a tuple goes to a recipient whose parent has the same values, wherever it can. homes and above may be nil.
+func (t *Table) Assign(class int, recipients []Recipient, homes []Home, above *ValueSet) *ValueSet {
 	if class < 0 {
 		return &ValueSet{table: t, class: noClass}
 	}
 	h := &ValueSet{table: t, class: &t.classes[class]}
 	h.tuples = make([][]int32, len(h.class.factors))
-	room := make([]int32, len(h.tuples)*len(seats))
+	room := make([]int32, len(h.tuples)*len(recipients))
 	s := dealings.Get().(*dealing)
 	defer dealings.Put(s)
 	s.firsts = s.firsts[:0]
@@ -45,29 +49,30 @@ func (t *Table) Assign(class int, seats []Recipient, homes []Home, above *ValueS
 		s.firsts, first = append(s.firsts, first), first+h.class.bands[band].n
 	}
 	for i := range h.tuples {
-		f, cards := &h.class.factors[i], room[i*len(seats):][:len(seats)]
-		o := t.orders[f]
-		if h.tuples[i] = cards; o != nil && homes != nil {
-			for j, home := range homes {
-				cards[j] = f.tupleOf(o, s.firsts[home.Band]+home.Ordinal%h.class.bands[home.Band].n)
-			}
-			if f.quotas != nil {
-				s.keepQuotas(t, f, cards, seats, homes)
+		f, tuples := &h.class.factors[i], room[i*len(recipients):][:len(recipients)]
+		o, arranged := t.orders[f]
+		if h.tuples[i] = tuples; arranged && homes != nil {
+			for j := range homes {
+				if home := &homes[j]; len(o) == 0 {
+					tuples[j] = t.sharedTuple(f, home)
+				} else {
+					tuples[j] = f.tupleOf(o, s.firsts[home.Band]+home.Ordinal%h.class.bands[home.Band].n)
+				}
 			}
 			continue
 		}
-		if f.quotas == nil && o == nil {
-			for j, seat := range seats {
-				cards[j] = f.tupleAt(f.shuffle.of(s.firsts[seat.Band] + seat.Ordinal))
+		if f.quotas == nil && len(o) == 0 {
+			for j, recipient := range recipients {
+				tuples[j] = f.tupleAt(f.shuffle.of(s.firsts[recipient.Band] + recipient.Ordinal))
 			}
 		} else {
 			d := t.pool(h.class, f)
-			for j, seat := range seats {
-				cards[j] = d.tuple(seat.Band, seat.Ordinal)
+			for j, recipient := range recipients {
+				tuples[j] = d.tuple(recipient.Band, recipient.Ordinal)
 			}
 		}
-		if above != nil && slices.ContainsFunc(cards, func(card int32) bool { return card != cards[0] }) {
-			s.follow(h, f, cards, seats, above)
+		if above != nil && slices.ContainsFunc(tuples, func(tuple int32) bool { return tuple != tuples[0] }) {
+			s.follow(h, f, tuples, recipients, above)
 		}
 	}
 	return h
@@ -93,21 +98,27 @@ func (p *subset) tupleAt(place uint32) int32 {
 	return p.tuples[at]
 }
 
-// pool says which card of a factor each place has.
+// pool says which tuple of a factor each place has.
 type pool struct {
 	*factor
-	bands []band
-	lead  *column
-	order order
+	bands  []band
+	lead   *column
+	order  order
+	shared bool // its order is empty
 	// Of the band that was last asked for.
 	at       int
 	shuffle  shuffle
-	before   []uint32 // each pile's spans in earlier bands; without quotas or with an order, those of all
+	before   []uint32 // each subset's spans in earlier bands; without quotas or with an order, those of all
 	ofSubset []shuffle
 }
 
 func (t *Table) pool(c *Class, f *factor) *pool {
-	d := &pool{factor: f, bands: c.bands, lead: &t.columns[f.columns[0]], order: t.orders[f], at: -1}
+	d := &pool{factor: f, bands: c.bands, lead: &t.columns[f.columns[0]], at: -1}
+	if o, arranged := t.orders[f]; len(o) > 0 {
+		d.order = o
+	} else {
+		d.shared = arranged
+	}
 	for i := 0; i < len(f.subsets) && f.quotas != nil; i++ {
 		d.ofSubset = append(d.ofSubset, d.lead.shuffle(f.subsets[i].spans, 1))
 	}
@@ -179,7 +190,7 @@ func gcd(a, b uint64) uint64 {
 	return a
 }
 
-// Unpaired reports whether some of the hand's keys were counted apart, so that a seat may have values that no real span had together.
+// Unpaired reports whether some of the set's keys were counted apart, so that a recipient may have values that no real span had together.
 func (h *ValueSet) Unpaired() bool { return len(h.class.factors) > 1 }
 
 // AppendDealt appends a hash of each key and value that a recipient has by chance, as other spans of its class have another.
@@ -194,9 +205,9 @@ func (h *ValueSet) AppendDealt(dst []uint64, recipient int32) []uint64 {
 	return dst
 }
 
-// Fill gives a span the resource and attributes of a seat. It appends those to room, and returns that.
+// Fill gives a span the resource and attributes of a recipient. It appends those to room, and returns that.
 // A placeholder is an Opaque pair.
-func (h *ValueSet) Fill(seat int32, s *span.Span, room []span.Attr) []span.Attr {
+func (h *ValueSet) Fill(recipient int32, s *span.Span, room []span.Attr) []span.Attr {
 	t, first := h.table, len(room)
 	s.Resource = noResource
 	for _, f := range h.class.fixed {
@@ -204,7 +215,7 @@ func (h *ValueSet) Fill(seat int32, s *span.Span, room []span.Attr) []span.Attr 
 	}
 	for i := range h.class.factors {
 		f := &h.class.factors[i]
-		for j, v := range f.tuple(int(h.tuples[i][seat])) {
+		for j, v := range f.tuple(int(h.tuples[i][recipient])) {
 			room = t.give(s, room, f.columns[j], v)
 		}
 	}

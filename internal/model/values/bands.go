@@ -109,9 +109,13 @@ var percents = []uint64{1, 50, 90, 99}
 func (b *builder) widenBands() {
 	t := b.t
 	var edges [buckets + 1]uint16 // the causes that need a band to start here
+	var tails [buckets + 1]uint16 // those of them that are shared, and whose p99 that edge decides
 	for i := range t.causes {
 		c := &t.causes[i]
-		for bucket := 0; bucket < buckets; bucket += 1 << scale {
+		// A span that is aimed at a band tends to get its nearest duration, so a wide band would make the cause seem slighter.
+		k := b.found[i].key
+		width := 1 << scale >> bit((k.shared || k.resource) && t.isChief(i))
+		for bucket := 0; bucket < buckets; bucket += width {
 			edges[bucket] |= 1 << i
 		}
 		for j := 0; j < 2*len(percents) && len(c.pairs) == 1; j++ {
@@ -119,6 +123,14 @@ func (b *builder) widenBands() {
 				edges[bucket] |= 1 << i
 				edges[bucket+1] |= 1 << i
 			}
+		}
+		all, _ := percentile(&b.durations[i][0], 99)
+		servers, ok := percentile(&b.durations[i][1], 99)
+		if c.tails = [2]uint16{all, all}; ok {
+			c.tails = [2]uint16{min(all, servers), max(all, servers)}
+		}
+		for j := 0; j < 4 && (k.shared || k.resource); j++ {
+			tails[int(c.tails[j/2])+j%2] |= 1 << i
 		}
 		if high, _ := percentile(&b.durations[i][0], 95); c.reported() {
 			for bucket, n := range b.durations[i][0] {
@@ -131,11 +143,11 @@ func (b *builder) widenBands() {
 		}
 	}
 	for i := range t.classes {
-		t.classes[i].widen(&edges)
+		t.classes[i].widen(&edges, &tails)
 	}
 }
 
-func (c *Class) widen(edges *[buckets + 1]uint16) {
+func (c *Class) widen(edges, tails *[buckets + 1]uint16) {
 	var causes uint16
 	banded := make([]*factor, 0, 8)
 	for i := range c.factors {
@@ -173,9 +185,10 @@ func (c *Class) widen(edges *[buckets + 1]uint16) {
 		}
 		return false
 	})
-	// Neighbours whose spans are all of the same piles need no edge between them.
+	// Neighbours whose spans are all of the same subsets need no edge between them, unless aims must know of it.
 	merge(func(last, next int) bool {
-		return slices.ContainsFunc(banded, func(f *factor) bool {
+		decides := slices.ContainsFunc(tails[c.bands[last].from+1:c.bands[next].from+1], func(of uint16) bool { return of&causes != 0 })
+		return decides || slices.ContainsFunc(banded, func(f *factor) bool {
 			p := slices.Index(f.band(last), c.bands[last].n)
 			return p < 0 || f.band(next)[p] != c.bands[next].n
 		})

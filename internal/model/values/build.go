@@ -33,10 +33,11 @@ func (m *classMemory) resetClasses() {
 // count makes the service's classes. It gives up, and reports so, if its sets of pairs take more than some bytes.
 func (b *builder) count(bytes int64) bool {
 	t := b.t
-	f := &filler{builder: b, trees: newBundler(t, bytes)}
+	f := &filler{builder: b, trees: newBundler(t, bytes), mayDerive: b.derivable()}
 	b.numberResources(f.trees)
 	b.ties = [maxColumns][maxColumns]tie{}
 	t.markCauses()
+	b.findPeriods()
 	clear(b.durations[:len(t.causes)])
 	// Large rows come first, since they show which keys decide others.
 	order := make([]uint64, len(b.rows))
@@ -105,8 +106,10 @@ type spans struct {
 	fixed   []fixed // in order
 	varying []cells // likewise; some may be constant after all
 	buckets []uint16
+	moments []Moment
 	callers []uint32
-	traces  int // of the whole row in the window
+	derived uint64 // see Class
+	traces  int    // of the whole row in the window
 }
 
 // cells is one column's value for each span.
@@ -120,7 +123,8 @@ type filler struct {
 	*builder
 	trees *bundler
 	spans
-	n int
+	mayDerive uint64
+	n         int
 	// By column. One has no cells as long as its spans so far have one value.
 	cells   [maxColumns][]uint32
 	same    [maxColumns]struct{ value, spans uint32 }
@@ -128,7 +132,7 @@ type filler struct {
 }
 
 func (f *filler) fill(r *row) *spans {
-	f.n, f.spans = r.spans, spans{fixed: f.fixed[:0], varying: f.varying[:0], buckets: reuse.Resize(f.buckets, r.spans), callers: f.room.Take(r.spans), traces: r.traces}
+	f.n, f.spans = r.spans, spans{fixed: f.fixed[:0], varying: f.varying[:0], buckets: reuse.Resize(f.buckets, r.spans), moments: reuse.Resize(f.moments, r.spans), callers: f.room.Take(r.spans), traces: r.traces, derived: f.mayDerive}
 	from := 0
 	for _, s := range r.segments {
 		const stretch = 1 << 12 // which bounds bundled
@@ -143,6 +147,9 @@ func (f *filler) fill(r *row) *spans {
 			f.fixed = append(f.fixed, fixed{column, same.value})
 		} else if f.cells[column] != nil || same.value != absent {
 			f.varying = append(f.varying, cells{column, f.open(uint32(column))})
+			if column == resourceColumn && slices.Contains(f.cells[column], absent) {
+				f.derived &^= 1 << column
+			}
 		}
 		if (column == eventColumn || column == rareColumn) && f.cells[column] != nil {
 			apply(f.cells[column], func(node uint32) uint32 { return f.trees.value(column, node) })
@@ -170,9 +177,16 @@ func (f *filler) add(s *segment, from int) {
 	buckets, callers := f.buckets[from:][:s.spans], f.callers[from:][:s.spans]
 	for i := range buckets {
 		buckets[i], callers[i] = uint16(s.cells[i*s.width+headCell]%newTraceOfRow), s.cells[i*s.width+callerCell]
+		f.moments[from+i] = momentIn(s.cells[i*s.width+headCell])
 	}
 	f.addCells(s, resourceColumn, resourceCell, from)
+	var inTrees, seen uint64 = 1 << resourceColumn, 0
 	for _, a := range s.attrs {
+		own := uint64(1) << (f.keys[a.key].column % maxColumns)
+		if inTrees &^= own; a.shared && seen&own == 0 { // a tree keeps only one value of a key that comes twice
+			inTrees |= own
+		}
+		seen |= own
 		switch column := uint32(f.keys[a.key].column); {
 		case column < bundles:
 			for i := range s.spans {
@@ -192,6 +206,7 @@ func (f *filler) add(s *segment, from int) {
 			f.addCells(s, column, a.cell, from)
 		}
 	}
+	f.derived &= inTrees
 	slices.Sort(f.bundled)
 	var pair, column, node, next uint32
 	for i, has := range f.bundled {
@@ -221,10 +236,10 @@ func (f *filler) addSame(c tuple, from, n int) {
 }
 
 // addCells gives a segment's spans their values of a column.
-func (f *filler) addCells(s *segment, column, cell uint32, from int) {
-	ids, cards, width, cells := s.cells[cell:], f.tuples, s.width, f.open(column)[from:][:s.spans]
+func (f *filler) addCells(s *segment, column uint32, cell uint16, from int) {
+	ids, tuples, width, cells := s.cells[cell:], f.tuples, s.width, f.open(column)[from:][:s.spans]
 	for i := range cells {
-		c := cards[ids[i*width]]
+		c := tuples[ids[i*width]]
 		cells[i] = c.value & -uint32(bit(c.column == column)) // only a damaged chunk has another's
 	}
 }

@@ -45,16 +45,16 @@ func TestAPlantedCauseKeepsItsErrorsAndLatencyAndRanksFirst(t *testing.T) {
 		t.Run(c.key, func(t *testing.T) {
 			sent := plantedTraces(c.key, c.failRate, c.slowdown)
 			f := fit(t, sent, fitOptions{shards: 3})
-			dealt := f.export()
-			wantExact(t, f, sent, dealt)
+			assigned := f.export()
+			wantExact(t, f, sent, assigned)
 			bad := func(s *span.Span) bool { return valueOf(s, c.key) == "bad" }
 			for _, q := range []float64{0.5, 0.99} {
 				wantRate, want := outcome(sent, q, bad)
-				if rate, got := outcome(dealt, q, bad); rate != wantRate || math.Abs(got/want-1) > 0.1 {
+				if rate, got := outcome(assigned, q, bad); rate != wantRate || math.Abs(got/want-1) > 0.1 {
 					t.Errorf("error rate %v and quantile %v of %v; want %v and %v", rate, q, got, wantRate, want)
 				}
 			}
-			if got, want := slowdown(dealt, "shop", bad), slowdown(sent, "shop", bad); math.Abs(got-want) > 0.3 {
+			if got, want := slowdown(assigned, "shop", bad), slowdown(sent, "shop", bad); math.Abs(got-want) > 0.3 {
 				t.Errorf("%.2f octaves slower than its operations, want %.2f", got, want)
 			}
 
@@ -106,11 +106,11 @@ func TestACanaryTooSmallToJudgeKeepsItsLatency(t *testing.T) {
 		s.Resource = span.NewResource([]*span.Pair{str("version", i%100 == 0)})
 		return trace{s}
 	})
-	dealt := fit(t, sent, fitOptions{}).export()
+	assigned := fit(t, sent, fitOptions{}).export()
 	for _, q := range []float64{0.01, 0.5, 0.99} {
 		canary := func(s *span.Span) bool { return valueOf(s, "version") == "true" }
 		_, want := outcome(sent, q, canary)
-		if _, got := outcome(dealt, q, canary); math.Abs(got/want-1) > 0.1 {
+		if _, got := outcome(assigned, q, canary); math.Abs(got/want-1) > 0.1 {
 			t.Errorf("quantile %v is %v, want %v", q, got, want)
 		}
 	}
@@ -122,12 +122,12 @@ func TestACanaryInASlowZoneKeepsItsLatency(t *testing.T) {
 		s.Resource = span.NewResource([]*span.Pair{str("version", i%600 == 0), str("zone", i%3)})
 		return trace{s}
 	})
-	dealt := fit(t, sent, fitOptions{}).export()
+	assigned := fit(t, sent, fitOptions{}).export()
 	for key, value := range map[string]string{"version": "true", "zone": "0"} {
 		for _, q := range []float64{0.01, 0.5, 0.99} {
 			has := func(s *span.Span) bool { return valueOf(s, key) == value }
 			_, want := outcome(sent, q, has)
-			if _, got := outcome(dealt, q, has); math.Abs(got/want-1) > 0.1 {
+			if _, got := outcome(assigned, q, has); math.Abs(got/want-1) > 0.1 {
 				t.Errorf("%s: quantile %v is %v, want %v", key, q, got, want)
 			}
 		}
@@ -141,14 +141,14 @@ func TestACauseInASmallServiceKeepsItsErrorsAndLatency(t *testing.T) {
 		2053: 1000, // a zone that is only a little slower
 	} {
 		g, sent := generate(workload.Config{Seed: seed, SpansPerSecond: rate, Services: workload.SmallServices, Variant: workload.Incident})
-		dealt := fit(t, sent, fitOptions{shards: 3}).export()
+		assigned := fit(t, sent, fitOptions{shards: 3}).export()
 		for _, c := range g.Causes() {
 			for _, all := range []bool{true, false} {
 				has := func(s *span.Span) bool {
 					return s.Op.Service == c.Service && (all || s.Op.Kind == span.KindServer) && valueOf(s, c.Key) == c.Value
 				}
 				wantRate, want := outcome(sent, 0.99, has)
-				if rate, got := outcome(dealt, 0.99, has); math.Abs(rate-wantRate) > 0.01 || math.Abs(got/want-1) > 0.1 {
+				if rate, got := outcome(assigned, 0.99, has); math.Abs(rate-wantRate) > 0.01 || math.Abs(got/want-1) > 0.1 {
 					t.Errorf("seed %d, %v: error rate %v and p99 %v; want %v and %v", seed, c, rate, got, wantRate, want)
 				}
 			}
@@ -170,9 +170,9 @@ func TestManySlowValuesStaySlow(t *testing.T) {
 		rows := rng.IntN(60)
 		return trace{made(rng, "db", "query", float64(1+9*(rows/30)), integer("rows", rows))}
 	})
-	dealt := fit(t, sent, fitOptions{}).export()
+	assigned := fit(t, sent, fitOptions{}).export()
 	many := func(s *span.Span) bool { return values.Value(lookup(s, "rows")).Int() >= 30 }
-	if got, want := slowdown(dealt, "db", many), slowdown(sent, "db", many); got < 0.95*want {
+	if got, want := slowdown(assigned, "db", many), slowdown(sent, "db", many); got < 0.95*want {
 		t.Errorf("%.2f octaves slower, want %.2f", got, want)
 	}
 }

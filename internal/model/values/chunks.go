@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -35,11 +36,20 @@ const (
 // attr is an attribute of a form.
 type attr struct {
 	id, key uint32 // places in Owner.values and Owner.keys. That of a variable is opaque
-	cell    uint32 // 0 if it is fixed
+	cell    uint16 // 0 if it is fixed
+	shared  bool   // trees keep its values
+}
+
+// first returns the value that the segment's first span has for an attribute.
+func (s *segment) first(a attr) uint32 {
+	if a.cell == 0 {
+		return a.id
+	}
+	return s.cells[a.cell]
 }
 
 // constant returns the value that all spans have in a cell, or 0.
-func (s *segment) constant(cell uint32) uint32 {
+func (s *segment) constant(cell uint16) uint32 {
 	for i := int(cell) + s.width; i < len(s.cells); i += s.width {
 		if s.cells[i] != s.cells[cell] {
 			return 0
@@ -59,18 +69,27 @@ type digested struct {
 // shardReader reads one shard's chunks of a slot.
 type shardReader struct {
 	*Owner
-	chunks   [][]byte // the records that are not read yet
+	chunks   []records // that are not read yet
 	segments []*segment
 
 	// Since the shard's codes began.
-	codes     reuse.Numbers // of their places in spelled
-	spelled   []spelling    // from 1
-	aliases   [1 << 16]uint32
-	defined   []uint16 // of those
-	forms     []formReader
-	variables []variable
-	someAttrs []attr
+	codes        reuse.Numbers // of their places in spelled
+	spelled      []spelling    // from 1
+	aliases      [1 << 16]uint32
+	defined      []uint16 // of those
+	forms        []formReader
+	owners       []*formOwner       // by form; nil if its spans are passed over
+	variables    []variable         // most forms share a list with many others, so it stays in the cache
+	lists        reuse.Numbers      // by a hash of such a list: where it begins, plus one
+	resource     uint32             // the code of the last record's
+	texts        [remembered][]byte // the last that were spelled
+	spelledTexts uint32             // how many were
+	textCells    []textCell
+	someAttrs    []attr
 }
+
+// records is those of one chunk, and the number of each one's form.
+type records struct{ forms, spans []byte }
 
 // spelling is the definition of a code. It is read when a service that has room first uses it.
 type spelling struct {
@@ -79,13 +98,13 @@ type spelling struct {
 	tag  byte
 }
 
-// formReader is where a form's next span goes, and what its last had.
+// formReader is where a form's next span goes, and what its last had. It fills one cache line.
 type formReader struct {
 	cells            []uint32
 	first, variables uint32 // in shardReader.variables
-	caller, resource uint32
+	caller           uint32
 	numbered         [remembered]uint32
-	*formOwner       // nil if its spans are passed over
+	service          *logged // nil if its spans are passed over
 }
 
 type formOwner struct {
@@ -111,7 +130,7 @@ func (o *Owner) Add(chunks [][]byte) error {
 	var definitions [][]byte
 	for _, chunk := range chunks {
 		if in := codec.NewReader(chunk); in.Len() > 0 {
-			if definitions, r.chunks = append(definitions, in.Bytes()), append(r.chunks, in.Peek()); in.Err() != nil || in.Len() < padding {
+			if definitions, r.chunks = append(definitions, in.Bytes()), append(r.chunks, readRecords(in)); in.Err() != nil || in.Len() < padding {
 				return errChunk
 			}
 		}
@@ -138,6 +157,13 @@ func (o *Owner) Add(chunks [][]byte) error {
 	return nil
 }
 
+// readRecords returns the rest of a chunk. The forms have room for the records behind them.
+func readRecords(in *codec.Reader) records {
+	size := in.Uvarint()
+	forms := in.Peek()
+	return records{forms[:len(in.Take(int(size)))], in.Peek()}
+}
+
 func (r *shardReader) renew() {
 	for _, alias := range r.defined {
 		r.aliases[alias] = 0
@@ -145,7 +171,9 @@ func (r *shardReader) renew() {
 	r.codes.Reset(1 << 10)
 	clear(r.spelled) // so that it keeps no chunk alive
 	r.spelled = reuse.Zeroed(r.spelled, 1)
-	r.defined, r.forms, r.variables = r.defined[:0], r.forms[:0], r.variables[:0]
+	r.lists.Reset(0)
+	r.texts, r.spelledTexts, r.textCells = [remembered][]byte{}, 0, r.textCells[:0]
+	r.defined, r.forms, r.owners, r.variables, r.resource = r.defined[:0], r.forms[:0], r.owners[:0], r.variables[:0], 0
 }
 
 // define takes a definition, and reports whether it is sound.
@@ -165,6 +193,9 @@ func (r *shardReader) define(tag byte, body []byte) bool {
 		return r.addForm(f, body[formPrefix:])
 	case tag == tagStop && len(body) == 8:
 		r.service(body).stopped = true
+		return true
+	case tag == tagUnshared && len(body) == 8:
+		r.service(body).unshared = true
 		return true
 	case tag == tagCounts:
 		defer r.renew()
@@ -199,12 +230,14 @@ func (r *shardReader) charge(s *logged, before int64) {
 // addForm reads a form's attributes. Of one that there is no room for, it only counts the variables, so that its spans can be passed over.
 func (r *shardReader) addForm(f formOwner, codes []byte) bool {
 	attrs, first, variables, s := r.someAttrs[:0], len(r.variables), uint32(0), f.service
-	wanted := r.spans.left(s.spans) > 0
+	wanted, hash := r.spans.left(s.spans) > 0, uint64(0)
 	for f.width, f.order = variableCells, f.row; len(codes) > 0; {
 		code, size := binary.Uvarint(codes)
 		if size <= 0 || len(attrs) == span.MaxAttrs {
 			return false
 		}
+		shared := code&1 == 1
+		code >>= 1
 		codes, variables = codes[size:], variables+uint32(bit(span.Value(code).Opaque()))
 		if !wanted || s.shed {
 			continue
@@ -214,22 +247,24 @@ func (r *shardReader) addForm(f formOwner, codes []byte) bool {
 		if v.key == nil || v.opaque != span.Value(code).Opaque() {
 			return false
 		}
-		a := attr{id: id, key: v.key.number}
-		if v.opaque {
-			a.cell, f.width = uint32(f.width), f.width+1
-			r.variables = append(r.variables, variable{id, a.key, uint16(v.keyNumber) << 8})
+		a := attr{id: id, key: v.key.number, shared: shared}
+		if v.key.shared = v.key.shared || shared; v.opaque {
+			a.cell, f.width = uint16(f.width), f.width+1
+			r.variables, hash = append(r.variables, variable{id, a.key, uint16(v.keyNumber) << 8}), stitch.Mix(hash+uint64(id))
 		}
 		attrs, f.order = append(attrs, a), bits.RotateLeft64(f.order, 7)+v.hash
 	}
-	form := formReader{first: uint32(first), variables: variables}
+	var owner *formOwner
+	form := formReader{variables: variables}
+	r.variables, form.first = reuse.ShareTail(r.variables, first, hash, &r.lists)
 	if r.someAttrs = attrs; wanted && !s.shed {
-		f.attrs, f.order, form.formOwner = r.attrs.Clone(attrs), stitch.Mix(f.order), &r.formList.Take(1)[0]
-		*form.formOwner = f
+		f.attrs, f.order, owner = r.attrs.Clone(attrs), stitch.Mix(f.order), &r.formList.Take(1)[0]
+		*owner, form.service = f, s
 		r.spans.take(&s.spans, formCost+attrCost*int64(len(attrs)))
 	} else {
 		s.stopped = true
 	}
-	r.forms = append(r.forms, form)
+	r.forms, r.owners = append(r.forms, form), append(r.owners, owner)
 	return true
 }
 
@@ -237,14 +272,14 @@ func (r *shardReader) addForm(f formOwner, codes []byte) bool {
 func (r *shardReader) readSpans(counts *codec.Reader) bool {
 	spans, cells, least, bytes := 0, 0, 0, 0
 	for _, chunk := range r.chunks {
-		bytes += len(chunk)
+		bytes += len(chunk.spans)
 	}
-	for i := range r.forms {
-		f, n := &r.forms[i], int(min(counts.Uvarint(), uint64(bytes)))
-		if spans, least = spans+n, least+n*(variableCells+int(f.variables)); least > bytes || n == 0 {
+	for i, f := range r.owners {
+		n := int(min(counts.Uvarint(), uint64(bytes)))
+		if spans, least = spans+n, least+n*(variableCells+int(r.forms[i].variables)); least > bytes || n == 0 {
 			return false
 		}
-		if f.formOwner == nil || f.service.shed {
+		if f == nil || f.service.shed {
 			continue
 		}
 		s, cost := f.service, spanCost(&f.segment)
@@ -253,46 +288,67 @@ func (r *shardReader) readSpans(counts *codec.Reader) bool {
 		cells, s.stopped = cells+f.spans*f.width, s.stopped || f.spans < n
 	}
 	room := r.cells.Take(cells)
-	for i := range r.forms {
-		if f := &r.forms[i]; f.formOwner != nil && f.spans > 0 {
+	for i, f := range r.owners {
+		if f != nil && f.spans > 0 {
 			f.cells, room = room[:f.spans*f.width], room[f.spans*f.width:]
-			f.segment.cells, f.service.segments, r.segments = f.cells, append(f.service.segments, &f.segment), append(r.segments, &f.segment)
+			r.forms[i].cells, f.service.segments, r.segments = f.cells, append(f.service.segments, &f.segment), append(r.segments, &f.segment)
 		}
 	}
 	for spans > 0 {
 		if len(r.chunks) == 0 {
 			return false
 		}
-		in := r.chunks[0]
-		for ; len(in) > padding && spans > 0; spans-- {
-			in = r.readSpan(in)
-		}
-		if r.chunks[0] = in; len(in) < padding {
-			return false
-		} else if spans > 0 {
+		if chunk := &r.chunks[0]; len(chunk.forms) == 0 {
 			r.chunks = r.chunks[1:]
+		} else if n := r.readSome(chunk, spans); n > 0 {
+			spans -= n
+		} else {
+			return false
 		}
 	}
 	return !slices.ContainsFunc(r.forms, func(f formReader) bool { return len(f.cells) > 0 && !f.service.shed })
 }
 
-// readSpan reads a record, and returns what follows it, or nil if it is damaged.
-func (r *shardReader) readSpan(in []byte) []byte {
-	number, at := codec.WordUvarint(binary.LittleEndian.Uint64(in))
-	if number >= uint64(len(r.forms)) {
-		return nil
+// readSome reads the next few records of a chunk, and returns how many, or 0 if they are damaged. It first prefetches their forms and cells.
+func (r *shardReader) readSome(chunk *records, most int) int {
+	var room [64]*formReader
+	forms := room[:0]
+	for len(chunk.forms) > 0 && len(forms) < min(most, len(room)) {
+		number, size := codec.WordUvarint(binary.LittleEndian.Uint64(chunk.forms[:8])) // the records and the padding follow
+		if number >= uint64(len(r.forms)) || size > len(chunk.forms) {
+			return 0
+		}
+		prefetch.At(r.forms, int(number))
+		forms, chunk.forms = append(forms, &r.forms[number]), chunk.forms[size:]
 	}
-	f, word := &r.forms[number], binary.LittleEndian.Uint64(in[at:])
-	head := uint32(uint16(word))
+	for _, f := range forms {
+		prefetch.At(f.cells, 0)
+		prefetch.At(f.cells, prefetch.LineBytes/4)
+	}
+	in := chunk.spans
+	for _, f := range forms {
+		if in = r.readSpan(f, in); len(in) < padding {
+			return 0
+		}
+	}
+	chunk.spans = in
+	return len(forms) * bit(r.internTexts())
+}
+
+// readSpan reads a record of a form, and returns what follows it, or nil if it is damaged.
+func (r *shardReader) readSpan(f *formReader, in []byte) []byte {
+	word := binary.LittleEndian.Uint64(in)
+	head := uint32(word) % (maxMoments << 16)
+	r.lastMoment = max(r.lastMoment, momentIn(head))
 	otherCaller, otherResource := head/newCaller&1, head/newResource&1
-	f.caller ^= (f.caller ^ uint32(word>>16)) & -otherCaller
-	at += 2 + 4*int(otherCaller)
-	f.resource ^= (f.resource ^ binary.LittleEndian.Uint32(in[at:])%span.MaxValues) & -otherResource
+	f.caller ^= (f.caller ^ uint32(word>>24)) & -otherCaller
+	at := 3 + 4*int(otherCaller)
+	r.resource ^= (r.resource ^ binary.LittleEndian.Uint32(in[at:])%span.MaxValues) & -otherResource
 	in = in[at+3*int(otherResource):]
 	if len(f.cells) == 0 || f.service.shed {
-		return skipVariables(in, int(f.variables))
+		return r.skipVariables(in, int(f.variables))
 	}
-	resource, variables := r.value(uint64(f.resource), f.service), r.variables[f.first:][:f.variables]
+	resource, variables := r.value(uint64(r.resource), f.service), r.variables[f.first:][:f.variables]
 	if head%newTraceOfRow >= buckets || resource == 0 {
 		return nil
 	}
@@ -315,6 +371,13 @@ func (r *shardReader) readSpan(in []byte) []byte {
 				f.service.digests = append(reuse.Reserve(f.service.digests, 1), digested{&cells[i], word, variables[i].opaque, how == withDigest})
 				r.spans.take(&f.service.spans, int64(unsafe.Sizeof(digested{})))
 				in = in[digestBytes:]
+			case span.ByText:
+				end := min(1+int(in[0]), len(in))
+				r.texts[r.spelledTexts%remembered], r.spelledTexts = in[1:end], r.spelledTexts+1
+				r.putOff(&cells[i], &variables[i], in[1:end], f.service)
+				in = in[end:]
+			case withEarlierText, withEarlierText + 1, withEarlierText + 2, withEarlierText + 3:
+				r.putOff(&cells[i], &variables[i], r.texts[how-withEarlierText], f.service)
 			case span.ByNumber:
 				f.numbered[i%remembered], in = r.value(word%span.MaxValues, f.service), in[3:]
 				fallthrough
@@ -331,10 +394,14 @@ func (r *shardReader) readSpan(in []byte) []byte {
 }
 
 // skipVariables returns what follows so many variables of a record, or nil if it is damaged.
-func skipVariables(in []byte, variables int) []byte {
+func (r *shardReader) skipVariables(in []byte, variables int) []byte {
 	for ; variables > 0 && len(in) >= padding; variables -= 8 {
 		size := min(variables, 8)
 		for _, how := range in[:size] {
+			if how == span.ByText && size < len(in) {
+				end := min(size+1+int(in[size]), len(in)) // another service may use it too
+				r.texts[r.spelledTexts%remembered], r.spelledTexts, size = in[size+1:end], r.spelledTexts+1, end
+			}
 			size += 2*bit(how == span.BySize) + 3*bit(how == span.ByNumber) + digestBytes*bit(how == withDigest || how == withUnsampledDigest)
 		}
 		in = in[min(size, len(in)):]
@@ -355,6 +422,40 @@ func readAliases(cells []uint32, bytes uint64, variables []variable, aliases *[1
 		}
 		cells[i], bytes = id, bytes>>8
 	}
+}
+
+// textCell is a cell whose value is not interned yet.
+type textCell struct {
+	cell *uint32
+	key  *key
+	typ  span.Type
+	text []byte
+	user *logged
+}
+
+// putOff notes the text of a cell for internTexts, and prefetches what that will need.
+func (r *shardReader) putOff(cell *uint32, v *variable, text []byte, user *logged) {
+	c := textCell{cell, r.keys[v.key], r.values[v.opaque].typ, text, user}
+	r.byDigest.Prefetch(span.ShortDigest(span.PairHash(c.key.hash, c.typ, text)))
+	r.textCells = append(r.textCells, c)
+}
+
+// internTexts fills in the cells that were put off, and reports whether their texts are sound.
+func (r *shardReader) internTexts() bool {
+	all := r.textCells
+	defer clear(all) // so that it keeps no chunk alive
+	r.textCells = all[:0]
+	for _, c := range all {
+		if !validValue(c.typ, c.text) {
+			return false
+		}
+		var room [128]byte
+		word, before := append(append(codec.AppendBytes(room[:0], c.key.name), byte(c.typ)), c.text...), r.interned
+		flipNumber(c.typ, word[len(word)-len(c.text):])
+		*c.cell = r.internPair(c.key, c.typ, false, c.text, word)
+		r.charge(c.user, before)
+	}
+	return true
 }
 
 // size returns the place in Owner.values of a key's integer, which a service uses.

@@ -1,6 +1,7 @@
 package values
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -21,25 +23,45 @@ var (
 	colKeys    = entropy.NewColumn("values/keys", 8)
 	colBundles = entropy.NewColumn("values/bundles", 4)
 	colWeights = entropy.NewColumn("values/weights", 2)
-	colCauses  = entropy.NewColumn("values/causes", 4)
+	colCauses  = entropy.NewColumn("values/causes", 6)
 	colForms   = entropy.NewColumn("values/forms", 8+formContexts*maxColumns)
 	colGuesses = entropy.NewColumn("values/guesses", 4*maxColumns)
 	colSteps   = entropy.NewColumn("values/steps", maxColumns)
 	colCounts  = entropy.NewColumn("values/counts", 64)
+	colPeriods = entropy.NewColumn("values/periods", 16)
 	colQuotas  = entropy.NewColumn("values/quotas", 64)
 )
 
 // coder writes or reads, so that each part of the format is described once. Each of its
 // methods takes what is to be written, and returns that or what was read.
 type coder struct {
-	w *entropy.Writer
-	r *entropy.Reader
-	t *Table
+	stream
+	other stream // the block of derived counts, or the body while that is at hand
+	t     *Table
+	// trees is set while the body is read, and the derived counts are written.
+	trees  *treeReader
+	forest Trees
+	words  *Words // when reading
+
+	lastDerived uint64 // a bit for each column that was derived in the last class that had it
 
 	states []columnState
 	sets   []uint64 // of columns, in order of first use
 	last   int      // the place there of the last class's
 	shares []share  // a stack of lists
+}
+
+// stream has one of these.
+type stream struct {
+	w *entropy.Writer
+	r *entropy.Reader
+}
+
+func (s stream) err() error {
+	if s.r == nil {
+		return nil
+	}
+	return s.r.Err()
 }
 
 // columnState is what is known of a column while classes are coded.
@@ -52,7 +74,7 @@ type columnState struct {
 	form    int      // likewise
 }
 
-func (c *coder) ok() bool { return c.r == nil || c.r.Err() == nil }
+func (c *coder) ok() bool { return c.err() == nil && c.other.err() == nil }
 
 func (c *coder) below(col entropy.Column, v, limit int) int {
 	if c.r != nil {
@@ -99,33 +121,39 @@ func each[T any](c *coder, col entropy.Column, list *[]T, fn func(i int, v *T)) 
 	}
 }
 
-func (t *Table) encode() (layout, body []byte) {
-	return entropy.Block(func(w *entropy.Writer) { (&coder{w: w, t: t}).layout(&t.Layout) }),
-		entropy.Block(func(w *entropy.Writer) { (&coder{w: w, t: t}).body() })
+func (t *Table) encode() (p parts) {
+	c := &coder{t: t}
+	p.layout = entropy.Block(func(w *entropy.Writer) { c.w = w; c.layout(&t.Layout) })
+	p.derived = entropy.Block(func(derived *entropy.Writer) {
+		p.body = entropy.Block(func(w *entropy.Writer) { c.w, c.other.w = w, derived; c.body() })
+	})
+	if !t.byWindow {
+		p.derived = nil
+	}
+	return p
 }
 
 var readers = sync.Pool{New: func() any { return entropy.NewReader(nil) }}
 
-// decode reads a block's first parts, each with its own function.
-func decode(block []byte, usage entropy.Usage, t *Table, parts ...func(*coder)) error {
-	if t.partial = len(block) == 0; t.partial {
-		return nil
-	}
-	c, in := &coder{r: readers.Get().(*entropy.Reader), t: t}, codec.NewReader(block)
+// read reads one part of a block.
+func (c *coder) read(part []byte, usage entropy.Usage, fn func()) error {
+	c.r = readers.Get().(*entropy.Reader)
 	defer readers.Put(c.r)
-	for i, part := range parts {
-		const last = 2 // which has no length
-		if i < last {
-			c.r.Reset(in.Bytes())
-		} else {
-			c.r.Reset(in.Take(in.Len()))
-		}
-		c.r.Measure(usage)
-		if part(c); !c.ok() {
-			return c.r.Err()
-		}
+	c.r.Reset(part)
+	c.r.Measure(usage)
+	fn()
+	return cmp.Or(c.err(), c.other.err())
+}
+
+func (c *coder) decode(p parts, usage entropy.Usage) error {
+	err := c.read(p.layout, usage, func() { c.layout(&c.t.Layout) })
+	if err == nil {
+		err = c.read(p.pairs, usage, c.readWords)
 	}
-	return in.Err()
+	if err == nil {
+		err = c.read(p.body, usage, c.body)
+	}
+	return err
 }
 
 // Halves cuts a block that Encode made after its layout.
@@ -137,22 +165,36 @@ func Halves(block []byte) (layout, body []byte) {
 
 // DecodeLayout reads the small first half of a block. See Layout.ByWindow.
 func DecodeLayout(block []byte, byWindow bool) (*Layout, error) {
-	t := &Table{Layout: Layout{byWindow: byWindow}}
-	return &t.Layout, decode(block, nil, t, func(c *coder) { c.layout(&t.Layout) })
+	c, in := &coder{t: &Table{Layout: Layout{byWindow: byWindow, partial: len(block) == 0}}}, codec.NewReader(block)
+	if c.t.partial {
+		return &c.t.Layout, nil
+	}
+	return &c.t.Layout, cmp.Or(c.read(in.Bytes(), nil, func() { c.layout(&c.t.Layout) }), in.Err())
 }
 
 // Decode reads a block. usage may be nil. See Layout.ByWindow.
 func Decode(block []byte, byWindow bool, words *Words, usage entropy.Usage) (*Table, error) {
-	t := &Table{Layout: Layout{byWindow: byWindow}}
-	err := decode(block, usage, t, func(c *coder) { c.layout(&t.Layout) }, func(c *coder) { c.readWords(words) }, (*coder).body)
-	if err != nil {
+	c := &coder{t: &Table{Layout: Layout{byWindow: byWindow, partial: len(block) == 0}}, words: words}
+	if c.t.partial {
+		return c.t, nil
+	}
+	p, err := partsOf(block, byWindow)
+	if err != nil || p.leftOut {
+		return nil, cmp.Or(err, ErrLeftOut)
+	}
+	if byWindow {
+		c.other.r = readers.Get().(*entropy.Reader)
+		defer readers.Put(c.other.r)
+		c.other.r.Reset(p.derived)
+		c.other.r.Measure(nil)
+	}
+	if err := c.decode(p, usage); err != nil {
 		return nil, err
 	}
-	t.describe()
-	return t, nil
+	return c.t, nil
 }
 
-// describe adds what dealing needs to know of each column.
+// describe adds what assigning needs to know of each column.
 func (t *Table) describe() {
 	for i := range t.columns {
 		col := &t.columns[i]
@@ -168,7 +210,7 @@ func (t *Table) describe() {
 				if i == resourceColumn {
 					pairs = append(pairs, t.pairs[p])
 				} else if i >= bundles {
-					col.hash = t.pairs[p].KeyHash
+					col.hash, col.key = t.pairs[p].KeyHash, shared.KeyOf(t.pairs[p].KeyHash)
 				}
 			}
 			if i == resourceColumn {
@@ -179,12 +221,7 @@ func (t *Table) describe() {
 		col.hash = stitch.Mix(col.hash)
 		col.ratios = [2]float64{ratioOf(col.hash), ratioOf(stitch.Mix(col.hash))}
 	}
-	for i := range t.classes {
-		c := &t.classes[i]
-		for j := range c.factors {
-			c.factors[j].shuffle = t.columns[c.factors[j].columns[0]].shuffle(c.spans(), 0)
-		}
-	}
+	t.numberShared()
 }
 
 const maxRows = 1 << 30
@@ -215,7 +252,7 @@ func (c *coder) layout(l *Layout) {
 			c.r.Fail("classes that are out of order")
 		}
 		room, n := math.MaxInt32, len(class.bands)
-		if n = 1 + c.below(colBands.In(bit(class.status == span.StatusError)), n-1, buckets); c.r != nil {
+		if n = 1 + c.below(colBands.In(bit(class.status == span.StatusError)), n-1, MaxBands); c.r != nil {
 			class.bands = make([]band, n)
 		}
 		for j := range class.bands {
@@ -265,7 +302,8 @@ func writeWords(w *entropy.Writer, words []string, places map[string]int) {
 	}
 }
 
-func (c *coder) readWords(words *Words) {
+func (c *coder) readWords() {
+	words := c.words
 	last, context := int64(-1), 1
 	each(c, colWords, &c.t.pairs, func(_ int, p **span.Pair) {
 		at := c.near(colWords.In(context), 0, last+1, 0, int64(words.Len())-1)
@@ -288,8 +326,13 @@ func (c *coder) body() {
 		t.markCauses()
 		c.weights()
 	}
+	if c.r != nil && c.ok() {
+		if t.describe(); c.trees != nil {
+			c.trees.begin(t, c.forest.Sets)
+		}
+	}
 	for i := 0; i < len(t.classes) && c.ok(); i++ {
-		c.class(&t.classes[i])
+		c.class(i)
 	}
 }
 
@@ -344,6 +387,10 @@ func (c *coder) cause(i int, x *cause) {
 	if c.r != nil && (i >= maxCauses || len(x.pairs) == 0) {
 		c.r.Fail("a cause")
 	}
+	if c.t.byWindow {
+		x.tails[0] = uint16(c.below(colCauses.In(4), int(x.tails[0]), buckets))
+		x.tails[1] = x.tails[0] + uint16(c.below(colCauses.In(5), int(x.tails[1]-x.tails[0]), buckets-int(x.tails[0])))
+	}
 	x.evidence = uint64(c.below(colCauses.In(1), int(min(x.evidence, math.MaxInt32-1)), math.MaxInt32))
 	x.slowdown, last = c.near(colCauses.In(1), x.slowdown, 0, -maxSlowdown, maxSlowdown), 0
 	each(c, colCauses, &x.durations, func(j int, b *band) {
@@ -362,8 +409,8 @@ func (c *coder) weights() {
 	}
 	for i := 0; i < len(t.classes) && c.w != nil; i++ {
 		for _, f := range t.classes[i].factors {
-			for card, n := range f.counts {
-				for j, v := range f.tuple(card) {
+			for tuple, n := range f.counts {
+				for j, v := range f.tuple(tuple) {
 					uses[f.columns[j]][v] += uint64(n)
 				}
 			}
@@ -404,7 +451,8 @@ const (
 	formContexts = 12
 )
 
-func (c *coder) class(class *Class) {
+func (c *coder) class(number int) {
+	class := &c.t.classes[number]
 	var forms [maxColumns]int
 	var values [maxColumns]uint32
 	var set uint64
@@ -419,7 +467,15 @@ func (c *coder) class(class *Class) {
 	n, factors := class.spans(), 0
 	// A class's size, and whether its first columns were joined, say much about the rest.
 	context := min((bits.Len32(n)-1)/2, 3) * 3
-	for set = c.set(set); set != 0 && c.ok(); set &= set - 1 {
+	set = c.set(set)
+	if c.derivedColumns(class, set); c.trees != nil && class.derived != 0 {
+		if number < len(c.forest.Occupants) && len(c.forest.Occupants[number]) == int(n) {
+			c.trees.turnTo(c.forest.Occupants[number])
+		} else {
+			c.r.Fail("a class whose spans are not all in trees")
+		}
+	}
+	for ; set != 0 && c.ok(); set &= set - 1 {
 		column := bits.TrailingZeros64(set)
 		s, form := &c.states[column], formFixed
 		if class.varies {
@@ -427,7 +483,11 @@ func (c *coder) class(class *Class) {
 		}
 		switch {
 		case form == formFixed:
-			s.known = 1 + c.fixedValue(column, values[column])
+			if class.derived>>column&1 == 1 {
+				s.known = 1 + c.derivedValue(column, values[column])
+			} else {
+				s.known = 1 + c.fixedValue(column, values[column])
+			}
 			if c.r != nil {
 				class.fixed = append(class.fixed, fixed{column, s.known - 1})
 			}
@@ -444,9 +504,10 @@ func (c *coder) class(class *Class) {
 	}
 	for i := 0; i < factors && c.ok(); i++ {
 		f := &class.factors[i]
-		c.tuples(f, 0, 0, len(f.counts), n)
+		c.factor(class, f, n)
 		if c.r != nil && c.ok() {
 			c.t.stack(f)
+			f.shuffle = c.t.columns[f.columns[0]].shuffle(n, 0)
 		}
 		if len(f.subsets) > 1 && len(class.bands) > 1 {
 			c.quotas(class, f)
@@ -508,7 +569,7 @@ func (c *coder) fixedValue(column int, v uint32) uint32 {
 }
 
 // tuples codes the n spans of a factor that have the same values in its first columns.
-// A writer's are the cards from one place up to another.
+// A writer's are the tuples from one place up to another.
 func (c *coder) tuples(f *factor, depth, from, to int, n uint32) {
 	if depth == len(f.columns) {
 		if c.r != nil {
@@ -521,11 +582,11 @@ func (c *coder) tuples(f *factor, depth, from, to int, n uint32) {
 	}
 	column := f.columns[depth]
 	s, guess, width, top := &c.states[column], c.guess(column), len(f.columns), len(c.shares)
-	for card := from; card < to; card++ {
-		if value := f.values[card*width+depth]; card == from || value != c.shares[len(c.shares)-1].value {
+	for tuple := from; tuple < to; tuple++ {
+		if value := f.values[tuple*width+depth]; tuple == from || value != c.shares[len(c.shares)-1].value {
 			c.shares = append(c.shares, share{value, 0})
 		}
-		c.shares[len(c.shares)-1].spans += f.counts[card]
+		c.shares[len(c.shares)-1].spans += f.counts[tuple]
 	}
 	if guess != nil && *guess > 0 && c.flag(colGuesses.In(4*column+3), len(c.shares) == top+1 && c.shares[top].value == *guess-1) {
 		c.shares = append(c.shares[:top], share{*guess - 1, n})

@@ -1,8 +1,6 @@
 package values
 
 import (
-	"slices"
-
 	"tracefold/internal/span"
 )
 
@@ -25,8 +23,10 @@ func (s *keySet) add(key uint32) { s[key%keySetBits/64] |= 1 << (key % 64) }
 // sketch counts different hashes. It may count too few, but never too many.
 type sketch struct {
 	count int
-	bits  [16]uint64
+	bits  *[16]uint64
 }
+
+func newSketch() sketch { return sketch{bits: new([16]uint64)} }
 
 // add adds a hash, and reports whether it seems to be new.
 func (s *sketch) add(hash uint64) bool {
@@ -41,27 +41,39 @@ func (s *sketch) add(hash uint64) bool {
 // opaqueKey is a key of which intake left out some values. A digest is logged only if the owner can use it: to count
 // a value with its named uses, to count each value of a key that has few, or as one of a sample of traces.
 type opaqueKey struct {
-	key      uint32
-	wasNamed bool
+	key        uint32
+	wasNamed   bool   // or is by now
+	lastTrace  uint32 // the latest that came with a digest
+	lastDigest uint64
 	// A trace is sampled once. One that comes in many pieces must not make its values seem to recur.
-	traces, values *sketch
+	traces, values sketch
+	_              uint64 // so that it fills one cache line
 }
 
 // watch looks at a span's variable whose key may not be named yet, or whose digest may be wanted.
 // It returns the byte that goes before the digest, or 0 if that is not wanted.
 func (l *Log) watch(b *span.Batch, f *formState, variable int, v span.Variable) byte {
-	s := &l.services[f.service]
+	s, key := &l.services[f.service], l.keys[int(f.keys)+variable]
 	if v.Opaque() {
-		how, ever := l.wantsDigest(s, l.keys[int(f.keys)+variable], b.Digest(v))
+		digest := b.Digest(v)
+		if digest == 0 {
+			return 0
+		}
+		how, ever := l.wantsDigest(s, key, digest)
 		f.quiet |= uint32(bit(!ever)) << variable
 		return how
 	}
-	if k := &l.known[v.Value().Number()]; s.named.has(k.key) {
+	switch value := v.Value(); {
+	case s.named.has(key):
 		f.named |= 1 << variable
-	} else if k.traces < recurringTraces {
+	case value.SpelledInteger():
+		s.name(key)
+	case value.Spelled():
+	case l.known[value.Number()].traces < recurringTraces:
+		k := &l.known[value.Number()]
 		k.traces, k.lastTrace = k.traces+uint8(bit(k.lastTrace != uint8(l.trace))), uint8(l.trace)
-	} else {
-		s.name(k.key)
+	default:
+		s.name(key)
 	}
 	return 0
 }
@@ -69,32 +81,35 @@ func (l *Log) watch(b *span.Batch, f *formState, variable int, v span.Variable) 
 // name notes that a key has a recurring value.
 func (s *logService) name(key uint32) {
 	s.named.add(key)
-	if slices.ContainsFunc(s.opaque, func(o opaqueKey) bool { return (o.key^key)%keySetBits == 0 }) {
-		s.namings++
+	for i := range s.opaque {
+		if o := &s.opaque[i]; (o.key^key)%keySetBits == 0 {
+			o.wasNamed, s.namings = true, s.namings+1
+		}
 	}
 }
 
 // wantsDigest returns what watch does for one use of an opaque value, and whether any may need its digest before its key is named.
 func (l *Log) wantsDigest(s *logService, key uint32, digest uint64) (how byte, ever bool) {
-	if s.named.has(key) {
-		return withDigest, true
+	at := 0
+	for at < len(s.opaque) && s.opaque[at].key != key {
+		at++
 	}
-	at := slices.IndexFunc(s.opaque, func(o opaqueKey) bool { return o.key == key })
-	if at < 0 {
+	if at == len(s.opaque) {
 		const mostKeys = 32 // the others always have their digests
-		if at = len(s.opaque); at == mostKeys {
+		if at == mostKeys || s.named.has(key) {
 			return withDigest, true
 		}
 		was := l.wasNamed[s.hash]
-		s.opaque = append(s.opaque, opaqueKey{key, was != nil && was.has(key), new(sketch), new(sketch)})
+		s.opaque = append(s.opaque, opaqueKey{key: key, wasNamed: was != nil && was.has(key), traces: newSketch(), values: newSketch()})
 	}
 	o := &s.opaque[at]
-	few := o.values.count <= gatedValues
-	if few {
+	few, again := o.values.count <= gatedValues, o.lastTrace == l.trace
+	if few && digest != o.lastDigest {
 		o.values.add(digest)
 	}
+	o.lastTrace, o.lastDigest = l.trace, digest
 	switch sampling := o.traces.count < sampledTraces; {
-	case o.wasNamed, sampling && o.traces.add(l.id):
+	case o.wasNamed, sampling && !again && o.traces.add(l.id):
 		return withDigest, true
 	case few:
 		return withUnsampledDigest, true

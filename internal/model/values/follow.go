@@ -29,17 +29,17 @@ type shown struct {
 	stride int
 }
 
-// at returns a seat's value as a hash.
-func (c *shown) at(seat int32) uint64 {
+// at returns a recipient's value as a hash.
+func (c *shown) at(recipient int32) uint64 {
 	if c.tuples == nil {
 		return c.hashes[0]
 	}
-	return c.hashes[c.values[int(c.tuples[seat])*c.stride]]
+	return c.hashes[c.values[int(c.tuples[recipient])*c.stride]]
 }
 
-func (h *ValueSet) show(f *factor, j int, cards []int32) shown {
+func (h *ValueSet) show(f *factor, j int, tuples []int32) shown {
 	col := &h.table.columns[f.columns[j]]
-	return shown{col.hashes, cards, f.values[j:], len(f.columns)}
+	return shown{col.hashes, tuples, f.values[j:], len(f.columns)}
 }
 
 // column returns the value set's column that has a hash, if there is one.
@@ -72,114 +72,67 @@ func (h *ValueSet) column(hash uint64) (_ shown, ok bool) {
 	return shown{}, false
 }
 
-// follow exchanges a factor's cards among the seats, so that as many as it can have their parents'
+// follow exchanges a factor's tuples among the recipients, so that as many as it can have their parents'
 // values: first in all the columns that both have, then in the first of those.
-func (s *dealing) follow(h *ValueSet, f *factor, cards []int32, seats []Recipient, above *ValueSet) {
+func (s *dealing) follow(h *ValueSet, f *factor, tuples []int32, recipients []Recipient, above *ValueSet) {
 	s.own, s.theirs = s.own[:0], s.theirs[:0]
 	for j, column := range f.columns {
 		if theirs, ok := above.column(h.table.columns[column].hash); ok {
-			s.own, s.theirs = append(s.own, h.show(f, j, cards)), append(s.theirs, theirs)
+			s.own, s.theirs = append(s.own, h.show(f, j, tuples)), append(s.theirs, theirs)
 		}
 	}
 	if len(s.own) == 0 {
 		return
 	}
-	s.open = reuse.Resize(s.open, len(seats))
+	s.open = reuse.Resize(s.open, len(recipients))
 	for i := range s.open {
 		s.open[i] = int32(i)
 	}
-	apart := bit(f.quotas != nil) // a card stays in its band if that has quotas
+	apart := bit(f.quotas != nil) // a tuple stays in its band if that has quotas
 	for _, width := range []int{len(s.own), 1}[:min(len(s.own), 2)] {
 		s.wishes, s.faces = reuse.Resize(s.wishes, len(s.open)), reuse.Resize(s.faces, len(s.open))
-		for i, seat := range s.open {
-			wish := uint64(seats[seat].Band * apart)
+		for i, recipient := range s.open {
+			wish := uint64(recipients[recipient].Band * apart)
 			face := wish
 			for j := range width {
-				wish, face = stitch.Mix(wish+s.theirs[j].at(seats[seat].Parent)), stitch.Mix(face+s.own[j].at(seat))
+				wish, face = stitch.Mix(wish+s.theirs[j].at(recipients[recipient].Parent)), stitch.Mix(face+s.own[j].at(recipient))
 			}
 			s.wishes[i], s.faces[i] = wish, face
 		}
-		s.exchange(cards, seats, apart)
+		s.exchange(tuples, recipients, apart)
 	}
 	clear(s.own) // so that the pool keeps no table
 	clear(s.theirs)
 }
 
-// exchange gives each open seat a card whose face is its wish, while there is one, and
-// the other cards to the other seats of their bands. Only those stay open.
-func (s *dealing) exchange(cards []int32, seats []Recipient, apart int) {
+// exchange gives each open recipient a tuple whose face is its wish, while there is one, and
+// the other tuples to the other recipients of their bands. Only those stay open.
+func (s *dealing) exchange(tuples []int32, recipients []Recipient, apart int) {
 	s.held = reuse.Resize(s.held, len(s.open))
 	s.reset(len(s.open))
-	for i, seat := range s.open {
-		s.held[i] = cards[seat]
+	for i, recipient := range s.open {
+		s.held[i] = tuples[recipient]
 		s.push(s.faces[i], i)
 	}
 	const taken = -1
 	rest := 0
-	for i, seat := range s.open {
-		s.faces[i] = uint64(seats[seat].Band * apart) // of the card that it held
+	for i, recipient := range s.open {
+		s.faces[i] = uint64(recipients[recipient].Band * apart) // of the tuple that it held
 		if from := s.pop(s.wishes[i]); from >= 0 {
-			cards[seat], s.held[from] = s.held[from], taken
+			tuples[recipient], s.held[from] = s.held[from], taken
 		} else {
-			s.open[rest], rest = seat, rest+1
+			s.open[rest], rest = recipient, rest+1
 		}
 	}
 	s.open = s.open[:rest]
 	s.reset(rest)
-	for i, card := range s.held {
-		if card != taken {
+	for i, tuple := range s.held {
+		if tuple != taken {
 			s.push(s.faces[i], i)
 		}
 	}
-	for _, seat := range s.open {
-		cards[seat] = s.held[s.pop(uint64(seats[seat].Band*apart))]
-	}
-}
-
-// keepQuotas mends a hand in which some spans were dealt a duration of another band than their homes'.
-// Each keeps its card if that leaves its pile's count in each band as it was. The others trade.
-func (s *dealing) keepQuotas(t *Table, f *factor, cards []int32, seats []Recipient, homes []Home) {
-	s.open = s.open[:0]
-	for i := range seats {
-		if seats[i].Band != homes[i].Band {
-			s.open = append(s.open, int32(i))
-		}
-	}
-	if len(s.open) == 0 {
-		return
-	}
-	pile := func(card int32) uint64 { return uint64(t.causesOf(f, int(card))) }
-	s.reset(len(s.open))
-	s.held, s.faces = reuse.Resize(s.held, len(s.open)), reuse.Resize(s.faces, len(s.open))
-	for i, seat := range s.open {
-		s.held[i], s.faces[i] = cards[seat], pile(cards[seat])
-		s.push(uint64(homes[seat].Band)<<16|s.faces[i], i)
-	}
-	// An element of s.open stands for a place that its span has left, and for the span.
-	const taken = -1
-	s.wishes = s.wishes[:0] // those whose spans find no place of their pile
-	for i, seat := range s.open {
-		if left := s.pop(uint64(seats[seat].Band)<<16 | s.faces[i]); left >= 0 {
-			s.held[left] = taken
-		} else {
-			s.wishes = append(s.wishes, uint64(i))
-		}
-	}
-	const ofPile = 1 << 32
-	s.reset(2 * len(s.wishes))
-	for i, seat := range s.open {
-		if s.held[i] != taken {
-			s.push(uint64(homes[seat].Band), i)
-		}
-	}
-	for _, i := range s.wishes {
-		s.held = append(s.held, cards[s.open[i]])
-		s.push(ofPile|s.faces[i], len(s.held)-1)
-	}
-	for _, i := range s.wishes {
-		if left := s.pop(uint64(seats[s.open[i]].Band)); left >= 0 {
-			cards[s.open[i]] = s.held[s.pop(ofPile|s.faces[left])]
-		}
+	for _, recipient := range s.open {
+		tuples[recipient] = s.held[s.pop(uint64(recipients[recipient].Band*apart))]
 	}
 }
 

@@ -67,7 +67,7 @@ func bit(set bool) int {
 
 type fitOptions struct {
 	shards, names int
-	memory        int64
+	memory, timed int64
 	budget        model.Budget
 }
 
@@ -79,7 +79,7 @@ type fitted struct {
 
 func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 	tb.Helper()
-	cfg := model.Config{MemoryBytes: o.memory, MaxOperations: o.names}
+	cfg := model.Config{MemoryBytes: o.memory, MaxOperations: o.names, TimedSpans: o.timed}
 	var parts [][model.Ranges][]byte
 	for shard := range max(o.shards, 1) {
 		f := model.NewFitter(cfg)
@@ -91,7 +91,7 @@ func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 		}
 		parts = append(parts, f.Seal())
 	}
-	o.budget.NoTraits = o.budget.NoTraits || noTraits
+	o.budget.NoShared = o.budget.NoShared || noShared
 	file, err := model.Finish(cfg, o.budget, parts...)
 	if err != nil {
 		tb.Fatal(err)
@@ -103,8 +103,8 @@ func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 	return fitted{m, tb}
 }
 
-// noTraits is set while a test's models lack them, and asSmall while it then deals their values all at once.
-var noTraits, asSmall bool
+// noShared is set while a test's models lack them, and asSmall while it then assigns their values all at once.
+var noShared, asSmall bool
 
 func (f fitted) sources() []regen.Source { return []regen.Source{{Model: f.Model, AsLarge: !asSmall}} }
 
@@ -133,12 +133,12 @@ func (f fitted) export() []trace {
 	return found
 }
 
-// gaveUp returns what each flagged service gave up, apart from traits that the test itself has left out.
+// gaveUp returns what each flagged service gave up, apart from shared values that the test itself has left out.
 func (f fitted) gaveUp() map[string][]string {
 	all := map[string][]string{}
 	for _, w := range f.Summary().Windows {
 		for _, c := range w.Coarsened {
-			if !noTraits || !c.OnlyTraits() {
+			if !noShared || !c.OnlyShared() {
 				all[c.Service] = c.GaveUp
 			}
 		}
@@ -219,17 +219,17 @@ func countValues(traces []trace) map[rowKey]map[uint64]int {
 	return out
 }
 
-// wantExact checks that in each row of the services that are not flagged, every value that is dealt comes as
+// wantExact checks that in each row of the services that are not flagged, every value that is assigned comes as
 // often as it was sent, and that a key with up to 100 values in its service keeps them all.
-func wantExact(t *testing.T, f fitted, sent, dealt []trace, flagged ...string) {
+func wantExact(t *testing.T, f fitted, sent, assigned []trace, flagged ...string) {
 	t.Helper()
-	wantExactBut(t, f.gaveUp(), sent, dealt, flagged...)
+	wantExactBut(t, f.gaveUp(), sent, assigned, flagged...)
 }
 
 // wantExactBut is wantExact, given the flags that excuse values.
-func wantExactBut(t *testing.T, gaveUp map[string][]string, sent, dealt []trace, flagged ...string) {
+func wantExactBut(t *testing.T, gaveUp map[string][]string, sent, assigned []trace, flagged ...string) {
 	t.Helper()
-	want, got := countValues(sent), countValues(dealt)
+	want, got := countValues(sent), countValues(assigned)
 	distinct := map[rowKey]map[uint64]bool{}
 	for k, counts := range want {
 		k.row, k.status = 0, 0
@@ -281,8 +281,8 @@ func agreement(traces []trace, key string, sameService bool) float64 {
 	return same / all
 }
 
-// possible is the share of dealt spans whose pair of labels some real span has.
-func possible(sent, dealt []trace, label func(*span.Span) [2]string) float64 {
+// possible is the share of assigned spans whose pair of labels some real span has.
+func possible(sent, assigned []trace, label func(*span.Span) [2]string) float64 {
 	seen := map[[2]string]bool{}
 	for _, t := range sent {
 		for i := range t {
@@ -290,7 +290,7 @@ func possible(sent, dealt []trace, label func(*span.Span) [2]string) float64 {
 		}
 	}
 	var ok, all float64
-	for _, t := range dealt {
+	for _, t := range assigned {
 		for i := range t {
 			if l := label(&t[i]); l[1] != "" {
 				if all++; seen[l] {

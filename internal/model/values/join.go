@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 )
 
@@ -87,6 +88,7 @@ func (b *builder) limit(n int) int {
 // divide adds the class of a row and status, or a class for each of its callers if its values follow those.
 func (b *builder) divide(c Class, s *spans) {
 	s.settle()
+	c.derived = s.derived
 	if b.folded != (Services{}) {
 		apply(s.callers, func(caller uint32) uint32 { return caller * uint32(bit(!b.folded.has(Caller(caller)))) })
 	}
@@ -114,8 +116,9 @@ func (b *builder) divide(c Class, s *spans) {
 			}
 			part.varying = append(part.varying, cells{col.column, values})
 		}
+		part.moments = part.moments[:0]
 		for _, at := range order[:n] {
-			part.buckets = append(part.buckets, s.buckets[uint32(at)])
+			part.buckets, part.moments = append(part.buckets, s.buckets[uint32(at)]), append(part.moments, s.moments[uint32(at)])
 		}
 		c.caller, order = Caller(order[0]>>32), order[n:]
 		b.callersUsed.add(c.caller)
@@ -231,6 +234,11 @@ func (b *builder) addClass(c Class, s *spans, few group) {
 	c.factors, c.varies = b.factors.Take(len(groups)), len(groups) > 0
 	for i, g := range groups {
 		c.factors[i] = b.factor(s.varying, g)
+		if wanted := b.periods.periodsOf(&c, c.factors[i].columns); wanted != 0 && b.joint {
+			b.countByPeriod(&c.factors[i], s, g.columns, wanted)
+		} else if wanted != 0 {
+			b.lostDependencies = true
+		}
 	}
 	b.band(&c, s)
 	b.classes = append(b.classes, c)
@@ -310,26 +318,32 @@ func (b *builder) links(links []link, s *spans, singles []group) []link {
 	return links
 }
 
-// factor makes a group's cards.
-func (b *builder) factor(cols []cells, g group) (f factor) {
-	width := bits.OnesCount64(g.columns)
-	f.columns, f.counts, f.values = b.columns.Take(width)[:0], b.counts.Clone(g.counts), b.counts.Take(g.size()*width)
+// factor makes a group's tuples.
+func (b *builder) factor(cols []cells, g group) factor {
+	columns := b.columns.Take(bits.OnesCount64(g.columns))[:0]
 	for set := g.columns; set != 0; set &= set - 1 {
-		f.columns = append(f.columns, cols[bits.TrailingZeros64(set)].column)
+		columns = append(columns, cols[bits.TrailingZeros64(set)].column)
 	}
+	return b.counter.factor(b.t, &b.counts, columns, cols, g)
+}
+
+// factor makes the tuples of a group of some columns, in some memory.
+func (c *counter) factor(t *Table, memory *reuse.Slab[uint32], numbers []int, cols []cells, g group) factor {
+	width := len(numbers)
+	f := factor{columns: numbers, counts: memory.Clone(g.counts), values: memory.Take(g.size() * width)}
 	if g.firsts == nil {
 		shift := 0
 		for j, column := range slices.Backward(f.columns) {
-			size := b.t.columns[column].bits()
-			for card, key := range g.keys {
-				f.values[card*width+j] = key >> shift & (1<<size - 1)
+			size := t.columns[column].bits()
+			for tuple, key := range g.keys {
+				f.values[tuple*width+j] = key >> shift & (1<<size - 1)
 			}
 			shift += size
 		}
 		return f
 	}
 	var room [maxColumns][]uint32
-	columns, order := chosen(room[:0], cols, g.columns), b.room.Take(g.size())
+	columns, order := chosen(room[:0], cols, g.columns), c.room.Take(g.size())
 	for i := range order {
 		order[i] = uint32(i)
 	}
@@ -341,10 +355,10 @@ func (b *builder) factor(cols []cells, g group) (f factor) {
 		}
 		return 0
 	})
-	for card, i := range order {
-		f.counts[card] = g.counts[i]
+	for tuple, i := range order {
+		f.counts[tuple] = g.counts[i]
 		for j, values := range columns {
-			f.values[card*width+j] = values[g.firsts[i]]
+			f.values[tuple*width+j] = values[g.firsts[i]]
 		}
 	}
 	return f

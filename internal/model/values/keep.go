@@ -104,9 +104,9 @@ func (b *builder) number(c *Counted) {
 			k.column, columns = bundles, columns+1
 		}
 	}
-	// A key with more values comes first, since it may decide one with fewer.
+	// Shared keys come first, so that their counts can be derived. Then a key with more values does, since it may decide one with fewer.
 	slices.SortFunc(b.usedKeys, func(x, y *key) int {
-		return cmp.Or(x.column-y.column, bit(x.column == bundles)*(len(y.kept)-len(x.kept)), len(x.name)-len(y.name), strings.Compare(x.name, y.name))
+		return cmp.Or(x.column-y.column, bit(y.shared)-bit(x.shared), bit(x.column == bundles)*(len(y.kept)-len(x.kept)), len(x.name)-len(y.name), strings.Compare(x.name, y.name))
 	})
 	t := b.t
 	t.columns = make([]column, bundles, columns)
@@ -120,7 +120,7 @@ func (b *builder) number(c *Counted) {
 			if v.number = uint32(len(t.pairs)) + 1; v.remainder {
 				others[v.typ] = v.number
 			}
-			t.pairs, c.words = append(t.pairs, nil), append(c.words, v.word) // a writer needs only their number
+			t.pairs, c.words = append(t.pairs, nil), append(c.words, strings.Clone(v.word)) // a writer needs only their number
 		}
 		for _, id := range k.values {
 			if v := &b.used[id]; v.number == 0 {
@@ -218,28 +218,28 @@ func (b *builder) rank(k *key, named []uint32) {
 	})
 }
 
-// price adds what a key would take at each rung.
+// price adds what a key would take at each level.
 func (b *builder) price(k *key, named []uint32) {
-	for rung, p := range policies {
+	for level, p := range policies {
 		n := b.keeps(k, named, p)
-		b.keptValues[rung] += n
+		b.keptValues[level] += n
 		for _, id := range named[:n] {
 			v := &b.used[id]
-			b.entries[rung] += min(float64(v.groups), float64(v.uses)/2+0.5) * (1 - 0.9*float64(bit(k.resource || len(named) == 1)))
+			b.entries[level] += min(float64(v.groups), float64(v.uses)/2+0.5) * (1 - 0.9*float64(bit(k.resource || len(named) == 1)))
 			size := len(v.word) - len(k.name) - 2
-			b.wordBytes[rung] += 2 + 0.3*float64(min(size, 16)) + 0.5*float64(max(size-16, 0))
+			b.wordBytes[level] += 2 + 0.3*float64(min(size, 16)) + 0.5*float64(max(size-16, 0))
 		}
-		b.wordBytes[rung] += float64(len(k.name)) / 2
+		b.wordBytes[level] += float64(len(k.name)) / 2
 	}
 }
 
-// estimate scales the bytes that were encoded to the other rungs.
+// estimate scales the bytes that were encoded to the other levels.
 func (b *builder) estimate(c *Counted) {
 	const perBlock, perRow = 24, 2
-	bytes := float64(len(c.layout) + len(c.body))
+	bytes := float64(len(c.layout) + len(c.derived) + len(c.body))
 	fixed := min(bytes, float64(perBlock+perRow*len(b.rows)+len(b.usedKeys)))
-	for rung := range policies {
-		c.same[rung] = b.keptValues[rung] == b.keptValues[0] && policies[rung].joint
-		c.bytes[rung], c.wordBytes[rung] = fixed+(bytes-fixed)*(b.entries[rung]+1)/(b.entries[0]+1), b.wordBytes[rung]
+	for level := range policies {
+		c.same[level] = b.keptValues[level] == b.keptValues[0] && policies[level].joint
+		c.bytes[level], c.wordBytes[level] = fixed+(bytes-fixed)*(b.entries[level]+1)/(b.entries[0]+1), b.wordBytes[level]
 	}
 }

@@ -73,10 +73,10 @@ func TestAnOffenderHarmsOnlyItself(t *testing.T) {
 		t.Run(o.name, func(t *testing.T) {
 			sent := repeat(8000, withOffender(o.change))
 			f := fit(t, sent, fitOptions{memory: 20 << 20})
-			if dealt := f.export(); o.flagged {
-				wantExact(t, f, sent, dealt, "offender")
+			if assigned := f.export(); o.flagged {
+				wantExact(t, f, sent, assigned, "offender")
 			} else {
-				wantExact(t, f, sent, dealt)
+				wantExact(t, f, sent, assigned)
 			}
 		})
 	}
@@ -112,8 +112,8 @@ func TestAFrequentValueIsFoundAfterItsKeyIsFull(t *testing.T) {
 		}
 		return trace{made(rng, "s", "op", 1, str("user", i/20))} // each in a burst, as in a trace
 	})
-	dealt := fit(t, sent, fitOptions{}).export()
-	if n := countValues(dealt)[rowKey{service: "s", key: "user", row: sent[0][0].Row.Hash}][str("user", "late").Hash]; n < 590 {
+	assigned := fit(t, sent, fitOptions{}).export()
+	if n := countValues(assigned)[rowKey{service: "s", key: "user", row: sent[0][0].Row.Hash}][str("user", "late").Hash]; n < 590 {
 		t.Errorf("it was dealt %d times of 600", n)
 	}
 }
@@ -349,14 +349,14 @@ func slot() (shards [][][]byte, place func(uint64) values.Place) {
 	return shards, func(row uint64) values.Place { return values.Place{Row: int(row % 7), Op: op} }
 }
 
-func encode(shards [][][]byte, place func(uint64) values.Place, rung int) (*values.Counted, []string, []byte, error) {
+func encode(shards [][][]byte, place func(uint64) values.Place, level int) (*values.Counted, []string, []byte, error) {
 	var o values.Owner
 	for _, chunks := range shards {
 		if err := o.Add(chunks); err != nil {
 			return nil, nil, nil, err
 		}
 	}
-	c := o.Count(0, rung, values.Services{}, place)
+	c := o.Count(0, level, values.Services{}, place)
 	e := values.Encode([]*values.Counted{c})
 	words, err := text.Decode(e.Words)
 	return c, words, e.Blocks[0], err
@@ -374,16 +374,16 @@ func TestTheOrderOfShardsChangesNothing(t *testing.T) {
 func TestRungsShrinkAndSayWhatTheyGaveUp(t *testing.T) {
 	shards, place := slot()
 	previous := 1 << 30
-	for rung := range values.Levels {
-		c, words, block, err := encode(shards, place, rung)
+	for level := range values.Levels {
+		c, words, block, err := encode(shards, place, level)
 		check(t, err)
 		size := len(block) + len(strings.Join(words, ""))
-		if size > previous || rung < values.FirstFlagged && len(c.GaveUp) > 0 || rung > values.FirstFlagged && len(c.GaveUp) == 0 {
-			t.Errorf("rung %d has %d bytes after %d, and gave up %q", rung, size, previous, c.GaveUp)
+		if size > previous || level < values.FirstFlagged && len(c.GaveUp) > 0 || level > values.FirstFlagged && len(c.GaveUp) == 0 {
+			t.Errorf("rung %d has %d bytes after %d, and gave up %q", level, size, previous, c.GaveUp)
 		}
 		table, err := values.Decode(block, true, values.NewWords(words), nil)
 		check(t, err)
-		if v := table.Search(0, math.MaxInt64).Judge(table.Class(0, 0, 0, 0), tags("zone", "bad")); rung == values.Levels-1 && v.Unknown == "" {
+		if v := table.Search(0, math.MaxInt64).Judge(table.Class(0, 0, 0, 0), tags("zone", "bad")); level == values.Levels-1 && v.Unknown == "" {
 			t.Error("a service without values claims to know them")
 		}
 		previous = size
@@ -399,15 +399,15 @@ func use(t *values.Table) {
 	var above *values.ValueSet
 	for i := range 24 {
 		t.Counts(i/3, "zone")
-		class, seats := t.Class(i/3, span.Status(i%3), 0, 0), make([]values.Recipient, 50)
-		for j := 0; j < len(seats) && t.Bands(class) > 0; j++ {
-			seats[j] = values.Recipient{Band: t.Band(class, 1<<j), Ordinal: uint32(j), Parent: int32(j / 2)}
+		class, recipients := t.Class(i/3, span.Status(i%3), 0, 0), make([]values.Recipient, 50)
+		for j := 0; j < len(recipients) && t.Bands(class) > 0; j++ {
+			recipients[j] = values.Recipient{Band: t.Band(class, 1<<j), Ordinal: uint32(j), Parent: int32(j / 2)}
 		}
-		above = t.Assign(class, seats, nil, above)
+		above = t.Assign(class, recipients, nil, above)
 		above.Fill(7, &span.Span{}, nil)
 		v := t.Search(int64(i%2)*1e6, math.MaxInt64).Judge(class, tags("zone", "bad"))
-		v.Among(seats[7].Band, 0, 10)
-		v.Holds(above, 7, seats[7].Band)
+		v.Among(recipients[7].Band, 0, 10)
+		v.Holds(above, 7, recipients[7].Band)
 	}
 }
 
@@ -426,8 +426,8 @@ func FuzzDecode(f *testing.F) {
 func FuzzChunk(f *testing.F) {
 	shards, place := slot()
 	f.Add(slices.Concat(shards[0]...), uint8(0))
-	f.Fuzz(func(t *testing.T, chunk []byte, rung uint8) {
-		if _, words, block, err := encode([][][]byte{{chunk}}, place, int(rung%values.Levels)); err == nil {
+	f.Fuzz(func(t *testing.T, chunk []byte, level uint8) {
+		if _, words, block, err := encode([][][]byte{{chunk}}, place, int(level%values.Levels)); err == nil {
 			table, err := values.Decode(block, true, values.NewWords(words), nil)
 			check(t, err)
 			use(table)
@@ -446,9 +446,9 @@ func TestThousandsOfRareKeysStayExact(t *testing.T) {
 	}
 	sent := expand(t, record.NewExpander(nil), td)
 	f := fit(t, sent, fitOptions{shards: 2})
-	dealt := f.export()
-	wantExact(t, f, sent, dealt)
-	for _, tr := range dealt {
+	assigned := f.export()
+	wantExact(t, f, sent, assigned)
+	for _, tr := range assigned {
 		if slices.ContainsFunc(tr[0].Attrs, func(a span.Attr) bool { return a.Opaque }) {
 			t.Fatalf("a span has a placeholder: %+v", tr[0].Attrs[1].Pair)
 		}

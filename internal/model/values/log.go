@@ -3,11 +3,14 @@ package values
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -19,6 +22,7 @@ type Node struct {
 	Number       uint32 // the row's, on this shard; small
 	Bucket       uint16 // fine
 	Status       span.Status
+	Moment       Moment
 }
 
 // The tags that begin a chunk's definitions.
@@ -29,6 +33,7 @@ const (
 	tagForm            // service, row, window, status and attributes, which take the next number
 	tagStop            // a service whose further spans are left out
 	tagCounts          // each form's spans. Then codes, aliases and forms start anew
+	tagUnshared        // a service with spans whose shared values no tree keeps
 )
 
 // A span's head is its duration's bucket, these bits, and in its third byte its Moment.
@@ -39,11 +44,14 @@ const (
 	newResource
 )
 
+func momentIn(head uint32) Moment { return Moment(head >> 16 % maxMoments) }
+
 // A variable's byte may also be one of these.
 const (
-	withDigest          = span.BySize + 1 + iota // its digest follows
+	withDigest          = span.ByText + 1 + iota // its digest follows
 	asBefore                                     // the last that its form had by number, among those that are equal modulo remembered
 	withUnsampledDigest                          // as withDigest, but this use is no evidence that the key's values recur
+	withEarlierText                              // and the next few: one of the slot's last texts, by its number modulo remembered
 )
 
 const remembered, digestBytes = 4, 8
@@ -52,11 +60,14 @@ const remembered, digestBytes = 4, 8
 // chunks, with a byte for each variable of its form. A value's code is its number in the catalog.
 // It is not safe for concurrent use.
 type Log struct {
+	// Shared, if set, reports whether trees keep the values of a key, given the low bits of its hash.
+	Shared func(key uint32) bool
+
 	id           uint64 // the hash of the trace at hand
 	limit, bytes int64
 	slots        []slot
 	services     []logService
-	byHash       map[uint64]uint32 // of services
+	byHash       reuse.Numbers // of services, plus one
 	trace, used  uint32
 	epoch        uint64             // of the catalog
 	wasNamed     map[uint64]*keySet // by service: named in the last window
@@ -64,15 +75,15 @@ type Log struct {
 	*logMemory
 }
 
-// logMemory is what one window's Log hands to the next.
+// logMemory is what one window's Log value sets to the next.
 type logMemory struct {
 	forms [span.StatusError + 1][]formState // by status and the catalog's number
 	// parked has the states of the forms that have had spans in several windows, but for the last of those.
 	parked  map[parkedForm]formState
-	keys    []uint32        // of their variables
+	keys    []uint32        // of their variables. Most forms share a list with many others, so it stays in the cache
+	lists   reuse.Numbers   // by a hash of such a list: where it begins, plus one
 	known   []known         // by code
 	aliases [1 << 16]uint64 // a bit for each slot that has the definition
-	touched uint32          // keeps loads from being optimized away
 }
 
 type parkedForm struct {
@@ -91,9 +102,9 @@ type formState struct {
 	// What it last had.
 	trace    uint32
 	caller   Caller
-	resource span.Value
 	numbered [remembered]span.Value
 	window   uint32 // its low bits
+	_        uint32
 }
 
 // known is what a Log has said and seen of a value.
@@ -105,20 +116,24 @@ type known struct {
 
 // slot is what has not been taken yet.
 type slot struct {
-	definitions, records []byte
-	counts               []uint32  // one for each form; Flush fills them in
-	sent                 allowance // of all its chunks
+	forms, records []byte                 // a form's number for each record
+	resource       span.Value             // of the last record
+	texts          [remembered]span.Value // the last that were spelled
+	spelled        uint32                 // how many were
+	definitions    []byte
+	counts         []uint32  // one for each form; Flush fills them in
+	sent           allowance // of all its chunks
 }
 
 type logService struct {
-	hash    uint64
-	bytes   int64
-	trace   uint32
-	namings uint32 // how many of its opaque keys have come to be named
-	slot    uint8
-	stopped bool
-	opaque  []opaqueKey
-	named   *keySet // those with a recurring value
+	hash              uint64
+	bytes             int64
+	trace             uint32
+	namings           uint32 // how many of its opaque keys have come to be named
+	slot              uint8
+	stopped, unshared bool
+	opaque            []opaqueKey
+	named             *keySet // those with a recurring value
 }
 
 // NewLog returns a Log that puts a service in the slot of its hash modulo slots, which are 64 at most. Near its limit
@@ -127,7 +142,9 @@ func NewLog(slots int, limit int64) *Log { return newLog(slots, limit, new(logMe
 
 func newLog(slots int, limit int64, m *logMemory) *Log {
 	m.reset()
-	return &Log{limit: limit, slots: make([]slot, slots), byHash: map[uint64]uint32{}, wasNamed: map[uint64]*keySet{}, logMemory: m}
+	l := &Log{limit: limit, slots: make([]slot, slots), wasNamed: map[uint64]*keySet{}, logMemory: m}
+	l.byHash.Reset(0)
+	return l
 }
 
 func (m *logMemory) reset() {
@@ -138,7 +155,8 @@ func (m *logMemory) reset() {
 		clear(m.aliases[:])
 	}
 	m.keys, m.known = m.keys[:0], m.known[:0]
-	for _, how := range []int{span.ByDigest, span.ByNumber, span.BySize} {
+	m.lists.Reset(0)
+	for _, how := range []int{span.ByDigest, span.ByNumber, span.BySize, span.ByText} {
 		m.aliases[how] = 1<<64 - 1
 	}
 }
@@ -152,6 +170,14 @@ func (l *Log) Next() *Log {
 	}
 	l.logMemory = nil
 	return next
+}
+
+// Recycle gives an empty Log the buffers of one whose last chunks were taken.
+func (l *Log) Recycle(done *Log) {
+	for i, old := range done.slots {
+		s := &l.slots[i]
+		s.forms, s.records, s.definitions = reuse.Buffer(old.forms), reuse.Buffer(old.records), reuse.Buffer(old.definitions)
+	}
 }
 
 // Bytes is what the Log has made in all.
@@ -172,7 +198,7 @@ func (l *Log) Used() int { return int(l.used) }
 
 // Pending is about how many bytes Take would return.
 func (l *Log) Pending(slot int) int {
-	return len(l.slots[slot].definitions) + len(l.slots[slot].records)
+	return len(l.slots[slot].definitions) + len(l.slots[slot].forms) + len(l.slots[slot].records)
 }
 
 // Flush must come before each slot's last Take. It says how many spans each form has had, and forgets the forms and values.
@@ -197,6 +223,7 @@ func (l *Log) Flush() {
 				body = binary.AppendUvarint(body, uint64(n))
 			}
 			l.bytes, s.counts = l.bytes+int64(s.end(body)), s.counts[:0]
+			s.resource, s.texts, s.spelled = 0, [remembered]span.Value{}, 0
 		}
 	}
 	l.reset()
@@ -207,43 +234,62 @@ func (l *Log) Flush() {
 func (l *Log) Take(slot int) (parts [][]byte) {
 	s := &l.slots[slot]
 	if l.Pending(slot) > 0 {
-		parts = [][]byte{binary.AppendUvarint(nil, uint64(len(s.definitions))), s.definitions, s.records, make([]byte, padding)}
+		parts = [][]byte{binary.AppendUvarint(nil, uint64(len(s.definitions))), s.definitions,
+			binary.AppendUvarint(nil, uint64(len(s.forms))), s.forms, s.records, make([]byte, padding)}
 	}
-	s.definitions, s.records = s.definitions[:0], s.records[:0]
+	s.definitions, s.forms, s.records = s.definitions[:0], s.forms[:0], s.records[:0]
 	return parts
 }
 
 // padding ends a chunk, so that any field can be read as a word.
 const padding = 16
 
+// Prefetch begins to load what Begin will need for a span.
+func (l *Log) Prefetch(b *span.Batch, s *span.Skeleton, status span.Status) {
+	prefetch.At(l.forms[status], int(s.Form))
+	prefetch.At(l.known, int(b.Variables[s.First].Value().Number()))
+}
+
 // Begin must come before the traces of a batch are added. nodes has one for each of its spans.
-// It loads what they will need in short loops, in which the cache misses overlap.
 func (l *Log) Begin(b *span.Batch, nodes []Node) {
 	if l.epoch != b.Epoch {
 		l.Flush()
 		l.epoch = b.Epoch
 	}
 	l.known = reuse.Extend(l.known, b.Values())
-	var sum uint32
+	var room [32]span.Form
+	fresh := room[:0] // those that open will read
 	for i := range nodes {
-		sp := &b.Spans[i]
-		forms := &l.forms[nodes[i].Status]
-		if int(sp.Form) >= len(*forms) {
-			*forms = reuse.Extend(*forms, int(sp.Form)+1)
+		forms, form := &l.forms[nodes[i].Status], int(b.Spans[i].Form)
+		if form >= len(*forms) {
+			*forms = reuse.Extend(*forms, form+1)
 		}
-		sum += (*forms)[sp.Form].spans + uint32(l.known[b.Variables[sp.First].Value().Number()].slots)
-	}
-	for i := range nodes {
-		if f := &l.forms[nodes[i].Status][b.Spans[i].Form]; int(f.service) < len(l.services) {
-			sum += l.services[f.service].trace
+		if prefetch.At(l.services, int((*forms)[form].service)); (*forms)[form].spans == 0 && len(fresh) < len(room) {
+			fresh = append(fresh, b.Form(uint32(form)))
+			l.byHash.Prefetch(nodes[i].Service)
 		}
 	}
-	l.touched = sum
+	for _, form := range fresh {
+		prefetch.At(form, 0)
+		prefetch.At(form, len(form)-1)
+	}
+	for _, form := range fresh {
+		for _, v := range form {
+			prefetch.At(l.known, int(v.Number()))
+			b.PrefetchValue(v)
+		}
+	}
 }
 
 // Add adds the spans of one trace, in any order. id is a hash of the trace's.
 func (l *Log) Add(b *span.Batch, id uint64, spans []span.Skeleton, nodes []Node) {
 	l.trace, l.id = l.trace+1, id
+	for i := range nodes {
+		if at := int(l.forms[nodes[i].Status][spans[i].Form].service); at < len(l.services) {
+			prefetch.At(l.services[at].opaque, 0)
+			prefetch.At(l.services[at].opaque, 1)
+		}
+	}
 	for i := range nodes {
 		n, sp := &nodes[i], &spans[i]
 		f := &l.forms[n.Status][sp.Form]
@@ -253,6 +299,15 @@ func (l *Log) Add(b *span.Batch, id uint64, spans []span.Skeleton, nodes []Node)
 		if f.spans > 0 && l.takes(&l.services[f.service]) || f.spans == 0 && l.open(b, f, sp, n) {
 			l.add(b, f, b.Variables[sp.First:][:1+f.variables], n)
 		}
+	}
+}
+
+// Unshare notes that no tree keeps the shared values of some span that was added of a service.
+func (l *Log) Unshare(service uint64) {
+	if at := int(l.byHash.Find(service)) - 1; at >= 0 && !l.services[at].unshared {
+		s, to := &l.services[at], &l.slots[l.services[at].slot]
+		s.unshared = true
+		l.charge(s, to.end(binary.LittleEndian.AppendUint64(to.begin(tagUnshared), service)))
 	}
 }
 
@@ -269,17 +324,19 @@ func (l *Log) changeWindow(f *formState, to parkedForm) {
 func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Node) {
 	s, resource := &l.services[f.service], variables[0].Value()
 	to, variables := &l.slots[s.slot], variables[1:]
-	to.records = reuse.Reserve(to.records, 32+(1+digestBytes)*len(variables)) // as if each had a digest
+	to.records = reuse.Reserve(to.records, 32+(2+span.MaxSpelledBytes)*len(variables)) // as if each had a text
+	to.forms = reuse.Reserve(to.forms, 8)
 	rec := to.records[len(to.records):cap(to.records)]
-
+	prefetch.At(rec, 3*prefetch.LineBytes)
 	l.define(b, s, resource)
-	otherCaller, otherResource := bit(f.caller != n.Caller), bit(f.resource != resource)
+	otherCaller, otherResource := bit(f.caller != n.Caller), bit(to.resource != resource)
 	head := int(n.Bucket>>(hist.FineScale-scale)) | bit(f.trace != l.trace)*newTraceOfRow | bit(s.trace != l.trace)*newTraceOfService |
-		otherCaller*newCaller | otherResource*newResource
-	f.spans, f.trace, s.trace, f.caller, f.resource = f.spans+1, l.trace, l.trace, n.Caller, resource
-	at := putUvarint(rec, f.number)
-	binary.LittleEndian.PutUint64(rec[at:], uint64(head)|uint64(n.Caller)<<16)
-	at += 2 + 4*otherCaller
+		otherCaller*newCaller | otherResource*newResource | int(n.Moment)<<16
+	f.spans, f.trace, s.trace, f.caller, to.resource = f.spans+1, l.trace, l.trace, n.Caller, resource
+	size := putUvarint(to.forms[len(to.forms):cap(to.forms)], f.number)
+	to.forms = to.forms[:len(to.forms)+size]
+	binary.LittleEndian.PutUint64(rec, uint64(head)|uint64(n.Caller)<<24)
+	at := 3 + 4*otherCaller
 	binary.LittleEndian.PutUint32(rec[at:], resource.Number())
 	at += 3 * otherResource
 
@@ -288,7 +345,7 @@ func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Nod
 	}
 	for from := 0; from < len(variables); from += 8 {
 		some := variables[from:min(from+8, len(variables))]
-		word, slots, blank := bytesOf(some, &l.aliases)
+		word, slots := bytesOf(some, &l.aliases)
 		if slots>>(s.slot&63)&1 == 0 {
 			l.defineAliases(b, s, some)
 		}
@@ -296,7 +353,7 @@ func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Nod
 		binary.LittleEndian.PutUint64(bytes, word)
 		at += len(some)
 		opaque, long := highBits(^(word&^highs + ^highs | word)), highBits(word)
-		watched := ^(blank | opaque&uint8(f.quiet>>from) | ^opaque&uint8(f.named>>from))
+		watched := ^(opaque&uint8(f.quiet>>from) | ^opaque&uint8(f.named>>from))
 		for todo := uint(watched|long) & (1<<len(some) - 1); todo != 0; todo &= todo - 1 {
 			i := bits.TrailingZeros(todo)
 			v, last, how := some[i], &f.numbered[i%remembered], byte(0)
@@ -310,7 +367,15 @@ func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Nod
 			case byte(v) == span.BySize:
 				binary.LittleEndian.PutUint16(rec[at:], v.Size())
 				at += 2
-			case byte(v) != span.ByNumber:
+			case byte(v) < span.ByNumber:
+			case byte(v) == span.ByText:
+				if earlier := slices.Index(to.texts[:], v.Value()); earlier >= 0 {
+					bytes[i] = withEarlierText + byte(earlier)
+					break
+				}
+				text := b.AppendSpelled(rec[at+1:at+1], v.Value())
+				to.texts[to.spelled%remembered], to.spelled = v.Value(), to.spelled+1
+				rec[at], at = byte(len(text)), at+1+len(text)
 			case *last == v.Value():
 				bytes[i] = asBefore
 			default:
@@ -321,7 +386,7 @@ func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Nod
 		}
 	}
 	to.records = to.records[:len(to.records)+at]
-	l.charge(s, at)
+	l.charge(s, size+at)
 }
 
 // highs has the high bit of each byte.
@@ -330,14 +395,14 @@ const highs uint64 = 0x8080808080808080
 // highBits returns the high bit of each of a word's bytes.
 func highBits(word uint64) uint8 { return uint8(word & highs * 0x02040810204081 >> 56) }
 
-// bytesOf returns the bytes of up to eight variables, a bit for each slot that has all their aliases, and for each variable without even a digest.
-func bytesOf(variables []span.Variable, aliases *[1 << 16]uint64) (word, slots uint64, blank uint8) {
+// bytesOf returns the bytes of up to eight variables, and a bit for each slot that has all their aliases.
+func bytesOf(variables []span.Variable, aliases *[1 << 16]uint64) (word, slots uint64) {
 	slots = 1<<64 - 1
 	for i := len(variables) - 1; i >= 0; i-- {
 		v := variables[i]
-		word, slots, blank = word<<8|uint64(byte(v)), slots&aliases[v.Alias()], 2*blank+uint8(bit(v == 0))
+		word, slots = word<<8|uint64(byte(v)), slots&aliases[v.Alias()]
 	}
-	return word, slots, blank
+	return word, slots
 }
 
 // putUvarint is binary.PutUvarint without branches on the length, which no CPU can guess. It needs room for 8 bytes.
@@ -364,10 +429,8 @@ func (l *Log) stop(s *logService) {
 
 // open defines a form and status in a window, unless its service has stopped.
 func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool {
-	service, ok := l.byHash[n.Service]
-	if !ok {
-		service = uint32(len(l.services))
-		l.byHash[n.Service] = service
+	service := l.byHash.Add(n.Service, uint32(len(l.services))+1) - 1
+	if int(service) == len(l.services) {
 		l.services = append(l.services, logService{hash: n.Service, slot: uint8(n.Service % uint64(len(l.slots))), named: new(keySet)})
 	}
 	s, form := &l.services[service], b.Form(sp.Form)
@@ -376,18 +439,20 @@ func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool
 	}
 	to := &l.slots[s.slot]
 	*f = formState{number: uint32(len(to.counts)), service: service, keys: uint32(len(l.keys)), window: uint32(n.Window)}
+	var hash uint64
 	for _, v := range form {
 		if l.define(b, s, v); v.Opaque() {
-			l.keys = append(l.keys, l.known[v.Number()].key)
+			l.keys, hash = append(l.keys, l.known[v.Number()].key), stitch.Mix(hash+uint64(v))
 			f.named, f.variables = f.named|uint32(bit(s.named.has(l.known[v.Number()].key)))<<f.variables, f.variables+1
 		} else if key := l.known[v.Number()].key; !s.named.has(key) {
 			s.name(key)
 		}
 	}
+	l.keys, f.keys = reuse.ShareTail(l.keys, int(f.keys), hash, &l.lists)
 	body := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(to.begin(tagForm), n.Service), n.Row)
 	body = append(binary.LittleEndian.AppendUint64(body, uint64(n.Window)), byte(n.Status))
 	for _, v := range form {
-		body = binary.AppendUvarint(body, uint64(v))
+		body = binary.AppendUvarint(body, uint64(v)<<1|uint64(bit(l.Shared != nil && l.Shared(l.known[v.Number()].key))))
 	}
 	to.counts = append(to.counts, 0)
 	l.charge(s, to.end(body)+int(unsafe.Sizeof(*f))+4*int(f.variables))

@@ -28,20 +28,20 @@ func BenchmarkFidelity(b *testing.B) {
 	g, sent := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Variant: workload.Incident, Services: *servicesFlag})
 	for b.Loop() {
 		f := fit(b, sent, fitOptions{shards: *shardsFlag})
-		dealt := f.export()
+		assigned := f.export()
 		for _, key := range []string{"tenant.id", "client.platform", "thread.name", "k8s.pod.name"} {
 			local := key == "thread.name" || key == "k8s.pod.name"
-			fmt.Printf("%s is the parent's: %.3f, really %.3f\n", key, agreement(dealt, key, local), agreement(sent, key, local))
+			fmt.Printf("%s is the parent's: %.3f, really %.3f\n", key, agreement(assigned, key, local), agreement(sent, key, local))
 		}
 		for _, keys := range [][2]string{{"tenant.id", "tenant.plan"}, {"client.platform", "user_agent.original"}} {
-			fmt.Printf("possible pairs of %v: %.3f\n", keys, possible(sent, dealt, pairOf(keys[0], keys[1])))
+			fmt.Printf("possible pairs of %v: %.3f\n", keys, possible(sent, assigned, pairOf(keys[0], keys[1])))
 		}
 		for _, c := range g.Causes() {
 			has := func(s *span.Span) bool { return s.Op.Service == c.Service && valueOf(s, c.Key) == c.Value }
 			_, want := outcome(sent, 0.99, has)
-			_, got := outcome(dealt, 0.99, has)
+			_, got := outcome(assigned, 0.99, has)
 			fmt.Printf("%v: p99 off by %.3f; %.3f octaves slower than its operations, really %.3f\n",
-				c, got/want-1, slowdown(dealt, c.Service, has), slowdown(sent, c.Service, has))
+				c, got/want-1, slowdown(assigned, c.Service, has), slowdown(sent, c.Service, has))
 			for _, f := range f.compare(nil, c.Service).Slow() {
 				fmt.Printf("    %s=%s (%.0f)", f.Key, f.Value, f.Evidence)
 			}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,9 +24,11 @@ type Owner struct {
 
 	services map[uint64]*logged
 	*memory
-	byName [2]map[string]*key // of spans, and of resources
-	keys   []*key
-	maybe  []uint64 // a bit for each value's digest, by some of its bits, which spares most looks at byDigest
+	byName     [2]map[string]*key // of spans, and of resources
+	lastMoment Moment             // that any span has
+	keys       []*key
+	page       *strings.Builder // see keepWord
+	maybe      []uint64         // a bit for each value's digest, by some of its bits, which spares most looks at byDigest
 }
 
 // NewOwner returns an empty Owner that takes about so much memory for keys and values, and four times that for spans.
@@ -71,6 +74,7 @@ type logged struct {
 	digests  []digested
 	stopped  bool // some spans are left out
 	shed     bool // all are
+	unshared bool // some are in no tree, or in one that lacks their shared values
 
 	words, spans int64 // what it has of each allowance
 }
@@ -104,10 +108,21 @@ func (o *Owner) place(hash uint64, k *key, word []byte) (id uint32, fresh bool) 
 		id = o.byDigest.Add(under, next)
 	}
 	if id == next {
-		o.values = append(o.values, value{hash: hash, key: k, word: string(word)})
+		o.values = append(reuse.Reserve(o.values, 1), value{hash: hash, key: k, word: o.keepWord(word)})
 		o.interned += valueCost + int64(len(word))
 	}
 	return id, id == next
+}
+
+// keepWord returns a copy of a word. It lies in one page with many others, so whatever outlives the Owner must clone it.
+func (o *Owner) keepWord(word []byte) string {
+	const pageBytes = 16 << 10
+	if o.page == nil || o.page.Cap()-o.page.Len() < len(word) {
+		o.page = new(strings.Builder)
+		o.page.Grow(max(pageBytes, len(word)))
+	}
+	o.page.Write(word)
+	return o.page.String()[o.page.Len()-len(word):]
 }
 
 // named returns the place in o.values of the value with a digest, or 0.
@@ -147,8 +162,13 @@ func (o *Owner) intern(word []byte, resource bool) uint32 {
 		o.byName[bit(resource)][k.name], o.keys = k, append(o.keys, k)
 		o.interned += keyCost
 	}
+	return o.internPair(k, typ, opaque, text, word)
+}
+
+// internPair is intern for a word that is split already.
+func (o *Owner) internPair(k *key, typ span.Type, opaque bool, text, word []byte) uint32 {
 	// That of a span's named value is its pair's.
-	id, fresh := o.place(span.PairHash(k.hash+uint64(bit(opaque)<<8|bit(resource)<<9), typ, text), k, word)
+	id, fresh := o.place(span.PairHash(k.hash+uint64(bit(opaque)<<8|bit(k.resource)<<9), typ, text), k, word)
 	if v := &o.values[id]; fresh {
 		v.typ, v.opaque, v.remainder = typ, opaque, opaque && len(text) == 0
 		k.inSlot++
@@ -194,25 +214,25 @@ const (
 	GaveUpAll          = "attributes"
 )
 
-// Counted is one service's values at one rung, encoded but for their words.
+// Counted is one service's values at one level, encoded but for their words.
 type Counted struct {
-	GaveUp          []string // the service is flagged if this is not empty, at any rung
+	GaveUp          []string // the service is flagged if this is not empty, at any level
 	Values, Trimmed uint64   // the values counted, and those that became placeholders
 	Callers         Services // those whose rows its values follow
 
-	// Estimates by rung, which are good for comparing rungs and services.
+	// Estimates by level, which are good for comparing levels and services.
 	bytes, wordBytes [Levels]float64
 	same             [Levels]bool
 	words            []string // in the order of the table's pairs
-	layout, body     []byte
+	parts
 }
 
-// Serves reports whether what was counted at rung 0 is also what a rung would give.
-func (c *Counted) Serves(rung int) bool { return c.same[rung] || c.Values == 0 }
+// Serves reports whether what was counted at level 0 is also what a level would give.
+func (c *Counted) Serves(level int) bool { return c.same[level] || c.Values == 0 }
 
-// Count counts a service's values. It may be called again, for another rung or other places.
+// Count counts a service's values. It may be called again, for another level or other places.
 // It does not tell apart the callers in the folded services, whose rows will have other hashes. After a panic the Owner is of no use.
-func (o *Owner) Count(service uint64, rung int, folded Services, place func(row uint64) Place) *Counted {
+func (o *Owner) Count(service uint64, level int, folded Services, place func(row uint64) Place) *Counted {
 	s := o.services[service]
 	if s == nil {
 		return &Counted{}
@@ -223,17 +243,17 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 	if o.maybe == nil {
 		o.index()
 	}
-	b := &builder{Owner: o, scratch: scratches.Get(), policy: policies[min(rung, len(policies)-1)], t: &Table{Layout: Layout{byWindow: true}}, folded: folded}
+	b := &builder{Owner: o, scratch: scratches.Get(), policy: policies[min(level, len(policies)-1)], t: &Table{Layout: Layout{byWindow: true}}, folded: folded}
 	b.resolve(s)
 	b.begin()
-	b.t.partial = s.stopped
+	b.t.partial, b.unshared = s.stopped, s.unshared
 	b.arrange(s.segments, place)
 	b.survey()
 	c := &Counted{}
 	for _, k := range b.usedKeys {
 		c.Values += k.uses
 	}
-	if rung == Levels-1 {
+	if level == Levels-1 {
 		if c.Trimmed = c.Values; c.Values > 0 {
 			c.GaveUp = []string{GaveUpAll}
 		}
@@ -246,7 +266,7 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 		b.end()
 		return &Counted{GaveUp: []string{GaveUpAll}, Values: c.Values, Trimmed: c.Values}
 	}
-	c.layout, c.body = b.t.encode()
+	c.parts = b.t.encode()
 	b.estimate(c)
 	b.end()
 	c.Callers = b.callersUsed
@@ -280,8 +300,8 @@ func Encode(services []*Counted) (e Encoded) {
 	for _, c := range services {
 		var block []byte
 		if c.body != nil {
-			pairs := entropy.Block(func(w *entropy.Writer) { writeWords(w, c.words, places) })
-			block = slices.Concat(codec.AppendBytes(codec.AppendBytes(nil, c.layout), pairs), c.body)
+			c.pairs = entropy.Block(func(w *entropy.Writer) { writeWords(w, c.words, places) })
+			block = c.join()
 		}
 		e.Blocks = append(e.Blocks, block)
 	}
@@ -289,11 +309,14 @@ func Encode(services []*Counted) (e Encoded) {
 	return e
 }
 
-// Price is a service's bytes at each rung, and the part of them that is words.
-type Price struct{ Bytes, Words [Levels]uint64 }
+// Price is a service's bytes at each level, and the part of them that is words.
+type Price struct {
+	Bytes, Words [Levels]uint64
+	Derived      uint64 // what LeaveOutDerived saves
+}
 
-// Prices prices the services that were encoded, given that they were counted at rung 0.
-// The other rungs are seldom used, so they are estimated.
+// Prices prices the services that were encoded, given that they were counted at level 0.
+// The other levels are seldom used, so they are estimated.
 func (e Encoded) Prices(services []*Counted) []Price {
 	estimated, prices := 1.0, make([]Price, len(services))
 	for _, c := range services {
@@ -301,9 +324,10 @@ func (e Encoded) Prices(services []*Counted) []Price {
 	}
 	perWord := float64(len(e.Words)) / estimated
 	for i, c := range services {
-		for rung := range policies {
-			prices[i].Words[rung] = uint64(perWord * c.wordBytes[rung])
-			prices[i].Bytes[rung] = prices[i].Words[rung] + uint64(float64(len(e.Blocks[i]))*c.bytes[rung]/max(c.bytes[0], 1))
+		prices[i].Derived = uint64(max(len(c.derived)-notWorthIt, 0))
+		for level := range policies {
+			prices[i].Words[level] = uint64(perWord * c.wordBytes[level])
+			prices[i].Bytes[level] = prices[i].Words[level] + uint64(float64(len(e.Blocks[i]))*c.bytes[level]/max(c.bytes[0], 1))
 		}
 	}
 	return prices

@@ -62,10 +62,10 @@ func TestNoSearchVouchesForValuesThatNeverCameTogether(t *testing.T) {
 		size += int64(n)
 	}
 	for name, f := range map[string]fitted{
-		"whole":          whole,
-		"coarsened":      fit(t, sent, fitOptions{shards: 2, budget: model.Budget{Hard: size / 2}}),
-		"counted flat":   fit(t, sent, fitOptions{shards: 2, budget: model.Budget{Hard: size / 3}}),
-		"without traits": fit(t, sent, fitOptions{shards: 2, budget: model.Budget{NoTraits: true}}),
+		"whole":                 whole,
+		"coarsened":             fit(t, sent, fitOptions{shards: 2, budget: model.Budget{Hard: size / 2}}),
+		"counted flat":          fit(t, sent, fitOptions{shards: 2, budget: model.Budget{Hard: size / 3}}),
+		"without shared values": fit(t, sent, fitOptions{shards: 2, budget: model.Budget{NoShared: true}}),
 	} {
 		if flat, _ := f.Flat(); name == "counted flat" && len(flat.Cells) == 0 {
 			t.Fatal("no span is counted flat")

@@ -155,7 +155,7 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 		return v
 	}
 	c := &t.classes[class]
-	// Each factor that some tags depend on, with what its cards have of all those.
+	// Each factor that some tags depend on, with what its tuples have of all those.
 	depends, sure, unkept := map[int][]presence{}, true, ""
 	for _, tag := range tags {
 		everywhere, factors := s.locate(c, tag)
@@ -179,15 +179,15 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 			v.Unknown = UnknownTogether
 		}
 		f := factors[0]
-		for card, p := range depends[f.factor] {
-			f.tuples[card] = min(f.tuples[card], p)
+		for tuple, p := range depends[f.factor] {
+			f.tuples[tuple] = min(f.tuples[tuple], p)
 		}
 		depends[f.factor] = f.tuples
 	}
-	for i, cards := range depends {
-		if slices.Max(cards) == lacks {
+	for i, tuples := range depends {
+		if slices.Max(tuples) == lacks {
 			return v
-		} else if slices.Min(cards) < has {
+		} else if slices.Min(tuples) < has {
 			sure, v.factor = sure && v.factor < 0, i
 		}
 	}
@@ -258,47 +258,54 @@ func (s *Search) locate(c *Class, tag Tag) (everywhere presence, factors []locat
 	}
 	for i := range c.factors {
 		f := &c.factors[i]
-		cards := make([]presence, len(f.counts))
-		for card := range cards {
-			for j, value := range f.tuple(card) {
-				cards[card] = max(cards[card], in(f.columns[j], value))
+		tuples := make([]presence, len(f.counts))
+		for tuple := range tuples {
+			for j, value := range f.tuple(tuple) {
+				tuples[tuple] = max(tuples[tuple], in(f.columns[j], value))
 			}
 		}
-		if slices.Max(cards) > lacks {
-			factors = append(factors, located{i, cards})
+		if slices.Max(tuples) > lacks {
+			factors = append(factors, located{i, tuples})
 		}
 	}
 	return everywhere, factors
 }
 
-// vouch chooses the cards of a verdict's factor that match. Under a filter on
+// vouch chooses the tuples of a verdict's factor that match. Under a filter on
 // duration, only a cause's quotas can show that a span had both.
-func (s *Search) vouch(v *Verdict, c *Class, cards []presence) {
-	f := &c.factors[v.factor]
-	v.Some, v.pool, v.tuples = false, s.table.pool(c, f), make([]bool, len(c.bands)*len(cards))
+func (s *Search) vouch(v *Verdict, c *Class, tuples []presence) {
+	f, anyLength := &c.factors[v.factor], s.least <= 0 && s.most == math.MaxInt64
+	v.Some, v.pool, v.tuples = false, s.table.pool(c, f), make([]bool, len(c.bands)*len(tuples))
 	for i, b := range c.bands {
-		lo, hi := int64(0), int64(math.MaxInt64)
-		if i > 0 {
-			lo, _ = grid.Bounds(b.from)
-		}
-		if i+1 < len(c.bands) {
-			_, hi = grid.Bounds(c.bands[i+1].from - 1)
-		}
-		for p, pile := range f.subsets {
-			if hi < s.least || lo > s.most || f.quotas != nil && f.band(i)[p] == 0 {
+		lo, hi := c.bounds(i)
+		for p, subset := range f.subsets {
+			if hi < s.least || lo > s.most || !anyLength && f.quotas != nil && f.band(i)[p] == 0 {
 				continue
 			}
-			alike := f.quotas != nil && !slices.ContainsFunc(pile.tuples, func(card int32) bool { return cards[card] != has })
-			known := s.least <= 0 && s.most == math.MaxInt64 || alike && (lo >= s.least && hi <= s.most || f.band(i)[p] == b.n)
-			for _, card := range pile.tuples {
-				if cards[card] == has && known {
-					v.Some, v.tuples[i*len(cards)+int(card)] = true, true
-				} else if cards[card] == has {
+			alike := f.quotas != nil && !slices.ContainsFunc(subset.tuples, func(tuple int32) bool { return tuples[tuple] != has })
+			known := anyLength || alike && (lo >= s.least && hi <= s.most || f.band(i)[p] == b.n)
+			for _, tuple := range subset.tuples {
+				if tuples[tuple] == has && known {
+					v.Some, v.tuples[i*len(tuples)+int(tuple)] = true, true
+				} else if tuples[tuple] == has {
 					v.Unknown = UnknownDuration
 				}
 			}
 		}
 	}
+}
+
+// Shared reports whether a span's tree decides if it matches. MayHold then takes the place of Among.
+func (v *Verdict) Shared() bool { return v.Assigned() && v.pool.shared }
+
+// MayHold reports whether a span is a match if it is assigned the right duration.
+func (v *Verdict) MayHold(t *Table, home *Home) bool {
+	for band, tuple := 0, t.sharedTuple(v.pool.factor, home); band < len(v.pool.bands); band++ {
+		if v.holds(band, tuple) {
+			return true
+		}
+	}
+	return false
 }
 
 // Among reports whether any of n places of a band, from an ordinal on, has a match.
@@ -311,13 +318,13 @@ func (v *Verdict) Among(band int, ordinal, n uint32) bool {
 	return false
 }
 
-// Holds reports whether a seat of a hand of the class, which is in a band, is a match.
-func (v *Verdict) Holds(h *ValueSet, seat int32, band int) bool {
-	return v.Some && (v.pool == nil || v.holds(band, h.tuples[v.factor][seat]))
+// Holds reports whether a recipient of a value set of the class, which is in a band, is a match.
+func (v *Verdict) Holds(h *ValueSet, recipient int32, band int) bool {
+	return v.Some && (v.pool == nil || v.holds(band, h.tuples[v.factor][recipient]))
 }
 
-func (v *Verdict) holds(band int, card int32) bool {
-	return v.tuples[band*len(v.pool.counts)+int(card)]
+func (v *Verdict) holds(band int, tuple int32) bool {
+	return v.tuples[band*len(v.pool.counts)+int(tuple)]
 }
 
 // canSpell reports whether some value of a type has a text.

@@ -146,14 +146,14 @@ func (t *Table) withCauses(c *Class, band int) (spans [maxCauses]uint32) {
 	}
 	for i := range c.factors {
 		f := &c.factors[i]
-		for p, pile := range f.subsets {
+		for p, subset := range f.subsets {
 			switch {
 			case f.quotas != nil:
-				add(pile.causes, f.band(band)[p])
+				add(subset.causes, f.band(band)[p])
 			case len(f.subsets) == 1:
-				add(pile.causes, c.bands[band].n)
+				add(subset.causes, c.bands[band].n)
 			default: // the class has one band
-				add(pile.causes, pile.spans)
+				add(subset.causes, subset.spans)
 			}
 		}
 	}

@@ -23,13 +23,14 @@ type builder struct {
 	server        bool       // the row at hand is a server's
 	causal        uint64     // a bit for each column that has a cause
 
+	unshared                     bool // see logged
 	lostValues, lostDependencies bool
-	// By rung: about how many counts it has, and how many bytes of words.
+	// By level: about how many counts it has, and how many bytes of words.
 	entries, wordBytes [Levels]float64
 	keptValues         [Levels]int
 }
 
-// scratch is the memory that one service hands to the next.
+// scratch is the memory that one service value sets to the next.
 type scratch struct {
 	rows     []row
 	segments []*segment
@@ -45,6 +46,7 @@ type scratch struct {
 	inOp    []uint32 // of used: those that the operation at hand has
 	touched uint32   // keeps loads from being optimized away
 
+	periods periodFinder
 	joiner
 	classMemory
 	durations [maxCauses][2][buckets]uint32 // of all of a cause's spans, and of its server spans
@@ -104,13 +106,15 @@ type key struct {
 	inSlot   int      // how many values it has there
 	sizes    []uint32 // by integer: its place in Owner.values, or 0
 	resource bool
+	shared   bool // on some shard
 	keyStats
 }
 
 // keyStats is what is known of a key in the service at hand.
 type keyStats struct {
-	listed bool // in usedKeys
-	values []uint32
+	listed   bool // in usedKeys
+	digested bool // a shard had only the digest of some use
+	values   []uint32
 	// The places in Owner.values of those that are too rare to be weighed, or to be kept of an id. They are not in values.
 	rare         []uint32
 	rareUses     uint64

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/span"
 )
 
@@ -28,6 +30,7 @@ type Class struct {
 	before int    // the bands of the classes before it, once it is coded
 	varies bool   // it has factors
 
+	derived uint64 // a bit for each column whose counts follow from the trees
 	fixed   []fixed
 	factors []factor
 }
@@ -47,12 +50,15 @@ type fixed struct {
 // factor counts the combinations of some columns in a class.
 type factor struct {
 	columns []int
-	values  []uint32 // card by card, in order
-	counts  []uint32 // by card
-	// Cards that have the same causes make a pile. If there are several piles and
-	// several bands, quotas has the spans of each pile in each band, band by band.
+	values  []uint32 // tuple by tuple, in order
+	counts  []uint32 // by tuple
+	// Tuples that have the same causes make a subset. If there are several subsets and
+	// several bands, quotas has the spans of each subset in each band, band by band.
 	subsets []subset
 	quotas  []uint32
+	// If it has several periods, each has its own tuples, and periodEnds says where those end.
+	periods    periods
+	periodEnds []int
 
 	shuffle shuffle // of all its places, if it has no quotas. Only a reader has it.
 }
@@ -79,6 +85,8 @@ type Table struct {
 
 	resources []*span.Resource  // by value of resourceColumn
 	orders    map[*factor]order // see Arranged
+	derived   bool              // its derived counts have just come from the trees
+	byShared  *reuse.Numbers    // see find
 }
 
 // The columns whose values are bundles of pairs. Each key that is in none of them has its own.
@@ -115,18 +123,20 @@ type column struct {
 	specific bool
 	given    int
 
+	key    shared.Key
 	hash   uint64       // the same in every service
 	hashes []uint64     // by value, likewise
 	only   []*span.Pair // by value: its pair, if it has just one
-	ratios [2]float64   // for shuffling its factors' places, and those in their piles
+	ratios [2]float64   // for shuffling its factors' places, and those in their subsets
 	causes []uint16     // by value: a bit for each cause that it has
 }
 
 type cause struct {
-	pairs     []uint32 // rising; several if all those are slow alike
-	slowdown  int64    // in sixteenths of an octave
-	evidence  uint64   // in nats
-	durations []band   // a bucket each; the first also holds all that are shorter
+	pairs     []uint32  // rising; several if all those are slow alike
+	slowdown  int64     // in sixteenths of an octave
+	evidence  uint64    // in nats
+	tails     [2]uint16 // the buckets of its p99 and of its server spans', the lower first; 0 before version 5
+	durations []band    // a bucket each; the first also holds all that are shorter
 }
 
 // ByWindow reports whether each window's spans are counted by themselves, as they are since version 5 of the model.
@@ -204,6 +214,25 @@ func (l *Layout) Band(class int, ns int64) (band int) {
 	return band
 }
 
+// Bounds returns the least and the most nanoseconds of a band.
+func (l *Layout) Bounds(class, band int) (least, most int64) { return l.classes[class].bounds(band) }
+
+func (c *Class) bounds(band int) (least, most int64) {
+	if most = math.MaxInt64; band > 0 {
+		least, _ = grid.Bounds(c.bands[band].from)
+	}
+	if band+1 < len(c.bands) {
+		_, most = grid.Bounds(c.bands[band+1].from - 1)
+	}
+	return least, most
+}
+
+// AllClasses returns the number of classes.
+func (l *Layout) AllClasses() int { return len(l.classes) }
+
+// ClassSpans returns the number of spans in a class.
+func (l *Layout) ClassSpans(class int) uint32 { return l.classes[class].spans() }
+
 // Spans returns the number of spans in a band.
 func (l *Layout) Spans(class, band int) uint32 { return l.classes[class].bands[band].n }
 
@@ -231,42 +260,42 @@ func (t *Table) markCauses() {
 	}
 }
 
-func (t *Table) causesOf(f *factor, card int) (causes uint16) {
-	for j, v := range f.tuple(card) {
+func (t *Table) causesOf(f *factor, tuple int) (causes uint16) {
+	for j, v := range f.tuple(tuple) {
 		causes |= t.columns[f.columns[j]].causes[v]
 	}
 	return causes
 }
 
-// subset appends a factor's piles to none, in order and without their cards.
-func (t *Table) subset(f *factor, piles []subset) []subset {
-	for card, n := range f.counts {
-		causes := t.causesOf(f, card)
-		at := findSubset(piles, causes)
-		if at == len(piles) || piles[at].causes != causes {
-			piles = slices.Insert(piles, at, subset{causes: causes})
+// subset appends a factor's subsets to none, in order and without their tuples.
+func (t *Table) subset(f *factor, subsets []subset) []subset {
+	for tuple, n := range f.counts {
+		causes := t.causesOf(f, tuple)
+		at := findSubset(subsets, causes)
+		if at == len(subsets) || subsets[at].causes != causes {
+			subsets = slices.Insert(subsets, at, subset{causes: causes})
 		}
-		piles[at].spans += n
+		subsets[at].spans += n
 	}
-	return piles
+	return subsets
 }
 
-func findSubset(piles []subset, causes uint16) int {
-	return sort.Search(len(piles), func(i int) bool { return piles[i].causes >= causes })
+func findSubset(subsets []subset, causes uint16) int {
+	return sort.Search(len(subsets), func(i int) bool { return subsets[i].causes >= causes })
 }
 
-// stack sorts a factor's cards into piles.
+// stack sorts a factor's tuples into subsets.
 func (t *Table) stack(f *factor) {
 	f.subsets = t.subset(f, nil)
 	if len(f.subsets) == 1 {
 		f.subsets[0].tuples, f.subsets[0].ends = make([]int32, 0, len(f.counts)), make([]uint32, 0, len(f.counts))
 	}
-	for card, n := range f.counts {
-		p := &f.subsets[findSubset(f.subsets, t.causesOf(f, card))]
+	for tuple, n := range f.counts {
+		p := &f.subsets[findSubset(f.subsets, t.causesOf(f, tuple))]
 		if len(p.ends) > 0 {
 			n += p.ends[len(p.ends)-1]
 		}
-		p.tuples, p.ends = append(p.tuples, int32(card)), append(p.ends, n)
+		p.tuples, p.ends = append(p.tuples, int32(tuple)), append(p.ends, n)
 	}
 }
 
@@ -276,8 +305,8 @@ func (c *Class) each(fn func(column int, value, spans uint32)) {
 		fn(f.column, f.value, c.spans())
 	}
 	for _, f := range c.factors {
-		for card, n := range f.counts {
-			for j, v := range f.tuple(card) {
+		for tuple, n := range f.counts {
+			for j, v := range f.tuple(tuple) {
 				fn(f.columns[j], v, n)
 			}
 		}
@@ -285,7 +314,7 @@ func (c *Class) each(fn func(column int, value, spans uint32)) {
 }
 
 // Within returns the table of only some windows' spans, for counting. Its classes have their own numbers, so no span can be
-// dealt from it. Its Causes are still those of all windows. A table that is not ByWindow is returned as it is.
+// assigned from it. Its Causes are still those of all windows. A table that is not ByWindow is returned as it is.
 func (t *Table) Within(keep func(window int64) bool) *Table {
 	if !t.byWindow || !slices.ContainsFunc(t.classes, func(c Class) bool { return !keep(c.window) }) {
 		return t

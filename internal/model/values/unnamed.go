@@ -35,9 +35,11 @@ func standsFor(p *span.Pair, text string) bool {
 func (b *builder) resolve(s *logged) {
 	var unnamed []*digested
 	for i := range s.digests {
+		const ahead = 16
+		b.byDigest.Prefetch(span.ShortDigest(s.digests[min(i+ahead, len(s.digests)-1)].digest))
 		d := &s.digests[i]
 		if k, named := b.values[d.opaque].key, b.named(d.digest); named != 0 && b.values[named].key == k {
-			*d.cell = named
+			*d.cell, b.list(k).digested = named, true
 		} else if b.list(k).note(d); k.hasFewDigests() {
 			unnamed = append(unnamed, d)
 		}

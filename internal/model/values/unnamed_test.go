@@ -84,10 +84,10 @@ func TestADroppedKeyLeavesNoDigests(t *testing.T) {
 	check(t, err)
 	m, err := model.Open(file)
 	check(t, err)
-	dealt := fitted{m, t}.export()
-	if len(dealt) != 60 || slices.ContainsFunc(dealt, func(tr trace) bool {
+	assigned := fitted{m, t}.export()
+	if len(assigned) != 60 || slices.ContainsFunc(assigned, func(tr trace) bool {
 		return len(tr[0].Attrs) != 1 || valueOf(&tr[0], "tracefold.dropped.1") != "[tracefold: other string]"
 	}) {
-		t.Errorf("%d spans, some with more than the dropped key's placeholder", len(dealt))
+		t.Errorf("%d spans, some with more than the dropped key's placeholder", len(assigned))
 	}
 }

@@ -3,10 +3,10 @@
 // A class is the spans of one row, status and window, and of one caller if values depend on that.
 // A column is a key. Each class has a value for each column that is constant in it, and
 // factors for the others: a factor counts the combinations of some columns, and each
-// combination is a card. A class with few combinations has one factor.
+// combination is a tuple. A class with few combinations has one factor.
 //
-// Every span has a place in its class, which decides its card of each factor. So each card
-// is dealt as often as it was counted, and a trace is the same however it is reached.
+// Every span has a place in its class, which decides its tuple of each factor. So each tuple
+// is assigned as often as it was counted, and a trace is the same however it is reached.
 // A cause is a value whose spans are slow or fail. It is counted by band of duration too.
 //
 // In the order of a span's way, the files are:
@@ -18,7 +18,7 @@
 //	build, join,        and counts a Table
 //	counter, bands
 //	coder, split, words a Table as bytes
-//	arrange             the center matches cards with the trees' traits
+//	arrange             the center matches cards with the trees' shared values
 //	deal, follow, agree values for regenerated spans
 //	search, compare     what queries read
 //

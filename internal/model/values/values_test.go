@@ -22,11 +22,11 @@ func TestEveryRowKeepsItsCounts(t *testing.T) {
 	_, sent := generate(workload.Config{Seed: 3, SpansPerSecond: 600, Services: workload.SmallServices, Variant: workload.Incident})
 	for _, shards := range []int{1, 40} {
 		f := fit(t, sent, fitOptions{shards: shards})
-		dealt := f.export()
-		wantExact(t, f, sent, dealt)
+		assigned := f.export()
+		wantExact(t, f, sent, assigned)
 		for what, got := range map[string]float64{
-			"the tenant's plan": possible(sent, dealt, pairOf("tenant.id", "tenant.plan")),
-			"the pod's zone":    possible(sent, dealt, pairOf("k8s.pod.name", "cloud.availability_zone")),
+			"the tenant's plan": possible(sent, assigned, pairOf("tenant.id", "tenant.plan")),
+			"the pod's zone":    possible(sent, assigned, pairOf("k8s.pod.name", "cloud.availability_zone")),
 		} {
 			if !(got >= 0.99) {
 				t.Errorf("%d shards: %.3f of the spans have %s", shards, got, what)
@@ -55,10 +55,10 @@ func throttled() []trace {
 func TestNoSpanGetsAValueThatItsRowNeverHad(t *testing.T) {
 	sent := throttled()
 	f := fit(t, sent, fitOptions{shards: 3})
-	dealt := f.export()
-	wantExact(t, f, sent, dealt)
+	assigned := f.export()
+	wantExact(t, f, sent, assigned)
 	for _, keys := range [][2]string{{"http.response.status_code", "tenant"}, {"http.response.status_code", "reason"}} {
-		if got := possible(sent, dealt, pairOf(keys[0], keys[1])); got != 1 {
+		if got := possible(sent, assigned, pairOf(keys[0], keys[1])); got != 1 {
 			t.Errorf("%.4f of the pairs of %v are possible", got, keys)
 		}
 	}
@@ -100,9 +100,9 @@ func TestAQueryStaysUnderItsCaller(t *testing.T) {
 			return t
 		})
 		f := fit(t, sent, fitOptions{shards: 2})
-		dealt := f.export()
-		wantExact(t, f, sent, dealt)
-		for _, tr := range dealt {
+		assigned := f.export()
+		wantExact(t, f, sent, assigned)
+		for _, tr := range assigned {
 			if route, query := valueOf(&tr[0], "http.route"), valueOf(&tr[1], "db.query.text"); route != query {
 				t.Fatalf("noise %d: route %s ran query %s", noise, route, query)
 			}
@@ -266,10 +266,10 @@ func TestTypesRemaindersAndRepeatedEvents(t *testing.T) {
 		return trace{made(rng, "s", "op", 1, pairs...)}
 	})
 	f := fit(t, sent, fitOptions{shards: 2})
-	dealt := f.export()
-	wantExact(t, f, sent, dealt)
+	assigned := f.export()
+	wantExact(t, f, sent, assigned)
 	got := map[string]int{}
-	for _, tr := range dealt {
+	for _, tr := range assigned {
 		for _, key := range []string{"user", "size", "mixed"} {
 			got[fmt.Sprintf("%s %#v", key, values.Value(lookup(&tr[0], key)).AsRaw())]++
 		}

@@ -147,6 +147,6 @@ func (t *Table) Without(keys []string, callers map[Caller]Caller) *Counted {
 	if len(slices.CompactFunc(slices.Clone(t.classes), func(a, b Class) bool { return a.compare(&b) == 0 })) < len(before) {
 		t.classes = before // two new callers collide, and a table must not have a class twice
 	}
-	c.layout, c.body = t.encode()
+	c.parts = t.encode()
 	return c
 }

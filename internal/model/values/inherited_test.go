@@ -12,9 +12,9 @@ import (
 func TestTheSpansOfATraceAgreeInABusyWindow(t *testing.T) {
 	_, sent := generate(workload.Config{Seed: 5, SpansPerSecond: 1500, Variant: workload.Incident, Services: 30})
 	f := fit(t, sent, fitOptions{shards: 2})
-	dealt := f.export()
-	wantExact(t, f, sent, dealt)
-	if tenant, pod := agreement(dealt, "tenant.id", false), agreement(dealt, "k8s.pod.name", true); tenant < 0.98 || pod < 0.98 {
+	assigned := f.export()
+	wantExact(t, f, sent, assigned)
+	if tenant, pod := agreement(assigned, "tenant.id", false), agreement(assigned, "k8s.pod.name", true); tenant < 0.98 || pod < 0.98 {
 		t.Errorf("%.3f of the spans have their parent's tenant, and %.3f its pod", tenant, pod)
 	}
 }
@@ -60,17 +60,17 @@ func TestATraceHasOneTenant(t *testing.T) {
 				return tr
 			})
 			f := fit(t, sent, fitOptions{shards: 3})
-			dealt, mixed := f.export(), 0
-			wantExact(t, f, sent, dealt)
-			for _, tr := range dealt {
+			assigned, mixed := f.export(), 0
+			wantExact(t, f, sent, assigned)
+			for _, tr := range assigned {
 				tenants := map[string]bool{"": true}
 				for i := range tr {
 					tenants[valueOf(&tr[i], "tenant")] = true
 				}
 				mixed += bit(len(tenants) > 2)
 			}
-			if mixed > len(dealt)/200 {
-				t.Errorf("%d of %d traces have several tenants", mixed, len(dealt))
+			if mixed > len(assigned)/200 {
+				t.Errorf("%d of %d traces have several tenants", mixed, len(assigned))
 			}
 		})
 	}

@@ -14,8 +14,8 @@ import (
 	"tracefold/internal/tools/workload"
 )
 
-// traitBytes returns what a model's traits take.
-func traitBytes(t *testing.T, m *model.Model) int64 {
+// sharedBytes returns what a model's shared values take.
+func sharedBytes(t *testing.T, m *model.Model) int64 {
 	t.Helper()
 	usage, err := m.Usage()
 	if err != nil {
@@ -23,35 +23,35 @@ func traitBytes(t *testing.T, m *model.Model) int64 {
 	}
 	var bytes float64
 	for column, n := range usage {
-		if strings.HasPrefix(column, "traits/") {
+		if strings.HasPrefix(column, "shared/") {
 			bytes += n
 		}
 	}
 	return int64(bytes)
 }
 
-func TestTraitsTakeOnlyTheRoomThatIsLeft(t *testing.T) {
+func TestSharedValuesTakeOnlyTheRoomThatIsLeft(t *testing.T) {
 	parts, sent := shards(model.Config{}, small(workload.Reference), 2)
 	whole, full := finish(t, model.Config{}, model.Budget{}, parts...)
-	traits := traitBytes(t, whole)
-	hard := int64(len(full)) - traits/4
+	sharing := sharedBytes(t, whole)
+	hard := int64(len(full)) - sharing/4
 	m, file := finish(t, model.Config{}, model.Budget{Hard: hard}, parts...)
 	checkFlags(t, m, sent)
-	if kept := traitBytes(t, m); int64(len(file)) > hard || kept == 0 || kept >= traits {
-		t.Errorf("%d bytes for a budget of %d, with %d of %d bytes of traits", len(file), hard, kept, traits)
+	if kept := sharedBytes(t, m); int64(len(file)) > hard || kept == 0 || kept >= sharing {
+		t.Errorf("%d bytes for a budget of %d, with %d of %d bytes of shared values", len(file), hard, kept, sharing)
 	}
-	checkOnlyTraitsAreLost(t, m)
+	checkOnlySharedAreLost(t, m)
 }
 
-// checkOnlyTraitsAreLost fails unless some service is flagged for its traits, and neither a service nor a count for anything else.
-func checkOnlyTraitsAreLost(t *testing.T, m *model.Model) {
+// checkOnlySharedAreLost fails unless some service is flagged for its shared values, and neither a service nor a count for anything else.
+func checkOnlySharedAreLost(t *testing.T, m *model.Model) {
 	t.Helper()
 	flags := flagged(m)
 	if len(flags) == 0 {
 		t.Error("no service is flagged")
 	}
 	for service, gaveUp := range flags {
-		if !slices.Equal(gaveUp, []string{model.GaveUpTraits}) {
+		if !slices.Equal(gaveUp, []string{model.GaveUpShared}) {
 			t.Errorf("%s gave up %q", service, gaveUp)
 		}
 	}
@@ -63,7 +63,7 @@ func checkOnlyTraitsAreLost(t *testing.T, m *model.Model) {
 }
 
 // fitTenants fits traces that each have one tenant on all spans. Of ten, one starts at "small" and one at "lone", which calls nothing.
-// The others start at "large". Each of their spans has one of many pods, which makes their traits large.
+// The others start at "large". Each of their spans has one of many pods and much baggage, which makes their shared values large.
 func fitTenants(f *model.Fitter) [model.Ranges][]byte {
 	r := rand.New(rand.NewPCG(1, 2))
 	for i := range 5000 {
@@ -79,6 +79,9 @@ func fitTenants(f *model.Fitter) [model.Ranges][]byte {
 			if service == "large" {
 				s.Resource = span.NewResource([]*span.Pair{pod})
 			}
+			for key := 0; service == "large" && key < 30; key++ {
+				s.Attrs = append(s.Attrs, span.Attr{Pair: span.NewPair(fmt.Sprint("baggage", key), span.TypeString, fmt.Sprint((i*(key+3)+i/7)%41))})
+			}
 			s.Derive()
 			spans = append(spans, s)
 		}
@@ -87,7 +90,7 @@ func fitTenants(f *model.Fitter) [model.Ranges][]byte {
 	return f.Seal()
 }
 
-func TestATraceThatLostItsTraitsIsFlagged(t *testing.T) {
+func TestATraceThatLostItsSharedValuesIsFlagged(t *testing.T) {
 	cfg := model.Config{TimedSpans: -1}
 	whole, full := finish(t, cfg, model.Budget{}, fitTenants(model.NewFitter(cfg)))
 	if flags := flagged(whole); len(flags) > 0 {
@@ -98,7 +101,7 @@ func TestATraceThatLostItsTraitsIsFlagged(t *testing.T) {
 		flagged []string
 	}{
 		"the link is short": {func() []byte {
-			_, file := finish(t, cfg, model.Budget{Hard: int64(len(full)) - traitBytes(t, whole)/4}, fitTenants(model.NewFitter(cfg)))
+			_, file := finish(t, cfg, model.Budget{Hard: int64(len(full)) - sharedBytes(t, whole)/4}, fitTenants(model.NewFitter(cfg)))
 			return file
 		}, []string{"large"}},
 		"one service fills the shard's room for them": {func() []byte {
@@ -120,7 +123,7 @@ func TestATraceThatLostItsTraitsIsFlagged(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			checkOnlyTraitsAreLost(t, m)
+			checkOnlySharedAreLost(t, m)
 			if got := slices.Sorted(maps.Keys(flagged(m))); !slices.Equal(got, c.flagged) {
 				t.Errorf("flagged %q, want %q", got, c.flagged)
 			}
@@ -140,12 +143,12 @@ func TestATraceThatLostItsTraitsIsFlagged(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsShortOfMemoryFlagsTheTraitsThatItLeavesOut(t *testing.T) {
+func TestANodeThatIsShortOfMemoryFlagsTheSharedValuesThatItLeavesOut(t *testing.T) {
 	f := model.NewFitter(model.Config{})
 	f.Allow(-1)
 	m, _ := finish(t, model.Config{}, model.Budget{}, fitTenants(f))
 	for service, want := range map[string]bool{"large": true, "small": true, "lone": false, "back": false} {
-		if gaveUp := flagged(m)[service]; slices.Contains(gaveUp, model.GaveUpTraits) != want {
+		if gaveUp := flagged(m)[service]; slices.Contains(gaveUp, model.GaveUpShared) != want {
 			t.Errorf("%s gave up %q", service, gaveUp)
 		}
 	}

@@ -1,0 +1,172 @@
+package values
+
+import (
+	"slices"
+	"sort"
+
+	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/shared"
+)
+
+// Trees is what a model's trees say of one service's spans.
+type Trees struct {
+	Sets      *shared.Sets
+	Occupants [][]Occupant // by class: cell by cell, in the order in which they take their ordinals
+}
+
+// Occupant is one span of a tree.
+type Occupant struct {
+	shared.Scope
+	Moment Moment
+	// Band is that of its Home. Unless it is Sure, that is only the band of some span of its cell.
+	Band  uint8
+	Rank  uint8 // how slow its tree is among those like it
+	Flags uint8
+}
+
+// The flags of an Occupant.
+const (
+	Sure = 1 << iota
+	FirstOfCell
+)
+
+// MaxBands is the most that a class has.
+const MaxBands = 254
+
+// find returns the column and the value that a table has for a shared one. The value is absent if it has none.
+func (t *Table) find(key shared.Key, v shared.Value) (column int, value uint32) {
+	both := t.byShared.Find(uint64(key)<<32 | uint64(v))
+	return int(both % maxColumns), both / maxColumns
+}
+
+// numberShared fills in what find needs.
+func (t *Table) numberShared() {
+	t.byShared = new(reuse.Numbers)
+	t.byShared.Reset(len(t.pairs))
+	for i, col := range t.columns {
+		for v := 1; v < len(col.hashes); v++ {
+			if i == resourceColumn {
+				t.byShared.Add(uint64(shared.ResourceOf(col.hashes[v])), uint32(v*maxColumns))
+			} else if i >= bundles {
+				t.byShared.Add(uint64(col.key)<<32|uint64(shared.ValueOf(col.hashes[v])), uint32(v*maxColumns+i))
+			}
+		}
+	}
+}
+
+// SharesAs has a table find its values by the hashes that they had in another, from which Without made it.
+func (t *Table) SharesAs(original *Table) {
+	t.byShared = original.byShared
+	for i := range t.columns {
+		t.columns[i].key = original.columns[i].key
+	}
+}
+
+// sharedTuple returns the tuple of a factor that has the values which a tree gives a span.
+func (t *Table) sharedTuple(f *factor, home *Home) int32 {
+	wanted, width := make([]uint32, 0, 8), len(f.columns)
+	for _, column := range f.columns {
+		key, v := t.columns[column].key, home.Resource
+		for _, p := range home.Shared {
+			if p.Key == key {
+				v = p.Value
+			}
+		}
+		_, value := t.find(key, v)
+		wanted = append(wanted, value)
+	}
+	// A busy class has every value of its first column, so the tuple is mostly where that value's number says.
+	if at := int(wanted[0] - f.values[0]); at < len(f.counts) && slices.Equal(f.tuple(at), wanted) {
+		return int32(at)
+	}
+	return int32(sort.Search(len(f.counts)-1, func(tuple int) bool {
+		first := f.values[tuple*width]
+		return first > wanted[0] || first == wanted[0] && slices.Compare(f.tuple(tuple), wanted) >= 0
+	}))
+}
+
+// treeReader turns the scopes of a class's occupants into the values of a table's columns.
+type treeReader struct {
+	table   *Table
+	sets    *shared.Sets
+	shared  uint64   // a bit for each column for which some occupant so far has had a value
+	rowOf   []uint32 // by set: where its values begin in rows, or 0
+	met     []shared.Set
+	rows    []uint32
+	counter counter
+
+	// Of the class at hand.
+	occupants []Occupant
+	starts    []uint32 // by occupant, in rows
+	values    [maxColumns][]uint32
+	read      uint64 // a bit for each of those that is filled in
+}
+
+func (r *treeReader) begin(t *Table, sets *shared.Sets) {
+	for _, set := range r.met {
+		r.rowOf[set] = 0
+	}
+	r.table, r.sets, r.shared, r.met = t, sets, 1<<resourceColumn, r.met[:0]
+	r.rowOf, r.rows = reuse.Extend(r.rowOf, sets.Len()), append(r.rows[:0], 0)
+
+}
+
+// end lets go of the model's memory.
+func (r *treeReader) end() { r.table, r.sets, r.occupants = nil, nil, nil }
+
+// turnTo makes a class the one at hand.
+func (r *treeReader) turnTo(occupants []Occupant) {
+	r.occupants, r.starts, r.read = occupants, reuse.Resize(r.starts, len(occupants)), 0
+	for i := range occupants {
+		set := occupants[i].Set
+		if r.rowOf[set] == 0 {
+			r.addRow(set)
+		}
+		r.starts[i] = r.rowOf[set]
+	}
+}
+
+func (r *treeReader) addRow(set shared.Set) {
+	from := len(r.rows)
+	r.rowOf[set], r.met, r.rows = uint32(from), append(r.met, set), reuse.Extend(reuse.Reserve(r.rows, maxColumns), from+len(r.table.columns))
+	for _, p := range r.sets.Pairs(set) {
+		column, v := r.table.find(p.Key, p.Value)
+		r.rows[from+column], r.shared = v, r.shared|1<<column
+	}
+}
+
+// column returns the value that each occupant's tree gives it, or absent. A span has that only if it has the key at all.
+func (r *treeReader) column(column int) []uint32 {
+	if r.read>>column&1 == 0 {
+		values := reuse.Resize(r.values[column], len(r.occupants))
+		for i, start := range r.starts {
+			if column == resourceColumn {
+				_, values[i] = r.table.find(shared.Resources, r.occupants[i].Resource)
+			} else {
+				values[i] = r.rows[int(start)+column]
+			}
+		}
+		r.values[column], r.read = values, r.read|1<<column
+	}
+	return r.values[column]
+}
+
+// count returns the factor that the occupants' values make for some columns.
+func (r *treeReader) count(columns []int) factor {
+	var room [maxColumns]cells
+	cols := room[:len(columns)]
+	for j, column := range columns {
+		cols[j] = cells{column, r.column(column)}
+	}
+	c := &r.counter
+	return c.factor(r.table, &c.room, columns, cols, c.group(r.table, cols, 1<<len(cols)-1, len(r.occupants)))
+}
+
+// EachShared calls fn with the key and the hash of each value that a tree could have.
+func (t *Table) EachShared(fn func(shared.Key, uint64)) {
+	for i, col := range t.columns {
+		for v := 1; v < len(col.hashes) && (i == resourceColumn || i >= bundles); v++ {
+			fn(col.key, col.hashes[v])
+		}
+	}
+}
