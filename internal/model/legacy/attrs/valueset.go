@@ -7,21 +7,21 @@ import (
 	"tracefold/internal/span"
 )
 
-// valueSet is what is left of the pile of one class, or of a shared one.
+// valueSet is what is left of the subset of one class, or of a shared one.
 type valueSet struct {
-	pool          // without the cards that are dealt by quota
+	pool          // without the value counts that are assigned by quota
 	subset subset // as in the table
 	key    *keyState
 	stakes []stake
 	// needed is how many spans of the group with the serial number group draw from it.
 	group  uint64
 	needed uint32
-	// The hash that was last sought in it, and its card.
+	// The hash that was last sought in it, and its value count.
 	sought uint64
 	found  pick
 }
 
-// stake is a hand's share of a cause.
+// stake is a value set's share of a cause.
 type stake struct {
 	cause *causeState
 	left  uint32
@@ -80,8 +80,8 @@ type keyState struct {
 	hash    uint64 // of its name; 0 for the resource
 	causeOf []int8
 	shared  [2]*valueSet
-	staked  map[int]*valueSet // by class: the own hands that have a stake
-	// lenders are hands whose cards go to those that quotas left short, by status. The last is asked first.
+	staked  map[int]*valueSet // by class: the own value sets that have a stake
+	// lenders are value sets whose value counts go to those that quotas left short, by status. The last is asked first.
 	lenders [2][]*valueSet
 }
 
@@ -108,7 +108,7 @@ func (k *keyState) newValueSet(p subset) *valueSet {
 	return &valueSet{pool: newPool(slices.Clone(p)), subset: p, key: k}
 }
 
-// valueSet returns the hand of a class. It must be asked for once.
+// valueSet returns the value set of a class. It must be asked for once.
 func (k *keyState) valueSet(class int, status int32) *valueSet {
 	if h := k.staked[class]; h != nil {
 		return h
@@ -122,7 +122,7 @@ func (k *keyState) valueSet(class int, status int32) *valueSet {
 	return k.shared[status]
 }
 
-// setCauses moves the causes' cards out of the hands, into decks that are dealt by quota.
+// setCauses moves the causes' value counts out of the value sets, into pools that are assigned by quota.
 func (k *keyState) setCauses(t *Table, number int) {
 	k.causeOf, k.staked = t.causeOf(number), map[int]*valueSet{}
 	var shares [maxKeyCauses]float32
@@ -159,7 +159,7 @@ func (k *keyState) setCauses(t *Table, number int) {
 	}
 }
 
-// stake returns the hand of a pile, and adds to causes the cards that it gives up.
+// stake returns the value set of a subset, and adds to causes the value counts that it gives up.
 func (k *keyState) stake(p subset, causes []causeState, status int32) *valueSet {
 	h := &valueSet{subset: p, key: k}
 	var moved [maxKeyCauses]bool
@@ -184,16 +184,16 @@ func (k *keyState) stake(p subset, causes []causeState, status int32) *valueSet 
 	return h
 }
 
-// pick is a card that a span can be dealt.
+// pick is a value count that a span can be assigned.
 type pick struct {
-	from  *pool // nil if all cards are gone, and the value is drawn from the table
+	from  *pool // nil if all value counts are gone, and the value is drawn from the table
 	at    int
 	value uint32
 }
 
 func (d *pool) pick(at int) pick { return pick{d, at, d.valueCounts[at].value} }
 
-// peek draws a card for a span, and leaves it in its deck.
+// peek draws a value count for a span, and leaves it in its pool.
 func (h *valueSet) peek(at recipient, r *rng) pick {
 	if len(h.stakes) == 0 {
 		if h.left > 0 {
@@ -220,7 +220,7 @@ func (h *valueSet) peek(at recipient, r *rng) pick {
 	return h.borrow(at.cell, r)
 }
 
-// review may overrule a card that a span was to get from its trace or by a rule.
+// review may overrule a value count that a span was to get from its trace or by a rule.
 // Left to those, a cause would go to the wrong spans, and what remained of its
 // quotas to whichever spans came last.
 func (h *valueSet) review(p pick, at recipient, r *rng) pick {
@@ -249,7 +249,7 @@ func (h *valueSet) review(p pick, at recipient, r *rng) pick {
 	return p
 }
 
-// borrow finds a card for a span whose hand has only causes left, when its cell has none.
+// borrow finds a value count for a span whose value set has only causes left, when its cell has none.
 func (h *valueSet) borrow(cell uint16, r *rng) pick {
 	for lenders := &h.key.lenders[cell&failedBit]; len(*lenders) > 0; *lenders = (*lenders)[:len(*lenders)-1] {
 		if l := (*lenders)[len(*lenders)-1]; l.left > 0 {
@@ -264,7 +264,7 @@ func (h *valueSet) borrow(cell uint16, r *rng) pick {
 	return pick{value: h.subset.draw(r)}
 }
 
-// locate finds the card of the value with a hash.
+// locate finds the value count of the value with a hash.
 func (h *valueSet) locate(hash uint64) {
 	h.sought, h.found = hash, pick{}
 	value := h.key.valueOf(hash)
@@ -282,7 +282,7 @@ func (h *valueSet) locate(hash uint64) {
 	}
 }
 
-// seek returns a card of the value with a hash for a span in a cell, and how many such spans can have one.
+// seek returns a value count of the value with a hash for a span in a cell, and how many such spans can have one.
 func (h *valueSet) seek(hash uint64, cell uint16) (p pick, room uint32) {
 	if h.sought != hash || hash == 0 {
 		h.locate(hash)
@@ -305,7 +305,7 @@ func (h *valueSet) seek(hash uint64, cell uint16) (p pick, room uint32) {
 	return p, room
 }
 
-// take uses up a card for a span.
+// take uses up a value count for a span.
 func (h *valueSet) take(p pick, at recipient) {
 	if p.from != nil {
 		p.from.remove(p.at)
@@ -322,7 +322,7 @@ func (h *valueSet) take(p pick, at recipient) {
 			continue
 		}
 		q.n -= min(q.n, 1)
-		if s.left == 0 { // so it will have a card to spare
+		if s.left == 0 { // so it will have a value count to spare
 			if lenders := &h.key.lenders[at.cell&failedBit]; len(*lenders) == 0 || (*lenders)[len(*lenders)-1] != h {
 				*lenders = append(*lenders, h)
 			}
@@ -331,7 +331,7 @@ func (h *valueSet) take(p pick, at recipient) {
 	}
 }
 
-// scarcity is small if a span has few others to trade values with, or is far likelier than others to have a cause.
+// scarcity is small if a span has few others to swap values with, or is far likelier than others to have a cause.
 func (h *valueSet) scarcity(at recipient) uint32 {
 	n, least := h.left, ^uint32(0)
 	for _, s := range h.stakes {

@@ -1,19 +1,16 @@
-// Package attrs reads and deals the attribute values of models of version 2. Package values has
-// those of later ones.
+// Package attrs reads the attribute values of models of version 2, and assigns them to regenerated spans. Package values
+// does that for later versions. Nothing writes this format any more.
 //
-// Each service's values were counted by class: an operation and whether the span failed. In its
-// Table each key has piles of values: one for a class that differs from the rest, and one that
-// the others share. So a shared pile's counts are exact for the service, and not for an operation.
-// A Dealer uses the piles up, like cards, and gives a placeholder where the operation may not have had the value.
+// Each service's values were counted by class, which is an operation and whether the span failed. In its Table, each key
+// has subsets of values: one for each class that differs from the rest, and one that the others share. So a shared
+// subset's counts are exact for the service, but not for an operation. An Assigner gives out each value as often as it
+// was counted, and gives a placeholder where the operation may not have had the value.
 //
-// Dependencies only choose which span gets which card, so none of them can
-// change a count. There are three: a cause is a value whose spans are slow or
-// fail, and has a quota for each duration; a key may follow the value of the
-// span's ancestor; and a key may have rules that lead to it from another key.
+// Three kinds of dependency choose which span gets which value, and none of them can change a count. A cause is a value
+// whose spans are slow or fail, and has a quota for each duration. A key may follow the value of the span's ancestor. And
+// a key may have rules that lead to it from another key.
 //
-// A resource is one value, of a key that has no name.
-//
-// docs/internals/formats/attributes.md describes the bytes.
+// A resource is one value, of a key that has no name. docs/internals/formats/attributes.md describes the bytes.
 package attrs
 
 import (

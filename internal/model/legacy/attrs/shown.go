@@ -2,15 +2,15 @@ package attrs
 
 import "tracefold/internal/span"
 
-// shown decides which of the values that are dealt to a class may be shown.
+// shown decides which of the values that are assigned to a class may be shown.
 //
-// A pile that several operations share does not say which of them had a value. An operation certainly had it only if
+// A subset that several operations share does not say which of them had a value. An operation certainly had it only if
 // it came more often than all the others have spans. Any other value is replaced by a placeholder, so that no span
 // shows a value that its operation never had. The table's counts are not changed.
 type shown struct {
 	table  *Table
 	subset subset
-	others uint32 // the spans of other classes that the pile counts
+	others uint32 // the spans of other classes that the subset counts
 
 	placeholders map[span.Type]*span.Pair
 	resources    map[uint32]*span.Resource

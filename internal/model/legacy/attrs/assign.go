@@ -9,28 +9,28 @@ import (
 
 // Target is one regenerated span that needs attributes.
 type Target struct {
-	Span   *span.Span // with its operation, status and times; Deal sets Attrs and Resource
+	Span   *span.Span // with its operation, status and times; Assign sets Attrs and Resource
 	Table  *Table     // of the span's service, in the model that it comes from
 	Parent int32      // the parent's place among the targets, before this one; or -1
 	Op     int32      // the number that Merger.Add's index gave its operation
 }
 
-// Assigner deals values to regenerated spans. It holds on to every Table that it
+// Assigner assigns values to regenerated spans. It holds on to every Table that it
 // sees. It is not safe for concurrent use.
 type Assigner struct {
 	exact  bool
 	tables map[*Table]*tableState
 	rng    rng
-	groups uint64 // dealt so far
+	groups uint64 // assigned so far
 
 	spans  []assignedSpan
 	slots  []slot
 	attrs  []span.Attr
-	scarce []*slot // of the group at hand: those that may lack a value, each hand without stakes once
+	scarce []*slot // of the group at hand: those that may lack a value, each value set without stakes once
 }
 
 // NewAssigner returns an Assigner. An exact one uses values up, so that once it has
-// dealt to each span of a model, each value came as often as it was counted. Any
+// assigned to each span of a model, each value came as often as it was counted. Any
 // other draws in proportion, so a trace's values depend on nothing but the trace
 // and its seed.
 func NewAssigner(exact bool) *Assigner {
@@ -56,7 +56,7 @@ type slot struct {
 
 var noResource = span.NewResource(nil)
 
-// Assign gives values to one trace. Attrs is valid until the next call; what it points
+// Assign assigns to one trace. Attrs is valid until the next call; what it points
 // to, and Resource, may be kept. A placeholder is an Opaque pair.
 func (d *Assigner) Assign(trace []Target, seed uint64) {
 	d.rng, d.spans, d.slots = rng(mix(seed)), d.spans[:0], d.slots[:0]
@@ -152,7 +152,7 @@ func sameOwner(a, b *Target) bool {
 	return a.Table == b.Table || a.Span.Op.ServiceHash == b.Span.Op.ServiceHash
 }
 
-// fill deals to a slot, whose span's slots start at first.
+// fill assigns to a slot, whose span's slots start at first.
 func (d *Assigner) fill(at, first int32) uint32 {
 	s := &d.slots[at]
 	h := s.step.valueSet
@@ -210,7 +210,7 @@ const (
 	wishTries = 16
 )
 
-// chooseWish chooses the value of a group. The span with the fewest cards left
+// chooseWish chooses the value of a group. The span with the fewest value counts left
 // draws it, because the others are the likelier to have the same value.
 func (d *Assigner) chooseWish(top *slot) {
 	d.groups++

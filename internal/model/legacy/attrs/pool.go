@@ -29,27 +29,27 @@ func (p subset) draw(r *rng) uint32 {
 	return absent
 }
 
-// pool is the cards that are left of a pile.
+// pool is the value counts that are left of a subset.
 type pool struct {
 	valueCounts subset   // with counts of 0 too
-	sums        []uint32 // of each blockValueCounts cards, if there are more
+	sums        []uint32 // of each blockValueCounts value counts, if there are more
 	left        uint32
 }
 
 const blockValueCounts = 16
 
-// newPool takes cards over.
-func newPool(cards subset) pool {
-	d := pool{valueCounts: cards, left: cards.total()}
-	if len(cards) > blockValueCounts {
-		for block := range slices.Chunk(cards, blockValueCounts) {
+// newPool takes value counts over.
+func newPool(valueCounts subset) pool {
+	d := pool{valueCounts: valueCounts, left: valueCounts.total()}
+	if len(valueCounts) > blockValueCounts {
+		for block := range slices.Chunk(valueCounts, blockValueCounts) {
 			d.sums = append(d.sums, block.total())
 		}
 	}
 	return d
 }
 
-// peek returns the place of a card drawn at random. The deck must not be empty.
+// peek returns the place of a value count drawn at random. The pool must not be empty.
 func (d *pool) peek(r *rng) int {
 	n, at := r.below(d.left), 0
 	for _, sum := range d.sums {

@@ -24,17 +24,17 @@ func (t *Table) Keys() (keys []string) {
 // spanStatus is StatusUnset for all spans that did not fail.
 func (c class) spanStatus() span.Status { return span.StatusError * span.Status(c.status) }
 
-// each calls fn with each value of a key in a class. A shared pile is spread over its classes in proportion.
+// each calls fn with each value of a key in a class. A shared subset is spread over its classes in proportion.
 func (t *Table) each(k, class int, fn func(p *span.Pair, spans float64)) {
-	pile := t.subset(&t.keys[k], class)
-	share := float64(t.classes[class].count) / float64(pile.total())
-	for _, card := range pile {
-		if k != resourceKey && card.value != absent {
-			fn(t.keys[k].pairs[card.value], share*float64(card.n))
+	subset := t.subset(&t.keys[k], class)
+	share := float64(t.classes[class].count) / float64(subset.total())
+	for _, valueCount := range subset {
+		if k != resourceKey && valueCount.value != absent {
+			fn(t.keys[k].pairs[valueCount.value], share*float64(valueCount.n))
 		}
 		for m := 0; k == resourceKey && m < len(t.members); m++ {
-			if value := t.resources[card.value][m]; value != absent {
-				fn(t.members[m].pairs[value], share*float64(card.n))
+			if value := t.resources[valueCount.value][m]; value != absent {
+				fn(t.members[m].pairs[value], share*float64(valueCount.n))
 			}
 		}
 	}

@@ -13,7 +13,7 @@ type tableState struct {
 	plans []*plan // by operation, from -1, and status
 }
 
-// plan is how to deal to a class.
+// plan is how to assign to a class.
 type plan struct {
 	fixed []*span.Pair // that all its spans have, and nothing follows or has rules for
 	steps []step       // the other keys that it may have
@@ -29,7 +29,7 @@ func (p *plan) step(key uint64) int {
 	return -1
 }
 
-// step is how to deal one key to a class. It repeats what is needed of the key, to save cache misses.
+// step is how to assign one key to a class. It repeats what is needed of the key, to save cache misses.
 type step struct {
 	*valueSet
 	shown *shown
@@ -107,11 +107,11 @@ func (s *tableState) newPlan(id classID) *plan {
 	fixedPairs, otherSteps := fixed[:0], steps[:0]
 	for number, k := range s.keys {
 		stepOf[number] = -1
-		pile := s.subset(k.key, c)
+		subset := s.subset(k.key, c)
 		switch {
-		case number != resourceKey && pile.lacksKey():
-		case number != resourceKey && len(pile) == 1 && !k.follows():
-			fixedPairs = append(fixedPairs, k.pairs[pile[0].value])
+		case number != resourceKey && subset.lacksKey():
+		case number != resourceKey && len(subset) == 1 && !k.follows():
+			fixedPairs = append(fixedPairs, k.pairs[subset[0].value])
 		default:
 			st := step{valueSet: k.valueSet(c, id.status), shown: s.shown(k.key, c), hash: k.hash, given: -1, follow: k.follow, faces: k.faces, ruled: k.rules != nil}
 			for i := range k.causes {

@@ -21,10 +21,10 @@ func (t *Table) Usual(op int, name string) (value string, has bool) {
 		p := t.subset(k, c)
 		spans += float64(t.classes[c].count)
 		each := float64(t.classes[c].count) / float64(p.total())
-		for _, card := range p {
-			if card.value != absent {
-				shares[card.value] += each * float64(card.n)
-				with += each * float64(card.n)
+		for _, valueCount := range p {
+			if valueCount.value != absent {
+				shares[valueCount.value] += each * float64(valueCount.n)
+				with += each * float64(valueCount.n)
 			}
 		}
 	}

@@ -23,7 +23,7 @@ var (
 	colCauses    = entropy.NewColumn("attributes/causes", 35)
 )
 
-// The forms of a class's pile.
+// The forms of a class's subset.
 const (
 	formAbsent = iota // no span has the key
 	formShared
@@ -69,13 +69,13 @@ func (f *forms) walk(t *Table, fn func(c int, col entropy.Column) uint64) {
 // smallDomain is the most values for which a fixed value is written as it is, and not as a step.
 const smallDomain = 16
 
-// gapContext and countContext are the sizes that the next card's gap and count are likely to have.
-func gapContext(size int, next uint32, cards int) entropy.Column {
-	return colValues.In(1 + bits.Len(uint(4*max(size-int(next)-cards, 0)/cards)))
+// gapContext and countContext are the sizes that the next value count's gap and count are likely to have.
+func gapContext(size int, next uint32, valueCounts int) entropy.Column {
+	return colValues.In(1 + bits.Len(uint(4*max(size-int(next)-valueCounts, 0)/valueCounts)))
 }
 
-func countContext(previous, total uint32, cards int) entropy.Column {
-	mean := total / uint32(cards)
+func countContext(previous, total uint32, valueCounts int) entropy.Column {
+	mean := total / uint32(valueCounts)
 	if previous > 0 {
 		mean = (mean + previous) / 2
 	}

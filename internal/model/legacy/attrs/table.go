@@ -14,7 +14,7 @@ type Table struct {
 	members []domain // the keys of resources
 	// resources[v][m] is the value of member m in the resource with value v.
 	resources [][]uint32
-	keys      []key // in the order of dealing; keys[resourceKey] is there unless keys is empty
+	keys      []key // in the order of assigning; keys[resourceKey] is there unless keys is empty
 }
 
 type classID struct{ op, status int32 }
@@ -43,7 +43,7 @@ type domain struct {
 // valueCount is a value and the number of spans that have it.
 type valueCount struct{ value, n uint32 }
 
-// subset is cards in the order of their values. None has a count of 0.
+// subset is value counts in the order of their values. None has a count of 0.
 type subset []valueCount
 
 func (p subset) total() (n uint32) {
@@ -58,7 +58,7 @@ func (p subset) find(value uint32) int {
 	if len(p) == 0 || value < p[0].value {
 		return -1
 	}
-	// It is no further on than it would be if the pile lacked no value, as most do not.
+	// It is no further on than it would be if the subset lacked no value, as most do not.
 	low, high := 0, min(len(p)-1, int(value-p[0].value))
 	if p[high].value == value {
 		return high
@@ -76,13 +76,13 @@ func (p subset) find(value uint32) int {
 	return -1
 }
 
-// settle sorts cards, and adds up those of one value, in place.
-func settle(cards []valueCount) subset {
-	if len(cards) > 1 {
-		slices.SortFunc(cards, func(a, b valueCount) int { return cmp.Compare(a.value, b.value) })
+// settle sorts value counts, and adds up those of one value, in place.
+func settle(valueCounts []valueCount) subset {
+	if len(valueCounts) > 1 {
+		slices.SortFunc(valueCounts, func(a, b valueCount) int { return cmp.Compare(a.value, b.value) })
 	}
-	out := cards[:0]
-	for _, c := range cards {
+	out := valueCounts[:0]
+	for _, c := range valueCounts {
 		if len(out) > 0 && out[len(out)-1].value == c.value {
 			out[len(out)-1].n += c.n
 		} else if c.n > 0 {
@@ -96,8 +96,8 @@ func settle(cards []valueCount) subset {
 type key struct {
 	domain
 	size int // its number of values, absent included
-	// valueCounts[start[c]:start[c+1]] is the own pile of class c. If that is empty,
-	// the class uses the shared pile of its status.
+	// valueCounts[start[c]:start[c+1]] is the own subset of class c. If that is empty,
+	// the class uses the shared subset of its status.
 	valueCounts []valueCount
 	start       []int32
 	shared      [2]subset
@@ -143,7 +143,7 @@ type cause struct {
 }
 
 // quota says that n of the `of` spans in a cell have a cause. It counts the
-// spans of the piles that hold both the cause and something else.
+// spans of the subsets that hold both the cause and something else.
 type quota struct {
 	cell  uint16
 	odds  int8
@@ -169,7 +169,7 @@ func (t *Table) causeOf(k int) []int8 {
 	return of
 }
 
-// share returns how many spans of a pile have a cause, and how many do not.
+// share returns how many spans of a subset have a cause, and how many do not.
 func (p subset) share(causeOf []int8, cause int) (with, without uint32) {
 	for _, c := range p {
 		if int(causeOf[c.value]) == cause {

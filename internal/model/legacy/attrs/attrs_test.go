@@ -13,7 +13,7 @@ import (
 )
 
 func frozen(t *testing.T) []regen.Source {
-	file, err := os.ReadFile("../../../test/testdata/frozen/file.model")
+	file, err := os.ReadFile("../../../../test/testdata/frozen/file.model")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,8 +36,8 @@ func each(t *testing.T, sources []regen.Source, q regen.Query, fn func(*regen.Tr
 	}
 }
 
-// A value that the model has for an operation alone is shown as often as it was counted. One from a shared pile
-// is shown only if the operation must have had it, which takes a value that fills much of that pile.
+// A value that the model has for an operation alone is shown as often as it was counted. One from a shared subset
+// is shown only if the operation must have had it, which takes a value that fills much of that subset.
 func TestAnOldModelShowsTheValuesThatItVouchesFor(t *testing.T) {
 	type of struct {
 		operation uint64
