@@ -35,7 +35,7 @@ var unknown = pace{own: float32(hist.Fine(1e6)), doubt: 40, spread: 20}
 // durations codes a cell's bins, once those of its children are coded. A span takes as long as they do, and some time of its own.
 func (c *Coder) durations(cell *Cell) {
 	const inherited, memory = 4, 16 // cells
-	state, habit, count := &c.states[cell.Path], &c.g.UsualStarts[cell.Path], float32(cell.Count)
+	state, usualStart, count := &c.states[cell.Path], &c.g.UsualStarts[cell.Path], float32(cell.Count)
 	wait, p := (state.before+state.stage)/count, &state.pace
 	state.before, state.stage = 0, 0
 	ofOp, usual := &c.precedents[state.precedent].paces[boolInt(wait > 0)], &c.usual[boolInt(wait > 0)]
@@ -51,7 +51,7 @@ func (c *Coder) durations(cell *Cell) {
 		expected, share = bucketOf(wait+own), (own+1)/(wait+own+1)
 	}
 	context := 3*min(halfOctaves(1+float32(p.doubt*share)), doubts-1) + min(log2(cell.Count)-1, 4)/2
-	centre := c.bins(cell, habit.Scale, expected, colCentre.In(2*context+boolInt(p.cells == 0)), p)
+	centre := c.bins(cell, usualStart.Scale, expected, colCentre.In(2*context+boolInt(p.cells == 0)), p)
 
 	time, own, weight := middles[centre], float32(centre), min(count, 4)
 	if wait > 0 {
@@ -65,9 +65,9 @@ func (c *Coder) durations(cell *Cell) {
 	usual.own += float32((own - usual.own) / memory)
 	usual.spread += float32((p.spread - usual.spread) / memory)
 	*ofOp = *p
-	detached := habit.Distance[tree.Async]|habit.Distance[tree.Beyond] > 0 && !habit.Skewed && cell.Count < 4
-	if parent := c.g.Paths[cell.Path].Parent; parent >= 0 && !habit.Queued && !detached {
-		c.states[parent].await(float32(time*count), len(habit.With) > 0 && habit.With[0].Chance[0] > Certain/2)
+	detached := usualStart.Distance[tree.Async]|usualStart.Distance[tree.Beyond] > 0 && !usualStart.Skewed && cell.Count < 4
+	if parent := c.g.Paths[cell.Path].Parent; parent >= 0 && !usualStart.Queued && !detached {
+		c.states[parent].await(float32(time*count), len(usualStart.With) > 0 && usualStart.With[0].Chance[0] > Certain/2)
 	}
 }
 
@@ -99,18 +99,18 @@ func halfOctaves(x float32) int { return int(math.Float32bits(x)>>22) - 2*127 }
 func (c *Coder) bins(cell *Cell, scale uint8, expected int, col entropy.Column, p *pace) int {
 	shift, lowHalf := hist.FineScale-scale, (cell.Count+1)/2
 	middle, lower, median := 0, uint32(0), 0
-	if !c.reading() {
+	if !c.Reading() {
 		for ; lower+cell.Bins[middle].Count < lowHalf; middle++ {
 			lower += cell.Bins[middle].Count
 		}
 		median = int(cell.Bins[middle].Bucket)
 	}
-	median = expected>>shift + int(c.int(col, int64(median-expected>>shift)))
+	median = expected>>shift + int(c.Int(col, int64(median-expected>>shift)))
 	w := walk{stream: c.stream, limit: hist.Round(int(scale)).Len(), count: float32(cell.Count)}
-	if !c.check(median >= 0 && median < w.limit, "a bad bucket") {
+	if !c.Check(median >= 0 && median < w.limit, "a bad bucket") {
 		return 0
 	}
-	if c.reading() {
+	if c.Reading() {
 		w.bins = append(room(&c.free, int(min(cell.Count, hist.FineBuckets))), Bin{uint16(median), 1})
 	} else {
 		w.bins = cell.Bins
@@ -119,7 +119,7 @@ func (c *Coder) bins(cell *Cell, scale uint8, expected int, col entropy.Column, 
 		unit := float32(int(1) << shift)
 		w.spans = 1 + min(p.spans/4, 4)
 		w.buckets = w.spans * p.spread / unit
-		if c.reading() {
+		if c.Reading() {
 			w.side(median, 0, -1, lowHalf-1, 0)
 			slices.Reverse(w.bins)
 			w.side(median, 0, 1, cell.Count-lowHalf, 0)
@@ -131,7 +131,7 @@ func (c *Coder) bins(cell *Cell, scale uint8, expected int, col entropy.Column, 
 		p.spans = min(p.spans+seen, 24)
 		p.spread += (w.allBuckets*unit/(w.count-1) + little - p.spread) * seen / (p.spans + 1)
 	}
-	if c.reading() {
+	if c.Reading() {
 		cell.Bins = take(&c.free, len(w.bins))
 	}
 	return median << shift
@@ -139,7 +139,7 @@ func (c *Coder) bins(cell *Cell, scale uint8, expected int, col entropy.Column, 
 
 // Bins codes one histogram of count spans by itself, predicting it from the last.
 func (c *Coder) Bins(bins []Bin, count uint32, scale int) ([]Bin, int) {
-	scale = hist.FineScale - c.below(colScale.In(boolInt(c.loneScale < hist.FineScale)), hist.FineScale-scale, hist.FineScale+1)
+	scale = hist.FineScale - c.Below(colScale.In(boolInt(c.loneScale < hist.FineScale)), hist.FineScale-scale, hist.FineScale+1)
 	cell := Cell{Bins: bins, Count: count}
 	if c.loneScale = scale; c.old {
 		c.lone = int(c.oldBins(&cell, uint8(scale), int32(c.lone), 3*30, 0).centre)
@@ -168,10 +168,10 @@ const little = 1.0 / 64
 func (w *walk) side(bucket, at, direction int, left, here uint32) {
 	const sparse, memory = -2, 0.9
 	buckets, spans, each := w.buckets, w.spans, 1/(w.count+1)
-	for left > 0 && !w.failed() {
+	for left > 0 && !w.Failed() {
 		density, step, found := float32(left)*(1-float32(float32(left)*each)), 1, uint32(1)
 		if size := halfOctaves(buckets / (spans * density)); size >= sparse { // that of the next gap
-			if step = 0; here == 0 && !w.reading() {
+			if step = 0; here == 0 && !w.Reading() {
 				at += direction
 				step, here = direction*(int(w.bins[at].Bucket)-bucket), w.bins[at].Count
 			}
@@ -179,9 +179,9 @@ func (w *walk) side(bucket, at, direction int, left, here uint32) {
 			bucket, here = bucket+direction*step, here-1
 			w.add(bucket, 1)
 		} else {
-			found = uint32(w.below(colCount.In(sparse-1-size), int(here), int(left)+1))
+			found = uint32(w.Below(colCount.In(sparse-1-size), int(here), int(left)+1))
 			w.add(bucket, found)
-			if bucket, here = bucket+direction, 0; left > found && !w.reading() && int(w.bins[at+direction].Bucket) == bucket {
+			if bucket, here = bucket+direction, 0; left > found && !w.Reading() && int(w.bins[at+direction].Bucket) == bucket {
 				at += direction
 				here = w.bins[at].Count
 			}
@@ -197,24 +197,24 @@ func (w *walk) side(bucket, at, direction int, left, here uint32) {
 
 // gap codes a number whose lowest bits are noise.
 func (w *walk) gap(col entropy.Column, v, noise int) int {
-	if w.reading() {
-		return w.r.Below(col, hist.FineBuckets)<<noise | int(w.r.Bits(col, noise))
+	if w.Reading() {
+		return w.R.Below(col, hist.FineBuckets)<<noise | int(w.R.Bits(col, noise))
 	}
-	w.w.Uint(col, uint64(v>>noise))
-	w.w.Bits(col, uint64(v), noise)
+	w.W.Uint(col, uint64(v>>noise))
+	w.W.Bits(col, uint64(v), noise)
 	return v
 }
 
 // add has a reader count spans in a bucket.
 func (w *walk) add(bucket int, spans uint32) {
-	if w.r != nil {
+	if w.R != nil {
 		w.found(bucket, spans)
 	}
 }
 
 func (w *walk) found(bucket int, spans uint32) {
 	switch last := &w.bins[len(w.bins)-1]; {
-	case !w.check(bucket >= 0 && bucket < w.limit, "a bad bucket"):
+	case !w.Check(bucket >= 0 && bucket < w.limit, "a bad bucket"):
 	case int(last.Bucket) == bucket:
 		last.Count += spans
 	case spans > 0:

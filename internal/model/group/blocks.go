@@ -16,6 +16,9 @@ const (
 	// A block is cut at about this many spans, which bounds the work of regenerating one tree.
 	blockSpans     = 1 << 18
 	wideBlockSpans = 1 << 20
+	// A large group puts an even sample of its ordinary trees, of at most about this many spans, in a block of its own.
+	// A search for a few traces can then show ordinary ones without assigning a large block.
+	sampleSpans = 1 << 11
 )
 
 // makeBlocks sorts the members into their final order, and counts them.
@@ -35,11 +38,12 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 		n := blockLength(rest, limit)
 		order.number(rest[:n])
 		b.sort(rest[:n])
-		block := b.count(g, rest[:n])
+		var ends []uint32
 		if o.Bands || len(b.members) == 1 {
-			block.Ends = b.orderByEnd(rest[:n])
+			ends = b.orderByEnd(rest[:n])
 		}
-		if rest[0].timed {
+		block := b.count(g, rest[:n])
+		if block.Ends = ends; rest[0].timed {
 			b.roundTimes(g, &block, rest[:n])
 		}
 		if block.Ends != nil && g.hasFractions(&block) {
@@ -63,6 +67,7 @@ func (b *Builder) findBands(slowest uint16) {
 	}
 	slices.Sort(b.tops)
 	slow := b.tops[len(b.tops)/2] + octave
+	stride := len(b.paths) / sampleSpans
 	for i := range b.members {
 		m := &b.members[i]
 		bucket := m.top
@@ -71,7 +76,9 @@ func (b *Builder) findBands(slowest uint16) {
 			band = bucket &^ 1
 		}
 		if bucket >= slow || bucket >= slowest {
-			m.key = uint64(band)*uint64(len(b.drafts)) + uint64(m.paths[culprit(m.Nodes)])
+			m.key = uint64(band)*uint64(len(b.drafts)) + uint64(b.pathsOf(m)[culprit(m.Nodes)])
+		} else if stride >= 8 && i%stride == 0 {
+			m.key = 1
 		}
 		m.key = 2*m.key + uint64(boolInt(m.timed))
 	}
@@ -97,13 +104,13 @@ func culprit(nodes []tree.Node) (i int) {
 func blockLength(members []member, limit int) int {
 	alike, total := 0, 0
 	for ; alike < len(members) && members[alike].key == members[0].key; alike++ {
-		total += len(members[alike].Nodes)
+		total += int(members[alike].size)
 	}
 	blocks := (total + limit - 1) / limit
 	share := (total + blocks - 1) / blocks
-	n, spans := 1, len(members[0].Nodes)
-	for ; n < alike && spans < share && len(members[n].Nodes) < limit; n++ {
-		spans += len(members[n].Nodes)
+	n, spans := 1, int(members[0].size)
+	for ; n < alike && spans < share && int(members[n].size) < limit; n++ {
+		spans += int(members[n].size)
 	}
 	return n
 }
@@ -238,10 +245,13 @@ func (b *Builder) count(g *Group, members []member) Block {
 	slots, touched := b.slots, b.set.upTo(len(b.slots))
 	for m := range members {
 		block.Roots = appendRun(block.Roots, members[m].shape)
-		for _, p := range members[m].paths {
-			slots[p].count++
+	}
+	for i, first := 0, uint32(0); i < len(block.Roots); i++ {
+		for _, p := range b.pathsOf(&members[first]) { // which all of the run have
+			slots[p].count += block.Roots[i].Count
 			touched.add(p)
 		}
+		first += block.Roots[i].Count
 	}
 	block.Roots, b.touched = take(&b.runs, len(block.Roots)), b.touched[:0]
 	for p := range touched.drain {
@@ -250,7 +260,8 @@ func (b *Builder) count(g *Group, members []member) Block {
 	}
 	b.spans = reuse.Resize(b.spans, int(block.Spans))
 	for m := range members {
-		b.gather(members[m].Nodes, members[m].paths)
+		b.prefetch(members, m)
+		b.gather(members[m].Nodes, b.pathsOf(&members[m]))
 	}
 	block.Cells = take(&b.cells, len(b.touched))
 	b.left -= cellCost * int64(len(b.touched))
@@ -274,7 +285,7 @@ func (b *Builder) count(g *Group, members []member) Block {
 			block.Cells[i].Past = b.countPast(&block.Cells[i], spans, bucketShift+hist.FineScale-g.UsualStarts[p].Scale)
 		}
 		if g.UsualStarts[p].Queued {
-			block.Cells[i].Waits = b.waits(spans)
+			block.Cells[i].OwnWaits = b.listWaits(spans)
 		}
 	}
 	return block
@@ -363,15 +374,15 @@ func (b *Builder) countOctaves(dst []Octave, spans []uint32) []Octave {
 	return dst
 }
 
-// waits counts the gaps of the spans that are Beyond their parents, and overwrites spans.
-func (b *Builder) waits(spans []uint32) []Bin {
-	gaps := spans[:0]
-	for _, v := range spans {
-		if tree.Place(v>>16&7) == tree.Beyond {
-			gaps = append(gaps, v&255)
+// listWaits returns Cell.OwnWaits.
+func (b *Builder) listWaits(spans []uint32) []tree.Wait {
+	waits := take(&b.waits, len(spans))
+	for i, v := range spans {
+		if waits[i] = 0; tree.Place(v>>16&7) == tree.Beyond {
+			waits[i] = max(tree.Wait(v), 1)
 		}
 	}
-	return take(&b.bins, len(b.bin(room(&b.bins, min(len(gaps), 256)), gaps, 0)))
+	return waits
 }
 
 // bin counts spans by their top bits, into the empty bins.

@@ -8,26 +8,12 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// findAnchors notes the anchors of the member that was hashed last, each at its place in the preorder of the member's shape.
-func (b *Builder) findAnchors(m *member) {
-	if m.Boundaries(&b.cuts); len(b.cuts.Anchors) == 0 {
-		return
-	}
-	places := b.places(m)
-	m.firstAnchor = uint32(len(b.anchors))
-	for _, a := range b.cuts.Anchors {
-		a.Node = places[a.Node]
-		b.anchors = append(b.anchors, a)
-	}
-	m.endAnchor = uint32(len(b.anchors))
-}
-
-// places returns where each span of the member that was hashed last comes in the preorder of its shape.
-func (b *Builder) places(m *member) []uint32 {
-	nodes, paths := m.Nodes, m.paths
-	b.placeOf, b.lastChild = reuse.Resize(b.placeOf, len(nodes)), reuse.Resize(b.lastChild, len(nodes))
+// findPlaces fills in the places of the member that was hashed last.
+func (b *Builder) findPlaces(m *member) {
+	nodes, paths := m.Nodes, b.pathsOf(m)
+	b.lastChild = reuse.Resize(b.lastChild, len(nodes))
 	// At first each place is from the parent's. Most families are in their shape's order already.
-	places, last, unsorted := b.placeOf, b.lastChild, b.set.upTo(len(nodes))
+	places, last, unsorted := b.placesOf(m), b.lastChild, b.set.upTo(len(nodes))
 	places[0], last[0] = 0, 0
 	for i := uint32(1); int(i) < len(nodes); i++ {
 		parent := i - nodes[i].Up
@@ -43,7 +29,7 @@ func (b *Builder) places(m *member) []uint32 {
 			}
 			children = append(children, child{key, uint32(c)})
 		}
-		slices.SortStableFunc(children, func(x, y child) int { return cmp.Compare(x.key, y.key) })
+		sortChildren(children)
 		next := uint32(1)
 		for _, c := range children {
 			places[c.at], next = next, next+nodes[c.at].Size()
@@ -53,7 +39,6 @@ func (b *Builder) places(m *member) []uint32 {
 	for i := 1; i < len(nodes); i++ {
 		places[i] += places[i-int(nodes[i].Up)]
 	}
-	return places
 }
 
 // child is a span, by its path and shape.
@@ -62,30 +47,42 @@ type child struct {
 	at  uint32
 }
 
-// link records a member's cut edges.
+// sortChildren keeps the order of equal ones. Most families are small, or nearly in order.
+func sortChildren(children []child) {
+	if len(children) > 48 {
+		slices.SortFunc(children, func(x, y child) int { return cmp.Or(cmp.Compare(x.key, y.key), cmp.Compare(x.at, y.at)) })
+		return
+	}
+	for i, c := range children {
+		for ; i > 0 && children[i-1].key > c.key; i-- {
+			children[i] = children[i-1]
+		}
+		children[i] = c
+	}
+}
+
+// link records a member's split edges, and hands over its keys.
 func (b *Builder) link(m *member, piece uint32, o *Options) {
-	if c := &b.cuts; m.Fragment {
-		if m.Boundaries(c); c.Claimed && c.Claim.Tag <= o.MaxTag {
-			o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: c.Claim, Piece: piece})
+	c, places := &b.boundaries, b.placesOf(m)
+	if c.Anchors = c.Anchors[:0]; m.IsSplit() || m.Fragment {
+		m.Boundaries(c)
+	}
+	if m.HasKeys() { // if the top seeks a twin, the model has its anchor
+		if keys := b.reorderer.Reorder(m.PackedKeys(), places, !slices.ContainsFunc(c.Anchors, stitch.End.Seeks)); keys != nil {
+			o.Keys(piece, keys)
 		}
-		if extra := c.Claimed && c.Check != 0; extra && o.NoExtras {
-			b.LeftOut = true
-		} else if (extra || !c.Claimed) && c.Key.Tag() <= o.MaxTag {
-			b.ExtraKeys += boolInt(extra)
-			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Check: c.Check, Stamp: c.Stamp, Piece: piece})
+	}
+	if m.Fragment {
+		if c.Key.Tag() > o.MaxTag || c.Key == 0 && c.Check == 0 { // an overloaded shard took its key
+			return
 		}
-		if c.Twinned && c.Twin.Tag() <= o.MaxTag {
+		o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Check: c.Check, Stamp: c.Stamp, Piece: piece})
+		if c.Twinned {
 			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Twin, Check: c.TwinCheck, Stamp: c.Stamp, Piece: piece, Node: stitch.Twin})
 		}
 	}
-	for _, a := range b.anchors[m.firstAnchor:m.endAnchor] {
-		switch a.Piece = piece; {
-		case a.Key.Tag() > o.MaxTag:
-		case a.Key >= stitch.Withheld:
-			goneAt := a.Key.GoneAt()
-			a.Key %= stitch.Withheld
-			o.Withhold(a, goneAt)
-		default:
+	for _, a := range c.Anchors {
+		if a.Piece, a.Node = piece, places[a.Node]; a.Key.Tag() <= o.MaxTag {
 			o.Links.Anchors = append(o.Links.Anchors, a)
 		}
 	}

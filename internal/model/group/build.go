@@ -6,21 +6,23 @@ import (
 	"math/bits"
 	"slices"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 )
 
 // Builder makes groups, and reuses its memory from one to the next. The zero value is ready.
 type Builder struct {
-	// Of the last group; see Options.NoExtras.
-	LeftOut   bool // it lacks some times or extras
-	ExtraKeys int
+	// LeftOut says that the last group lacks some times or extras; see Options.NoExtras.
+	LeftOut bool
 
 	forest  *tree.Forest
 	members []member
 	paths   []uint32 // of all members' spans
+	places  []uint32 // likewise: where each comes in the preorder of its member's shape
 	left    int64    // of Options.MaxBytes. The work stops once it is negative
 
 	drafts     []draft
@@ -40,36 +42,38 @@ type Builder struct {
 	runs      []Run
 	ends      []uint32
 	fractions []uint16
+	waits     []tree.Wait
 	shapeList []Shape
 
-	set                set // empty between uses, like buckets
-	buckets            [hist.FineBuckets/64 + 1]uint64
-	byOctave           [octaves]octaveSums
-	tally              [hist.FineBuckets]uint32
-	cuts               tree.Boundaries
-	anchors            []stitch.End // of all members
-	placeOf, lastChild []uint32
-	family             []child
-	votes              []int
-	siblings           []sibling // of all families
-	positions          []float32
-	numbers            []uint32
-	pathList           []Path
-	usualStarts        []UsualStart
-	stages             []uint32
-	hashes             []uint64
-	shapes             []uint32
-	children           []uint64
-	slots              []slot
-	touched            []int32
-	parallel           []uint32
-	spans              []uint32 // each as bucket, place, hidden share and gap
-	tops               []uint16
-	keys, spareKeys    []uint64
-	sorted             []member
-	sums               []uint64
-	rounder            rounder
-	traitMemory
+	set             set // empty between uses, like buckets
+	buckets         [hist.FineBuckets/64 + 1]uint64
+	byOctave        [octaves]octaveSums
+	tally           [hist.FineBuckets]uint32
+	lastChild       []uint32
+	family          []child
+	votes           []int
+	siblings        []sibling // of all families
+	positions       []float32
+	numbers         []uint32
+	pathList        []Path
+	usualStarts     []UsualStart
+	stages          []uint32
+	hashes          []uint64
+	shapes          []uint32
+	children        []uint64
+	slots           []slot
+	touched         []int32
+	parallel        []uint32
+	spans           []uint32 // each as bucket, place, hidden share and gap
+	tops            []uint16
+	keys, spareKeys []uint64
+	sorted          []member
+	sums            []uint64
+	rounder         rounder
+	boundaries      tree.Boundaries
+	reorderer       stitch.Reorderer
+	changes         []shared.Change // of all members
+	blockEnds       []int           // in changes
 }
 
 // About the memory that each of these takes until its group is encoded.
@@ -78,28 +82,43 @@ const pathCost, shapeCost, cellCost = 500, 80, 120
 // member is a piece of the group that is being built.
 type member struct {
 	*tree.Piece
-	paths                  []uint32 // by span
-	shape, step            uint32
-	top                    uint16 // its top span's bucket
-	timed                  bool
-	firstAnchor, endAnchor uint32 // in Builder.anchors
-	key                    uint64 // pieces with one key may share a block
+	key         uint64 // pieces with one key may share a block
+	first, size uint32 // of its spans, in Builder.paths
+	shape, step uint32
+	top         uint16 // its top span's bucket
+	timed       bool
+}
+
+func (b *Builder) pathsOf(m *member) []uint32  { return b.paths[m.first:][:m.size] }
+func (b *Builder) placesOf(m *member) []uint32 { return b.places[m.first:][:m.size] }
+
+// ahead is how many members before their turn their spans are prefetched. Their pieces are, twice as early.
+const ahead = 4
+
+// prefetch is called for each of some members in turn.
+func (b *Builder) prefetch(members []member, next int) {
+	if next+ahead < len(members) {
+		m := &members[next+ahead]
+		m.PrefetchNodes()
+		prefetch.At(b.paths, int(m.first))
+		prefetch.Of(members[min(next+2*ahead, len(members)-1)].Piece)
+	}
 }
 
 // Options say how finely a group is kept.
 type Options struct {
 	Bands  bool   // split the trees by duration, and keep when each ended
-	Traits bool   // keep them
+	Shared bool   // keep their shared values
 	Slow   uint16 // from this fine bucket on, split them finely
 	Timed  bool   // the pieces whose Rank is Cutoff or more keep their times, if they have them
 	Cutoff uint16
-	// NoExtras leaves out what gives least for its bytes: guessed traits, the times of large trees, and the keys of fragments that have a claim.
+	// NoExtras leaves out what gives least for its bytes: the times of large trees.
 	NoExtras bool
 	Scale    func(row uint32) uint8 // of a row's buckets
-	// Links takes the cut edges of traces up to MaxTag, with pieces numbered from FirstPiece.
-	// Withhold takes the anchors among them that are stitch.Withheld, without that mark.
+	// Links takes the split edges of traces up to MaxTag, with pieces numbered from FirstPiece.
+	// Keys takes those of every piece, in order.
 	Links      *stitch.Links
-	Withhold   func(a stitch.End, goneAt stitch.Thinning)
+	Keys       func(piece uint32, k stitch.Packed)
 	MaxTag     stitch.Tag
 	FirstPiece uint32
 	MaxBytes   int64 // of memory for paths, shapes and cells, unless 0
@@ -108,28 +127,24 @@ type Options struct {
 // Build counts pieces that agree in window, in being fragments, and in their top
 // span's Call. The group is valid until the next Build. It is nil, and has added no links, if it would pass o.MaxBytes.
 func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *Group {
-	b.LeftOut, b.ExtraKeys = false, 0
-	spans := 0
+	b.LeftOut = false
+	var spans uint32
+	b.forest, b.members = forest, slices.Grow(b.members[:0], len(pieces))
 	for _, p := range pieces {
-		spans += len(p.Nodes)
-	}
-	b.forest, b.members, b.paths = forest, slices.Grow(b.members[:0], len(pieces)), reuse.Resize(b.paths, spans)
-	for free := b.paths; len(b.members) < len(pieces); {
-		p := pieces[len(b.members)]
 		timed := p.HasExact() && p.Rank >= o.Cutoff && len(p.Nodes) <= MaxTimed
 		if timed && (!o.Timed || o.NoExtras && len(p.Nodes) > LargeTree) {
 			timed, b.LeftOut = false, true
 		}
-		b.members = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket, step: p.Step, timed: timed})
-		free = free[len(p.Nodes):]
+		b.members = append(b.members, member{Piece: p, first: spans, size: uint32(len(p.Nodes)), step: p.Step, timed: timed})
+		spans += uint32(len(p.Nodes))
 	}
+	b.paths, b.places = reuse.Resize(b.paths, int(spans)), reuse.Resize(b.places, int(spans))
 	g := &Group{Outline: &Outline{Window: pieces[0].Window, Fragment: pieces[0].Fragment, Pieces: uint32(len(pieces))}}
 	b.cells = b.cells[:0]
 	b.bins = b.bins[:0]
 	b.octaves = b.octaves[:0]
-	b.runs = b.runs[:0]
+	b.runs, b.waits = b.runs[:0], b.waits[:0]
 	b.ends, b.fractions, b.rounder.times = b.ends[:0], b.fractions[:0], b.rounder.times[:0]
-	b.anchors = b.anchors[:0]
 	g.Shapes = b.shapeList[:0]
 	defer func() {
 		b.shapeList, b.forest = g.Shapes, nil
@@ -146,14 +161,7 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	if b.makeBlocks(g, o); b.left < 0 {
 		return nil
 	}
-	for i := range b.members {
-		if m := &b.members[i]; g.Fragment || m.endAnchor > 0 {
-			b.link(m, o.FirstPiece+uint32(i), &o)
-		}
-	}
-	if o.Traits && slices.ContainsFunc(pieces, (*tree.Piece).HasChanges) {
-		b.addTraits(g, o.NoExtras)
-	}
+	b.finishMembers(g, &o)
 	return g
 }
 
@@ -163,15 +171,14 @@ func (b *Builder) Hash(p *tree.Piece) uint64 {
 	for i := range p.Nodes {
 		b.shapes = append(b.shapes, p.Nodes[i].Call())
 	}
-	return b.hash(&member{Piece: p, paths: b.shapes})
+	return b.hash(p.Nodes, b.shapes)
 }
 
-// hash gives each subtree of a member a hash of its paths, and returns that of the top.
-func (b *Builder) hash(m *member) uint64 {
-	nodes := m.Nodes
+// hash gives each subtree of a piece a hash of its paths, and returns that of the top.
+func (b *Builder) hash(nodes []tree.Node, paths []uint32) uint64 {
 	b.hashes, b.sums = reuse.Resize(b.hashes, len(nodes)), reuse.Resize(b.sums, len(nodes)+1)
 	// sums has those of the subtree at each place and of the subtrees that follow it, so the children's are a difference.
-	hashes, sums, paths := b.hashes, b.sums, m.paths[:len(nodes)]
+	hashes, sums, paths := b.hashes, b.sums, paths[:len(nodes)]
 	sums[len(nodes)] = 0
 	for i := len(nodes) - 1; i >= 0; i-- {
 		after := sums[i+int(nodes[i].Size())]
@@ -187,14 +194,13 @@ func (b *Builder) findShapes(g *Group) {
 	b.shapeOf.Reset(len(b.drafts) + min(2*len(b.drafts), len(b.paths)/8))
 	for i := 0; i < len(b.members) && b.left >= 0; i++ {
 		m := &b.members[i]
-		if known := b.shapeOf.Find(b.hash(m)); known > 0 {
+		b.prefetch(b.members, i)
+		if known := b.shapeOf.Find(b.hash(m.Nodes, b.pathsOf(m))); known > 0 {
 			m.shape = known - 1
 		} else {
 			m.shape = b.intern(g, m)[0]
 		}
-		if m.IsSplit() {
-			b.findAnchors(m)
-		}
+		b.findPlaces(m)
 	}
 }
 
@@ -213,10 +219,11 @@ func (b *Builder) intern(g *Group, m *member) []uint32 {
 }
 
 func (b *Builder) newShape(m *member, i int) Shape {
-	s := Shape{Path: int32(m.paths[i]), Size: m.Nodes[i].Size()}
+	paths := b.pathsOf(m)
+	s := Shape{Path: int32(paths[i]), Size: m.Nodes[i].Size()}
 	b.children = b.children[:0]
 	for c := i + 1; c < i+int(s.Size); c += int(m.Nodes[c].Size()) {
-		b.children = append(b.children, uint64(m.paths[c])<<32|uint64(b.shapes[c]))
+		b.children = append(b.children, uint64(paths[c])<<32|uint64(b.shapes[c]))
 	}
 	slices.Sort(b.children)
 	s.Children = room(&b.runs, len(b.children))

@@ -34,8 +34,8 @@ type Coder struct {
 	oldOps         []oldCell // like precedents
 	times          timeCoder
 	timedBytes     int
-	ExtraBytes     int // about how many of the last group's and its traits' Options.NoExtras would save
-	traits         traitCoder
+	ExtraBytes     int // about how many of the last group's bytes Options.NoExtras would save
+	shares         sharedCoder
 
 	// Of the group at hand.
 	g        *Group
@@ -78,12 +78,12 @@ type pathState struct {
 
 // NewEncoder returns a Coder that writes a chunk to w.
 func NewEncoder(w *entropy.Writer) *Coder {
-	return (&Coder{stream: stream{w: w}}).Reset()
+	return (&Coder{stream: stream{entropy.Stream{W: w}}}).Reset()
 }
 
 // NewDecoder returns a Coder that reads a chunk from r. See Group.Old.
 func NewDecoder(r *entropy.Reader, old bool) *Coder {
-	return (&Coder{stream: stream{r: r}, old: old}).Reset()
+	return (&Coder{stream: stream{entropy.Stream{R: r}}, old: old}).Reset()
 }
 
 // SetWindow gives the length of the model's windows. Only then does the Coder code when trees ended, as models do since version 5.
@@ -93,13 +93,13 @@ func (c *Coder) SetWindow(length time.Duration) { c.steps = Steps(length) }
 func (c *Coder) Reset() *Coder {
 	c.ops.Reset(len(c.precedents))
 	c.precedents, c.oldOps = c.precedents[:0], nil
-	c.traits.reset()
+	c.shares.reset()
 	c.lastEnd, c.times.usual, c.times.lone = 0, c.times.usual[:0], runningMean{}
 	c.usual, c.leastWait, c.lone, c.loneScale = [2]pace{unknown, unknown}, 0, 0, 0
 	return c
 }
 
-// Encode writes a group, but for its outline and its Traits. It returns about how many of its bytes are Times, but for those of large trees.
+// Encode writes a group, but for its outline and its shared values. It returns about how many of its bytes are Times, but for those of large trees.
 func (c *Coder) Encode(g *Group) (timedBytes int) {
 	c.timedBytes, c.ExtraBytes = 0, 0
 	c.group(g)
@@ -117,7 +117,7 @@ func (c *Coder) Decode(o *Outline) (*Group, error) {
 	c.times.times.Reset()
 	c.free = c.free[:0]
 	c.group(g)
-	return g, c.r.Err()
+	return g, c.R.Err()
 }
 
 func (c *Coder) group(g *Group) {
@@ -134,8 +134,8 @@ func (c *Coder) group(g *Group) {
 		c.oldOps, c.oldPaths = reuse.Extend(c.oldOps, len(c.precedents)), reuse.Zeroed(c.oldPaths, len(g.Paths))
 	}
 	c.shapes.reset(c.stream, g)
-	for i, left := 0, g.Pieces; left > 0 && !c.failed(); i++ {
-		if c.reading() {
+	for i, left := 0, g.Pieces; left > 0 && !c.Failed(); i++ {
+		if c.Reading() {
 			g.Blocks = append(g.Blocks, Block{})
 		}
 		b := &g.Blocks[i]
@@ -147,7 +147,7 @@ func (c *Coder) group(g *Group) {
 		}
 		left -= b.Pieces
 	}
-	if c.steps > 0 && !c.failed() && len(g.Blocks) > 0 {
+	if c.steps > 0 && !c.Failed() && len(g.Blocks) > 0 {
 		c.ends(g)
 	}
 }
@@ -173,7 +173,7 @@ func (c *Coder) chargeTimes(b *Block, bytes int) {
 
 func (c *Coder) usualStart(p int32, op *precedent) {
 	h, path := &c.g.UsualStarts[p], &c.g.Paths[p]
-	coarser := c.below(colScale.In(boolInt(op.known && op.usualStart.Scale < hist.FineScale)), hist.FineScale-int(h.Scale), hist.FineScale+1)
+	coarser := c.Below(colScale.In(boolInt(op.known && op.usualStart.Scale < hist.FineScale)), hist.FineScale-int(h.Scale), hist.FineScale+1)
 	h.Scale = uint8(hist.FineScale - coarser)
 	if path.Parent < 0 {
 		return
@@ -185,35 +185,35 @@ func (c *Coder) usualStart(p int32, op *precedent) {
 	if op.known {
 		gapContext, offsetContext = int(op.usualStart.Gap), len(Shares)+4+int(op.usualStart.Offset)
 	}
-	h.Gap = uint8(c.below(colGap.In(gapContext), int(h.Gap), len(Shares)))
+	h.Gap = uint8(c.Below(colGap.In(gapContext), int(h.Gap), len(Shares)))
 	if len(h.With) > 0 {
 		c.g.UsualStarts[path.Parent].Parallel = true
-		h.Offset = uint8(c.below(colGap.In(offsetContext), int(h.Offset), len(Shares)))
+		h.Offset = uint8(c.Below(colGap.In(offsetContext), int(h.Offset), len(Shares)))
 	}
-	h.Loop = family > 0 && c.bool(colLoop.In(2*boolInt(op.usualStart.Loop)+boolInt(len(h.With) > 0)), h.Loop)
+	h.Loop = family > 0 && c.Bool(colLoop.In(2*boolInt(op.usualStart.Loop)+boolInt(len(h.With) > 0)), h.Loop)
 	tieContext := 2*boolInt(len(h.With) > 0) + boolInt(p > parent.First && c.g.UsualStarts[p-1].Tie > 0)
-	h.Tie = uint8(c.below(colTie.In(4*boolInt(op.usualStart.Tie > 0)+tieContext), int(h.Tie), 10))
-	strays := c.bool(colStrays.In(4*boolInt(op.known)+2*boolInt(op.usualStart.Strays())+boolInt(family > 0)), h.Strays())
-	h.Skewed = strays && c.bool(colSkewed.In(2*boolInt(op.usualStart.Strays())+boolInt(op.usualStart.Skewed)), h.Skewed)
+	h.Tie = uint8(c.Below(colTie.In(4*boolInt(op.usualStart.Tie > 0)+tieContext), int(h.Tie), 10))
+	strays := c.Bool(colStrays.In(4*boolInt(op.known)+2*boolInt(op.usualStart.Strays())+boolInt(family > 0)), h.Strays())
+	h.Skewed = strays && c.Bool(colSkewed.In(2*boolInt(op.usualStart.Strays())+boolInt(op.usualStart.Skewed)), h.Skewed)
 	for place := tree.Early; place < tree.Places && strays; place++ {
 		before, seen := op.usualStart.Distance[place], 0
 		if op.known {
 			seen = 1 + boolInt(before > 0)
 		}
 		context := 4*(3*int(place)+seen) + 2*boolInt(family > 0) + boolInt(h.Distance[max(place, 2)-2] > 0)
-		if c.bool(colOutside.In(context), h.Distance[place] > 0) {
+		if c.Bool(colOutside.In(context), h.Distance[place] > 0) {
 			d := int64(1)
 			if place.Measured() && (!c.old || place != tree.Late) {
-				d = int64(before) + c.int(colDistance.In(3*int(place)+seen), int64(h.Distance[place])-int64(before))
+				d = int64(before) + c.Int(colDistance.In(3*int(place)+seen), int64(h.Distance[place])-int64(before))
 			}
-			c.check(d > 0 && d < 64, "a bad distance")
+			c.Check(d > 0 && d < 64, "a bad distance")
 			h.Distance[place] = uint8(d)
 		}
 	}
 	if !c.old && h.Distance[tree.Async]+h.Distance[tree.Beyond] > 0 {
-		h.Queued = h.Distance[tree.Beyond] > 0 && c.bool(colOutlast.In(boolInt(op.usualStart.Queued)), h.Queued)
+		h.Queued = h.Distance[tree.Beyond] > 0 && c.Bool(colOutlast.In(boolInt(op.usualStart.Queued)), h.Queued)
 		if !h.Queued && path.Parent > 0 {
-			h.Awaited = tree.Finish(c.below(colOutlast.In(2+int(op.usualStart.Awaited)), int(h.Awaited), int(tree.AwaitedFar)+1))
+			h.Awaited = tree.Finish(c.Below(colOutlast.In(2+int(op.usualStart.Awaited)), int(h.Awaited), int(tree.AwaitedFar)+1))
 		}
 	}
 	h.Hangs = !c.old && c.g.hangs(p)
@@ -225,15 +225,15 @@ func (c *Coder) junctions(h *UsualStart, p, first int32, op *precedent) {
 	if op.known {
 		context += 2 + 2*min(len(op.usualStart.With), 2)
 	}
-	n := c.count(colJunctions.In(context), len(h.With))
-	if c.reading() && n > 0 {
+	n := c.Count(colJunctions.In(context), len(h.With))
+	if c.Reading() && n > 0 {
 		h.With = c.read.junctions.Zeroed(n)
 	}
-	for i, from := n-1, p+1; i >= 0 && c.check(from >= first, "too many junctions"); i-- {
+	for i, from := n-1, p+1; i >= 0 && c.Check(from >= first, "too many junctions"); i-- {
 		j := &h.With[i]
-		j.After = from - int32(c.below(colJunction.In(boolInt(from > p)), int(from-j.After), int(from-first)+1))
-		j.Chance[0] = Certain - uint8(c.below(colJunction.In(2), Certain-int(j.Chance[0]), Certain+1))
-		j.Chance[1] = Certain - uint8(c.below(colJunction.In(3+boolInt(j.Chance[0] == Certain)), Certain-int(j.Chance[1]), Certain+1))
+		j.After = from - int32(c.Below(colJunction.In(boolInt(from > p)), int(from-j.After), int(from-first)+1))
+		j.Chance[0] = Certain - uint8(c.Below(colJunction.In(2), Certain-int(j.Chance[0]), Certain+1))
+		j.Chance[1] = Certain - uint8(c.Below(colJunction.In(3+boolInt(j.Chance[0] == Certain)), Certain-int(j.Chance[1]), Certain+1))
 		from = j.After - 1
 	}
 }

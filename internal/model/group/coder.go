@@ -6,76 +6,15 @@ import (
 	"tracefold/internal/model/entropy"
 )
 
-// stream writes or reads a block, so that one function describes each part of
-// the format in both directions. Each method returns the value: the one given
-// when writing, and the one found when reading.
-type stream struct {
-	w *entropy.Writer
-	r *entropy.Reader
-}
-
-func (s stream) reading() bool { return s.r != nil }
-func (s stream) failed() bool  { return s.r != nil && s.r.Err() != nil }
-
-// check fails a reader unless ok. It reports whether coding can go on.
-func (s stream) check(ok bool, what string) bool {
-	if !ok {
-		s.r.Fail(what)
-	}
-	return !s.failed()
-}
-
-func (s stream) bool(c entropy.Column, v bool) bool {
-	if s.r != nil {
-		return s.r.Bool(c)
-	}
-	s.w.Bool(c, v)
-	return v
-}
-
-// below codes a number from 0 to n-1, which takes no room if n is 1.
-func (s stream) below(c entropy.Column, v, n int) int {
-	switch {
-	case n == 1:
-		return 0
-	case s.r != nil:
-		return s.r.Below(c, n)
-	}
-	s.w.Uint(c, uint64(v))
-	return v
-}
-
-func (s stream) count(c entropy.Column, n int) int {
-	if s.r != nil {
-		return s.r.Count(c)
-	}
-	s.w.Count(c, n)
-	return n
-}
-
-func (s stream) int(c entropy.Column, v int64) int64 {
-	if s.r != nil {
-		return s.r.Int(c)
-	}
-	s.w.Int(c, v)
-	return v
-}
-
-// bits codes the low n bits of v as they are.
-func (s stream) bits(c entropy.Column, v uint64, n int) uint64 {
-	if s.r != nil {
-		return s.r.Bits(c, n)
-	}
-	s.w.Bits(c, v, n)
-	return v & (1<<n - 1)
-}
+// stream adds some ways to predict a number.
+type stream struct{ entropy.Stream }
 
 // written is about how many bytes a writer has written, and 0 for a reader.
 func (s stream) written() int {
-	if s.r != nil {
+	if s.R != nil {
 		return 0
 	}
-	return s.w.Len()
+	return s.W.Len()
 }
 
 // guess predicts that a number will be what it has usually been.
@@ -103,12 +42,12 @@ var newness = func() (t [256]uint16) {
 func (s stream) guessed(c entropy.Column, g *guess, v, n int) int {
 	const memory = 100
 	guess := int(g.value)
-	code := s.below(c, (v+boolInt(v < guess))*boolInt(v != guess), n)
-	if s.reading() {
+	code := s.Below(c, (v+boolInt(v < guess))*boolInt(v != guess), n)
+	if s.Reading() {
 		if v = code - boolInt(code <= guess); code == 0 {
 			v = guess
 		}
-		if !s.check(v < n, "a guess out of range") {
+		if !s.Check(v < n, "a guess out of range") {
 			return 0
 		}
 	}
@@ -129,4 +68,26 @@ func halfLog2(n uint32) int {
 	}
 	l := bits.Len32(n)
 	return 2*l - 2 + int(n>>(l-2)&1)
+}
+
+// around codes a number under n by its distance from a guess, to either side while there are both.
+func (s stream) around(c entropy.Column, v, guess, n int) int {
+	near, code := min(guess, n-1-guess), max(v-guess, guess-v)
+	if code <= near {
+		code = 2*code - boolInt(v < guess)
+	} else {
+		code += near
+	}
+	return Around(s.Below(c, code, n), guess, n)
+}
+
+// Around returns the number under n that has a code, which counts outwards from a guess.
+func Around(code, guess, n int) int {
+	switch near := min(guess, n-1-guess); {
+	case code <= 2*near:
+		return guess + (code+1)/2*(1-2*(code&1))
+	case guess == near:
+		return code
+	}
+	return n - 1 - code
 }

@@ -19,10 +19,6 @@ func Steps(window time.Duration) uint32 { return uint32(min((window-1)/longestSt
 // FractionBits is the size of a time's place within its step, which is then known to 76 µs. See Block.Fractions.
 const FractionBits = 15
 
-// AfterTop is added to the fraction of a fragment if its shard saw that it ended after the top span of its parent's piece.
-// That piece may have no fraction of its own.
-const AfterTop = 1 << FractionBits
-
 // StepOf returns the step of a time and its fraction of that, given the nanoseconds from the start of its window.
 func StepOf(offset int64, window time.Duration) (step uint32, fraction uint16) {
 	hi, lo := bits.Mul64(uint64(offset), uint64(Steps(window))<<FractionBits)
@@ -42,7 +38,7 @@ const endContexts = 6
 
 var (
 	colHasEnds  = entropy.NewColumn("timing/ends", 1)
-	colFraction = entropy.NewColumn("timing/ends", 1)
+	colFraction = entropy.NewColumn("timing/ends", 2)
 	colEnd      = entropy.NewColumn("timing/ends", endContexts)
 )
 
@@ -52,29 +48,30 @@ func (g *Group) hasFractions(b *Block) bool { return g.Fragment || b.Times != ni
 // ends codes Block.Ends, each as the steps forward from the one before, going round at the window's end.
 // Trees of one shape and duration are in order of time, so where there are many of them most of these are 0.
 func (c *Coder) ends(g *Group) {
-	if !c.bool(colHasEnds, g.Blocks[0].Ends != nil) {
+	if !c.Bool(colHasEnds, g.Blocks[0].Ends != nil) {
 		return
 	}
 	for i := range g.Blocks {
 		b := &g.Blocks[i]
-		if c.reading() {
+		if c.Reading() {
 			b.Ends = c.read.ends.Take(int(b.Pieces))
 		}
 		usual := 4 * c.steps // 8 times the mean of the last few distances
-		for j := 0; j < len(b.Ends) && !c.failed(); j++ {
+		for j := 0; j < len(b.Ends) && !c.Failed(); j++ {
 			context := min(max(log2(usual), 1)-1, endContexts-1)
-			distance := uint32(c.below(colEnd.In(context), int((b.Ends[j]+c.steps-c.lastEnd)%c.steps), int(c.steps)))
+			distance := uint32(c.Below(colEnd.In(context), int((b.Ends[j]+c.steps-c.lastEnd)%c.steps), int(c.steps)))
 			c.lastEnd, usual = (c.lastEnd+distance)%c.steps, usual+min(distance, 1<<16)-(usual+7)/8
 			b.Ends[j] = c.lastEnd
 		}
-		if c.reading() && g.hasFractions(b) {
+		if c.Reading() && g.hasFractions(b) {
 			b.Fractions = c.read.fractions.Take(int(b.Pieces))
 		}
 		for j, fraction := range b.Fractions {
-			b.Fractions[j] = uint16(c.bits(colFraction, uint64(fraction), FractionBits))
-			if g.Fragment && c.bool(colFraction, fraction >= AfterTop) {
-				b.Fractions[j] += AfterTop
+			if g.Fragment && c.Bool(colFraction.In(1), fraction == 0) { // see Block.Fractions
+				b.Fractions[j] = 0
+				continue
 			}
+			b.Fractions[j] = uint16(c.Bits(colFraction, uint64(fraction), FractionBits))
 		}
 	}
 }

@@ -1,9 +1,9 @@
-// Package group counts the trees of one entry row and window: their call
-// paths, their shapes, and the durations in each cell.
+// Package group counts the trees that have one row at their top and end in one window. Such a set of trees is a group. It
+// records their call paths, their shapes and their durations.
 //
-// A group's trees are split into blocks of like duration. A block says how many
-// trees have each shape, and has a cell of durations for each path. Package regen deals
-// them out. Which duration belongs to which tree is kept only roughly, and only for the sake of traits.
+// A group's trees are split into blocks of similar duration. A block says how many trees have each shape, and has a
+// histogram of durations, called a cell, for each call path. Package regen assigns those durations to spans. Only a timed
+// block says which duration really belonged to which tree.
 package group
 
 import (
@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"tracefold/internal/model/hist"
-	"tracefold/internal/model/trait"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
@@ -76,7 +76,7 @@ type UsualStart struct {
 	Parallel bool // some path under it has a junction
 	// Skewed means that its spans are outside their parents by their clocks alone: each is an only child, and no longer than its parent.
 	Skewed bool
-	// Queued means that its spans are consumers, so that its cells have Waits.
+	// Queued means that its spans are consumers, so that its cells have their waits.
 	Queued bool
 	// Hangs means that its spans or their ancestors may end after their own parents, so that its cells have a Past.
 	Hangs bool
@@ -158,7 +158,9 @@ type Cell struct {
 	Idle  Level // the share of their time in which the spans wait for no child, if Group.HasIdle
 	// Octaves has an element for each octave with any bins. It is nil if the path is always inside.
 	Octaves []Octave
-	// Waits has a tree.Wait for each span that is Beyond its parent, if the path is Queued.
+	// OwnWaits has the wait of each span, in the order of the block's trees, if the path is Queued. It is 0 for one that is not Beyond its parent.
+	OwnWaits []tree.Wait
+	// Waits only counts them, in a model before version 5.
 	Waits []Bin
 	// Past counts the spans that end after their piece's top, if the path Hangs and any do.
 	// Each element is a tier: the spans from its bucket up to that of the element before.
@@ -173,17 +175,16 @@ func (c *Cell) beyond() (n uint32) {
 	return n
 }
 
-// Block is trees that are dealt together. They are numbered run by run, and by duration within a run.
+// Block is trees that are assigned together. They are numbered run by run, and by duration within a run.
 type Block struct {
 	Roots []Run
 	Cells []Cell   // by path
 	Ends  []uint32 // by piece: the step of the window in which its top span ended. It is nil in a group that has not kept them
-	// Fractions says where in its step each top span ended, so that the pieces of a cut tree can be fitted together.
-	// Only timed blocks and those of fragments have it.
+	// Fractions says where in its step each top span ended, so that the pieces of a split tree can be fitted together.
+	// Only timed blocks and those of fragments have it. It is 0 for a fragment that has no key, or whose top is a server and so has an exact stamp.
 	Fractions       []uint16
 	Times           []Time   // by Site, or nil. A block with them is timed, and its cells have only their bins
-	CoarseDurations []uint16 // by Site, or nil; see gradeScale
-	Stands          []Stand  // likewise, with the grades
+	CoarseDurations []uint16 // by Site, or nil; see coarseDurationScale
 	Pieces          uint32
 	Spans           uint32
 }
@@ -197,9 +198,11 @@ type Group struct {
 	UsualStarts []UsualStart // by path
 	Shapes      []Shape
 	Blocks      []Block
-	// Changes has those of each block, in order of Site. It is nil if the group has no traits, and when it comes from a guide.
-	Changes [][]trait.Change
-	Old     bool // it is from a model of version 2
+	// Changes has those of each block's shared values, in order of Site. A group that was read has them as Shared. Both are nil if it keeps none.
+	Changes    [][]shared.Change
+	Shared     []shared.Numbered
+	Dictionary *shared.Dictionary // of Shared
+	Old        bool               // it is from a model of version 2
 }
 
 // Grid returns what the buckets of a path's cells stand for.

@@ -28,15 +28,15 @@ var (
 // g.uses is a leading 1, and then a bit for each of the last few times: was it wrong?
 func (s stream) oldGuess(right, wrong entropy.Column, g *guess, n int) int {
 	v, history := int(g.value), max(g.uses, 1)<<1
-	if !s.r.Bool(right.In(int(g.uses))) {
-		if v, history = s.below(wrong, 0, n), history|1; g.uses <= 1 || g.uses&1 == 1 {
+	if !s.R.Bool(right.In(int(g.uses))) {
+		if v, history = s.Below(wrong, 0, n), history|1; g.uses <= 1 || g.uses&1 == 1 {
 			g.value = int32(v)
 		}
 	}
 	if g.uses = history; history >= oldHistories {
 		g.uses = history%(oldHistories/2) + oldHistories/2
 	}
-	if !s.check(v < n, "a guess out of range") {
+	if !s.Check(v < n, "a guess out of range") {
 		return 0
 	}
 	return v
@@ -87,9 +87,9 @@ func (last *oldCell) expect(parent int32, source int, count uint32) (centre int3
 // oldBins reads a cell's median bin, then the bins from there downwards and upwards.
 func (c *Coder) oldBins(cell *Cell, scale uint8, expected int32, context int, spread int32) oldCell {
 	shift := hist.FineScale - scale
-	w := oldWalk{r: c.r, limit: hist.Exponential(int(scale)).Len(), bins: room(&c.free, int(min(cell.Count, hist.FineBuckets)))}
-	bucket := int(expected>>shift) + int(c.r.Int(colOldCentre.In(context)))
-	if !c.check(bucket >= 0 && bucket < w.limit, "a bad bucket") {
+	w := oldWalk{r: c.R, limit: hist.Exponential(int(scale)).Len(), bins: room(&c.free, int(min(cell.Count, hist.FineBuckets)))}
+	bucket := int(expected>>shift) + int(c.R.Int(colOldCentre.In(context)))
+	if !c.Check(bucket >= 0 && bucket < w.limit, "a bad bucket") {
 		return oldCell{}
 	}
 	if w.stride = float32(max(spread>>shift, 1)) * 2 / float32(cell.Count); spread == 0 {
@@ -132,7 +132,7 @@ func (w *oldWalk) half(from, direction int, total, left uint32) (quartile int, n
 			stage = oldStages - log2(left)
 		}
 		density := min(halfLog2(uint32(min(w.stride, 1e6)*16)), oldDensities-1)
-		step := 1 + stream{r: w.r}.below(colOldStride.In(stage*oldDensities+density), 0, room)
+		step := 1 + entropy.Stream{R: w.r}.Below(colOldStride.In(stage*oldDensities+density), 0, room)
 		count := 1 + w.count(left)
 		if bucket += direction * step; w.r.Err() == nil {
 			w.bins = append(w.bins, Bin{uint16(bucket), count})
@@ -148,5 +148,5 @@ func (w *oldWalk) half(from, direction int, total, left uint32) (quartile int, n
 }
 
 func (w *oldWalk) count(limit uint32) uint32 {
-	return uint32(stream{r: w.r}.below(colOldCount.In(halfLog2(uint32(min(8/w.stride, 1e9)))), 0, int(limit)))
+	return uint32(entropy.Stream{R: w.r}.Below(colOldCount.In(halfLog2(uint32(min(8/w.stride, 1e9)))), 0, int(limit)))
 }

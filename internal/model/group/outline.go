@@ -96,7 +96,7 @@ func newOutlineCoder(s stream, first []uint32) *outlineCoder {
 
 // EncodeOutlines writes outlines. first has the number of each operation's first row, and then the number of rows.
 func EncodeOutlines(w *entropy.Writer, outlines []*Outline, first []uint32) {
-	c, ops := newOutlineCoder(stream{w: w}, first), make([]uint32, 0, first[len(first)-1])
+	c, ops := newOutlineCoder(stream{entropy.Stream{W: w}}, first), make([]uint32, 0, first[len(first)-1])
 	for op := range uint32(len(first) - 1) {
 		ops = append(ops, slices.Repeat([]uint32{op}, int(first[op+1]-first[op]))...)
 	}
@@ -124,10 +124,10 @@ func (c *outlineCoder) warm(o *Outline) {
 
 // DecodeOutlines reads what EncodeOutlines wrote.
 func DecodeOutlines(r *entropy.Reader, first []uint32) ([]*Outline, error) {
-	c := newOutlineCoder(stream{r: r}, first)
+	c := newOutlineCoder(stream{entropy.Stream{R: r}}, first)
 	var outlines []*Outline
 	scratch := make([]Path, 1)
-	for n := r.Count(colGroup); len(outlines) < n && c.check(len(c.ops) > 0, "paths without operations"); {
+	for n := r.Count(colGroup); len(outlines) < n && c.Check(len(c.ops) > 0, "paths without operations"); {
 		o := &Outline{Paths: append(scratch[:0], Path{Parent: -1})}
 		c.outline(o)
 		scratch, o.Paths = o.Paths, slices.Clone(o.Paths)
@@ -138,14 +138,14 @@ func DecodeOutlines(r *entropy.Reader, first []uint32) ([]*Outline, error) {
 
 func (c *outlineCoder) outline(o *Outline) {
 	top := &o.Paths[0]
-	o.Window = c.last.Window + c.int(colGroup.In(1), o.Window-c.last.Window)
-	o.Fragment = c.bool(colGroup.In(2+boolInt(c.last.Fragment)), o.Fragment)
-	o.Pieces = 1 + uint32(c.below(colGroup.In(4), int(o.Pieces)-1, math.MaxInt32))
+	o.Window = c.last.Window + c.Int(colGroup.In(1), o.Window-c.last.Window)
+	o.Fragment = c.Bool(colGroup.In(2+boolInt(c.last.Fragment)), o.Fragment)
+	o.Pieces = 1 + uint32(c.Below(colGroup.In(4), int(o.Pieces)-1, math.MaxInt32))
 	top.Operation = c.near(colGroup.In(5), top.Operation, c.root)
-	top.Status = span.Status(c.below(colStatus.In(3*4*2-1), int(top.Status), 3))
+	top.Status = span.Status(c.Below(colStatus.In(3*4*2-1), int(top.Status), 3))
 	c.row(top, nil)
 	c.last, c.root = *o, top.Operation
-	for p, next := int32(0), int32(1); int(p) < len(o.Paths) && !c.failed(); p++ {
+	for p, next := int32(0), int32(1); int(p) < len(o.Paths) && !c.Failed(); p++ {
 		c.children(o, p, next)
 		next = o.Paths[p].End
 	}
@@ -153,8 +153,8 @@ func (c *outlineCoder) outline(o *Outline) {
 
 // near codes an operation by its distance from another. Operations are numbered service by service.
 func (c *outlineCoder) near(col entropy.Column, op, from uint32) uint32 {
-	v := int64(from) + c.int(col, int64(op)-int64(from))
-	if !c.check(v >= 0 && v < int64(len(c.ops)), "an unknown operation") {
+	v := int64(from) + c.Int(col, int64(op)-int64(from))
+	if !c.Check(v >= 0 && v < int64(len(c.ops)), "an unknown operation") {
 		return 0
 	}
 	return uint32(v)
@@ -164,10 +164,10 @@ func (c *outlineCoder) children(o *Outline, p, first int32) {
 	parent := o.Paths[p]
 	state, previous := &c.ops[parent.Operation], int32(-1)
 	context := 4 * (2*int(parent.Status) + boolInt(state.seen))
-	for at := first; !c.failed(); at++ {
+	for at := first; !c.Failed(); at++ {
 		var child Path
 		chosen := int32(0) // plus one; 0 ends the list
-		if !c.reading() && at < parent.End {
+		if !c.Reading() && at < parent.End {
 			child = o.Paths[at]
 			chosen = state.find(child.Operation, previous) + 1
 		}
@@ -191,7 +191,7 @@ func (c *outlineCoder) children(o *Outline, p, first int32) {
 			c.row(&child, nil)
 		}
 		previous = chosen - 1
-		if c.reading() {
+		if c.Reading() {
 			o.Paths = append(o.Paths, child)
 		}
 	}
@@ -210,7 +210,7 @@ func (s *opState) find(op uint32, from int32) int32 {
 
 // choose codes the next callee plus one: the expected one, none, a new one, the same again, or another.
 func (c *outlineCoder) choose(context int, expected *int32, chosen, previous int32, known int) int32 {
-	if c.bool(colSame.In(context+boolInt(*expected == 0)), chosen == *expected) {
+	if c.Bool(colSame.In(context+boolInt(*expected == 0)), chosen == *expected) {
 		return *expected
 	}
 	special := [...]int32{int32(known) + 1, previous + 1, 0}
@@ -218,7 +218,7 @@ func (c *outlineCoder) choose(context int, expected *int32, chosen, previous int
 	if symbol < 0 {
 		symbol = len(special) + int(chosen) - 1
 	}
-	symbol = c.below(colCallee.In(2*min(known, 3)+boolInt(*expected == 0)), symbol, len(special)+known)
+	symbol = c.Below(colCallee.In(2*min(known, 3)+boolInt(*expected == 0)), symbol, len(special)+known)
 	chosen = int32(symbol - len(special) + 1)
 	if symbol < len(special) {
 		chosen = special[symbol]
@@ -233,10 +233,10 @@ func (c *outlineCoder) choose(context int, expected *int32, chosen, previous int
 func (c *outlineCoder) variant(child, parent *Path, again bool) {
 	op := &c.ops[child.Operation]
 	context := 4*int(parent.Status) + 2*int(op.status) + boolInt(again)
-	if child.Status = span.Status(c.below(colStatus.In(context), int(child.Status), 3)); child.Status != span.StatusError {
+	if child.Status = span.Status(c.Below(colStatus.In(context), int(child.Status), 3)); child.Status != span.StatusError {
 		op.status = uint8(child.Status)
 	}
-	child.Shift = c.int(colShift.In(2*boolInt(parent.Shift != 0)+boolInt(again && child.Status != span.StatusError)), child.Shift)
+	child.Shift = c.Int(colShift.In(2*boolInt(parent.Shift != 0)+boolInt(again && child.Status != span.StatusError)), child.Shift)
 }
 
 // row codes which of its operation's rows a path has: one that was met before, or a new one.
@@ -249,7 +249,7 @@ func (c *outlineCoder) row(p, before *Path) {
 		return
 	}
 	rank := 0
-	if !c.reading() {
+	if !c.Reading() {
 		rank = int(c.ranks[p.Row][failed])
 	}
 	// Ranks count on from the sibling's, and then start again from 0, which stands for a new row.
@@ -257,14 +257,14 @@ func (c *outlineCoder) row(p, before *Path) {
 	if before != nil && before.Status == p.Status {
 		from = int(c.ranks[before.Row][failed])
 	}
-	rank = (from + c.below(colKnown.In(4*min(log2(uint32(n))-1, 7)+2*failed+boolInt(from > 0)), (rank-from+n)%n, n)) % n
+	rank = (from + c.Below(colKnown.In(4*min(log2(uint32(n))-1, 7)+2*failed+boolInt(from > 0)), (rank-from+n)%n, n)) % n
 	if rank > 0 {
-		if c.reading() {
+		if c.Reading() {
 			p.Row = (*met)[rank-1]
 		}
 		return
 	}
-	p.Row = first + uint32(c.below(colRow.In(2*min(log2(uint32(rows-1))-1, 7)+failed), int(p.Row-first), rows))
+	p.Row = first + uint32(c.Below(colRow.In(2*min(log2(uint32(rows-1))-1, 7)+failed), int(p.Row-first), rows))
 	*met = append(*met, p.Row)
 	c.ranks[p.Row][failed] = uint32(len(*met))
 }

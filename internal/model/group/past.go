@@ -7,7 +7,7 @@ import (
 	"tracefold/internal/model/tree"
 )
 
-// Whether a span ends after its piece's top follows from many durations and waits, which are dealt apart.
+// Whether a span ends after its piece's top follows from many durations and waits, which are assigned apart.
 // So a cell keeps the outcome: how many do, in tiers of duration that are finest for its slowest spans.
 
 const tierSizes, tierShares = 4, 8
@@ -77,25 +77,25 @@ func (c *Coder) past(cell *Cell, above uint8) uint8 {
 	}
 	// Under spans that are all past, most are.
 	turn := func(n uint32) uint32 { return [3]uint32{n, n, cell.Count - n}[above] }
-	left = turn(uint32(c.below(colPast.In(3*min(log2(cell.Count), waitSizes-1)+int(above)), int(turn(left)), int(cell.Count)+1)))
+	left = turn(uint32(c.Below(colPast.In(3*min(log2(cell.Count), waitSizes-1)+int(above)), int(turn(left)), int(cell.Count)+1)))
 	switch left {
 	case 0:
 		return 0
 	case cell.Count:
-		if c.reading() {
+		if c.Reading() {
 			cell.Past = take(&c.free, len(append(room(&c.free, 1), Bin{Count: left})))
 		}
 		return 2
 	}
 	rest, i := cell.Count, 0
 	for bins, size := range cell.tiers() {
-		if c.reading() {
+		if c.Reading() {
 			cell.Past = append(cell.Past, Bin{Bucket: bins[0].Bucket})
 		}
 		context := tierShares*min(log2(size)-1, tierSizes-1) + int(tierShares*uint64(left)/uint64(rest+1))
 		rest -= size
 		tier, least := &cell.Past[i], left-min(left, rest)
-		tier.Count = least + uint32(c.below(colTiers.In(context), int(tier.Count)-int(least), int(min(size, left)-least)+1))
+		tier.Count = least + uint32(c.Below(colTiers.In(context), int(tier.Count)-int(least), int(min(size, left)-least)+1))
 		left -= tier.Count
 		i++
 	}

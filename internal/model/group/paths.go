@@ -33,7 +33,7 @@ func (s gapSum) or(otherwise float32) float32 {
 // outside is what a path's spans that are not inside their parents have in common.
 type outside struct {
 	distance [2][tree.Places]mean  // in trees that are dealt, and in timed ones, which keep their own
-	skewed   int32                 // votes; see Habit
+	skewed   int32                 // votes; see UsualStart
 	outlasts [tree.Last + 1]uint32 // the finishes of those that outlast their parents
 }
 
@@ -87,7 +87,9 @@ func (b *Builder) findPaths() {
 	b.drafts, b.standings, b.families, b.siblings = b.drafts[:0], b.standings[:0], b.families[:0], b.siblings[:0]
 	b.outsides = append(b.outsides[:0], outside{})
 	for m := 0; m < len(b.members) && b.left >= 0; m++ {
-		nodes, paths := b.members[m].Nodes, b.members[m].paths
+		b.prefetch(b.members, m)
+		nodes, paths := b.members[m].Nodes, b.pathsOf(&b.members[m])
+		b.members[m].top = nodes[0].Bucket
 		wanted := b.set.upTo(len(nodes))
 		b.walk(nodes, paths, wanted, b.members[m].timed)
 		for i := range wanted.drain {

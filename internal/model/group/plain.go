@@ -43,6 +43,13 @@ func (p *plain) times(g *Group) {
 		for j := range list(p, &b.Times, nil) {
 			p.time(&b.Times[j])
 		}
+		for j := range b.Cells {
+			if c := &b.Cells[j]; c.beyond() > 0 {
+				for k := range list(p, &c.OwnWaits, nil) {
+					number(p, &c.OwnWaits[k])
+				}
+			}
+		}
 	}
 }
 
@@ -107,15 +114,28 @@ func list[T any](p *plain, s *[]T, arena *[]T) []T {
 	return *s
 }
 
-func (p *plain) group(g *Group) {
-	p.old = g.Old
+// AppendPlainOutline appends only the start of what AppendPlain does, for ReadPlainOutline.
+func (o *Outline) AppendPlainOutline(dst []byte) []byte {
+	p := plain{b: dst}
+	p.outline(o)
+	return p.b
+}
+
+// ReadPlainOutline does not check that the outline makes sense.
+func ReadPlainOutline(r *codec.Reader) *Outline {
+	o := new(Outline)
+	(&plain{r: r}).outline(o)
+	return o
+}
+
+func (p *plain) outline(g *Outline) {
 	number(p, &g.Window)
 	number(p, &g.Pieces)
 	p.flag(&g.Fragment)
 	var last Path
 	for i := range list(p, &g.Paths, nil) {
 		path := &g.Paths[i]
-		if number(p, &path.Row); g.Old {
+		if number(p, &path.Row); p.old {
 			path.Operation = path.Row
 		} else {
 			number(p, &path.Operation)
@@ -127,6 +147,11 @@ func (p *plain) group(g *Group) {
 		p.from(path.First, &path.End)
 		last = *path
 	}
+}
+
+func (p *plain) group(g *Group) {
+	p.old = g.Old
+	p.outline(g.Outline)
 	for i := range list(p, &g.UsualStarts, nil) {
 		p.usualStart(&g.UsualStarts[i], int32(i))
 	}

@@ -24,7 +24,9 @@ type rounder struct {
 type realSpan struct {
 	tree.Exact
 	afterTop int64 // by how much it ends after its tree's top
-	margin   int64 // how near to the top's end it or any span under it ends
+	// leeway is how much earlier it may end, so that it and all that are placed under it stay on their sides of the top's end.
+	leeway   interval
+	consumer bool
 }
 
 func (s *realSpan) start() int64 { return s.End + s.Duration }
@@ -37,22 +39,27 @@ func (b *Builder) roundTimes(g *Group, block *Block, members []member) {
 	top := uint32(0)
 	for i := range members {
 		m := &members[i]
-		b.hash(m)
 		r.logged = m.AppendExact(r.logged[:0])
-		for at, place := range b.places(m) {
-			r.real[top+place] = realSpan{Exact: r.logged[at]}
-			block.Times[top+place] = Time{Bucket: m.Nodes[at].Bucket >> (hist.FineScale - g.UsualStarts[m.paths[at]].Scale)}
+		for at, place := range b.placesOf(m) {
+			r.real[top+place] = realSpan{Exact: r.logged[at], consumer: m.Nodes[at].Finish() == tree.Queued}
+			block.Times[top+place] = Time{Bucket: m.Nodes[at].Bucket >> (hist.FineScale - g.UsualStarts[b.pathsOf(m)[at]].Scale)}
 		}
 		top += uint32(len(m.Nodes))
 	}
 	for i, site := range r.Sites {
 		if s := &r.real[i]; site.Up > 0 {
 			s.afterTop = r.real[i-int(site.Up)].afterTop - s.End
-			s.margin = max(s.afterTop, -s.afterTop)
+			s.leeway = interval{-tree.MaxExact, tree.MaxExact}
+			s.leeway.keepSide(s.afterTop, 0, s.afterTop)
 		}
 	}
 	for i := int32(len(r.Sites)) - 1; i >= 0; i-- {
 		r.size(g, block.Times, i, r.roundChildren(block.Times, i))
+		for _, c := range r.children {
+			s := &r.real[c]
+			moved := r.Ends[c] - s.End
+			r.real[i].leeway.narrow(s.leeway.lo-moved, s.leeway.hi-moved)
+		}
 	}
 }
 
@@ -66,7 +73,7 @@ func (r *rounder) roundChildren(times []Time, i int32) int64 {
 		if turn+1 < len(children) {
 			next = r.real[children[turn+1]].End
 		}
-		t.Turn, t.Early, parent.margin = uint32(turn), s.start() > parent.Duration, min(parent.margin, s.margin)
+		t.Turn, t.Early = uint32(turn), s.start() > parent.Duration
 		ends := s.allowedEnds(parent.Duration, r.Durations[c], &sent, &laid, next)
 		t.Mark, t.Distance = ends.cheapest(&laid, r.Durations[c])
 		r.place(&laid, c, t)
@@ -105,7 +112,7 @@ func (v *interval) keepSide(point, sent, sentPoint int64) {
 }
 
 // mostError bounds how far any span is moved in its parent, as a skewed clock or a queue can put it minutes away.
-const mostError = int64(100 * time.Millisecond)
+const mostError = int64(time.Millisecond)
 
 // allowedEnds returns where a span may end, given the real duration of its parent, its own rounded one, its siblings so far,
 // and the real end of the next. The demands come in order of importance, since each is met only as far as those before allow.
@@ -113,9 +120,10 @@ func (s *realSpan) allowedEnds(room, duration int64, sent, laid *cursor, next in
 	sameStart := s.start() - duration            // the end at which it starts where it really did
 	v := interval{-2 * tree.MaxExact, sameStart} // it never starts earlier, so that it fits where it did
 	v.keepSide(0, s.End, 0)
-	if wait := -s.start(); wait >= 0 { // it starts after its parent has ended, as a consumer does
+	if wait := -s.start(); wait >= 0 && s.consumer {
 		v.narrow(sameStart-wait/32, sameStart)
 	}
+	v.narrow(s.End+s.leeway.lo, s.End+s.leeway.hi) // what ended after the top still does, and nothing else
 	if next > s.End {
 		v.narrow(math.MinInt64, next-1)
 	}
@@ -127,7 +135,8 @@ func (s *realSpan) allowedEnds(room, duration int64, sent, laid *cursor, next in
 		}
 		nearest = min(nearest, abs(s.End-sent.frontier), abs(s.End-sent.end), abs(s.start()-sent.start))
 	}
-	v.narrow(s.End-s.margin/3, s.End+s.margin/3) // what ended after the top still does, and nothing else
+	share := max(min(-s.leeway.lo, s.leeway.hi), 0) / 3 // the rest is left for its ancestors
+	v.narrow(s.End-share, s.End+share)
 	// It is moved by half of its distance from its neighbours. Among siblings it may also be moved by what cannot be seen beside
 	// its duration. The time after a span's last child is kept however short it is, as that is often a network's delay.
 	slack := min(max(nearest/2, s.Duration/64*int64(min(sent.children, 1))), mostError)

@@ -73,36 +73,36 @@ func (c *shapeCoder) roots(b *Block, left uint32) {
 	for known < len(b.Roots) && c.numbers[b.Roots[known].Shape] > 0 {
 		known++
 	}
-	known = c.below(colRootRuns.In(min(log2(top.defined), 11)), known, int(top.defined)+1)
-	fresh := c.count(colRootRuns.In(12+log2(uint32(known))), len(b.Roots)-known)
-	if c.reading() {
+	known = c.Below(colRootRuns.In(min(log2(top.defined), 11)), known, int(top.defined)+1)
+	fresh := c.Count(colRootRuns.In(12+log2(uint32(known))), len(b.Roots)-known)
+	if c.Reading() {
 		b.Roots = c.runs.Zeroed(known + fresh)
 	}
 	var pieces, spans uint64
 	number, step, previous := -1, 0, left
-	for i := 0; i < len(b.Roots) && c.check(pieces < uint64(left), "too many pieces"); i++ {
+	for i := 0; i < len(b.Roots) && c.Check(pieces < uint64(left), "too many pieces"); i++ {
 		run, context := &b.Roots[i], 24+min(halfLog2(previous), 23)
 		if i < known {
-			if !c.reading() {
+			if !c.Reading() {
 				step = int(c.numbers[run.Shape]) - 2 - number
 			}
 			room := int(top.defined) - 1 - number
-			step = c.below(colRootStep.In(log2(uint32(room/(known-i)))), step, room-(known-i-1))
+			step = c.Below(colRootStep.In(log2(uint32(room/(known-i)))), step, room-(known-i-1))
 			number += 1 + step
-			if context = min(halfLog2(min(c.counts[number], 2*previous)), 23); c.reading() {
+			if context = min(halfLog2(min(c.counts[number], 2*previous)), 23); c.Reading() {
 				run.Shape = top.shapes[number]
 			}
 		} else {
 			run.Shape, number = c.define(0, run.Shape), len(c.counts)
 			c.counts = append(c.counts, 0)
 		}
-		run.Count = 1 + uint32(c.below(colRootCount.In(context), int(run.Count)-1, int(uint64(left)-pieces)))
+		run.Count = 1 + uint32(c.Below(colRootCount.In(context), int(run.Count)-1, int(uint64(left)-pieces)))
 		c.counts[number], previous = run.Count, run.Count
 		pieces += uint64(run.Count)
 		spans += uint64(run.Count) * uint64(c.g.Shapes[run.Shape].Size)
-		c.check(spans <= MaxSpans, "too large a block")
+		c.Check(spans <= MaxSpans, "too large a block")
 	}
-	if c.reading() && c.check(pieces > 0, "an empty block") {
+	if c.Reading() && c.Check(pieces > 0, "an empty block") {
 		b.Pieces, b.Spans = uint32(pieces), uint32(spans)
 		c.findCells(b)
 	}
@@ -119,16 +119,16 @@ func (c *shapeCoder) use(p int32, shape uint32, need int) (_ uint32, fresh bool)
 	case c.old:
 		number = c.oldGuess(colOldSubRight, colOldSub.In(log2(uint32(n))), &state.sub, n+1)
 	default:
-		if !c.reading() {
+		if !c.Reading() {
 			number = int(c.numbers[shape])
 		}
 		usual := min(halfLog2(2*state.uses/uint32(n))-2, 5) // how often a shape has come
-		number = c.below(colSubtree.In((min(log2(uint32(n))-1, 7)*6+usual)*3+need), number, n+1)
+		number = c.Below(colSubtree.In((min(log2(uint32(n))-1, 7)*6+usual)*3+need), number, n+1)
 	}
 	if state.uses++; number == 0 {
 		return c.define(p, shape), true
 	}
-	if c.reading() {
+	if c.Reading() {
 		shape = state.shapes[number-1]
 	}
 	return shape, false
@@ -139,19 +139,19 @@ func (c *shapeCoder) use(p int32, shape uint32, need int) (_ uint32, fresh bool)
 func (c *shapeCoder) define(p int32, shape uint32) uint32 {
 	path, size := &c.g.Paths[p], uint64(1)
 	runs := c.paths[p].runs[:0]
-	if !c.reading() {
+	if !c.Reading() {
 		runs = c.g.Shapes[shape].Children
 	}
 	need := 1 + boolInt(path.End-path.First == 1)
-	for i, child, next := 0, path.First, &c.paths[p].first; path.First < path.End && !c.failed(); i++ {
+	for i, child, next := 0, path.First, &c.paths[p].first; path.First < path.End && !c.Failed(); i++ {
 		step := 0
-		if !c.reading() && i < len(runs) {
+		if !c.Reading() && i < len(runs) {
 			step = int(c.g.Shapes[runs[i].Shape].Path-child) + 1
 		}
 		if step = c.step(next, step, child, path.End); step == 0 {
 			break
 		}
-		if c.reading() {
+		if c.Reading() {
 			runs = append(runs, Run{})
 		}
 		child += int32(step) - 1
@@ -161,12 +161,12 @@ func (c *shapeCoder) define(p int32, shape uint32) uint32 {
 			need = 0
 		}
 		run.Count = 1 + uint32(c.repeats(&state.repeats, int(run.Count)-1))
-		if next = &state.next; c.reading() {
+		if next = &state.next; c.Reading() {
 			size += uint64(run.Count) * uint64(c.g.Shapes[run.Shape].Size)
-			c.check(size <= MaxSpans, "too large a shape")
+			c.Check(size <= MaxSpans, "too large a shape")
 		}
 	}
-	if c.paths[p].defined++; c.reading() {
+	if c.paths[p].defined++; c.Reading() {
 		shape = uint32(len(c.g.Shapes))
 		c.g.Shapes, c.paths[p].runs = append(c.g.Shapes, Shape{c.runs.Clone(runs), p, uint32(size)}), runs
 		c.paths[p].shapes = append(c.paths[p].shapes, shape)

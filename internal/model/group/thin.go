@@ -77,6 +77,10 @@ func thinCell(c Cell, count uint32, scale uint8, unit func() float64) Cell {
 			c.Octaves = append(c.Octaves, o)
 		}
 	}
+	if c.OwnWaits != nil {
+		some := sampler(uint32(len(c.OwnWaits)), count, unit())
+		c.OwnWaits = slices.DeleteFunc(slices.Clone(c.OwnWaits), func(tree.Wait) bool { return some(1) == 0 })
+	}
 	if len(waits) > 0 {
 		some := sampler(waiting, c.beyond(), unit())
 		for _, bin := range waits {

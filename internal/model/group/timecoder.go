@@ -47,6 +47,7 @@ type usualTime struct {
 	bucket   runningMean // of those that wait for no child
 	overhead runningMean // the fine bucket of the time that the others add to their children's
 	octave   runningMean // of their distances
+	wait     runningMean // of Cell.OwnWaits
 	way      [2]uint8    // plus one: as the first child, and as a later one
 	early    uint8       // a bit for each of the last three
 	missed   uint8       // how many of the last guesses at their turns were wrong, roughly and up to 3
@@ -80,7 +81,7 @@ func (m *runningMean) add(v int) {
 
 // timedBlock codes whether a block is timed, and if so its Times, from which a reader counts its cells.
 func (c *Coder) timedBlock(b *Block) bool {
-	if c.steps == 0 || c.failed() || !c.bool(colTimed, b.Times != nil) {
+	if c.steps == 0 || c.Failed() || !c.Bool(colTimed, b.Times != nil) {
 		return false
 	}
 	t, g := &c.times, c.g
@@ -89,10 +90,10 @@ func (c *Coder) timedBlock(b *Block) bool {
 	if len(t.after) == 0 {
 		t.after, t.first = reuse.Zeroed(t.after, len(g.Paths)), reuse.Zeroed(t.first, len(g.Paths))
 	}
-	if c.reading() {
+	if c.Reading() {
 		b.Times = t.times.Zeroed(len(t.Sites))
 	}
-	for i := int32(len(t.Sites)) - 1; i >= 0 && c.check(t.Sizes[i] <= MaxTimed, "too large a timed tree"); i-- {
+	for i := int32(len(t.Sites)) - 1; i >= 0 && c.Check(t.Sites[i].Size <= MaxTimed, "too large a timed tree"); i-- {
 		var at cursor
 		for _, child := range c.turns(b.Times, i) {
 			c.position(&b.Times[child], c.usualAt(child), at.children == 0)
@@ -101,7 +102,7 @@ func (c *Coder) timedBlock(b *Block) bool {
 		c.bucket(&b.Times[i], i, at.extent)
 		t.size(g, b.Times, i, at.extent)
 	}
-	if c.reading() && !c.failed() {
+	if c.Reading() && !c.Failed() {
 		t.cells.count(g, b, t.Sites, &c.free)
 	}
 	return true
@@ -116,7 +117,7 @@ func (c *Coder) usualAt(site int32) *usualTime {
 func (c *Coder) turns(times []Time, parent int32) []int32 {
 	t := &c.times
 	all := t.childrenOf(parent)
-	if t.inTurn = reuse.Resize(t.inTurn, len(all)); !c.reading() {
+	if t.inTurn = reuse.Resize(t.inTurn, len(all)); !c.Reading() {
 		for k, child := range all {
 			t.inTurn[times[child].Turn] = int32(k)
 		}
@@ -130,7 +131,7 @@ func (c *Coder) turns(times []Time, parent int32) []int32 {
 			if guess < 0 {
 				guess = left - 1
 			}
-			if !c.reading() {
+			if !c.Reading() {
 				at = t.left.below(int(t.inTurn[turn]))
 			}
 			at = c.around(colTurn.In(4*min(log2(uint32(left))-2, 3)+int(usual.missed)), at, guess, left)
@@ -147,21 +148,21 @@ func (c *Coder) turns(times []Time, parent int32) []int32 {
 // position codes a span's Mark, Distance and Early. A distance is its length in bits, how many of those are significant, and these.
 func (c *Coder) position(t *Time, usual *usualTime, first bool) {
 	last := &usual.way[boolInt(!first)]
-	way := c.below(colWay.In(2*int(*last)+boolInt(first)), 3*int(t.Mark)+boolInt(t.Distance != 0)+boolInt(t.Distance < 0), ways)
+	way := c.Below(colWay.In(2*int(*last)+boolInt(first)), 3*int(t.Mark)+boolInt(t.Distance != 0)+boolInt(t.Distance < 0), ways)
 	t.Mark, *last = Mark(way/3), uint8(way+1)
-	t.Early = c.bool(colEarly.In(4*int(usual.early)+2*boolInt(first)+boolInt(way%3 == 2)), t.Early)
+	t.Early = c.Bool(colEarly.In(4*int(usual.early)+2*boolInt(first)+boolInt(way%3 == 2)), t.Early)
 	if usual.early = (2*usual.early + uint8(boolInt(t.Early))) % 8; way%3 == 0 {
 		return
 	}
 	size, known := uint64(abs(t.Distance)), boolInt(usual.octave.seen > 0)
 	length := 1
-	if !c.bool(colDigits.In(way), size == 1) { // it only keeps an order
+	if !c.Bool(colDigits.In(way), size == 1) { // it only keeps an order
 		length = 2 + c.around(colOctave.In(2*way+known), bits.Len64(size)-2, usual.octave.value()*known+16*(1-known), distanceBits)
 		usual.octave.add(length - 2)
 	}
-	digits := c.below(colDigits.In(way), bits.Len64(size)-1-bits.TrailingZeros64(size), length)
+	digits := c.Below(colDigits.In(way), bits.Len64(size)-1-bits.TrailingZeros64(size), length)
 	if zeros := length - 1 - digits; digits > 0 { // the last of them is a one
-		size = 1<<(length-1) | (c.bits(colDigits, size>>(zeros+1), digits-1)<<1|1)<<zeros
+		size = 1<<(length-1) | (c.Bits(colDigits, size>>(zeros+1), digits-1)<<1|1)<<zeros
 	} else {
 		size = 1 << zeros
 	}

@@ -69,7 +69,6 @@ func (c *cursor) add(end, duration int64, early bool) {
 // Layout is the spans of a timed block, by Site. The zero value is ready, and it reuses its memory from one block to the next.
 type Layout struct {
 	Sites     []Site
-	Sizes     []int32 // of their subtrees
 	Ends      []int64 // the nanoseconds by which each ends before its parent
 	Durations []int64
 
@@ -93,18 +92,13 @@ func (l *Layout) Set(g *Group, b *Block) {
 func (l *Layout) begin(g *Group, b *Block) {
 	l.Sites = g.Sites(l.Sites, b)
 	n := len(l.Sites)
-	l.Sizes, l.Ends, l.Durations = reuse.Zeroed(l.Sizes, n), reuse.Zeroed(l.Ends, n), reuse.Resize(l.Durations, n)
-	for i := n - 1; i >= 0; i-- {
-		if l.Sizes[i]++; l.Sites[i].Up > 0 {
-			l.Sizes[i-int(l.Sites[i].Up)] += l.Sizes[i]
-		}
-	}
+	l.Ends, l.Durations = reuse.Zeroed(l.Ends, n), reuse.Resize(l.Durations, n)
 }
 
 // childrenOf returns those of a span, in the order of its shape. They are valid until the next call.
 func (l *Layout) childrenOf(i int32) []int32 {
 	l.children = l.children[:0]
-	for c := i + 1; c < i+l.Sizes[i]; c += l.Sizes[c] {
+	for c := i + 1; c < i+l.Sites[i].Size; c += l.Sites[c].Size {
 		l.children = append(l.children, c)
 	}
 	return l.children
@@ -121,7 +115,7 @@ func (l *Layout) place(at *cursor, child int32, t *Time) {
 func (l *Layout) size(g *Group, times []Time, i int32, extent int64) {
 	lo, hi := g.Grid(l.Sites[i].Path).Bounds(times[i].Bucket)
 	l.Durations[i] = min(max(lo, extent), hi)
-	for c := i + 1; c < i+l.Sizes[i]; c += l.Sizes[c] {
+	for c := i + 1; c < i+l.Sites[i].Size; c += l.Sites[c].Size {
 		if times[c].Early {
 			l.Ends[c] = max(l.Ends[c], l.Durations[i]+1-l.Durations[c])
 		}

@@ -107,6 +107,7 @@ func (t *table) of(ns int64) uint16 {
 	v := uint64(ns - 1)
 	octave := bits.Len64(v) - 1
 	b := t.first[(octave+2)*perOctave+int(guess[uint8(v<<(63-octave)>>55)])]
+	b += uint16(uint64(t.upper[b]-ns) >> 63) // the usual step, without a branch
 	for ns > t.upper[b] {
 		b++
 	}

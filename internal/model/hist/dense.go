@@ -51,10 +51,14 @@ func (d *Dense) AddEncoded(b []byte) bool {
 			}
 			count := v & 7
 			if count == 0 {
-				if at < len(b) && b[at] < 0x80 {
+				switch {
+				case at < len(b) && b[at] < 0x80:
 					count = 8 + uint64(b[at])
 					at++
-				} else {
+				case at+1 < len(b) && b[at+1] < 0x80:
+					count = 8 + uint64(b[at]&0x7f) + uint64(b[at+1])<<7
+					at += 2
+				default:
 					count, at = uvarint(b, at)
 					count += 8
 				}

@@ -5,42 +5,70 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
-	"tracefold/internal/model/trait"
 	"tracefold/internal/span"
 )
 
 // Piece is a tree, or a fragment of one.
 type Piece struct {
-	Nodes                                   []Node // in preorder, with children by start
-	Window                                  int64
-	boundaries, changes, exact              []byte // as in the log
-	traits                                  *trait.Dictionary
-	Step                                    uint32 // see Head
-	Fraction, Rank                          uint16 // likewise
-	Fragment, Keep, claimed, twinned, local bool
+	Nodes                            []Node // in preorder, with children by start
+	Window                           int64
+	boundaries, keys, changes, exact []byte // as in the log
+	glossary                         *[]byte
+	Step                             uint32 // see Head
+	Fraction, Rank                   uint16 // likewise
+	Fragment, Keep, twinned, local   bool
 }
 
-// IsSplit reports whether the piece has any cut edge.
+// IsSplit reports whether the piece is a fragment, or has anchors of its own.
 func (p *Piece) IsSplit() bool { return len(p.boundaries) > 0 }
 
-// HasChanges reports whether the piece has any traits.
+// HasChanges reports whether the piece has any shared values.
 func (p *Piece) HasChanges() bool { return len(p.changes) > 0 }
 
-// AppendChanges appends the piece's, in any order.
-func (p *Piece) AppendChanges(dst []trait.Change) []trait.Change {
-	return p.traits.Decode(dst, p.changes, len(p.Nodes))
+// Changes returns those of the piece's shared values.
+func (p *Piece) Changes() shared.Logged {
+	return shared.Logged{Changes: p.changes, Glossary: *p.glossary}
+}
+
+// HasKeys reports whether the piece has keys.
+func (p *Piece) HasKeys() bool { return len(p.keys) > 0 }
+
+// PackedKeys returns the piece's keys as the log has them.
+func (p *Piece) PackedKeys() stitch.Packed { return p.keys }
+
+// PrefetchNodes has the CPU load the piece's first nodes, as the pieces of a group lie far apart.
+func (p *Piece) PrefetchNodes() {
+	const perLine = 4
+	for i := 0; i < min(len(p.Nodes), 32)+perLine-1; i += perLine {
+		prefetch.At(p.Nodes, i)
+	}
+}
+
+// PrefetchLogged does the same for its keys and changes.
+func (p *Piece) PrefetchLogged() {
+	for i := 0; i < min(len(p.keys), 512); i += prefetch.LineBytes {
+		prefetch.At(p.keys, i)
+	}
+	prefetch.At(p.changes, 0)
+	prefetch.At(p.changes, len(p.changes))
+}
+
+// Keys sets k, and reuses its memory. It gets one for each of the Nodes.
+func (p *Piece) Keys(k *stitch.Keys) {
+	if k.ReadWhole(codec.NewReader(p.keys)); len(k.Spans) != len(p.Nodes) {
+		k.Spans = reuse.Zeroed(k.Spans, len(p.Nodes))
+	}
 }
 
 // Boundaries sets c, and reuses its memory.
 func (p *Piece) Boundaries(c *Boundaries) {
 	r := codec.NewReader(p.boundaries)
-	if c.Claimed, c.Local, c.Anchors = p.claimed, p.local, c.Anchors[:0]; p.claimed {
-		c.Claim = stitch.ReadClaim(r)
-	}
-	if p.Fragment {
+	if c.Local, c.Anchors = p.local, c.Anchors[:0]; p.Fragment {
 		c.Key, c.Check = stitch.ReadKeyWith(r)
 		c.Stamp = stitch.ReadStamp(r)
 	}
@@ -60,6 +88,10 @@ func (p *Piece) Boundaries(c *Boundaries) {
 // Forest is the pieces of one slot, from all shards. It points into their logs.
 type Forest struct {
 	Pieces []Piece
+	// FlatKeys has those of the spans that shards counted flat. Each element is any number of whole stitch.Keys.
+	FlatKeys [][]byte
+	// Unplaced has the fragments among those spans.
+	Unplaced []stitch.Unplaced
 	// Ops has a number for each row, which is equal for the rows of one operation, and less than their count. The caller keeps it up.
 	Ops []uint32
 
@@ -94,6 +126,21 @@ func (f *Forest) Release() {
 	*f = Forest{Ops: f.Ops}
 }
 
+// Hints surveys the shared values of a few pieces.
+func (f *Forest) Hints() []shared.Hint {
+	const surveyed = 256
+	var sample [][]shared.Change
+	var places []uint32
+	for i := 0; i < len(f.Pieces); i += 1 + len(f.Pieces)/surveyed {
+		p := &f.Pieces[i]
+		for len(places) < len(p.Nodes) {
+			places = append(places, uint32(len(places)))
+		}
+		sample = append(sample, p.Changes().Decode(nil, places))
+	}
+	return shared.Survey(sample)
+}
+
 // Label returns the label of a node.
 func (f *Forest) Label(n *Node) Label {
 	if n.Label()&1 == 0 {
@@ -126,9 +173,9 @@ func (f *Forest) Relabel(replace func(row uint32) uint32) {
 	}
 }
 
-// Read adds some of a shard's log. rows maps the shard's row numbers to the forest's plus one, or to 0. traits is the shard's too.
-func (f *Forest) Read(r *codec.Reader, rows []uint32, traits *trait.Dictionary) {
-	traits.Read(r)
+// Read adds some of a shard's log. rows maps the shard's row numbers to the forest's plus one, or to 0. glossary is the shard's too; see shared.Logged.
+func (f *Forest) Read(r *codec.Reader, rows []uint32, glossary *[]byte) {
+	*glossary = append(*glossary, r.Bytes()...)
 	pieces, words := r.Count(), r.Bytes()
 	if f.memory == nil {
 		f.memory = memories.Get()
@@ -141,9 +188,12 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, traits *trait.Dictionary) 
 		flags := r.Byte()
 		window += r.Varint()
 		end := r.Uvarint()
-		p := Piece{Window: window, Step: uint32(end >> 16), Fraction: uint16(end), traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
+		p := Piece{Window: window, Step: uint32(end >> 16), Fraction: uint16(end), glossary: glossary, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
 		if flags&headBoundaries != 0 {
 			p.boundaries = r.Bytes()
+		}
+		if flags&headKeys != 0 {
+			p.keys = r.Take(int(r.Uint32()))
 		}
 		if flags&headChanges != 0 {
 			p.changes = r.Bytes()
@@ -160,6 +210,10 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, traits *trait.Dictionary) 
 	if !sound || pieces > 0 || len(free) > 0 {
 		r.Fail("a bad span in a log")
 	}
+	if flat := r.Bytes(); len(flat) > 0 {
+		f.FlatKeys = append(f.FlatKeys, flat)
+	}
+	f.Unplaced = stitch.ReadUnplaced(r, f.Unplaced)
 }
 
 // hasExtras stands for the depth of a span whose extras have it.

@@ -4,9 +4,10 @@ import (
 	"encoding/binary"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
-	"tracefold/internal/model/trait"
 	"tracefold/internal/span"
 )
 
@@ -18,16 +19,15 @@ type Head struct {
 	Fragment bool   // the top span lacks its parent
 	Keep     bool   // its shape is new, so it is among the last to be coarsened
 	Boundaries
-	Changes []trait.Change
+	Keys *stitch.Keys // of its spans, or nil
+	shared.Logged
 	// Exact has the real times of each span, or is nil. With them goes Rank, which is higher for a slower piece.
 	Exact []Exact
 	Rank  uint16
 }
 
-// Boundaries are the ends of a piece's cut edges.
+// Boundaries are the ends of a piece's split edges.
 type Boundaries struct {
-	Claimed   bool // a fragment names its parent by Claim, and by Key and Stamp only if it has a Check
-	Claim     stitch.Claim
 	Key       stitch.Key
 	Check     stitch.Check
 	Stamp     stitch.Stamp
@@ -38,18 +38,10 @@ type Boundaries struct {
 	Anchors   []stitch.End // Node is a place in the piece's log
 }
 
-// MayBeCalled reports whether a fragment's parent may be in another service.
-func (c *Boundaries) MayBeCalled() bool {
-	if c.Claimed {
-		return c.Claim.Foreign
-	}
-	return !c.Local
-}
-
 // The bits of a piece's first byte.
 const (
 	headFragment = 1 << iota
-	headClaimed
+	headKeys
 	headKeep
 	headBoundaries
 	headTwinned
@@ -78,31 +70,44 @@ const MaxRows = 1 << (64 - rowAt)
 
 // Record is what the log says about one span, besides its Timing.
 type Record struct {
-	Shift    int64 // the windows by which it ends after its parent
-	Row      uint32
-	Size     uint32 // of its subtree
-	Depth    uint32
-	Bucket   uint16 // fine
-	Status   span.Status
-	Anchored bool
+	Shift  int64 // the windows by which it ends after its parent
+	Row    uint32
+	Size   uint32 // of its subtree
+	Depth  uint32
+	Bucket uint16 // fine
+	Status span.Status
 }
 
 // Log is the pieces that one shard has for one slot.
 type Log struct {
-	words  []byte // one for each span
-	rest   []byte // each piece's head, then its spans' extras
-	pieces int
-	window int64
-	taken  int64 // bytes
-	traits trait.Log
+	words    []byte // one for each span
+	rest     []byte // each piece's head, then its spans' extras
+	flat     []byte // the keys of spans that are counted flat
+	unplaced []stitch.Unplaced
+	pieces   int
+	window   int64
+	taken    int64  // bytes
+	glossary []byte // see shared.Logged
+	defined  int    // how much of it has been taken
 }
 
-// Add appends a piece, and returns the bytes that it took, apart from those of its anchors, and those of its changes and exact times. piece has the places of its spans
-// in records and timings, in preorder, with children by start.
+// Recycle gives an empty Log the buffers of one whose last chunk was taken.
+func (l *Log) Recycle(done *Log) { l.words, l.rest = reuse.Buffer(done.words), reuse.Buffer(done.rest) }
+
+// Prefetch begins to load the memory that Add will write for a piece of so many spans.
+func (l *Log) Prefetch(spans int) {
+	spans = min(spans, 32)
+	prefetch.Room(l.words, wordBytes*spans+prefetch.LineBytes)
+	prefetch.Room(l.rest, 2*wordBytes*spans+prefetch.LineBytes)
+}
+
+// Add appends a piece. It returns the bytes that the tree took, those of its keys and anchors, and those of its changes
+// and exact times. piece has the places of its spans in records and timings, in preorder, with children by start.
 func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) (tree, keys, changes int) {
 	before, at := l.Pending(), len(l.words)
 	keys = l.addHead(h)
-	changes, numbered := l.addChanges(h.Changes)
+	keys += l.addKeys(h.Keys)
+	changes, defined := l.addChanges(h.Logged)
 	changes += l.addExact(h)
 	l.words = reuse.Reserve(l.words, wordBytes*len(piece))[:at+wordBytes*len(piece)]
 	words := l.words[at:]
@@ -117,19 +122,34 @@ func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) (t
 		binary.LittleEndian.PutUint64(words[wordBytes*n:], word)
 	}
 	l.pieces++
-	return l.Pending() - before - keys - changes, keys, changes + numbered
+	return l.Pending() - before - keys - changes, keys, changes + defined
 }
 
-// addChanges returns the bytes that it has added to the log, and those that its new values take besides.
-func (l *Log) addChanges(changes []trait.Change) (logged, numbered int) {
-	if len(changes) == 0 {
+// addChanges returns the bytes that it has added to the log, and to its glossary.
+func (l *Log) addChanges(found shared.Logged) (logged, defined int) {
+	if len(found.Changes) == 0 {
 		return 0, 0
 	}
-	before := len(l.rest)
-	b, numbered := l.traits.Append(codec.BeginSized(l.rest), changes)
-	l.rest = codec.EndSized(b, before+1)
-	return len(l.rest) - before, numbered
+	logged, defined = len(l.rest), len(l.glossary)
+	l.rest, l.glossary = codec.AppendBytes(l.rest, found.Changes), found.Glossary
+	return len(l.rest) - logged, len(l.glossary) - defined
 }
+
+// addKeys returns the bytes that it has added to the log.
+func (l *Log) addKeys(k *stitch.Keys) int {
+	before := len(l.rest)
+	if k != nil {
+		l.rest = k.AppendWhole(append(l.rest, 0, 0, 0, 0))
+		binary.LittleEndian.PutUint32(l.rest[before:], uint32(len(l.rest)-before-4))
+	}
+	return len(l.rest) - before
+}
+
+// AddFlatKeys appends the keys of some spans that are counted flat.
+func (l *Log) AddFlatKeys(k *stitch.Keys) { l.flat = k.AppendWhole(l.flat) }
+
+// AddUnplaced appends a fragment that is counted flat.
+func (l *Log) AddUnplaced(u stitch.Unplaced) { l.unplaced = append(l.unplaced, u) }
 
 // addExact returns the bytes that it has added to the log.
 func (l *Log) addExact(h *Head) int {
@@ -145,15 +165,12 @@ func (l *Log) addExact(h *Head) int {
 // addHead returns the bytes of the anchors.
 func (l *Log) addHead(h *Head) (keys int) {
 	cut := h.Fragment || len(h.Anchors) > 0
-	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headBoundaries) | bit(h.Twinned, headTwinned) |
+	flags := bit(h.Fragment, headFragment) | bit(h.Keys != nil, headKeys) | bit(h.Keep, headKeep) | bit(cut, headBoundaries) | bit(h.Twinned, headTwinned) |
 		bit(len(h.Changes) > 0, headChanges) | bit(h.Local, headLocal) | bit(h.Exact != nil, headExact)
 	b := binary.AppendUvarint(binary.AppendVarint(append(l.rest, flags), h.Window-l.window), uint64(h.Step)<<16|uint64(h.Fraction))
 	if cut {
 		b = codec.BeginSized(b)
 		start := len(b)
-		if h.Claimed {
-			b = h.Claim.Append(b)
-		}
 		if h.Fragment {
 			b = h.Stamp.Append(h.Key.AppendWith(b, h.Check))
 		}
@@ -188,11 +205,11 @@ func (l *Log) Bytes() int64 { return l.taken + int64(l.Pending()) }
 func (l *Log) Charge(bytes int64) { l.taken += bytes }
 
 // Pending is about how many bytes Take would return.
-func (l *Log) Pending() int { return len(l.words) + len(l.rest) }
+func (l *Log) Pending() int { return len(l.words) + len(l.rest) + len(l.flat) + 32*len(l.unplaced) }
 
 // Take empties the log. Forest.Read reads its results, one after the other. They are valid until the next Add.
 func (l *Log) Take() [][]byte {
-	parts := [][]byte{binary.AppendUvarint(binary.AppendUvarint(l.traits.Take(), uint64(l.pieces)), uint64(len(l.words))), l.words, l.rest}
-	*l = Log{words: l.words[:0], rest: l.rest[:0], taken: l.Bytes(), traits: l.traits}
+	parts := [][]byte{binary.AppendUvarint(binary.AppendUvarint(codec.AppendBytes(nil, l.glossary[l.defined:]), uint64(l.pieces)), uint64(len(l.words))), l.words, l.rest, binary.AppendUvarint(nil, uint64(len(l.flat))), l.flat, stitch.AppendUnplaced(nil, l.unplaced)}
+	*l = Log{words: l.words[:0], rest: l.rest[:0], flat: l.flat[:0], taken: l.Bytes(), glossary: l.glossary, defined: len(l.glossary)}
 	return parts
 }
