@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
@@ -23,7 +21,7 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// assembler joins the ranges' bodies. Rows get their final numbers here:
+// assembler joins the slots' reports. Rows get their final numbers here:
 // range by range, service by service, in order of name, kind and dimensions.
 type assembler struct {
 	cfg       Config
@@ -35,46 +33,46 @@ type assembler struct {
 	refused   names.Filter
 	stretches stretches
 
-	shelves   [Ranges]serviceRange
-	shelfRows [Ranges]int
+	shelves   [Ranges]serviceRangeHead
 	bytes     [2]uint64 // of attributes and of stacks
-	chunks    []chunkBody
+	samples   uint64
+	chunks    []chunkHead
 	outlines  []*group.Outline
 	pieces    uint32
 	links     stitch.Links
 	spanIndex spanIndexWriter
 	flat      flat.Table
 	spans     map[int64]uint64
+	head      Head // of the model
 }
 
-type chunkBody struct {
-	groups int
-	block  []byte
+// chunkHead is what a file's index says of a chunk.
+type chunkHead struct {
+	groups    int
+	reference []byte
 }
 
-// Assemble makes the model's file from the bodies of all ranges, in any order, and that of its Reserve if it has one.
-func Assemble(cfg Config, bodies [][]byte) (file, reserve []byte, _ error) {
-	var pieces []scratch.Piece
-	for _, b := range bodies {
-		pieces = append(pieces, scratch.Of(b))
-	}
-	file, parts, err := AssemblePieces(cfg, pieces)
-	if err == nil {
-		reserve, err = parts.join()
-	}
-	return file, reserve, err
+// serviceRangeHead is what a file's head has of a service range.
+type serviceRangeHead struct {
+	directory []byte
+	rows      int
+	blobBytes int64
 }
 
-// AssemblePieces is Assemble for bodies that may be on the disk. Most of a body is its part of the reserve, which stays where it is.
-func AssemblePieces(cfg Config, bodies []scratch.Piece) (file []byte, _ ReserveFile, _ error) {
+// AssembleHeads makes the heads of a model and its SpanIndex from the reports of all slots, in any order.
+func AssembleHeads(cfg Config, reports [][]byte) (Heads, error) {
 	a := &assembler{stretches: stretches{}, cfg: cfg.withDefaults(), byHash: map[uint64]*account{}, spans: map[int64]uint64{}}
-	if err := a.read(bodies); err != nil {
-		return nil, ReserveFile{}, fmt.Errorf("assemble a model: %w", err)
+	if err := a.read(reports); err != nil {
+		return Heads{}, fmt.Errorf("assemble a model: %w", err)
 	}
-	return a.encode(), a.spanIndex.file(), nil
+	heads := Heads{Model: a.encode(), SpanIndex: a.spanIndex.head(), Samples: a.samples}
+	for _, spans := range a.spans {
+		heads.Spans += spans
+	}
+	return heads, nil
 }
 
-func (a *assembler) encode() []byte {
+func (a *assembler) encode() Head {
 	a.flat = *a.flat.WithRootsMixed(func(row uint32) bool { return a.owners[row].scale < hist.FineScale }) // the smallest model must fit a full spool
 	for i, irregular := range a.flat.Irregular() {                                                         // whoever started their trees
 		c := &a.flat.Cells[i]
@@ -86,15 +84,24 @@ func (a *assembler) encode() []byte {
 			a.owners[c.Row].lose(GaveUpCalleeKeys)
 		}
 	}
-	var outlines, links []byte
+	if len(a.links.Unplaced) > maxUnplacedInModel {
+		a.dropUnplaced()
+	}
+	var outlines []byte
 	if w := entropy.NewWriter(); len(a.outlines) > 0 {
 		group.EncodeOutlines(w, a.outlines, append(a.first, uint32(len(a.owners))))
-		outlines, links = w.Finish(nil), a.links.Encode(nil)
+		outlines = w.Finish(nil)
 	}
+	links := a.encodeLinks()
 	for scale := a.cfg.declaredScale() - 1; ; scale-- {
-		file := a.file(outlines, links)
-		if a.limit == 0 || uint64(len(file)) <= a.limit || scale < 0 || len(a.flat.Cells) == 0 {
-			return file
+		a.head.Bytes = a.headBytes(outlines, links)
+		if !a.fits() && len(a.links.Unplaced) > 0 { // they go before precision does
+			a.dropUnplaced()
+			links = a.encodeLinks()
+			a.head.Bytes = a.headBytes(outlines, links)
+		}
+		if a.fits() || scale < 0 || len(a.flat.Cells) == 0 {
+			return a.head
 		}
 		for _, s := range a.byHash {
 			s.scale = min(s.scale, scale)
@@ -102,30 +109,47 @@ func (a *assembler) encode() []byte {
 	}
 }
 
-// body is a range's body, read up to its trees. What the assembler keeps of it is copied, so that only one is in memory at a time.
-type body struct {
-	trees    scratch.Piece
-	rows     []uint64
-	accounts []*account
+func (a *assembler) fits() bool { return a.limit == 0 || uint64(a.head.FileBytes()) <= a.limit }
+
+func (a *assembler) encodeLinks() []byte {
+	if len(a.outlines)+len(a.links.Unplaced) == 0 {
+		return nil
+	}
+	return a.links.Encode(nil)
 }
 
-func (a *assembler) read(encoded []scratch.Piece) error {
+// report is a slot's report, read up to its trees.
+type report struct {
+	*codec.Reader
+	slot         int
+	rows         []uint64
+	accounts     []*account
+	serviceRange serviceRangeHead
+}
+
+func (a *assembler) read(encoded [][]byte) error {
 	a.numbers.Reset(0)
-	var bodies []*body
-	var accounts [Ranges][]*account
-	for _, piece := range encoded {
-		body, err := a.readHead(piece)
+	var reports []*report
+	var byRange [Ranges]report
+	for slot, wrapped := range encoded {
+		content, err := bodyFormat.Unwrap(wrapped)
 		if err != nil {
 			return err
 		}
-		bodies = append(bodies, body)
-		if len(body.accounts) > 0 {
-			accounts[rangeOf(xxh3.HashString(body.accounts[0].name))] = body.accounts
+		b := &report{Reader: codec.NewReader(content), slot: slot}
+		if a.readServices(b.Reader, b); b.Err() != nil {
+			return b.Err()
+		}
+		reports = append(reports, b)
+		if len(b.accounts) > 0 {
+			byRange[rangeOf(xxh3.HashString(b.accounts[0].name))] = *b
 		}
 	}
-	for r := range accounts {
-		for _, s := range accounts[r] {
-			a.byHash[xxh3.HashString(s.name)], a.shelfRows[r] = s, a.shelfRows[r]+len(s.rows)
+	for r, b := range byRange {
+		a.shelves[r] = b.serviceRange
+		for _, s := range b.accounts {
+			a.byHash[xxh3.HashString(s.name)] = s
+			a.shelves[r].rows += len(s.rows)
 			for _, first := range s.ops {
 				a.first = append(a.first, uint32(len(a.owners))+uint32(first))
 			}
@@ -135,55 +159,36 @@ func (a *assembler) read(encoded []scratch.Piece) error {
 			}
 		}
 	}
-	for _, b := range bodies {
-		trees, err := b.trees.Bytes()
-		if err != nil {
-			return err
+	for _, b := range reports {
+		if a.readTrees(b.Reader, b); b.Err() != nil {
+			return b.Err()
 		}
-		r := codec.NewReader(trees)
-		if a.readTrees(r, b); r.Err() != nil {
-			return r.Err()
-		}
+	}
+	for _, b := range byRange {
+		a.head.add(b.slot, ServiceRangePart, b.serviceRange.blobBytes)
 	}
 	return nil
 }
 
-func (a *assembler) readHead(piece scratch.Piece) (*body, error) {
-	content, err := piece.Bytes()
-	if err == nil {
-		content, err = bodyFormat.Unwrap(content)
-	}
-	if err != nil {
-		return nil, err
-	}
-	r, end := codec.NewReader(content), piece.Len()-crc32.Size
-	b := a.readServices(r)
-	b.trees = piece.Slice(end-r.Len(), end)
-	return b, r.Err()
-}
-
-func (a *assembler) readServices(r *codec.Reader) *body {
+func (a *assembler) readServices(r *codec.Reader, b *report) {
 	a.limit = r.Uvarint()
-	b := &body{rows: make([]uint64, r.Count())}
+	b.rows = make([]uint64, r.Count())
 	for i := range b.rows {
 		b.rows[i] = r.Uint64()
 	}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		s := readAccount(r)
 		s.scale = min(s.scale, hist.FineScale)
-		b.accounts = append(b.accounts, s)
+		b.accounts, a.samples = append(b.accounts, s), stacks.Plus(a.samples, s.samples)
 	}
 	a.bytes[ofAttrs] += r.Uvarint()
 	a.bytes[ofStacks] += r.Uvarint()
-	if sh := (serviceRange{directory: bytes.Clone(r.Bytes()), blobs: bytes.Clone(r.Bytes())}); len(b.accounts) > 0 {
-		a.shelves[rangeOf(xxh3.HashString(b.accounts[0].name))] = sh
-	}
+	b.serviceRange = serviceRangeHead{directory: r.Bytes(), blobBytes: int64(r.Uvarint())}
 	a.refused.Merge(r)
 	a.stretches.merge(r)
-	return b
 }
 
-func (a *assembler) readTrees(r *codec.Reader, b *body) {
+func (a *assembler) readTrees(r *codec.Reader, b *report) {
 	rows, first := make([]uint32, len(b.rows)), a.pieces
 	for i, hash := range b.rows {
 		rows[i] = a.numbers.Find(hash)
@@ -198,9 +203,11 @@ func (a *assembler) readTrees(r *codec.Reader, b *body) {
 			a.outlines = append(a.outlines, o)
 			a.pieces += o.Pieces
 		}
-		a.chunks = append(a.chunks, chunkBody{groups, bytes.Clone(r.Bytes())})
+		a.chunks = append(a.chunks, chunkHead{groups, r.Bytes()})
 	}
-	a.spanIndex.add(r, b.trees, first)
+	a.head.add(b.slot, TreesPart, int64(r.Uvarint()))
+	a.spanIndex.add(r, b.slot, first)
+	a.links.Unplaced = stitch.ReadUnplaced(r, a.links.Unplaced)
 	a.links.Merge(r, first)
 	a.flat.Merge(r, rows)
 	for range r.Count() {
@@ -217,7 +224,7 @@ func (a *assembler) readTrees(r *codec.Reader, b *body) {
 	}
 }
 
-func (a *assembler) file(outlines, links []byte) []byte {
+func (a *assembler) headBytes(outlines, links []byte) []byte {
 	w := entropy.NewWriter()
 	var cells []byte
 	if len(a.flat.Cells) > 0 {
@@ -228,24 +235,24 @@ func (a *assembler) file(outlines, links []byte) []byte {
 	index := codec.AppendBytes(binary.AppendUvarint(nil, uint64(a.cfg.Window)), w.Finish(nil))
 	index = binary.AppendUvarint(binary.AppendUvarint(index, a.bytes[ofAttrs]), a.bytes[ofStacks])
 	index = a.stretches.append(index)
-	return (&layout{fileFormat, index, [3][]byte{outlines, links, cells}, a.shelves, a.shelfRows, a.chunks}).file()
+	return (&layout{fileFormat, index, [3][]byte{outlines, links, cells}, a.shelves, a.chunks}).head()
 }
 
-// layout is the parts of a file.
+// layout is what makes up a file's head.
 type layout struct {
-	format    codec.Format
-	head      []byte    // of the index, up to its references
-	blobs     [3][]byte // outlines, links and flat cells
-	shelves   [Ranges]serviceRange
-	shelfRows [Ranges]int
-	chunks    []chunkBody
+	format  codec.Format
+	index   []byte    // up to its references
+	blobs   [3][]byte // outlines, links and flat cells
+	shelves [Ranges]serviceRangeHead
+	chunks  []chunkHead
 }
 
-// file lays out the header, the index, and the blobs in the order in which the index names them.
-func (l *layout) file() []byte {
-	// The center sums a model while the file comes, and needs the shelves' blobs least.
-	index, blobs := l.head, append([][]byte{nil, nil}, l.blobs[:]...)
-	old := l.format.Version == 2 // has each directory before its shelf's blobs
+// head lays out the header, the index, and the blobs that come before the chunks. The chunks and then the service ranges' blobs must follow it.
+// In version 2 each service range's directory is not in the head, and must come just before its blobs.
+func (l *layout) head() []byte {
+	// The center sums a model while the file comes, and needs the service ranges' blobs least.
+	index, blobs := l.index, append([][]byte{nil, nil}, l.blobs[:]...)
+	old := l.format.Version == 2
 	for r := 0; r < Ranges && !old; r++ {
 		blobs = append(blobs, l.shelves[r].directory)
 	}
@@ -254,15 +261,14 @@ func (l *layout) file() []byte {
 	}
 	index = binary.AppendUvarint(index, uint64(len(l.chunks)))
 	for _, c := range l.chunks {
-		index, blobs = reference(binary.AppendUvarint(index, uint64(c.groups)), c.block), append(blobs, c.block)
+		index = append(binary.AppendUvarint(index, uint64(c.groups)), c.reference...)
 	}
-	for r, sh := range l.shelves {
+	for _, sh := range l.shelves {
 		if old {
-			index, blobs = reference(index, sh.directory), append(blobs, sh.directory)
+			index = reference(index, sh.directory)
 		}
 		if len(sh.directory) > 0 {
-			index = binary.AppendUvarint(binary.AppendUvarint(index, uint64(l.shelfRows[r])), uint64(len(sh.blobs)))
-			blobs = append(blobs, sh.blobs)
+			index = binary.AppendUvarint(binary.AppendUvarint(index, uint64(sh.rows)), uint64(sh.blobBytes))
 		}
 	}
 	blobs[0], blobs[1] = header(l.format, index), index
@@ -303,7 +309,7 @@ func (s *account) flag(refused bool) *flag {
 	for what, lost := range map[string]bool{GaveUpPrecision: f.scale < hist.FineScale, GaveUpServices: refused,
 		GaveUpLargeTraces: s.marks&markSplit != 0, GaveUpShapes: s.marks&markFlat != 0,
 		GaveUpCallerKeys: s.marks&markCallerKeys != 0, GaveUpCalleeKeys: s.marks&markCalleeKeys != 0,
-		GaveUpCallers: s.marks&markCallers != 0, GaveUpTraits: s.marks&markTraits != 0, GaveUpJoins: unjoined(s.marks)} {
+		GaveUpCallers: s.marks&markCallers != 0, GaveUpShared: s.marks&markShared != 0} {
 		if lost {
 			f.gaveUp = append(f.gaveUp, what)
 		}

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -23,7 +22,6 @@ const (
 // entryState is what a Fitter keeps for an operation at the top of pieces.
 type entryState struct {
 	op, template, spans uint64
-	claimed             uint32 // its stitch.Entry
 	pieces              uint32
 	slowest             uint16
 	errors, shapes      uint8
@@ -43,10 +41,9 @@ func (s *bitSet) add(hash uint64) { s[hash>>6%uint64(len(s))] |= 1 << (hash & 63
 func (f *Fitter) entry(top int32) *entryState {
 	row := &f.rows[f.records[top].Row]
 	if row.entry == nil {
-		e := &f.names.Entries[f.records[top].Row]
-		ref := e.Ref
+		ref := &f.names.Entries[f.records[top].Row].Ref
 		if f.entries[ref.Op] == nil {
-			f.entries[ref.Op] = &entryState{op: ref.Op, template: ref.Template, claimed: stitch.Entry(e.Row.Op, false)}
+			f.entries[ref.Op] = &entryState{op: ref.Op, template: ref.Template}
 		}
 		row.entry = f.entries[ref.Op]
 	}
@@ -55,7 +52,7 @@ func (f *Fitter) entry(top int32) *entryState {
 
 // judge counts a piece under its entry, and says what is notable about it.
 func (f *Fitter) judge(e *entryState, piece []int32) (n Candidate) {
-	top, op, shape := &f.records[piece[0]], e.op, f.hashes[piece[0]].exact
+	top, op, shape := &f.records[piece[0]], e.op, f.hashes[piece[0]]
 	if f.novel.now == nil {
 		f.novel.now = new(bitSet)
 	}

@@ -1,11 +1,15 @@
 package model
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
 
@@ -40,24 +44,102 @@ func Check(file []byte, taken Totals, depth Depth) error {
 }
 
 func (m *Model) check(taken Totals, depth Depth) error {
-	var held Totals
-	var summary uint64
+	if depth == Shallow {
+		var h Heads
+		for _, w := range m.summary.Windows {
+			h.Spans += w.Spans
+		}
+		err := m.ProfileTotals("", func(_ string, _ time.Time, s *stacks.Series) { h.Samples = stacks.Plus(h.Samples, s.Samples) })
+		return cmp.Or(err, h.Check(taken))
+	}
+	c, err := m.NewChecker(taken)
+	if err != nil {
+		return err
+	}
+	held, err := c.Decode(0, m.size)
+	return cmp.Or(err, held.Check(taken))
+}
+
+// Check returns an error unless t, which a model holds, is what was taken.
+func (t Totals) Check(taken Totals) error {
+	if t != taken {
+		return fmt.Errorf("the model holds %+v, but %+v went in", t, taken)
+	}
+	return nil
+}
+
+// Check is the Shallow check of a model whose parts are elsewhere.
+func (h Heads) Check(taken Totals) error {
+	return Totals{h.Spans, taken.Errors, h.Samples}.Check(taken)
+}
+
+// Checker decodes a model a stretch of its file at a time, so that several nodes can share a Whole check.
+type Checker struct {
+	u     *unpacker
+	taken Totals
+}
+
+// NewChecker reads only the model's head.
+func (m *Model) NewChecker(taken Totals) (*Checker, error) {
+	u, err := m.newUnpacker()
+	return &Checker{u, taken}, err
+}
+
+// Decode decodes all that begins from one offset up to another, and returns what that holds. The stretch that begins the file also has the head checked.
+func (c *Checker) Decode(from, to int64) (held Totals, err error) {
+	m, in := c.u.Model, stretchOfFile{from, to}
+	if from == 0 {
+		if held, err = c.decodeHead(); err != nil {
+			return held, err
+		}
+	}
+	chunks := slices.DeleteFunc(slices.Clone(m.chunks), func(ch chunk) bool { return !in.has(ch.blob) })
+	for _, ch := range chunks {
+		err = cmp.Or(err, c.u.each(ch, func(g *unpacked) {
+			for _, b := range g.Blocks {
+				for _, cell := range b.Cells {
+					held.addSpans(uint64(cell.Count), g.Paths[cell.Path].Status)
+				}
+			}
+		}))
+	}
+	for s, listErr := range m.services("") {
+		if err = cmp.Or(err, listErr); err != nil {
+			break
+		}
+		err = s.decodeDetails(in, &held)
+	}
+	return held, err
+}
+
+type stretchOfFile struct{ from, to int64 }
+
+func (s stretchOfFile) has(b blob) bool { return b.size > 0 && s.from <= b.offset && b.offset < s.to }
+
+func (t *Totals) addSpans(n uint64, status span.Status) {
+	t.Add(Totals{Spans: n, Errors: n * uint64(bit(status == span.StatusError))})
+}
+
+// decodeHead checks the summary and the timelines, and returns what the flat cells hold.
+func (c *Checker) decodeHead() (held Totals, _ error) {
+	m, summary := c.u.Model, uint64(0)
 	for _, w := range m.summary.Windows {
 		summary += w.Spans
 	}
-	err := m.ProfileTotals("", func(_ string, _ time.Time, s *stacks.Series) { held.Add(Totals{Samples: s.Samples}) })
-	if depth == Shallow {
-		held.Spans, held.Errors = summary, taken.Errors
-	} else if err == nil {
-		err = background.All(func() error { return m.countSpans(&held) }, m.DecodeDetails)
+	if summary != c.taken.Spans {
+		return held, fmt.Errorf("the model's summary says %d spans, but %d went in", summary, c.taken.Spans)
 	}
-	if err == nil && (held != taken || summary != taken.Spans) {
-		err = fmt.Errorf("the model holds %+v and its summary says %d spans, but %+v went in", held, summary, taken)
+	table, err := m.Flat()
+	if err != nil {
+		return held, err
 	}
-	if err == nil && depth == Whole && m.HasTimelines() {
-		err = m.checkTimelines(taken)
+	for _, cell := range table.Cells {
+		held.addSpans(cell.Durations.Count(), cell.Status)
 	}
-	return err
+	if m.HasTimelines() {
+		err = m.checkTimelines(c.taken)
+	}
+	return held, err
 }
 
 func (m *Model) checkTimelines(taken Totals) error {
@@ -80,39 +162,8 @@ func (m *Model) checkTimelines(taken Totals) error {
 	return nil
 }
 
-// countSpans decodes all trees and flat cells, and adds their spans to t.
-func (m *Model) countSpans(t *Totals) error {
-	add := func(to *Totals, n uint64, status span.Status) {
-		to.Add(Totals{Spans: n, Errors: n * uint64(bit(status == span.StatusError))})
-	}
-	u, err := m.newUnpacker()
-	if err != nil {
-		return err
-	}
-	table, err := m.Flat()
-	if err != nil {
-		return err
-	}
-	for _, c := range table.Cells {
-		add(t, c.Durations.Count(), c.Status)
-	}
-	byChunk := make([]Totals, len(m.chunks))
-	err = background.Each(len(m.chunks), func(_, i int) error {
-		return u.each(m.chunks[i], func(g *unpacked) {
-			for _, b := range g.Blocks {
-				for _, cell := range b.Cells {
-					add(&byChunk[i], uint64(cell.Count), g.Paths[cell.Path].Status)
-				}
-			}
-		})
-	})
-	for _, counted := range byChunk {
-		t.Add(counted)
-	}
-	return err
-}
-
-// DecodeDetails decodes all attribute values and stacks, and keeps none. The decoder of stacks checks that each tree adds up to its total.
+// DecodeDetails decodes all attribute values and stacks, and keeps none. It leaves to the query index the tables whose counts follow from the trees.
+// The decoder of stacks checks that each tree adds up to its total.
 func (m *Model) DecodeDetails() error {
 	var all []*Service
 	for s, err := range m.services("") {
@@ -122,17 +173,25 @@ func (m *Model) DecodeDetails() error {
 		all = append(all, s)
 	}
 	return background.Each(len(all), func(_, i int) error { // in the file's order, to keep up with a link
-		s := all[i]
-		if s.attrBlob.size > 0 {
-			if _, err := s.decodeValues(); err != nil {
-				return fmt.Errorf("the attributes of %q: %w", s.Name, err)
-			}
-		}
-		if s.stackBlob.size > 0 {
-			if _, err := s.decodeProfiles(); err != nil {
-				return fmt.Errorf("the profiles of %q: %w", s.Name, err)
-			}
-		}
-		return nil
+		return all[i].decodeDetails(stretchOfFile{0, m.size}, new(Totals))
 	})
+}
+
+// decodeDetails decodes those of a service's values and stacks that lie in a stretch, and adds their samples to t.
+func (s *Service) decodeDetails(in stretchOfFile, t *Totals) error {
+	if in.has(s.attrBlob) {
+		if _, err := s.decodeShipped(); err != nil && !errors.Is(err, values.ErrLeftOut) {
+			return fmt.Errorf("the attributes of %q: %w", s.Name, err)
+		}
+	}
+	if in.has(s.stackBlob) {
+		series, err := s.decodeProfiles()
+		if err != nil {
+			return fmt.Errorf("the profiles of %q: %w", s.Name, err)
+		}
+		for _, one := range series {
+			t.Add(Totals{Samples: one.Samples})
+		}
+	}
+	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strconv"
 	"unsafe"
 
 	"tracefold/internal/base/codec"
@@ -13,21 +15,90 @@ import (
 
 var diffFormat = codec.Format{Name: "model diff", Magic: "TFdf", Version: 1}
 
+// Names is a model's lists of names and symbols, each under a key that is the same from window to window.
+// It is all that the link needs of an earlier model. The zero value has none.
+type Names = text.File
+
+// Names reads the model's Names, a service range at a time. They share no memory with its file.
+func (m *Model) Names() (Names, error) {
+	all := Names{Size: int(m.bare)}
+	var err error
+	add := func(key string, offset int64, list []byte) {
+		if len(list) > 0 {
+			all.Sections = append(all.Sections, text.Section{Key: key, From: int(offset), Blob: bytes.Clone(list)})
+		}
+	}
+	load := func(key string, at blob) {
+		if err == nil {
+			var list []byte
+			list, err = m.load(at)
+			add(key, at.offset, list)
+		}
+	}
+	var shelves [Ranges]*openServiceRange
+	for r := range shelves { // their directories lie side by side
+		if shelves[r], err = m.serviceRange(r); err != nil {
+			return Names{}, err
+		}
+	}
+	for r, sh := range shelves {
+		inDirectory := func(key string, list []byte) {
+			add(key, m.shelves[r].directory.offset+offsetIn(sh.directory, list), list)
+		}
+		inDirectory("services/"+strconv.Itoa(r), sh.nameBlob)
+		load("words/"+strconv.Itoa(r), sh.wordBlob)
+		for _, s := range sh.services {
+			inDirectory("operations/"+s.Name, s.stored.Names)
+			inDirectory("dimensions/"+s.Name, s.stored.Values)
+			load("symbols/"+s.Name, s.symbolBlob)
+		}
+	}
+	slices.SortFunc(all.Sections, func(a, b text.Section) int { return a.From - b.From })
+	return all, err
+}
+
+// offsetIn returns where a slice of whole begins.
+func offsetIn(whole, slice []byte) int64 {
+	return int64(uintptr(unsafe.Pointer(unsafe.SliceData(slice))) - uintptr(unsafe.Pointer(unsafe.SliceData(whole))))
+}
+
+// NamesIn returns the Names of a file in memory, which may be nil.
+func NamesIn(file []byte) (Names, error) {
+	if len(file) == 0 {
+		return Names{}, nil
+	}
+	m, err := OpenAt(int64(len(file)), inMemory(file).read)
+	if err != nil {
+		return Names{}, err
+	}
+	return m.Names()
+}
+
 // Diff returns what Patch needs to rebuild file from base, an earlier model of
 // the region: the file without the names and symbols that base has, and with
 // those that several services share only once. base may be nil. The result is
 // the file itself if that is no larger.
 func Diff(base, file []byte) []byte {
-	split, err := SplitNames(file)
+	old, err := NamesIn(base)
 	if err != nil {
 		return file
 	}
-	names, err := split.Names(base)
-	diff := binary.LittleEndian.AppendUint32(nil, codec.Checksum(file))
-	if diff = append(codec.AppendBytes(diff, names), split.Rest...); err != nil || len(diff)+codec.Overhead >= len(file) {
-		return file
+	diff, _ := DiffFrom(old, file)
+	return diff
+}
+
+// DiffFrom is Diff for a sender that has kept only the Names of the base. It also returns those of the file, unless that is damaged.
+func DiffFrom(base Names, file []byte) ([]byte, Names) {
+	own, err := NamesIn(file)
+	if err != nil {
+		return file, Names{}
 	}
-	return diffFormat.Wrap(make([]byte, 0, len(diff)+codec.Overhead), diff)
+	names, err := text.Diff(base, own)
+	diff := binary.LittleEndian.AppendUint32(nil, codec.Checksum(file))
+	if diff = append(codec.AppendBytes(diff, names), own.Rest(0, file)...); err != nil || len(diff)+codec.Overhead >= len(file) {
+		return file, own
+	}
+	return diffFormat.Wrap(make([]byte, 0, len(diff)+codec.Overhead), diff), own
 }
 
 // Patch returns the file that Diff was given. If it fails, the sender should
@@ -53,61 +124,11 @@ func Patch(base, diff []byte) ([]byte, error) {
 	return draft.Bytes, nil
 }
 
-// Split is the two halves of a Diff, for a sender that begins with the one that takes no work.
-type Split struct {
-	Rest []byte // the file without its names and symbols
-
-	texts text.File
-}
-
-// SplitNames takes the names and symbols out of a model.
-func SplitNames(file []byte) (*Split, error) {
-	m, err := Open(file)
-	if err != nil {
-		return nil, err
-	}
-	s := &Split{texts: m.textsIn(file)}
-	s.Rest = s.texts.Rest()
-	return s, nil
-}
-
-// Names returns the model's names and symbols as a difference from those of base, which may be nil.
-func (s *Split) Names(base []byte) ([]byte, error) {
-	old, err := textsOf(base)
-	if err != nil {
-		return nil, err
-	}
-	return text.Diff(old, s.texts)
-}
-
-// PatchNames returns a model that still lacks its Rest, and that the caller must check when it is whole.
+// PatchNames returns a model that has only its names, and that the caller must check when it is whole.
 func PatchNames(base, names []byte, restBytes int) (*text.Draft, error) {
-	old, err := textsOf(base)
+	old, err := NamesIn(base)
 	if err != nil {
 		return nil, fmt.Errorf("the base of a diff: %w", err)
 	}
 	return text.Patch(old, names, restBytes)
-}
-
-func textsOf(file []byte) (text.File, error) {
-	if len(file) == 0 {
-		return text.File{}, nil
-	}
-	m, err := Open(file)
-	if err != nil {
-		return text.File{}, err
-	}
-	return m.textsIn(file), nil
-}
-
-// textsIn finds the lists of names in the file that m was opened from.
-func (m *Model) textsIn(file []byte) text.File {
-	f := text.File{Bytes: file}
-	m.texts(func(key string, blob []byte) {
-		if len(blob) > 0 {
-			from := int(uintptr(unsafe.Pointer(&blob[0])) - uintptr(unsafe.Pointer(&file[0]))) // blob is a slice of file
-			f.Sections = append(f.Sections, text.Section{Key: key, From: from, To: from + len(blob)})
-		}
-	})
-	return f
 }

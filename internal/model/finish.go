@@ -20,8 +20,8 @@ func Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) 
 	}
 }
 
-// mergeAll merges every range, and returns what makes a model of them. That sets reserve too.
-func mergeAll(cfg Config, parts [][Ranges][]byte, reserve *[]byte) (build func(Budget) ([]byte, error), _ error) {
+// mergeAll merges every range, and returns what makes a model of them. That sets span index too.
+func mergeAll(cfg Config, parts [][Ranges][]byte, spanIndex *[]byte) (build func(Budget) ([]byte, error), _ error) {
 	mergers, offers := make([]*Merger, Ranges), make([][]byte, Ranges)
 	err := background.Each(Ranges, func(_, r int) error {
 		mergers[r] = NewMerger(cfg)
@@ -38,7 +38,7 @@ func mergeAll(cfg Config, parts [][Ranges][]byte, reserve *[]byte) (build func(B
 	}
 	return func(budget Budget) ([]byte, error) {
 		plan, err := Plan(offers, budget)
-		bodies := make([][]byte, len(mergers))
+		bodies := make([]Body, len(mergers))
 		for r := 0; r < len(mergers) && err == nil; r++ {
 			bodies[r], err = mergers[r].Encode(plan)
 		}
@@ -46,7 +46,7 @@ func mergeAll(cfg Config, parts [][Ranges][]byte, reserve *[]byte) (build func(B
 			return nil, err
 		}
 		var file []byte
-		file, *reserve, err = Assemble(cfg, bodies)
+		file, *spanIndex, err = Assemble(cfg, bodies)
 		return file, err
 	}, nil
 }

@@ -5,16 +5,16 @@ import (
 	"math"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
+	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
-	"tracefold/internal/model/trait"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
@@ -25,20 +25,17 @@ const (
 	markBadClock   = 1 << iota
 	markSplit      // it has the most spans in a piece of a trace that passed the byte cap
 	markFlat       // a tree was counted flat because memory was full; see Fitter.admits
-	markCallerKeys // a span of it that was counted flat had an anchor
-	markUnjoined   // a fragment's parent may have been fitted by a shard that is gone, or that has forgotten it
-	markOrphan     // the same of a server or consumer, which is joined anyway if its caller had an anchor
-	markKeyless    // some caller of its servers or consumers would have had none
-	markCountsOnly // see plain.go
-	markCalleeKeys // one of those anchors mayNest
+	markCallerKeys // a span of it that was counted flat awaited a callee
+	markCountsOnly // see countsonly.go
+	markCalleeKeys // a root of it that was counted flat may share its id with a client
 	markCallers    // a fragment of it was counted flat, and another service may have called that
-	markTraits     // as markFlat, but the tree only lost its traits
+	markShared     // as markFlat, but the tree only lost its shared values
 )
 
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.
 const slowQuantile = 0.98
 
-// keysToTrees is how many times the trees' room the logs have for keys. A span takes 8 bytes there, and its key 15.
+// keysToTrees is how many times the trees' room the logs have for keys. A span takes 8 bytes there, and so does its key.
 const keysToTrees = 2
 
 // maxTrace is the most spans that are linked at once.
@@ -46,7 +43,7 @@ const maxTrace = 1 << 20
 
 // Fitter builds one shard's partial model of one window. It is not safe for concurrent use.
 type Fitter struct {
-	// CountsOnly, if set, chooses plain services by their hash.
+	// CountsOnly, if set, chooses counts-only services by their hash.
 	CountsOnly func(service uint64) bool
 
 	cfg       Config
@@ -63,9 +60,8 @@ type Fitter struct {
 	tops      hist.Histogram // the durations of pieces
 	flat      flat.Table     // what came after the logs were full
 	values    *values.Log
-	traits    *trait.Finder
+	finder    *shared.Finder
 	stacks    *stacks.Table
-	memory    *stitch.Memory
 	novel     novelty
 	sharers   sharers
 	direct    directPaths
@@ -75,11 +71,11 @@ type Fitter struct {
 	timer     timer
 	layers    layers
 
-	treeRoom  room  // in the logs
-	traitRoom room  // there too, for traits and exact times
-	keyBytes  int64 // there too, apart from both
-	cramped   bool  // the node is short of memory, so pieces get no traits or exact times
-	slotLimit int64 // the bytes of trees past which a slot's pieces go to another
+	treeRoom   room  // in the logs
+	sharedRoom room  // there too, for shared values and exact times
+	cramped    bool  // the node is short of memory, so pieces get no shared values or exact times
+	slotLimit  int64 // the bytes of trees past which a slot's pieces go to another
+	keyBytes   int64 // in the logs too, apart from both
 
 	prepared int // how many services PrepareProfiles has passed
 
@@ -88,8 +84,9 @@ type Fitter struct {
 	all    []values.Node // for each of its spans
 	atHand uint64        // the service whose row or profile is being added, or that is being sealed
 
-	trace    stitch.Trace // at hand
-	nameless bool         // it has no id
+	trace        stitch.Trace    // at hand
+	nameless     bool            // it has no id
+	splitParents map[uint64]bool // see findSplitParents
 
 	// Of the trace at hand, by span.
 	skeletons []span.Skeleton
@@ -98,18 +95,14 @@ type Fitter struct {
 	timings   []tree.Timing
 	views     []tree.View
 	windows   []int64
-	hashes    []shapeHashes
+	hashes    []uint64 // of its subtree
 	places    []int32
-	keys      []bool // see keyed
-	lineages  []lineage
+	calling   []bool // see calls
 	servings  []call.Serving
-	words     []uint64
-	anchors   []stitch.End // of the piece at hand
+	keys      stitch.Keys  // of the piece at hand
+	anchors   []stitch.End // likewise
 	nodes     []values.Node
 }
-
-// shapeHashes are those of a subtree. See stitch.Claim.
-type shapeHashes struct{ exact, sketch uint64 }
 
 // sentRow is the row that one of a catalog's was last counted under.
 type sentRow struct {
@@ -128,21 +121,21 @@ type rowState struct {
 func NewFitter(cfg Config) *Fitter {
 	cfg = cfg.withDefaults()
 	table := names.NewTable(names.Limits{Services: cfg.MaxServices, Operations: cfg.MaxOperations, Bytes: cfg.MemoryBytes / 3})
-	return newFitter(cfg, table, stitch.NewMemory(cfg.MemoryBytes/3), values.NewLog(Ranges, cfg.MemoryBytes), new(trait.Finder))
+	return newFitter(cfg, table, values.NewLog(Ranges, cfg.LogBytes), new(shared.Finder))
 }
 
-func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
+func newFitter(cfg Config, table *names.Table, log *values.Log, finder *shared.Finder) *Fitter {
+	log.Shared = finder.Shares
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
-	return &Fitter{cfg: cfg, direct: directPaths{}, layers: layers{consumers: consumers{}}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 7 / 16}, traitRoom: room{limit: cfg.MemoryBytes / 4},
-		names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
-		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
+	return &Fitter{cfg: cfg, direct: directPaths{}, layers: layers{consumers: consumers{}}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.LogBytes * 7 / 16}, sharedRoom: room{limit: cfg.LogBytes / 4},
+		names: table, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
+		sharers: sharers{}, values: log, finder: finder, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
-// Next returns an empty Fitter for the next window, which remembers what helps
-// to join late spans. After it, f only takes Seal, which may run beside the new Fitter.
+// Next returns an empty Fitter for the next window. After it, f only takes Seal, which may run beside the new Fitter.
 func (f *Fitter) Next() *Fitter {
-	f.traits.Next()
-	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next(), f.traits)
+	f.finder.Next()
+	next := newFitter(f.cfg, f.names.Next(), f.values.Next(), f.finder)
 	next.novel.before, next.sharers, next.direct = f.novel.now, f.sharers, f.direct.next()
 	next.own, next.sent, next.layers.consumers = f.own, f.sent[:0], f.layers.consumers.age()
 	next.timer.cutoff = f.timer.slowness.cutoff(2 * f.timer.spans) // or it would log all times until it had its part
@@ -152,6 +145,14 @@ func (f *Fitter) Next() *Fitter {
 	next.Spread(f.Slots())
 	next.makeRoom()
 	return next
+}
+
+// Recycle gives an empty Fitter the buffers of the one before it, which must be sealed.
+func (f *Fitter) Recycle(sealed *Fitter) {
+	f.values.Recycle(sealed.values)
+	for slot := range f.logs {
+		f.logs[slot].Recycle(&sealed.logs[slot])
+	}
 }
 
 // Spread has an empty Fitter use at least that many slots. Shards that differ in this still make a right
@@ -183,29 +184,27 @@ func (f *Fitter) name(row uint32, slot int) {
 }
 
 // AddTrace is Add for one trace of whole spans.
-func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (notable Candidate) {
+func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (candidate Candidate) {
 	if f.own == nil {
 		f.own = span.NewBatch(f.cfg.MemoryBytes / 2)
 	}
 	f.own.Reset()
 	f.own.AddTrace(id, spans)
-	f.Add(f.own, func(_ span.TraceID, _ []span.Skeleton, why Candidate) { notable |= why })
-	return notable
+	f.Add(f.own, func(_ span.TraceID, _ []span.Skeleton, why Candidate) { candidate |= why })
+	return candidate
 }
 
 // Add adds traces whose spans are in any order and have any flaws, once duplicates are removed and bad clocks
-// corrected. More spans of a trace may come in a later call. onNotable, if set, must not keep the spans.
-func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton, Candidate)) {
+// corrected. More spans of a trace may come in a later call. onCandidate, if set, must not keep the spans.
+func (f *Fitter) Add(b *span.Batch, onCandidate func(span.TraceID, []span.Skeleton, Candidate)) {
 	f.batch = b
 	f.layers.mark(b)
+	f.finder.Begin(b)
 	f.number()
 	f.noteEnds()
 	f.values.Begin(b, f.all)
-	f.traits.Begin(b)
-	for i := range b.Traces {
-		f.memory.Warm(xxh3.Hash(b.Traces[i].ID[:]))
-	}
 	for _, t := range b.Traces {
+		f.findSplitParents(b.Spans[t.From:t.To])
 		for from := t.From; from < t.To; from += maxTrace {
 			to := min(from+maxTrace, t.To)
 			f.skeletons, f.nodes = b.Spans[from:to], f.all[from:to]
@@ -214,8 +213,8 @@ func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton
 				parents = b.Parents[from:to]
 			}
 			f.linker.Link(f.skeletons, parents)
-			if why := f.add(t.ID, f.skeletons); why != 0 && onNotable != nil {
-				onNotable(t.ID, f.skeletons, why)
+			if why := f.add(t.ID, f.skeletons); why != 0 && onCandidate != nil {
+				onCandidate(t.ID, f.skeletons, why)
 			}
 			if t.Piece || t.To-t.From > maxTrace {
 				f.markLargest()
@@ -244,8 +243,13 @@ func (f *Fitter) number() {
 		f.epoch, f.sent = b.Epoch, f.sent[:0]
 	}
 	f.sent, f.all = reuse.Extend(f.sent, b.Rows()), reuse.Resize(f.all, len(b.Spans))
-	for i := range b.Spans { // apart, so that its cache misses overlap
-		f.all[i].Number = f.sent[b.Spans[i].Row].number
+	for i := range b.Spans {
+		prefetch.At(f.sent, int(b.Spans[i].Row))
+	}
+	for i := range b.Spans {
+		if row := &f.sent[b.Spans[i].Row]; row.window != f.serial {
+			f.names.Prefetch(row.number)
+		}
 	}
 	for i := range b.Spans {
 		s := &b.Spans[i]
@@ -254,7 +258,7 @@ func (f *Fitter) number() {
 			*row = f.admit(b.Row(s.Row))
 		}
 		row.window = f.serial
-		f.names.Count(row.number)
+		prefetch.At(f.named, int(row.number)*f.stride())
 		n := &f.all[i]
 		n.Service, n.Row, n.Number, n.Caller, n.Bucket, n.Status = row.service, row.hash, row.number, 0, hist.Fine(s.Duration()), s.Status
 		if s.Status > span.StatusError {
@@ -263,6 +267,12 @@ func (f *Fitter) number() {
 		if s.Flags&span.BadClock != 0 {
 			f.names.Service(row.number).Marks |= markBadClock
 		}
+		f.values.Prefetch(b, s, n.Status)
+		f.finder.Prefetch(b, s)
+		f.timelines.prefetch(n.Service)
+	}
+	for i := range f.all { // apart, so that its cache misses overlap
+		f.names.Count(f.all[i].Number)
 	}
 }
 
@@ -293,65 +303,50 @@ func (f *Fitter) markLargest() {
 	largest.Marks |= markSplit
 }
 
-func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Candidate) {
+func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (candidate Candidate) {
 	f.trace = stitch.TraceOf(id)
 	trace := f.trace.Hash
 	if f.nameless = id == (span.TraceID{}); f.nameless && f.linker.Shadowed != nil { // its spans are of several traces
 		f.linker.Detach(spans, slices.Clone(f.linker.Order))
 	}
-	f.detachStrays(trace, spans)
+	f.detachStrays(spans)
 	if f.describe(spans); f.addCountsOnly(spans) {
 		return 0
 	}
 	f.measure(spans)
 	f.hide(spans)
+	f.finder.Learn(f.batch, spans, f.linker.Order)
 	f.values.Add(f.batch, trace, spans, f.nodes)
-	f.traits.Learn(f.batch, trace, spans, f.linker.Order)
-	wanted, claims := f.memory.Wanted(trace), f.recall(trace, spans)
 	f.noteDirect(spans)
-	fosters := f.fosters(trace, spans, claims)
+	main := f.mainTop(spans)
 	for rest := f.linker.Order; len(rest) > 0; {
 		top := rest[0]
 		piece := rest[:f.records[top].Size]
 		rest = rest[len(piece):]
-		head := f.head(trace, &spans[top], top, claims)
-		f.anchor(trace, wanted, spans, piece)
-		for at := 0; at < len(piece) && len(fosters) > 0; at++ {
-			for _, a := range fosters[piece[at]] {
-				a.Node = uint32(at)
-				f.anchors = append(f.anchors, a)
-			}
-		}
-		head.Anchors = f.anchors
+		head := f.head(&spans[top], top)
+		head.Keys, head.Anchors = f.findKeys(spans, piece), f.ownAnchors(spans, piece, top == main)
 		entry := f.entry(top)
 		f.tops = f.tops.Add(hist.Round(hist.FineScale).Index(f.records[top].Bucket), 1)
 		reasons := f.judge(entry, piece)
 		head.Keep = reasons&CandidateShape != 0
-		notable |= reasons
+		candidate |= reasons
 		if fits, blame := f.admits(&f.treeRoom, piece); fits {
 			f.log(f.route(entry, &f.records[top]), &head, piece)
 		} else {
 			f.flat.Begin()
 			f.flatten(&head, piece)
 			f.mark(blame, markFlat)
-			f.mark(top, markCallers*uint16(bit(head.Fragment && head.MayBeCalled())))
-			for _, a := range head.Anchors {
-				if i := piece[a.Node]; mayNest(a, spans[i].Kind) {
-					f.mark(i, markCalleeKeys)
-				}
-			}
+			f.flattenKeys(spans, &head, piece)
 		}
-		f.remember(trace, spans, &head, piece) // a claim on a flat piece tells the center that a parent is lost
 	}
-	return notable
+	return candidate
 }
 
 // describe fills in what each span says by itself, and counts it in its service's timeline.
 func (f *Fitter) describe(spans []span.Skeleton) {
 	n := len(spans)
 	f.records, f.timings, f.hashes = reuse.Resize(f.records, n), reuse.Zeroed(f.timings, n), reuse.Zeroed(f.hashes, n)
-	f.windows, f.places, f.keys = reuse.Resize(f.windows, n), reuse.Resize(f.places, n), reuse.Resize(f.keys, n)
-	f.lineages = reuse.Resize(f.lineages, n)
+	f.windows, f.places, f.calling = reuse.Resize(f.windows, n), reuse.Resize(f.places, n), reuse.Resize(f.calling, n)
 	for i := range spans {
 		node := &f.nodes[i]
 		f.records[i] = tree.Record{Row: node.Number, Bucket: node.Bucket, Status: node.Status, Size: 1}
@@ -372,21 +367,19 @@ func (f *Fitter) measure(spans []span.Skeleton) {
 		if parent >= 0 {
 			r.Shift, f.nodes[i].Caller = f.windows[i]-f.windows[parent], values.CallerOf(f.nodes[parent].Service, f.nodes[parent].Row)
 		}
-		h := &f.hashes[i]
-		h.exact = stitch.Mix(h.exact + stitch.Label(f.nodes[i].Row, r.Status, r.Shift))
-		h.sketch = stitch.Mix(h.sketch + stitch.Label(stitch.Sketch(f.nodes[i].Service, spans[i].Kind), r.Status, r.Shift))
+		f.hashes[i] = stitch.Mix(f.hashes[i] + stitch.Label(f.nodes[i].Row, r.Status, r.Shift))
 		if parent >= 0 {
 			f.records[parent].Size += r.Size
-			f.hashes[parent].exact += h.exact
-			f.hashes[parent].sketch += h.sketch
+			f.hashes[parent] += f.hashes[i]
 		}
 	}
 }
 
-// hide fills in how each span lies against all its ancestors.
+// hide fills in how each span lies against all its ancestors, and when its piece ended.
 func (f *Fitter) hide(spans []span.Skeleton) {
 	f.views = reuse.Resize(f.views, len(spans))
 	var topEnd int64
+	var moment values.Moment
 	for _, i := range f.linker.Order {
 		s := &spans[i]
 		whole := tree.View{From: s.Start, To: s.Start + s.Duration()}
@@ -403,22 +396,22 @@ func (f *Fitter) hide(spans []span.Skeleton) {
 				}
 			}
 		} else {
-			topEnd = whole.To
+			step, _ := group.StepOf(s.End-f.windows[i]*int64(f.cfg.Window), f.cfg.Window)
+			topEnd, moment = whole.To, values.MomentOf(step, group.Steps(f.cfg.Window))
 		}
+		f.nodes[i].Moment = moment
 	}
 }
 
 func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
-	fits, blame := f.admits(&f.traitRoom, piece)
+	f.logs[to].Prefetch(len(piece))
+	fits, blame := f.admits(&f.sharedRoom, piece)
 	fits = fits && !f.cramped
 	f.exactTimes(head, piece, fits)
-	atCut := func(i int32) bool {
-		return i == piece[0] && (head.Fragment || len(piece) == 1) || f.records[i].Anchored && caller(&f.skeletons[i])
-	}
-	if traits := f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }, atCut); fits {
-		head.Changes = traits
-	} else if len(traits) > 0 && (len(piece) > 1 || head.Fragment || len(head.Anchors) > 0) { // a lone span has none to agree with
-		f.mark(blame, markTraits)
+	if found := f.finder.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }); fits {
+		head.Logged = found
+	} else if f.unshare(piece); len(found.Changes) > 0 && (len(piece) > 1 || head.Fragment || len(head.Anchors) > 0) { // a lone span has none to agree with
+		f.mark(blame, markShared)
 	}
 	tree, keys, changes := f.logs[to].Add(head, piece, f.records, f.timings)
 	if f.keyBytes < keysToTrees*f.treeRoom.limit {
@@ -426,7 +419,7 @@ func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
 	} else {
 		tree += keys
 	}
-	f.treeRoom.used, f.traitRoom.used = f.treeRoom.used+int64(tree), f.traitRoom.used+int64(changes)
+	f.treeRoom.used, f.sharedRoom.used = f.treeRoom.used+int64(tree), f.sharedRoom.used+int64(changes)
 	for _, i := range piece { // apart, so that its cache misses overlap
 		f.name(f.records[i].Row, to)
 	}
@@ -464,7 +457,15 @@ func (f *Fitter) withRoom(slot int) int {
 // flatRange is the range that takes what shards could not log.
 const flatRange = 0
 
+// unshare has the services of some spans count their shared values, as no tree keeps those.
+func (f *Fitter) unshare(piece []int32) {
+	for _, i := range piece {
+		f.values.Unshare(f.nodes[i].Service)
+	}
+}
+
 func (f *Fitter) flatten(head *tree.Head, piece []int32) {
+	f.unshare(piece)
 	for _, i := range piece {
 		r, parent := &f.records[i], flat.Top(head.Fragment)
 		if p := f.linker.Parent[i]; p >= 0 {
@@ -474,22 +475,19 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 		if f.name(r.Row, flatRange); parent >= 0 {
 			f.flat.Sibling(f.linker.Parent[i], parent, f.places[i])
 		}
-		if r.Anchored {
-			f.mark(i, markCallerKeys)
-		}
 	}
 }
 
 // Bytes is about what the window holds, with the chunks that it has handed over.
 func (f *Fitter) Bytes() int64 {
-	return f.treeRoom.used + f.keyBytes + f.traitRoom.used + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
+	return f.treeRoom.used + f.keyBytes + f.sharedRoom.used + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
 }
 
 // Allow lets the log of values grow by about so many more bytes, within the Config's bounds. Only that
-// gives way, and traits before it: trees take less in their logs than they would if they were counted flat.
+// gives way, and shared values before it: trees take less in their logs than they would if they were counted flat.
 func (f *Fitter) Allow(more int64) {
-	f.cramped = more < 2*f.traitRoom.used
-	f.values.SetLimit(min(f.values.Bytes()+more, f.cfg.MemoryBytes))
+	f.cramped = more < min(2*f.sharedRoom.used, f.cfg.MemoryBytes/16)
+	f.values.SetLimit(min(f.values.Bytes()+more, f.cfg.LogBytes))
 }
 
 // Full reports whether even the flat table has used up its memory. Counts are never

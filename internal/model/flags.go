@@ -9,7 +9,7 @@ import (
 // What a service may give up, as Coarsened.GaveUp says it. Its attributes add their own.
 const (
 	GaveUpStacks      = "stacks"
-	GaveUpTraits      = "values shared within a trace"
+	GaveUpShared      = "values shared within a trace"
 	GaveUpBands       = "duration bands"
 	GaveUpPrecision   = "duration precision"
 	GaveUpShapes      = "rare shapes"
@@ -26,7 +26,7 @@ const (
 
 // NamesLostKeys reports whether the model flags each service that lost keys. One before version 4 flags
 // only the service that starts or pays for the trees, and only with GaveUpShapes or GaveUpJoins.
-func (m *Model) NamesLostKeys() bool { return m.traited }
+func (m *Model) NamesLostKeys() bool { return m.since4 }
 
 // A flag names a service, but shows only on the answers that the loss touches. A model of version 2 does
 // not say which rows those are. The methods here take the model's number of a row that has been read.

@@ -13,8 +13,8 @@ import (
 	"tracefold/internal/span"
 )
 
-// noteFlat returns the notes of the spans whose trees were given up. A cell does not say which
-// of its durations came under which caller, so a note that has only some of them is dealt its share.
+// noteFlat returns the notes for the spans whose trees were given up. Their histograms do not say which duration came
+// under which caller. So a note that covers only some of a histogram's spans gets a proportional share of its durations.
 func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 	add := func(n note, c *flat.Cell, from hist.Histogram) {
 		n.from, n.scale = uint32(len(l.bins)), uint8(c.Grid.Scale)
@@ -53,7 +53,7 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 		c := &cells.Cells[i]
 		n, all := c.Durations.Count(), slices.Clone(c.Durations)
 		add(note{own: c.Key, count: nested[i], inSum: true, nested: true, root: c.Roots == n, guessed: unsure[i]}, c, all)
-		var roots uint64 // in a mixed cell they are dealt their durations, which only a service that is flagged for those may do
+		var roots uint64 // in a mixed cell they are assigned their durations, which only a service that is flagged for those may do
 		if c.Roots == n || c.Grid.Scale < hist.FineScale {
 			roots = min(c.Roots, n-nested[i])
 		}
@@ -73,7 +73,7 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 }
 
 // followFlat calls fn with the children of each pair, by the call that their parents are making. Where a cell's
-// spans are in several calls, its children are dealt to those in proportion. pairs is in order of parent.
+// spans are in several calls, its children are assigned to those in proportion. pairs is in order of parent.
 func (g graph) followFlat(cells *flat.Table, pairs []flat.Call, fn func(pair flat.Call, m call.Making[uint32], n uint64)) {
 	type share struct {
 		call.Making[uint32]
@@ -86,10 +86,10 @@ func (g graph) followFlat(cells *flat.Table, pairs []flat.Call, fn func(pair fla
 	split := func(pair flat.Call, each func(call.Making[uint32], uint64)) {
 		own, n := shares[pair.Parent], cells.Calls[pair]
 		all := own[len(own)-1].upTo
-		for dealt := uint64(0); dealt < n; { // counts have 31 bits
-			s := own[sort.Search(len(own), func(i int) bool { return own[i].upTo*n/all > dealt })]
-			each(s.Making, s.upTo*n/all-dealt)
-			dealt = s.upTo * n / all
+		for assigned := uint64(0); assigned < n; { // counts have 31 bits
+			s := own[sort.Search(len(own), func(i int) bool { return own[i].upTo*n/all > assigned })]
+			each(s.Making, s.upTo*n/all-assigned)
+			assigned = s.upTo * n / all
 		}
 	}
 	var fill func(cell uint32)
@@ -130,14 +130,14 @@ func (g graph) followFlat(cells *flat.Table, pairs []flat.Call, fn func(pair fla
 
 // assign takes n durations out of a histogram, evenly by rank, and calls fn with each bucket that gave any.
 func assign(h hist.Histogram, n uint64, fn func(index uint16, count uint64)) {
-	all, seen, dealt := h.Count(), uint64(0), uint64(0)
-	for i := 0; i < len(h) && dealt < n; i++ {
+	all, seen, assigned := h.Count(), uint64(0), uint64(0)
+	for i := 0; i < len(h) && assigned < n; i++ {
 		seen += h[i].Count
 		hi, lo := bits.Mul64(seen, n)
 		upTo, rest := bits.Div64(hi, lo, all)
-		if count := upTo + uint64(bit(2*rest >= all)) - dealt; count > 0 {
+		if count := upTo + uint64(bit(2*rest >= all)) - assigned; count > 0 {
 			fn(h[i].Index, count)
-			h[i].Count, dealt = h[i].Count-count, dealt+count
+			h[i].Count, assigned = h[i].Count-count, assigned+count
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/legacy"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -34,19 +37,21 @@ type unpacked struct {
 type unpacker struct {
 	*Model
 	outlines   []*group.Outline
-	firstPiece []uint32 // by group
+	firstPiece []uint32                    // by group
+	serviceOf  []uint32                    // by row: the FirstRow of its own
+	legacyKeys map[shared.Value]shared.Key // in a model of version 4
 	links      *stitch.Links
 	byPiece    *stitch.Links
 	decoders   reuse.Pool[chunkDecoder]
 }
 
-// mostPacked is how many of a chunk's groups may wait for the guide. Groups that are alike take so few bytes that a chunk
-// can have millions. One that has more adds them to the guide as it goes, so it is decoded only once those before it are in.
+// mostPacked is how many of a chunk's groups may wait for the query index. Groups that are alike take so few bytes that a chunk
+// can have millions. One that has more adds them to the query index as it goes, so it is decoded only once those before it are in.
 const mostPacked = 1 << 14
 
-// unpack decodes chunks on all cores, calls visit with each, and returns what finishes the guide.
+// unpack decodes chunks on all cores, calls visit with each, and returns what finishes the query index.
 // visit must range over all of the groups, each of which is valid until the next.
-func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (guide func() ([]byte, error), _ error) {
+func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (queryIndex func() ([]byte, error), _ error) {
 	var u *unpacker
 	var places *placer
 	err := background.All(func() (err error) { u, err = g.newUnpacker(); return err }, func() (err error) { places, err = newPlacer(g); return err })
@@ -96,13 +101,21 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		packedChunks.Put(packed)
 	}
 	links := u.links // so that the outlines are not kept
+	arrange := places.arrangeOnce()
+	if compress {
+		g.arranging.Store(&arrange)
+	}
 	return func() ([]byte, error) {
-		profiles, err := g.largeProfiles()
+		var profiles []quickProfiles
+		// Each waits for other parts of the model to cross the link.
+		err := background.All(func() (err error) { profiles, err = g.largeProfiles(); return err },
+			func() error {
+				all, err := arrange()
+				w.arrangements = slices.DeleteFunc(slices.Clone(all), arrangement.empty)
+				return err
+			})
 		if err != nil || g.old {
 			return w.finish(links, profiles), err
-		}
-		if w.arrangements, err = places.arrange(); err != nil {
-			return nil, err
 		}
 		return w.finish(links, profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
 	}, nil
@@ -110,6 +123,12 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 
 func (m *Model) newUnpacker() (*unpacker, error) {
 	u := &unpacker{Model: m}
+	if m.version == 4 {
+		var err error
+		if u.legacyKeys, err = m.findLegacyKeys(); err != nil {
+			return nil, err
+		}
+	}
 	if m.usage != nil { // which is for one goroutine
 		return u, errors.Join(u.decodeOutlines(), u.decodeLinks())
 	}
@@ -139,9 +158,9 @@ func (u *unpacker) decodeOutlines() error {
 	return nil
 }
 
-// firstRows returns the number of each operation's first row, and then the number of rows.
-func (m *Model) firstRows() (first []uint32, _ error) {
-	for s, err := range m.services("") {
+// firstRows returns the number of each operation's first row, and then the number of rows. It fills in serviceOf.
+func (u *unpacker) firstRows() (first []uint32, _ error) {
+	for s, err := range u.services("") {
 		var rows []*span.Row
 		if err == nil {
 			rows, err = s.Rows()
@@ -150,12 +169,12 @@ func (m *Model) firstRows() (first []uint32, _ error) {
 			return nil, err
 		}
 		for i, row := range rows {
-			if i == 0 || row.Op != rows[i-1].Op {
+			if u.serviceOf = append(u.serviceOf, s.FirstRow); i == 0 || row.Op != rows[i-1].Op {
 				first = append(first, s.FirstRow+uint32(i))
 			}
 		}
 	}
-	return append(first, uint32(m.rows)), nil
+	return append(first, uint32(u.rows)), nil
 }
 
 func (u *unpacker) decodeLinks() error {
@@ -179,10 +198,15 @@ func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
 	d.reader.Reset(data)
 	d.reader.Measure(u.usage)
 	decoder, each := d.coder.Reset(), &d.group
+	service := func(row uint32) uint64 { return uint64(u.serviceOf[row]) }
+	decoder.SetServices(service)
+	older := legacy.NewReader(&d.reader, u.legacyKeys)
 	for i := c.first; i < c.first+c.groups; i++ {
 		decoded, err := decoder.Decode(u.outlines[i])
-		if err == nil && u.traited {
-			err = decoder.Traits()
+		if err == nil && u.legacyKeys != nil {
+			err = older.Read(decoded, service)
+		} else if err == nil && u.since4 {
+			err = decoder.DecodeShared()
 		}
 		if err != nil {
 			return err
@@ -234,6 +258,9 @@ func (m *Model) Flat() (*flat.Table, error) {
 func (m *Model) Usage() (entropy.Usage, error) {
 	fresh, err := OpenAt(m.bare, m.read)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := fresh.queryIndex.get(m.openQueryIndex); err != nil { // which must not be measured
 		return nil, err
 	}
 	fresh.usage = entropy.Usage{"index": float64(m.summary.Bytes["index"]), "names": float64(m.summary.Bytes["names"])}

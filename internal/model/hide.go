@@ -107,7 +107,11 @@ func (m *Model) hideValues(t *values.Table) (*values.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return values.Decode(again.Blocks[0], m.HasTimelines(), values.NewWords(list), nil)
+	without, err := values.Decode(again.Blocks[0], m.HasTimelines(), values.NewWords(list), nil)
+	if err == nil {
+		without.SharesAs(t)
+	}
+	return without, err
 }
 
 // SharesADimension reports whether a key may give a value to a dimension, or to a profile's version, that other keys give values too.

@@ -17,14 +17,13 @@ import (
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
-	"tracefold/internal/model/trait"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
 )
 
 // Merger merges one key range of all shards' partial models. It is not safe for concurrent use.
 type Merger struct {
-	// CountsOnly, if set, chooses plain services by their hash.
+	// CountsOnly, if set, chooses counts-only services by their hash.
 	CountsOnly func(service uint64) bool
 	// Parts is what was added, by shard. Offer lets go of the trees, names and values that it has read from them,
 	// and only a plan that coarsens something reads them again. So they may be taken away until Encode asks for them.
@@ -103,14 +102,14 @@ func (m *Merger) Add(parts ...[]byte) error {
 	*rows = (*rows)[:0]
 	m.Parts = append(m.Parts, parts)
 	var logged [][]byte // values
-	var traits trait.Dictionary
+	var glossary []byte
 	var err error
 	for _, part := range parts {
 		if len(part) == 0 || m.err != nil || err != nil {
 			continue
 		}
 		err = read(partFormat, part, func(r *codec.Reader) {
-			*rows = m.add(r, *rows, &traits)
+			*rows = m.add(r, *rows, &glossary)
 			logged = append(logged, r.Bytes())
 		})
 	}
@@ -124,7 +123,7 @@ func (m *Merger) Add(parts ...[]byte) error {
 }
 
 // add reads a chunk up to its values. It returns the shard's rows, with those that the chunk names.
-func (m *Merger) add(r *codec.Reader, rows []uint32, traits *trait.Dictionary) []uint32 {
+func (m *Merger) add(r *codec.Reader, rows []uint32, glossary *[]byte) []uint32 {
 	pieces := r.Uvarint()
 	m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
 	m.stretches.merge(r)
@@ -135,7 +134,7 @@ func (m *Merger) add(r *codec.Reader, rows []uint32, traits *trait.Dictionary) [
 		rows = reuse.Extend(rows, int(next))
 		rows[next-1] = m.number(names.ReadRef(r)) + 1
 	}
-	m.forest.Read(r, rows, traits)
+	m.forest.Read(r, rows, glossary)
 	if table := codec.NewReader(r.Bytes()); table.Len() > 0 {
 		m.flat.Merge(table, rows)
 		if table.Err() != nil {
@@ -276,20 +275,20 @@ func (m *Merger) stored(s *owned, level names.Level) *storedRows {
 }
 
 // Encode returns the range's body under a plan. It may be called again with the plan for a smaller budget.
-func (m *Merger) Encode(planned []byte) ([]byte, error) {
+func (m *Merger) Encode(planned []byte) (Body, error) {
 	m.Offer()
 	if m.err != nil {
-		return nil, m.err
+		return Body{}, m.err
 	}
 	p, err := decodePlan(planned)
 	if err != nil {
-		return nil, fmt.Errorf("encode a model: %w", err)
+		return Body{}, fmt.Errorf("encode a model: %w", err)
 	}
 	if m.folded { // the plan for a smaller budget may fold a service less, if others give way instead
 		m.release()
 	}
 	if m.released && m.Parts == nil && (len(p.services) > 0 || m.finest == nil) {
-		return nil, ErrNoParts
+		return Body{}, ErrNoParts
 	}
 	t := m.finest
 	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool {
@@ -305,9 +304,11 @@ func (m *Merger) Encode(planned []byte) ([]byte, error) {
 	for _, ref := range m.refs {
 		b = binary.LittleEndian.AppendUint64(b, ref.Row)
 	}
-	b = codec.AppendBytes(m.appendServices(b, p), []byte(m.refused))
-	b = m.stretches.append(b)
-	return bodyFormat.Join(b, t.encoded), m.err
+	body := t.encoded
+	b, body.Parts[ServiceRangePart] = m.appendServices(b, p)
+	b = m.stretches.append(codec.AppendBytes(b, []byte(m.refused)))
+	body.Report = bodyFormat.Join(b, body.Report)
+	return body, m.err
 }
 
 // fold renames rows as planned, and reports whether any changed.

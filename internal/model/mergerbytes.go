@@ -11,7 +11,10 @@ func (m *Merger) Bytes() int64 {
 		encoded += len(block)
 	}
 	if m.finest != nil {
-		encoded += len(m.finest.encoded)
+		encoded += len(m.finest.encoded.Report)
+		for _, part := range m.finest.encoded.Parts {
+			encoded += len(part)
+		}
 	}
 	for _, s := range m.order {
 		for _, rows := range s.stored {

@@ -6,8 +6,9 @@ import (
 	"tracefold/internal/model/names"
 )
 
-// A shard has bounded room for trees, and for their traits. If a few services have filled it, the others must not pay for that.
-// What is logged cannot be taken back, so the trees that have no span of those offenders get as much room again as the offenders took, and a third at least.
+// A shard has limited memory for trees and their shared values. If a few very large services, here called offenders, have
+// filled it, the others should not lose their trees too. What has been logged cannot be taken back. So the trees that
+// have no span of an offender get as much memory again as the offenders took, and a third more at least.
 
 // room is one of those bounds.
 type room struct {

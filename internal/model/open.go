@@ -18,11 +18,12 @@ import (
 // Model is an opened file. It reads and decodes a table when it is first needed. It is safe for concurrent use.
 type Model struct {
 	file
-	bare      int64 // the size without any guide
+	bare      int64 // the size without any query index
 	id        uint64
 	version   byte
 	old       bool // of version 2, whose rows have no dimensions and whose buckets are not split
-	traited   bool // of version 4 or later, which has stretches, and whose groups may have traits
+	since4    bool // of version 4 or later, which has stretches, and whose groups may have shared values
+	excerpt   bool // see OpenExcerpt
 	summary   Summary
 	stretches stretches
 	flags     map[string][]string // what each flagged service gave up
@@ -37,6 +38,8 @@ type Model struct {
 	shelves                         [Ranges]serviceRangeRef
 	rows, groups                    int
 
+	// arranging is set once a query index is being made for storing. That decodes every table, which Service.Suspects then need not.
+	arranging  atomic.Pointer[func() ([]arrangement, error)]
 	queryIndex lazy[*queryIndex]
 	flat       lazy[*flat.Table]
 }
@@ -138,13 +141,13 @@ func Bare(file []byte) ([]byte, error) {
 	return file[:m.bare], nil
 }
 
-// OpenAt reads the index of a file of that size, which may end with a guide.
+// OpenAt reads the index of a file of that size, which may end with a query index.
 // Other parts are read, and checked, as they are needed.
 func OpenAt(size int64, read func(offset, n int64) ([]byte, error)) (*Model, error) {
 	m := &Model{file: file{size, read}, flags: map[string][]string{}}
 	index, at, version, err := m.index(fileFormat, 0)
 	if err == nil {
-		m.id, m.version, m.old, m.traited = xxh3.Hash(index), version, version == 2, version >= 4
+		m.id, m.version, m.old, m.since4 = xxh3.Hash(index), version, version == 2, version >= 4
 		m.held.Add(int64(8<<10 + 16*len(index)))
 		err = m.readIndex(&cursor{codec.NewReader(index), at, size})
 	}
@@ -187,7 +190,7 @@ func (m *Model) readIndex(c *cursor) error {
 		c.Fail("a bad summary")
 	}
 	bytes["attributes"], bytes["profiles"] = int(c.Uvarint()), int(c.Uvarint())
-	if m.stretches = (stretches{}); m.traited {
+	if m.stretches = (stretches{}); m.since4 {
 		m.stretches.merge(c.Reader)
 	}
 	m.outlineBlob, m.linkBlob, m.flatBlob = c.blob(), c.blob(), c.blob()

@@ -3,7 +3,7 @@ package model
 import (
 	"cmp"
 
-	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/legacy/attrs"
 	"tracefold/internal/span"
 )
 

@@ -21,7 +21,9 @@ type offer struct {
 	trees, flattened [treeLevels]uint64 // flattened is in spans
 	paths            [treeLevels]uint64 // of those trees
 	spans            uint64             // of the service's own
-	traits, extras   uint64             // of those trees, which leaves them out
+	sharing, extras  uint64             // of those trees, which leaves them out
+	losses           uint64             // not 0 if those trees lose something at any level
+	derived          uint64             // the part of attrs that a model with wholeTrees leaves out
 	crowding         uint64             // what its offending rows add to the trees of any entry, and trees leaves out
 	// At each level of folding. text is the part of names that the link caches, and flat is if all its spans were.
 	names, text, flat [names.Levels]uint64
@@ -39,7 +41,8 @@ func appendOffers(offers map[uint64]*offer, owned func(service uint64) bool) []b
 	b := binary.AppendUvarint(nil, uint64(len(offers)))
 	for service, o := range offers {
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, service), o.spans), o.crowding)
-		b = binary.AppendUvarint(binary.AppendUvarint(b, o.traits), o.extras)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, o.sharing), o.extras)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, o.losses), o.derived)
 		for _, n := range slices.Concat(o.numbers()...) {
 			b = binary.AppendUvarint(b, n)
 		}
@@ -59,8 +62,10 @@ func addOffers(r *codec.Reader, offers map[uint64]*offer) {
 		o := offerOf(offers, r.Uint64())
 		o.spans += r.Uvarint()
 		o.crowding += r.Uvarint()
-		o.traits += r.Uvarint()
+		o.sharing += r.Uvarint()
 		o.extras += r.Uvarint()
+		o.losses += r.Uvarint()
+		o.derived += r.Uvarint()
 		for _, numbers := range o.numbers() {
 			for i := range numbers {
 				numbers[i] += r.Uvarint()
@@ -88,6 +93,8 @@ type plan struct {
 	limit    uint64
 	weight   stacks.Weight
 	services map[uint64]*decision
+	// wholeTrees means that every tree that a shard has logged keeps its rows and its shared values.
+	wholeTrees bool
 }
 
 // detail is how much a service's trees keep of what only gets the room that is left. See group.Options for the extras.
@@ -96,12 +103,12 @@ type detail uint8
 const (
 	allDetail detail = iota
 	noExtras
-	noTraits // nor times
+	noShared // nor times
 )
 
 type decision struct {
 	step   int
-	least  treeLevel // the rung of its trees whatever the step, for the sake of Budget.Paths
+	least  treeLevel // the level of its trees whatever the step, for the sake of Budget.Paths
 	detail detail
 	fold   names.Fold
 }
@@ -113,7 +120,7 @@ var untouched decision
 func (p *plan) of(service uint64) *decision { return cmp.Or(p.services[service], &untouched) }
 
 func (p *plan) encode() []byte {
-	b := p.weight.Append(binary.AppendUvarint(nil, p.limit))
+	b := p.weight.Append(binary.AppendUvarint([]byte{bit(p.wholeTrees)}, p.limit))
 	b = binary.AppendUvarint(b, uint64(len(p.services)))
 	for _, service := range slices.Sorted(maps.Keys(p.services)) {
 		d := p.services[service]
@@ -125,7 +132,7 @@ func (p *plan) encode() []byte {
 func decodePlan(b []byte) (*plan, error) {
 	p := &plan{services: map[uint64]*decision{}}
 	return p, read(planFormat, b, func(r *codec.Reader) {
-		p.limit, p.weight = r.Uvarint(), stacks.ReadWeight(r)
+		p.wholeTrees, p.limit, p.weight = r.Byte() == 1, r.Uvarint(), stacks.ReadWeight(r)
 		for range r.Count() {
 			service := r.Uint64()
 			p.services[service] = &decision{min(int(r.Byte()), lastStep), min(treeLevel(r.Byte()), treesNone), detail(r.Byte()), names.ReadFold(r)}
@@ -133,9 +140,8 @@ func decodePlan(b []byte) (*plan, error) {
 	})
 }
 
-// Plan shares the budget among services, given the offers of all ranges. It
-// finds the most bytes that any one service may take, and moves each service
-// down the ladder until it is within that.
+// Plan shares the budget among services, given the offers of all slots. It finds the highest cap on one service's bytes
+// under which all fit. It then coarsens each service, a level at a time, until it is within that cap.
 func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	all := map[uint64]*offer{}
 	for _, b := range offers {
@@ -145,8 +151,8 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	}
 	p := &plan{services: map[uint64]*decision{}}
 	for service, o := range all {
-		for rung := range lastAttrs {
-			o.attrs[rung] = max(o.attrs[rung], budget.measured[service])
+		for level := range lastAttrs {
+			o.attrs[level] = max(o.attrs[level], budget.measured[service])
 		}
 		p.weight.Add(o.stacks.Weight)
 	}
@@ -165,11 +171,13 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 		total := bids.total()
 		p.limit = uint64(budget.Hard) + uint64(total.file-total.link)
 	}
-	if budget.NoTraits {
+	if budget.NoShared {
 		hard = size{}
 	}
-	bids.makeRoomForTraits(hard)
-	bids.fitTraits(hard)
+	if p.wholeTrees = bids.fitWhole(hard); !p.wholeTrees {
+		bids.makeRoomForShared(hard)
+		bids.fitShared(hard)
+	}
 	for _, b := range bids {
 		if d := (decision{b.step, b.least, b.detail, b.folds[ladder[b.step].fold]}); d.step > 0 || d.least > 0 || d.detail > allDetail || !d.fold.Empty() {
 			p.services[b.service] = &d
@@ -178,20 +186,20 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	return p.encode(), nil
 }
 
-// boundPaths returns the rungs that keep a model within so many paths, unless that is 0. The service with the most gives way first.
+// boundPaths returns the levels that keep a model within so many paths, unless that is 0. The service with the most gives way first.
 func boundPaths(offers map[uint64]*offer, most int64) map[uint64]treeLevel {
-	rungs, total := map[uint64]treeLevel{}, int64(0)
-	paths := func(service uint64) int64 { return int64(offers[service].paths[rungs[service]]) }
+	levels, total := map[uint64]treeLevel{}, int64(0)
+	paths := func(service uint64) int64 { return int64(offers[service].paths[levels[service]]) }
 	for service := range offers {
 		total += paths(service)
 	}
 	for services := slices.Sorted(maps.Keys(offers)); most > 0 && total > most; {
 		largest := slices.MaxFunc(services, func(a, b uint64) int { return cmp.Compare(paths(a), paths(b)) })
 		total -= paths(largest)
-		rungs[largest] = rungs[largest].fewerShapes()
+		levels[largest] = levels[largest].fewerShapes()
 		total += paths(largest)
 	}
-	return rungs
+	return levels
 }
 
 // size is bytes on the link and in the file.
@@ -274,37 +282,51 @@ func (bs bids) share(first, last int, budget size) bool {
 	})
 }
 
-// makeRoomForTraits keeps an offender from costing the other services their traits. One that takes over a quarter
-// of the budget goes further down the ladder, at most until it is within that, if all of theirs then fit.
-func (bs bids) makeRoomForTraits(budget size) {
-	steps, quarter, traits := bs.steps(), min(budget.link, budget.file)/4, 0.0
+// fitWhole reports whether all trees keep everything, and fit a budget with their shared values and without the counts that follow from those.
+func (bs bids) fitWhole(budget size) bool {
+	total := bs.total()
 	for _, b := range bs {
-		if b.cost(b.step)+float64(b.traits) <= quarter && max(ladder[b.step].trees, b.least) == treesBanded {
-			traits += float64(b.traits)
+		if b.losses > 0 || max(ladder[b.step].trees, b.least) > treesBanded || !b.folds[ladder[b.step].fold].Empty() {
+			return false
+		}
+		more := float64(b.sharing+b.extras) - float64(b.derived)
+		total = size{total.link + more, total.file + more}
+	}
+	return total.within(budget)
+}
+
+// makeRoomForShared keeps one very large service from costing all the others their shared values. A service that takes
+// over a quarter of the budget is coarsened further, though not below that quarter, if the others' shared values then all
+// fit.
+func (bs bids) makeRoomForShared(budget size) {
+	steps, quarter, sharing := bs.steps(), min(budget.link, budget.file)/4, 0.0
+	for _, b := range bs {
+		if b.cost(b.step)+float64(b.sharing) <= quarter && max(ladder[b.step].trees, b.least) == treesBanded {
+			sharing += float64(b.sharing)
 		}
 	}
 	fits := func(level int) bool {
 		for i, b := range bs {
 			b.descend(steps[i], lastNamed, max(float64(level), quarter))
 		}
-		return bs.total().within(size{budget.link - traits, budget.file - traits})
+		return bs.total().within(size{budget.link - sharing, budget.file - sharing})
 	}
-	if traits > 0 && !highest(fits) {
+	if sharing > 0 && !highest(fits) {
 		for i, b := range bs {
 			b.step = steps[i]
 		}
 	}
 }
 
-// fitTraits gives the room that is left to traits, and then to extras, the smallest first.
-func (bs bids) fitTraits(budget size) {
+// fitShared gives the room that is left to shared values, and then to extras, the smallest first.
+func (bs bids) fitShared(budget size) {
 	total := bs.total()
 	room := min(budget.link-total.link, budget.file-total.file)
-	for _, b := range slices.SortedStableFunc(slices.Values(bs), func(x, y *bid) int { return cmp.Compare(x.traits, y.traits) }) {
+	for _, b := range slices.SortedStableFunc(slices.Values(bs), func(x, y *bid) int { return cmp.Compare(x.sharing, y.sharing) }) {
 		if max(ladder[b.step].trees, b.least) > treesBanded {
-			b.detail = noTraits
-		} else if room -= float64(b.traits); room < 0 && b.traits > 0 {
-			b.detail, room = noTraits, room+float64(b.traits)
+			b.detail = noShared
+		} else if room -= float64(b.sharing); room < 0 && b.sharing > 0 {
+			b.detail, room = noShared, room+float64(b.sharing)
 		}
 	}
 	for _, b := range slices.SortedStableFunc(slices.Values(bs), func(x, y *bid) int { return cmp.Compare(x.extras, y.extras) }) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"maps"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -12,36 +14,47 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 )
 
-// A model's trees and links are coded for the link, so that reading one group
-// means decoding many. Its guide has them again in a form made for reading: each
-// group by itself, found by service or piece, and the links in pages by key.
-// Large profiles are there again too. The center stores it after the model.
-// For a bare model it is made on first use, and is not compressed.
+// A model's trees and links are coded to be small, so reading one group means decoding many. The query index has them
+// again, in a form that is quick to read: each group by itself, found by service or by piece, and the links in pages by
+// key. It also repeats large profiles. The center appends it to the model. For a model without one it is made on first
+// use, and is not compressed.
 
-var queryIndexFormat = codec.Format{Name: "model's guide", Magic: "TFMG", Version: 1}
+var queryIndexFormat = codec.Format{Name: "model's query index", Magic: "TFMG", Version: 2, Oldest: 1}
 
 var compressor, decompressor = codec.Zstd(zstd.SpeedFastest, 1<<18, 1<<30)
 
-// queryIndex is what a guide's index says.
+// queryIndex is what a query index's index says.
 type queryIndex struct {
 	file
 	catalogBlob, claimBlob, takenBlob blob
-	pages                             []linkPage      // by the top bits of their keys
-	profiles                          map[string]blob // by service
-	arrangements                      map[uint32]blob // by its FirstRow
+	pages                             []linkPage                     // by the top bits of their keys
+	profiles                          map[string]blob                // by service
+	arrangements                      map[uint32][arrangedParts]blob // by its FirstRow
+	chunks                            []queryIndexChunk              // none in version 1
 
+	keys    keyFilter
 	catalog lazy[*Catalog]
 	claims  lazy[*stitch.Links]
 	taken   lazy[map[uint32][]uint32]
 }
 
+// queryIndexChunk is what a query index has for one of the model's chunks.
+type queryIndexChunk struct {
+	dictionaryBlob, preface blob
+	dictionary              lazy[*shared.Dictionary]
+	groups                  spare[[][]byte] // see storedGroup
+}
+
+// linkPage is one page of links.
 type linkPage struct {
 	blob
 	links spare[*stitch.Links]
-	// keys is a filter of the page's keys, once it has been read. A key is looked for in hundreds of models, and this spares nearly all of them the page.
+	// keys is a filter of the page's keys, once it has been read. An export looks for so many keys
+	// that the file's own filter lets some through to every page. This one spares reading or keeping the page for those.
 	keys atomic.Pointer[stitch.Filter]
 }
 
@@ -96,6 +109,7 @@ func (h *Heading) Bytes() int64 { return h.blob.size }
 type Catalog struct {
 	Groups    []Heading
 	byService map[uint32][]byte // by its FirstRow: the steps from each of its groups to the next
+	firstRows []uint32          // those, in order
 }
 
 // GroupOf returns the group that has a piece, or -1.
@@ -139,8 +153,11 @@ func (m *Model) Catalog() (*Catalog, error) {
 		if err != nil {
 			return nil, err
 		}
-		in := &cursor{codec.NewReader(b), x.catalogBlob.offset + x.catalogBlob.size, x.size}
-		c, piece, window := &Catalog{make([]Heading, in.Count()), map[uint32][]byte{}}, uint32(0), int64(0)
+		in := &cursor{codec.NewReader(b), x.groupsAt(), x.size}
+		if x.size == x.groupsAt() {
+			in.end = math.MaxInt64
+		}
+		c, piece, window := &Catalog{Groups: make([]Heading, in.Count()), byService: map[uint32][]byte{}}, uint32(0), int64(0)
 		for g := range c.Groups {
 			window += in.Varint()
 			h := Heading{Window: window, Oldest: window + in.Varint(), Newest: window + in.Varint(), First: piece}
@@ -152,6 +169,7 @@ func (m *Model) Catalog() (*Catalog, error) {
 			op := uint32(in.Uvarint())
 			c.byService[op] = in.Bytes()
 		}
+		c.firstRows = slices.Sorted(maps.Keys(c.byService))
 		m.held.Add(int64(len(b) + 64*(len(c.Groups)+len(c.byService))))
 		return c, in.Err()
 	})
@@ -163,7 +181,7 @@ func (m *Model) Group(g int) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, err := m.queryIndex.value.load(c.Groups[g].blob)
+	b, err := m.storedGroup(c, g)
 	places := codec.NewReader(b)
 	if !m.old {
 		b = places.Bytes()
@@ -179,13 +197,31 @@ func (m *Model) Group(g int) (*Group, error) {
 	if m.HasTimelines() {
 		read.ReadTimes(in)
 	}
-	read.Links.Merge(in, 0)
+	if read.Links.Merge(in, 0); m.queryIndex.value.chunks != nil {
+		if read.ReadShared(in); read.Shared != nil {
+			read.Dictionary, err = m.dictionary(m.chunkOf(g))
+		}
+	}
 	if read.ReadCoarseDurations(in); m.old {
 		read.Links.MarkOld()
 	} else if in.Err() == nil {
 		read.Places = readPlaces(places, len(read.Paths))
 	}
-	return read, cmp.Or(in.Err(), places.Err())
+	return read, cmp.Or(err, in.Err(), places.Err())
+}
+
+func (m *Model) chunkOf(group int) int {
+	return sort.Search(len(m.chunks), func(i int) bool { return m.chunks[i].first > group }) - 1
+}
+
+func (m *Model) dictionary(chunk int) (*shared.Dictionary, error) {
+	x := m.queryIndex.value
+	return x.chunks[chunk].dictionary.get(func() (*shared.Dictionary, error) {
+		b, err := x.load(x.chunks[chunk].dictionaryBlob)
+		in := codec.NewReader(b)
+		m.held.Add(5 * int64(len(b)))
+		return shared.ReadDictionary(in), cmp.Or(err, in.Err())
+	})
 }
 
 // Ends returns the fragments and the anchors that have a key.
@@ -194,8 +230,11 @@ func (m *Model) Ends(key stitch.Key) (fragments, anchors []stitch.End, _ error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	return x.pages[pageOf(key, len(x.pages))].with(key, &m.filters, &m.spares, func(at blob, held *atomic.Int64) (*stitch.Links, error) {
-		l, err := x.readLinks(at, held)
+	if lacks, err := x.keys.lacks(x.file, &m.held, key); lacks || err != nil {
+		return nil, nil, err
+	}
+	return x.pages[pageOf(key, len(x.pages))].with(key, &m.filters, &m.spares, func(page blob, bytes *atomic.Int64) (*stitch.Links, error) {
+		l, err := x.readLinks(page, bytes)
 		if m.old {
 			l.MarkOld()
 		}
@@ -271,7 +310,7 @@ func (m *Model) openQueryIndex() (*queryIndex, error) {
 }
 
 func (m *Model) readQueryIndex(f file, offset int64) (*queryIndex, error) {
-	index, at, _, err := f.index(queryIndexFormat, offset)
+	index, at, version, err := f.index(queryIndexFormat, offset)
 	if err != nil {
 		return nil, err
 	}
@@ -280,15 +319,27 @@ func (m *Model) readQueryIndex(f file, offset int64) (*queryIndex, error) {
 	for i := range x.pages {
 		x.pages[i].blob = in.blob()
 	}
+	if version > 1 {
+		x.keys.blob = in.blob()
+	}
 	x.profiles = map[string]blob{}
 	for range in.Count() {
 		service := in.Text()
 		x.profiles[service] = in.blob()
 	}
-	if x.arrangements = map[uint32]blob{}; m.traited {
+	if x.arrangements = map[uint32][arrangedParts]blob{}; m.since4 || version > 1 {
 		for range in.Count() {
-			service := uint32(in.Uvarint())
-			x.arrangements[service] = in.blob()
+			service, parts := uint32(in.Uvarint()), [arrangedParts]blob{in.blob()}
+			for i := 1; i < len(parts) && version > 1; i++ {
+				parts[i] = in.blob()
+			}
+			x.arrangements[service] = parts
+		}
+	}
+	if version > 1 {
+		x.chunks = make([]queryIndexChunk, len(m.chunks))
+		for i := range x.chunks {
+			x.chunks[i].dictionaryBlob, x.chunks[i].preface = in.blob(), in.blob()
 		}
 	}
 	if !m.old {
@@ -296,7 +347,7 @@ func (m *Model) readQueryIndex(f file, offset int64) (*queryIndex, error) {
 	}
 	x.catalogBlob = in.blob()
 	if len(x.pages) == 0 {
-		in.Fail("a guide without pages")
+		in.Fail("a query index without pages")
 	}
 	m.held.Add(int64(64 * (len(x.pages) + len(x.profiles) + len(x.arrangements))))
 	return x, in.Err()

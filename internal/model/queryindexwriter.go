@@ -2,28 +2,32 @@ package model
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 )
 
-// packedChunk is a chunk's groups as the guide holds them, but for what depends on the chunks before.
+// packedChunk is a chunk's groups as the query index holds them, but for what depends on the chunks before.
 type packedChunk struct {
 	compress    bool
 	timed       bool // see Model.HasTimelines
 	groups      []packedGroup
 	data, plain []byte
+	preface     []byte // the outline and the links of each group
+	dictionary  *shared.Dictionary
 	seats
 }
 
 type packedGroup struct {
 	*group.Outline
-	oldest, newest int64 // windows
-	end            int   // in data
+	oldest, newest  int64 // windows
+	end, prefaceEnd int   // in data, and in preface
 }
 
 var packedChunks reuse.Pool[packedChunk]
@@ -31,26 +35,35 @@ var packedChunks reuse.Pool[packedChunk]
 func (c *packedChunk) reset(compress, timed bool) {
 	c.timed = timed
 	c.compress, c.groups, c.data, c.paths, c.counts = compress, c.groups[:0], c.data[:0], c.paths[:0], c.counts[:0]
-	c.links, c.scopes = c.links[:0], c.scopes[:0]
+	c.occupants, c.preface, c.dictionary = c.occupants[:0], c.preface[:0], nil
+	c.sets.Reset()
+}
+
+func (g *Group) appendPlain(dst []byte, timed bool) []byte {
+	if dst = g.AppendPlain(dst); timed {
+		dst = g.AppendTimes(dst)
+	}
+	return g.AppendCoarseDurations(g.AppendShared(g.Links.Append(dst)))
 }
 
 func (c *packedChunk) add(g *unpacked, places *placer) {
-	if c.plain = g.AppendPlain(c.plain[:0]); c.timed {
-		c.plain = g.AppendTimes(c.plain)
+	if c.timed && c.compress {
+		c.preface = g.Links.Append(g.AppendPlainOutline(c.preface))
 	}
-	if c.plain = g.AppendGrades(g.Links.Append(c.plain)); c.compress {
+	if c.plain = g.appendPlain(c.plain[:0], c.timed); c.compress {
 		c.data = compressor.EncodeAll(c.plain, c.data)
 	} else {
 		c.data = append(c.data, c.plain...)
 	}
-	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data)})
+	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data), len(c.preface)})
 	if !g.Old {
 		places.count(&c.seats, g.Group.Group)
-		c.addScopes(g.Group.Group)
+		c.occupy(g.Group.Group, places)
+		c.dictionary = cmp.Or(g.Dictionary, c.dictionary)
 	}
 }
 
-// queryIndexWriter makes a guide from a model's chunks, which come in order.
+// queryIndexWriter makes a query index from a model's chunks, which come in order.
 type queryIndexWriter struct {
 	graph
 	places    *placer
@@ -62,6 +75,7 @@ type queryIndexWriter struct {
 	services  []uint32              // in order of first use
 
 	arrangements []arrangement
+	byChunk      [][]byte // the dictionary and the preface of each
 }
 
 type groupList struct {
@@ -71,23 +85,30 @@ type groupList struct {
 
 func (w *queryIndexWriter) add(c *packedChunk) {
 	out, paths, from := make([]byte, 0, len(c.data)+4*len(c.groups)+4*len(c.paths)), c.paths, 0
-	scopes, before := c.scopes, w.places.scopes.Add(slices.Clone(c.links))
+	w.places.keep(&c.seats)
+	var dictionary, preface []byte
+	if c.dictionary != nil {
+		dictionary = c.dictionary.Append(nil)
+	}
+	prefaceFrom := 0
 	for _, g := range c.groups {
 		start := len(out)
 		if w.old {
 			out = append(out, c.data[from:g.end]...)
 		} else {
 			out = codec.AppendBytes(out, c.data[from:g.end])
+			places := len(out)
 			for _, at := range paths[:len(g.Paths)] {
-				scopes = at.keepScopes(c.counts[at.from:at.to], scopes, before)
 				out = at.take(out, c.counts[at.from:at.to])
 			}
-			paths = paths[len(g.Paths):]
+			if paths = paths[len(g.Paths):]; len(c.preface) > 0 {
+				preface, prefaceFrom = codec.AppendBytes(append(preface, c.preface[prefaceFrom:g.prefaceEnd]...), out[places:]), g.prefaceEnd
+			}
 		}
 		from = g.end
 		w.list(g, out[start:])
 	}
-	w.chunks = append(w.chunks, out)
+	w.chunks, w.byChunk = append(w.chunks, out), append(w.byChunk, dictionary, compressor.EncodeAll(preface, nil))
 }
 
 // list adds a group to the catalog.
@@ -115,7 +136,7 @@ func (w *queryIndexWriter) list(g packedGroup, stored []byte) {
 // pageEnds is about how many ends a page holds.
 const pageEnds = 512
 
-// finish returns the guide. The links are as stitch.Decode gave them. The last blobs come before the catalog.
+// finish returns the query index. The links are as stitch.Decode gave them. The last blobs come before the catalog.
 func (w *queryIndexWriter) finish(links *stitch.Links, profiles []quickProfiles, last ...[]byte) []byte {
 	var blobs []byte
 	pages, rest := 1+(len(links.Fragments)+len(links.Anchors))/pageEnds, *links
@@ -125,16 +146,19 @@ func (w *queryIndexWriter) finish(links *stitch.Links, profiles []quickProfiles,
 		l := stitch.Links{Fragments: shift(&rest.Fragments, onPage), Anchors: shift(&rest.Anchors, onPage)}
 		index = put(index, &blobs, l.Append(nil))
 	}
+	index = put(index, &blobs, encodeKeyFilter(links.Fragments, links.Anchors))
 	index = binary.AppendUvarint(index, uint64(len(profiles)))
 	for _, p := range profiles {
 		index = put(codec.AppendBytes(index, p.service), &blobs, p.series)
 	}
-	if w.traited {
-		index = binary.AppendUvarint(index, uint64(len(w.arrangements)))
-		for _, a := range w.arrangements {
-			index = put(binary.AppendUvarint(index, uint64(a.service.FirstRow)), &blobs, a.cards)
+	index = binary.AppendUvarint(index, uint64(len(w.arrangements)))
+	for _, a := range w.arrangements {
+		index = binary.AppendUvarint(index, uint64(a.service.FirstRow))
+		for _, part := range a.parts {
+			index = put(index, &blobs, part)
 		}
 	}
+	last = slices.Concat(w.byChunk, last)
 	for _, blob := range last {
 		index = put(index, &blobs, blob)
 	}

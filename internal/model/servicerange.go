@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 	"sort"
-	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -26,10 +25,11 @@ type serviceRangeRef struct {
 }
 
 type openServiceRange struct {
-	services []*Service // by name
-	nameBlob []byte
-	wordBlob blob
-	words    spare[*values.Words]
+	services  []*Service // by name
+	directory []byte
+	nameBlob  []byte
+	wordBlob  blob
+	words     spare[*values.Words]
 }
 
 // Service is one service of a model.
@@ -48,7 +48,8 @@ type Service struct {
 	rows                            lazy[[]*span.Row]
 	losses                          []names.Loss // by row, once those are decoded
 	values                          spare[values.Reader]
-	cards                           spare[*values.Table]
+	aims                            spare[*values.Aims]
+	tuples                          spare[*values.Table]
 }
 
 func (m *Model) serviceRange(r int) (*openServiceRange, error) {
@@ -59,7 +60,7 @@ func (m *Model) serviceRange(r int) (*openServiceRange, error) {
 			return &openServiceRange{}, err
 		}
 		c := &cursor{codec.NewReader(directory), ref.offset, ref.offset + ref.size}
-		sh := &openServiceRange{nameBlob: c.Bytes(), wordBlob: c.blob()}
+		sh := &openServiceRange{directory: directory, nameBlob: c.Bytes(), wordBlob: c.blob()}
 		list, err := text.Decode(sh.nameBlob)
 		if err != nil {
 			return nil, err
@@ -148,26 +149,4 @@ func (s *Service) Rows() ([]*span.Row, error) {
 		}
 		return rows, err
 	})
-}
-
-// texts yields each blob of package text, in the order of the file, under a key
-// that is the same from window to window. Open must have made m, and the blobs alias its file.
-func (m *Model) texts(yield func(key string, blob []byte)) {
-	for r := range m.shelves {
-		sh, _ := m.serviceRange(r) // Open has read it
-		if len(sh.services) == 0 {
-			continue
-		}
-		yield("services/"+strconv.Itoa(r), sh.nameBlob)
-		for _, s := range sh.services {
-			yield("operations/"+s.Name, s.stored.Names)
-			yield("dimensions/"+s.Name, s.stored.Values)
-		}
-		words, _ := m.load(sh.wordBlob)
-		yield("words/"+strconv.Itoa(r), words)
-		for _, s := range sh.services {
-			symbols, _ := m.load(s.symbolBlob)
-			yield("symbols/"+s.Name, symbols)
-		}
-	}
 }

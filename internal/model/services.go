@@ -51,16 +51,13 @@ func reference(dst []byte, blob ...[]byte) []byte {
 	return binary.LittleEndian.AppendUint32(dst, codec.Checksum(blob...))
 }
 
-// sized is codec.AppendBytes in parts, for what is large enough to be copied only once.
-func sized(b []byte) [][]byte { return [][]byte{binary.AppendUvarint(nil, uint64(len(b))), b} }
-
 // The two parts of a service whose tails can be trimmed, as indexes.
 const (
 	ofAttrs = iota
 	ofStacks
 )
 
-// account is what a range tells Assemble about one of its services.
+// account is what a range tells AssembleHeads about one of its services.
 type account struct {
 	name           string
 	rows           []uint64 // hashes, in order
@@ -69,6 +66,7 @@ type account struct {
 	scale          int
 	gaveUp         []string
 	profileWindows []int64
+	samples        uint64 // of profiles, as their encoding has them
 	// Attribute values and CPU nanoseconds, and how many of each were trimmed.
 	totals, trimmed [2]uint64
 }
@@ -81,7 +79,7 @@ func (a *account) lose(what string) {
 
 func (a *account) append(dst []byte) []byte {
 	dst = append(binary.AppendUvarint(codec.AppendBytes(dst, a.name), uint64(a.marks)), byte(a.scale))
-	for _, n := range slices.Concat(a.totals[:], a.trimmed[:], []uint64{uint64(len(a.ops))}) {
+	for _, n := range slices.Concat(a.totals[:], a.trimmed[:], []uint64{a.samples, uint64(len(a.ops))}) {
 		dst = binary.AppendUvarint(dst, n)
 	}
 	for _, first := range a.ops {
@@ -104,7 +102,7 @@ func (a *account) append(dst []byte) []byte {
 
 func readAccount(r *codec.Reader) *account {
 	a := &account{name: r.Text(), marks: uint16(r.Uvarint()), scale: int(r.Byte()),
-		totals: [2]uint64{r.Uvarint(), r.Uvarint()}, trimmed: [2]uint64{r.Uvarint(), r.Uvarint()}}
+		totals: [2]uint64{r.Uvarint(), r.Uvarint()}, trimmed: [2]uint64{r.Uvarint(), r.Uvarint()}, samples: r.Uvarint()}
 	for range r.Count() {
 		a.ops = append(a.ops, r.Uvarint())
 	}
@@ -123,8 +121,9 @@ func readAccount(r *codec.Reader) *account {
 	return a
 }
 
-// appendServices appends the accounts of the range's services, the bytes of their attributes and stacks, and their shelf.
-func (m *Merger) appendServices(dst []byte, p *plan) []byte {
+// appendServices appends the accounts of the range's services, the bytes of their attributes and stacks, and the range's
+// directory. It also returns the range's blobs.
+func (m *Merger) appendServices(dst []byte, p *plan) (_, blobs []byte) {
 	var list []string
 	for _, s := range m.order {
 		list = append(list, s.Name)
@@ -148,7 +147,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 		attrBytes, stackBytes, dst = attrBytes+len(attrs.Blocks[i]), stackBytes+len(profiles.Symbols)+len(profiles.Data), a.append(dst)
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(attrBytes)), uint64(stackBytes))
-	return codec.AppendBytes(codec.AppendBytes(dst, sh.directory), sh.blobs)
+	return binary.AppendUvarint(codec.AppendBytes(dst, sh.directory), uint64(len(sh.blobs))), sh.blobs
 }
 
 func (a *account) addRows(f *names.Folded) {
@@ -175,7 +174,7 @@ func (a *account) addProfiles(b stacks.Block) {
 	series, _ := stacks.Totals(b.Data) // it was encoded just now
 	for _, s := range series {
 		a.profileWindows = append(a.profileWindows, s.Window)
-		a.totals[ofStacks] = stacks.Plus(a.totals[ofStacks], s.Time())
+		a.totals[ofStacks], a.samples = stacks.Plus(a.totals[ofStacks], s.Time()), stacks.Plus(a.samples, s.Samples)
 	}
 	a.trimmed[ofStacks] = uint64(min(math.Round(b.Report.Trimmed*float64(a.totals[ofStacks])), math.Nextafter(stacks.Full, 0)))
 	if b.Report.Coarsened {

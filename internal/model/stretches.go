@@ -60,7 +60,7 @@ func (f *Fitter) noteEnds() {
 // MayEndOutside reports whether any of a window's spans may have ended before from, or at or after to. A zero time is no bound.
 func (m *Model) MayEndOutside(window, from, to time.Time) bool {
 	s, ok := m.stretches[windowOf(window.UnixNano(), m.summary.Window)]
-	if !m.traited {
+	if !m.since4 {
 		s, ok = stretch{0, uint64(m.summary.Window - 1)}, slices.ContainsFunc(m.summary.Windows, func(w WindowSummary) bool { return w.Start.Equal(window) && w.Spans > 0 })
 	}
 	return ok && (window.Add(time.Duration(s.first)).Before(from) || !to.IsZero() && !window.Add(time.Duration(s.last)).Before(to))

@@ -35,8 +35,8 @@ type Coarsened struct {
 	Error   float64  `json:"error"` // the bound on its percentiles
 }
 
-// OnlyTraits reports whether the service gave up nothing but traits. All of its counts, percentiles and shapes are then as exact as any.
-func (c Coarsened) OnlyTraits() bool { return slices.Equal(c.GaveUp, []string{GaveUpTraits}) }
+// OnlyShared reports whether the service gave up nothing but shared values. All of its counts, percentiles and shapes are then as exact as any.
+func (c Coarsened) OnlyShared() bool { return slices.Equal(c.GaveUp, []string{GaveUpShared}) }
 
 // digest is a summary as the file holds it.
 type digest struct {

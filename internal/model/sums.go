@@ -31,9 +31,11 @@ type Sum struct {
 
 // Tally is what one pass over a model's groups gives.
 type Tally struct {
-	Ends     Ends
-	Services []*Service // those that have rows
-	// QueryIndex finishes the guide, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
+	Ends Ends
+	// Structure is for Model.CallersIn.
+	Structure []byte
+	Services  []*Service // those that have rows
+	// QueryIndex finishes the query index, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
 	QueryIndex func() ([]byte, error)
 
 	graph
@@ -63,6 +65,7 @@ func (m *Model) Tally() (*Tally, error) {
 	}
 	logs, ends := make([]noteLog, len(m.chunks)+1), make([]Ends, len(m.chunks))
 	t := &Tally{graph: g, Services: slices.Compact(slices.Clone(g.owners))}
+	structure := make([]structureWriter, len(m.chunks))
 	var noters reuse.Pool[noter]
 	t.QueryIndex, err = g.unpack(cells, true, func(chunk int, groups iter.Seq[*unpacked]) {
 		w := noters.Get()
@@ -72,6 +75,7 @@ func (m *Model) Tally() (*Tally, error) {
 			v := g.judge(u.Group.Group)
 			w.add(u, v)
 			ends[chunk].add(g, u, v)
+			structure[chunk].add(u)
 		}
 		logs[chunk] = noteLog{slices.Clone(w.notes), slices.Clone(w.bins)}
 	})
@@ -87,7 +91,15 @@ func (m *Model) Tally() (*Tally, error) {
 		return nil
 	}, func() error {
 		t.Ends = joinEnds(ends)
-		return nil
+		links, err := m.links()
+		if err == nil {
+			t.Ends.addFlat(links.Anchors)
+			err = t.Ends.addUnplaced(g, links.Unplaced)
+		}
+		if err == nil {
+			t.Structure, err = m.appendExcerpt(joinStructure(structure))
+		}
+		return err
 	})
 }
 

@@ -3,15 +3,18 @@ package model
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
+	"tracefold/internal/span"
 )
 
-// A region's slowest trees keep the start of each span, up to Config.TimedSpans in all. A small window so keeps those of every tree.
-// Only a slot's owner sees all shards' counts, so it makes the choice. A shard logs the times of what it expects may be chosen.
+// A region's slowest trees keep the real start of each span, up to Config.TimedSpans spans in all. In a small window that
+// is every tree. Only a slot's merge worker sees all shards' counts, so it makes the choice. Each shard logs the times of
+// the trees that it expects may be chosen.
 
 // slownessScale is that of the buckets by which trees are ranked.
 const slownessScale = 3
@@ -48,11 +51,12 @@ func (s *slowness) merge(r *codec.Reader) {
 // timer chooses the pieces whose times a shard logs.
 type timer struct {
 	slowness
-	spans  int64  // the shard's part of Config.TimedSpans, with a margin
-	cutoff uint16 // it only rises during a window
-	seen   int64  // the spans that could be timed
-	ranked int    // pieces
-	exact  []tree.Exact
+	spans     int64  // the shard's part of Config.TimedSpans, with a margin
+	cutoff    uint16 // it only rises during a window
+	seen      int64  // the spans that could be timed
+	ranked    int    // pieces
+	irregular int64  // the spans of the irregular pieces that it has chosen
+	exact     []tree.Exact
 }
 
 func newTimer(cfg Config) timer {
@@ -84,6 +88,9 @@ func (f *Fitter) exactTimes(head *tree.Head, piece []int32, room bool) {
 	if t.ranked++; t.ranked%1024 == 0 {
 		t.cutoff = max(t.cutoff, t.slowness.cutoff(t.spans))
 	}
+	if len(piece) <= group.LargeTree && t.irregular < irregularShare*t.spans && f.irregular(piece) {
+		head.Rank, t.irregular = uint16(len(t.slowness)-1), t.irregular+int64(len(piece))
+	}
 	if head.Rank < t.cutoff && t.seen > t.spans || !room { // the window may be much smaller than the last
 		return
 	}
@@ -92,4 +99,20 @@ func (f *Fitter) exactTimes(head *tree.Head, piece []int32, room bool) {
 		t.exact = append(t.exact, tree.Exact{End: spans[f.linker.Parent[i]].End - spans[i].End, Duration: spans[i].Duration()})
 	}
 	head.Exact = t.exact
+}
+
+// irregularShare bounds the spans of irregular pieces that are timed, as a multiple of timer.spans. By default that is 15.7 million in a region.
+const irregularShare = 5
+
+// irregular reports whether a piece should keep its real times however quick it is, because histograms could not
+// reproduce them. There are two cases. If its trace has other pieces in this model, those must line up with its own
+// spans. And if a skewed clock put a server span far outside its caller, the next call's skew must undo exactly that
+// distance.
+// And it is so for a fragment with a consumer, whose spans end before or after the trace's root by their own waits.
+func (f *Fitter) irregular(piece []int32) bool {
+	const farBits = 24 // 8 ms
+	return len(piece) < len(f.skeletons) || slices.ContainsFunc(piece[1:], func(i int32) bool {
+		t, kind := &f.timings[i], f.skeletons[i].Kind
+		return kind == span.KindServer && t.Place >= tree.Before && t.Gap >= farBits || kind == span.KindConsumer && f.skeletons[piece[0]].Parent != 0
+	})
 }

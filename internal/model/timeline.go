@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/entropy"
@@ -186,9 +187,16 @@ func decodeTimeline(block []byte, window time.Duration, usage entropy.Usage) (t 
 type timelines struct {
 	places reuse.Numbers // in counts, plus one
 	counts []serviceCount
-	// The key of the last span and its place, which the next span mostly shares.
-	lastKey uint64
-	last    uint32
+	// latest has the spans that are not in counts yet, by a hash of their key. It is small enough to stay in the cache.
+	latest [1 << latestBits]latestCount
+}
+
+const latestBits = 14
+
+type latestCount struct {
+	key    uint64
+	place  uint32 // in counts, plus one
+	counts uint32 // a byte for each of Counts
 }
 
 type serviceCount struct {
@@ -205,16 +213,28 @@ func newTimelines() *timelines {
 // add counts a span of a service, given its window and its end.
 func (t *timelines) add(service uint64, window, end int64, failed, request bool) {
 	at := moment{window, windowOf(end, Tick)}
-	if key := service + uint64(at.number())*0xd1342543de82ef95; key != t.lastKey || t.last == 0 {
-		if t.lastKey, t.last = key, t.places.Add(key, uint32(len(t.counts))+1); int(t.last) > len(t.counts) {
-			t.counts = append(t.counts, serviceCount{service, momentCount{moment: at}})
+	key := service + uint64(at.number())*0xd1342543de82ef95
+	c := &t.latest[service>>(64-latestBits)^uint64(at.tick)%4] // a service's last ticks share a cache line
+	if c.key != key || c.place == 0 {
+		t.flush(c)
+		if c.key, c.place = key, t.places.Add(key, uint32(len(t.counts))+1); int(c.place) > len(t.counts) {
+			t.counts = append(reuse.Reserve(t.counts, 1), serviceCount{service, momentCount{moment: at}})
 		}
 	}
-	c := &t.counts[t.last-1]
-	c.Spans++
-	c.Errors += uint64(bit(failed))
-	c.Requests += uint64(bit(request))
-	c.FailedRequests += uint64(bit(failed) & bit(request))
+	if c.counts += (1 | uint32(bit(failed))<<8) * (1 | uint32(bit(request))<<16); uint8(c.counts) == math.MaxUint8 {
+		t.flush(c)
+	}
+}
+
+// prefetch begins to load what add will need for a service.
+func (t *timelines) prefetch(service uint64) { prefetch.Of(&t.latest[service>>(64-latestBits)]) }
+
+// flush moves some of latest to counts.
+func (t *timelines) flush(c *latestCount) {
+	if n := uint64(c.counts); n > 0 {
+		t.counts[c.place-1].Add(Counts{n & 0xff, n >> 8 & 0xff, n >> 16 & 0xff, n >> 24})
+		c.counts = 0
+	}
 }
 
 // countMoments adds the spans of the trace at hand to their services' timelines.
@@ -236,6 +256,9 @@ func (t *timelines) bytes() int64 { return 128 * int64(len(t.counts)) }
 
 // byService returns each service's timeline, by its hash.
 func (t *timelines) byService() map[uint64]timeline {
+	for i := range t.latest {
+		t.flush(&t.latest[i])
+	}
 	all := map[uint64]timeline{}
 	for _, c := range t.counts {
 		all[c.service] = append(all[c.service], c.momentCount)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -23,7 +24,7 @@ const chunkBytes = 160 << 10
 
 // trees is one range's trees, counted and encoded.
 type trees struct {
-	encoded  []byte               // the end of a body
+	encoded  Body                 // without the service range, and with only the end of the report
 	services map[uint64]*treeCost // bytes are by entry service or payer
 }
 
@@ -32,7 +33,7 @@ type treeCost struct {
 	gaveUp uint8 // a bit for each of treeLosses
 }
 
-var treeLosses = [...]string{GaveUpBands, GaveUpShapes, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys, GaveUpCallers, GaveUpTraits}
+var treeLosses = [...]string{GaveUpBands, GaveUpShapes, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys, GaveUpCallers, GaveUpShared}
 
 const (
 	lostBands = 1 << iota
@@ -41,18 +42,19 @@ const (
 	lostCallerKeys
 	lostCalleeKeys
 	lostCallers
-	lostTraits
+	lostShared
 )
 
 // treeMemory is what one range's counter hands to the next.
 type treeMemory struct {
-	builder  group.Builder
-	writer   *entropy.Writer
-	coder    *group.Coder
-	chunks   []byte // each: its number of groups, their outlines, and its block
-	outlines []byte // of the chunk at hand
-	withheld withheld
-	sorter   entrySorter
+	builder   group.Builder
+	writer    *entropy.Writer
+	coder     *group.Coder
+	chunks    []byte // each: its number of groups, their outlines, and a reference to its block
+	blocks    []byte
+	outlines  []byte // of the chunk at hand
+	spanIndex slotKeys
+	sorter    entrySorter
 }
 
 var treeMemories reuse.Pool[treeMemory]
@@ -63,8 +65,8 @@ func (t *treeMemory) reset() *treeMemory {
 		t.writer = entropy.NewWriter()
 		t.coder = group.NewEncoder(t.writer)
 	}
-	t.chunks = t.chunks[:0]
-	t.withheld.reset()
+	t.chunks, t.blocks = t.chunks[:0], t.blocks[:0]
+	t.spanIndex.reset()
 	return t
 }
 
@@ -85,26 +87,34 @@ type counter struct {
 	windows    []int64
 	boundaries tree.Boundaries
 
+	// Scratch space for keys.
+	keys, unpacked stitch.Keys
+	packed         stitch.Packed
+
+	unplaced map[stitch.Unplaced]bool
+
 	// Of the entry at hand.
-	flattened              uint64 // spans
-	detail                 detail
-	traitBytes, extraBytes uint64
+	flattened               uint64 // spans
+	detail                  detail
+	sharedBytes, extraBytes uint64
 }
 
-// countTrees counts the forest with each entry service at its planned rung plus
-// any extra. If offers is not nil, it adds what each rung would cost.
+// countTrees counts the forest with each entry service at its planned level plus
+// any extra. If offers is not nil, it adds what each level would cost.
 func (m *Merger) countTrees(p *plan, extra map[uint64]treeLevel, offers map[uint64]*offer) *trees {
 	t := &trees{services: map[uint64]*treeCost{}}
 	c := &counter{Merger: m, trees: t, treeMemory: treeMemories.Get().reset(), scales: make([]uint8, len(m.refs)),
-		flat: m.flat.Renamed(func(row uint32) uint32 { return row }), spans: map[int64]uint64{}, cutoff: m.slowness.cutoff(m.cfg.TimedSpans)}
+		flat: m.flat.Renamed(func(row uint32) uint32 { return row }), spans: map[int64]uint64{}, unplaced: map[stitch.Unplaced]bool{}, cutoff: m.slowness.cutoff(m.cfg.TimedSpans)}
 	c.coder.SetWindow(m.cfg.Window)
+	c.coder.SetServices(func(row uint32) uint64 { return m.refs[row].Service })
+	c.coder.SetHints(m.forest.Hints())
 	for row := range m.refs {
 		c.scales[row] = uint8(m.scale(p, m.refs[row].Service))
 	}
 	if offers != nil {
 		c.offends = m.offenders()
 	}
-	rung := func(service uint64) treeLevel {
+	level := func(service uint64) treeLevel {
 		if isCountsOnly(m.CountsOnly, service) {
 			return treesNone
 		}
@@ -115,28 +125,35 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeLevel, offers map[uint
 	for _, pieces := range entries {
 		ref := c.ref(&pieces[0].Nodes[0])
 		service := ref.Service
-		if payer, ok := m.chargedServices[ref.Template]; ok && offers == nil && (rung(payer) != rung(service) || p.of(payer).detail != p.of(service).detail) {
+		if chargedService, ok := m.chargedServices[ref.Template]; ok && offers == nil && (level(chargedService) != level(service) || p.of(chargedService).detail != p.of(service).detail) {
 			var calling []*tree.Piece
-			calling, pieces = c.split(pieces, payer)
-			c.detail = p.of(payer).detail
-			c.count(calling, rung(payer), t.costOf(payer))
+			calling, pieces = c.split(pieces, chargedService)
+			c.detail = p.of(chargedService).detail
+			c.count(calling, level(chargedService), t.costOf(chargedService))
 		}
-		c.flattened, c.detail, c.traitBytes, c.extraBytes = 0, p.of(service).detail, 0, 0
-		g, size := c.count(pieces, rung(service), t.costOf(service))
+		c.flattened, c.detail, c.sharedBytes, c.extraBytes = 0, p.of(service).detail, 0, 0
+		g, size := c.count(pieces, level(service), t.costOf(service))
 		for r := treesBanded; offers != nil && c.flattened > 0 && r < treeLevels; r++ {
 			offerOf(offers, service).flattened[r] += c.flattened
 		}
 		if offers != nil && g != nil {
-			if payer, ok := c.chargedService(g); ok {
-				m.chargedServices[ref.Template], service = payer, payer
+			if chargedService, ok := c.chargedService(g); ok {
+				m.chargedServices[ref.Template], service = chargedService, chargedService
 			}
-			offerOf(offers, service).traits += c.traitBytes
+			offerOf(offers, service).sharing += c.sharedBytes
 			offerOf(offers, service).extras += c.extraBytes
 			estimate(offerOf(offers, service), g, size-c.chargeOffenders(g, size, offers))
 		}
 	}
 	c.endChunk()
+	c.keepFlatKeys()
 	t.encoded = c.encode()
+	for service, cost := range t.services {
+		if offers != nil && cost.gaveUp != 0 {
+			offerOf(offers, service).losses++
+		}
+	}
+	c.coder.SetServices(nil) // or it would keep the Merger alive
 	treeMemories.Put(c.treeMemory)
 	return t
 }
@@ -219,18 +236,18 @@ func (c *counter) chargeOffenders(g *group.Group, size uint64, offers map[uint64
 	if !slices.ContainsFunc(g.Paths, func(p group.Path) bool { return c.offends[p.Row] }) {
 		return 0
 	}
-	payers, paid := make([]*offer, len(g.Paths)), uint64(0)
+	chargedServices, paid := make([]*offer, len(g.Paths)), uint64(0)
 	for i, p := range g.Paths {
 		if p.Parent >= 0 {
-			payers[i] = payers[p.Parent]
+			chargedServices[i] = chargedServices[p.Parent]
 		}
-		if payers[i] == nil && c.offends[p.Row] {
-			payers[i] = offerOf(offers, c.refs[p.Row].Service)
+		if chargedServices[i] == nil && c.offends[p.Row] {
+			chargedServices[i] = offerOf(offers, c.refs[p.Row].Service)
 		}
-		if payers[i] != nil {
+		if chargedServices[i] != nil {
 			paid++
 			due := size * 7 / 8 * paid / uint64(len(g.Paths))
-			payers[i].crowding, moved = payers[i].crowding+due-moved, due
+			chargedServices[i].crowding, moved = chargedServices[i].crowding+due-moved, due
 		}
 	}
 	return moved
@@ -257,22 +274,22 @@ func (c *counter) compare(a, b *tree.Piece) int {
 		cmp.Compare(x.Row, y.Row), cmp.Compare(a.Window, b.Window), cmp.Compare(a.Nodes[0].Call(), b.Nodes[0].Call()))
 }
 
-// count encodes one entry's pieces, and returns the group, if any is left, and its bytes without its traits.
-// If that would take too much memory, it goes down the rungs until it does not.
-func (c *counter) count(pieces []*tree.Piece, rung treeLevel, cost *treeCost) (*group.Group, uint64) {
-	traits := c.detail < noTraits && rung == treesBanded
-	o := group.Options{Bands: rung == treesBanded, Traits: traits, NoExtras: !traits || c.detail == noExtras, Slow: c.slow(),
-		Timed: traits, Cutoff: c.cutoff, Scale: func(row uint32) uint8 { return c.scales[row] },
-		Links: &c.links, Withhold: c.withheld.add, MaxTag: math.MaxUint16, FirstPiece: c.pieces, MaxBytes: c.cfg.mergeBytes()}
-	if rung >= treesCommon {
+// count encodes one entry's pieces, and returns the group, if any is left, and its bytes without its shared values.
+// If that would take too much memory, it goes down the levels until it does not.
+func (c *counter) count(pieces []*tree.Piece, level treeLevel, cost *treeCost) (*group.Group, uint64) {
+	shared := c.detail < noShared && level == treesBanded
+	o := group.Options{Bands: level == treesBanded, Shared: shared, NoExtras: !shared || c.detail == noExtras, Slow: c.slow(),
+		Timed: shared, Cutoff: c.cutoff, Scale: func(row uint32) uint8 { return c.scales[row] },
+		Links: &c.links, Keys: c.keepPacked, MaxTag: math.MaxUint16, FirstPiece: c.pieces, MaxBytes: c.cfg.mergeBytes()}
+	if level >= treesCommon {
 		o.MaxTag /= 8
+		o.Keys = func(piece uint32, k stitch.Packed) { c.keep(piece, withoutCallers(k.Unpack(&c.keys), o.MaxTag)) }
 		for _, p := range pieces {
-			cost.gaveUp |= lostJoins * bit(p.IsSplit())
-			c.loseKeys(p)
+			cost.gaveUp |= lostJoins * bit(c.loseKeys(p))
 		}
 	}
-	if rung >= treesRepeated {
-		pieces = c.flattenRare(pieces, rung, cost)
+	if level >= treesRepeated {
+		pieces = c.flattenRare(pieces, level, cost)
 	}
 	if len(pieces) == 0 {
 		return nil, 0
@@ -280,22 +297,23 @@ func (c *counter) count(pieces []*tree.Piece, rung treeLevel, cost *treeCost) (*
 	before := c.writer.Len() + c.links.Bytes()
 	g := c.builder.Build(&c.forest, pieces, o)
 	if g == nil {
-		return c.count(pieces, rung.fewerShapes(), cost)
+		return c.count(pieces, level.fewerShapes(), cost)
 	}
 	if !o.Bands && len(pieces) > 1 {
 		cost.gaveUp |= lostBands
 	}
-	if o.Bands && c.builder.LeftOut || !o.Traits && slices.ContainsFunc(pieces, needsTraits) {
-		cost.gaveUp |= lostTraits
+	if o.Bands && c.builder.LeftOut || !o.Shared && slices.ContainsFunc(pieces, needsShared) {
+		cost.gaveUp |= lostShared
 	}
-	// Times take the place of cells, which would have taken about two fifths of their bytes. The rest counts with the traits.
+	// Times take the place of cells, which would have taken about two fifths of their bytes. The rest counts with the shared values.
 	timed := c.coder.Encode(g) * 3 / 5
-	extra := stitch.FragmentBytes * c.builder.ExtraKeys
 	// An outline is encoded by Assemble, which takes about this much.
-	size := uint64(c.writer.Len() + c.links.Bytes() - before - timed - extra - c.coder.ExtraBytes + 5 + len(g.Paths)*3/4)
+	size := uint64(c.writer.Len() + c.links.Bytes() - before - timed - c.coder.ExtraBytes + 5 + len(g.Paths)*3/4)
 	before = c.writer.Len() - c.coder.ExtraBytes
-	_ = c.coder.Traits() // only reading fails
-	c.traitBytes, c.extraBytes = uint64(c.writer.Len()-c.coder.ExtraBytes-before+timed), uint64(extra+c.coder.ExtraBytes)
+	if !c.coder.EncodeShared() {
+		cost.gaveUp |= lostShared
+	}
+	c.sharedBytes, c.extraBytes = uint64(c.writer.Len()-c.coder.ExtraBytes-before+timed), uint64(c.coder.ExtraBytes)
 	c.outlines, c.groups, c.pieces, cost.bytes = g.Append(c.outlines), c.groups+1, c.pieces+g.Pieces, cost.bytes+size
 	c.countSpans(g)
 	if c.writer.Len() >= chunkBytes {
@@ -304,8 +322,10 @@ func (c *counter) count(pieces []*tree.Piece, rung treeLevel, cost *treeCost) (*
 	return g, size
 }
 
-// needsTraits reports whether a piece has traits, and spans that could disagree without them.
-func needsTraits(p *tree.Piece) bool { return p.HasChanges() && (len(p.Nodes) > 1 || p.IsSplit()) }
+// needsShared reports whether a piece has shared values, and spans that could disagree without them.
+func needsShared(p *tree.Piece) bool {
+	return p.HasChanges() && (len(p.Nodes) > 1 || p.IsSplit() || p.HasKeys())
+}
 
 func (c *counter) countSpans(g *group.Group) {
 	c.windows = g.Windows(c.windows)
@@ -324,13 +344,13 @@ func (c *counter) countSpans(g *group.Group) {
 
 func (c *counter) endChunk() {
 	if c.groups > 0 {
-		c.chunks = codec.AppendBytes(append(binary.AppendUvarint(c.chunks, uint64(c.groups)), c.outlines...), c.writer.Finish(nil))
+		c.chunks = codec.AppendBytes(append(binary.AppendUvarint(c.chunks, uint64(c.groups)), c.outlines...), put(nil, &c.blocks, c.writer.Finish(nil)))
 		c.nChunks, c.groups, c.outlines, c.coder = c.nChunks+1, 0, c.outlines[:0], c.coder.Reset()
 	}
 }
 
-// flattenRare counts flat the pieces whose shapes the rung does not keep, and returns the others.
-func (c *counter) flattenRare(pieces []*tree.Piece, rung treeLevel, cost *treeCost) (kept []*tree.Piece) {
+// flattenRare counts flat the pieces whose shapes the level does not keep, and returns the others.
+func (c *counter) flattenRare(pieces []*tree.Piece, level treeLevel, cost *treeCost) (kept []*tree.Piece) {
 	hashes, counts := make([]uint64, len(pieces)), map[uint64]uint32{}
 	for i, p := range pieces {
 		hashes[i] = c.builder.Hash(p)
@@ -339,35 +359,17 @@ func (c *counter) flattenRare(pieces []*tree.Piece, rung treeLevel, cost *treeCo
 	var parents []int32
 	for i, p := range pieces {
 		failed := slices.ContainsFunc(p.Nodes, func(n tree.Node) bool { return n.Status() == span.StatusError })
-		if rung.keeps(counts[hashes[i]], failed) || p.Keep && rung < treesNone {
+		if level.keeps(counts[hashes[i]], failed) || p.Keep && level < treesNone {
 			kept = append(kept, p)
 			continue
 		}
 		cost.gaveUp, parents = cost.gaveUp|lostShapes, reuse.Resize(parents, len(p.Nodes))
 		c.loseKeys(p)
+		c.flattenKeys(p)
 		c.flatten(p, parents)
 	}
 	return kept
 }
-
-// loseKeys flags the services at a piece's ends of its cut edges.
-func (c *counter) loseKeys(p *tree.Piece) {
-	if !p.IsSplit() {
-		return
-	}
-	if p.Boundaries(&c.boundaries); p.Fragment {
-		top := c.ref(&p.Nodes[0])
-		c.costOf(top.Service).gaveUp |= lostCalleeKeys | lostCallers*bit(c.boundaries.MayBeCalled())
-	}
-	for _, a := range c.boundaries.Anchors {
-		if ref := c.ref(&p.Nodes[a.Node]); a.Key < stitch.Spare {
-			c.costOf(ref.Service).gaveUp |= lostCallerKeys | lostCalleeKeys*bit(mayNest(a, ref.Kind))
-		}
-	}
-}
-
-// mayNest reports whether a fragment waits for an anchor, and may have a request that is nested in the anchor's.
-func mayNest(a stitch.End, kind span.Kind) bool { return a.Key < stitch.Withheld && !kind.Calls() }
 
 func (c *counter) flatten(p *tree.Piece, parents []int32) {
 	table := c.flat
@@ -390,34 +392,34 @@ func (c *counter) flatten(p *tree.Piece, parents []int32) {
 	}
 }
 
-// estimate adds what a group would take at each rung, given its bytes at the first.
+// estimate adds what a group would take at each level, given its bytes at the first.
 func estimate(o *offer, g *group.Group, size uint64) {
 	var weights [treeLevels]float64
 	var kept [treeLevels]uint64 // the spans of one tree of each shape
 	g.Census(func(shape, trees uint32, failed bool) {
 		spans := g.Shapes[shape].Size
-		for rung := range treeLevels {
-			if rung.keeps(trees, failed) {
-				weights[rung] += float64(spans) * math.Sqrt(float64(trees))
-				kept[rung] += uint64(spans)
+		for level := range treeLevels {
+			if level.keeps(trees, failed) {
+				weights[level] += float64(spans) * math.Sqrt(float64(trees))
+				kept[level] += uint64(spans)
 			} else {
-				o.flattened[rung] += uint64(spans) * uint64(trees)
+				o.flattened[level] += uint64(spans) * uint64(trees)
 			}
 		}
 	})
-	for rung, spans := range kept {
-		o.paths[rung] += min(spans, uint64(len(g.Paths)))
+	for level, spans := range kept {
+		o.paths[level] += min(spans, uint64(len(g.Paths)))
 	}
 	// Cells grow with about the square root of their spans.
 	unbanded := float64(size) * (0.3 + 0.7/math.Sqrt(float64(len(g.Blocks))))
 	o.trees[treesBanded] += size
-	for rung := treesWhole; rung < treeLevels; rung++ {
-		o.trees[rung] += uint64(unbanded * math.Pow(weights[rung]/weights[treesBanded], 0.7))
+	for level := treesWhole; level < treeLevels; level++ {
+		o.trees[level] += uint64(unbanded * math.Pow(weights[level]/weights[treesBanded], 0.7))
 	}
 }
 
 // coarsenTrees counts the forest as planned. While the range takes well over what
-// it offered, each coarsened service that is over its own offer goes a rung further.
+// it offered, each coarsened service that is over its own offer goes a level further. None gives up shapes before precision.
 func (m *Merger) coarsenTrees(p *plan) *trees {
 	extra := map[uint64]treeLevel{}
 	for {
@@ -425,11 +427,11 @@ func (m *Merger) coarsenTrees(p *plan) *trees {
 		var offered, taken uint64
 		var over []uint64
 		for service, cost := range t.services {
-			rung := p.of(service).trees()
-			allowed := offerOf(m.offers, service).trees[rung]
+			level := p.of(service).trees()
+			allowed := offerOf(m.offers, service).trees[level]
 			offered += allowed
 			taken += cost.bytes
-			if rung > treesBanded && cost.bytes > allowed+allowed/4 {
+			if step := p.of(service); (ladder[step.step].declared || step.least > treesBanded) && cost.bytes > allowed+allowed/4 {
 				over = append(over, service)
 			}
 		}
@@ -442,9 +444,13 @@ func (m *Merger) coarsenTrees(p *plan) *trees {
 	}
 }
 
-// encode returns what assembler.readTrees reads.
-func (c *counter) encode() []byte {
-	b := binary.AppendUvarint(c.flat.Append(c.links.Append(nil)), uint64(len(c.spans)))
+// encode returns a body whose report is what assembler.readTrees reads.
+func (c *counter) encode() (body Body) {
+	body.Parts[TreesPart] = bytes.Clone(c.blocks)
+	b := binary.AppendUvarint(append(binary.AppendUvarint(nil, uint64(c.nChunks)), c.chunks...), uint64(len(c.blocks)))
+	b = c.spanIndex.finish(b, &body)
+	b = stitch.AppendUnplaced(b, slices.SortedFunc(maps.Keys(c.unplaced), stitch.Unplaced.Compare))
+	b = binary.AppendUvarint(c.flat.Append(c.links.Append(b)), uint64(len(c.spans)))
 	for window, spans := range c.spans {
 		b = binary.AppendUvarint(binary.AppendVarint(b, window), spans)
 	}
@@ -452,5 +458,6 @@ func (c *counter) encode() []byte {
 	for service, cost := range c.trees.services {
 		b = append(binary.LittleEndian.AppendUint64(b, service), cost.gaveUp)
 	}
-	return bytes.Join(slices.Concat([][]byte{binary.AppendUvarint(nil, uint64(c.nChunks)), c.chunks}, c.withheld.parts(), [][]byte{b}), nil)
+	body.Report = b
+	return body
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
@@ -17,7 +18,7 @@ import (
 )
 
 // Without returns a file with placeholders for the values of some keys, wherever it has them: as attributes, in rows, and as
-// profiles' versions and operations. It loses its traits too, which are hashes of values, and is flagged for that. Rows, pieces and all counts stay as they are.
+// profiles' versions and operations. It loses its shared values too, which are hashes of values, and is flagged for that. Rows, pieces and all counts stay as they are.
 // The result is nil if the file has no such value.
 func Without(file []byte, keys []string) ([]byte, error) {
 	m, err := Open(file)
@@ -43,19 +44,19 @@ type scrubber struct {
 // find takes the values out of rows and profiles, and notes whether the model has any.
 func (s *scrubber) find() error {
 	s.profiles = map[*Service]stacks.Block{}
-	var shelf *openServiceRange
+	var serviceRange *openServiceRange
 	var inWords bool
 	for service, err := range s.services("") {
-		if err == nil && service.serviceRange != shelf {
+		if err == nil && service.serviceRange != serviceRange {
 			var words *values.Words
 			if words, err = service.words(); err == nil {
-				shelf, inWords = service.serviceRange, words.Has(s.keys)
+				serviceRange, inWords = service.serviceRange, words.Has(s.keys)
 			}
 		}
 		var had []string // the keys that it has had
 		if err == nil && inWords {
 			var table values.Reader
-			if table, err = service.decodeValues(); err == nil {
+			if table, err = service.decodeValues(new(atomic.Int64)); err == nil {
 				s.found, had = true, slices.DeleteFunc(table.Keys(), func(key string) bool { return !slices.Contains(s.keys, key) })
 			}
 		}
@@ -120,21 +121,25 @@ func (s *scrubber) file() ([]byte, error) {
 		}
 	}
 	var sizes [2]int // of attributes and of stacks
+	var chunks, shelves []byte
 	for r := 0; r < Ranges && err == nil; r++ {
-		l.shelfRows[r] = s.shelves[r].rows
-		l.shelves[r], err = s.scrubServiceRange(r, &sizes)
+		var sh serviceRange
+		if sh, err = s.scrubServiceRange(r, &sizes); s.old {
+			shelves = append(shelves, sh.directory...)
+		}
+		l.shelves[r], shelves = serviceRangeHead{sh.directory, s.shelves[r].rows, int64(len(sh.blobs))}, append(shelves, sh.blobs...)
 	}
 	if err == nil {
-		l.chunks, err = s.chunksWithoutTraits(summary)
+		l.chunks, chunks, err = s.chunksWithoutShared(summary)
 	}
-	l.head = codec.AppendBytes(binary.AppendUvarint(nil, window), entropy.Block(summary.write))
-	if l.head = binary.AppendUvarint(binary.AppendUvarint(l.head, uint64(sizes[ofAttrs])), uint64(sizes[ofStacks])); s.traited {
-		l.head = s.stretches.append(l.head)
+	l.index = codec.AppendBytes(binary.AppendUvarint(nil, window), entropy.Block(summary.write))
+	if l.index = binary.AppendUvarint(binary.AppendUvarint(l.index, uint64(sizes[ofAttrs])), uint64(sizes[ofStacks])); s.since4 {
+		l.index = s.stretches.append(l.index)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("drop keys from a model: %w", err)
 	}
-	return l.file(), nil
+	return slices.Concat(l.head(), chunks, shelves), nil
 }
 
 func (s *scrubber) scrubServiceRange(r int, sizes *[2]int) (sh serviceRange, _ error) {
@@ -157,7 +162,7 @@ func (s *scrubber) scrubServiceRange(r int, sizes *[2]int) (sh serviceRange, _ e
 	return sh, nil
 }
 
-// scrubValues returns the values of a shelf's services. Nothing writes the blocks of version 2, but they only number its words.
+// scrubValues returns the values of a service range's services. Nothing writes the blocks of version 2, but they only number its words.
 func (s *scrubber) scrubValues(services []*Service) (attrs values.Encoded, _ error) {
 	if s.old {
 		words, err := services[0].words()
@@ -172,7 +177,7 @@ func (s *scrubber) scrubValues(services []*Service) (attrs values.Encoded, _ err
 	}
 	var counted []*values.Counted
 	for _, service := range services {
-		table, err := service.decodeValues()
+		table, err := service.decodeValues(new(atomic.Int64))
 		if err != nil {
 			return attrs, err
 		}
@@ -181,8 +186,8 @@ func (s *scrubber) scrubValues(services []*Service) (attrs values.Encoded, _ err
 	return values.Encode(counted), nil
 }
 
-// chunksWithoutTraits also flags the services that start the trees which had any.
-func (s *scrubber) chunksWithoutTraits(summary *digest) (all []chunkBody, _ error) {
+// chunksWithoutShared also flags the services that start the trees which had any.
+func (s *scrubber) chunksWithoutShared(summary *digest) (all []chunkHead, blocks []byte, _ error) {
 	type entry struct {
 		row    uint32
 		window int64
@@ -192,26 +197,25 @@ func (s *scrubber) chunksWithoutTraits(summary *digest) (all []chunkBody, _ erro
 	w := entropy.NewWriter()
 	coder := s.withWindow(group.NewEncoder(w))
 	for i := 0; i < len(s.chunks) && err == nil; i++ {
-		body := chunkBody{groups: s.chunks[i].groups}
-		if body.block, err = s.load(s.chunks[i].blob); s.traited && err == nil {
+		var block []byte
+		if block, err = s.load(s.chunks[i].blob); s.since4 && err == nil {
 			coder.Reset()
-			err = u.decode(s.chunks[i], body.block, func(g *unpacked) {
-				if g.Changes != nil && (len(g.Paths) > 1 || g.Fragment || len(g.Links.Anchors) > 0) {
+			err = u.decode(s.chunks[i], block, func(g *unpacked) {
+				if g.Shared != nil && (len(g.Paths) > 1 || g.Fragment || len(g.Links.Anchors) > 0) {
 					entries = append(entries, entry{g.Paths[0].Row, g.Window})
 				}
-				g.Changes = nil
 				coder.Encode(g.Group.Group)
-				_ = coder.Traits() // only reading fails
+				coder.EncodeShared() // a decoded group has no Changes, which versions 4 and 5 say alike
 			})
-			body.block = w.Finish(nil)
+			block = w.Finish(nil)
 		}
-		all = append(all, body)
+		all = append(all, chunkHead{s.chunks[i].groups, put(nil, &blocks, block)})
 	}
 	for i := 0; i < len(entries) && err == nil; i++ {
 		var service *Service
 		if _, service, err = s.Row(entries[i].row); err == nil {
-			summary.lose(service.Name, GaveUpTraits, entries[i].window)
+			summary.lose(service.Name, GaveUpShared, entries[i].window)
 		}
 	}
-	return all, err
+	return all, blocks, err
 }
