@@ -1,7 +1,7 @@
 package regen
 
 // A clipped query wants its part of each trace that has a match anywhere. The match may be in another
-// piece, of any window or region. So the query follows the links of every cut piece in its range.
+// piece, of any window or region. So the query follows the links of every split piece in its range.
 
 // filtered reports whether a query asks more of a span than its time and region.
 func (q *Query) filtered() bool {

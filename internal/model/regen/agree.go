@@ -7,8 +7,8 @@ import (
 	"tracefold/internal/model/values"
 )
 
-// mostAgreed is the most spans of a model without traits whose values are dealt all at once, so that the spans of a trace agree
-// on them. The first trace that is asked of it waits for that. In a larger one, only like spans of one block trade cards.
+// mostAgreed is the most spans of a model without shared values whose values are assigned all at once, so that the spans of a trace agree
+// on them. The first trace that is asked of it waits for that. In a larger one, only like spans of one block swap tuples.
 const mostAgreed = 1 << 16
 
 // agreement has the tuples of each value set of such a model, by its block's first piece and its path.

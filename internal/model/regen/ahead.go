@@ -8,8 +8,8 @@ import (
 	"tracefold/internal/base/background"
 )
 
-// Dealing a block and its values is three quarters of regeneration, and needs no other block.
-// So a search for all traces has other cores deal the blocks that come next.
+// Assigning a block and its values is three quarters of regeneration, and needs no other block.
+// So a search for all traces has other cores assign the blocks that come next.
 
 // aheadSpans and aheadBlocks bound what waits, assigned or not.
 const aheadSpans, aheadBlocks = 1 << 19, 256
@@ -102,15 +102,15 @@ func work(jobs <-chan *job) {
 func (j *job) run(d *assigner, view *groupView) {
 	defer close(j.done)
 	defer func() {
-		if recover() != nil { // the search will deal the block itself, and fail where that can be handled
+		if recover() != nil { // the search will assign the block itself, and fail where that can be handled
 			*d, *view = assigner{}, groupView{}
 		}
 	}()
 	out := view.assign(d, j.block)
 	if j.values && !slices.ContainsFunc(view.ops, func(op *opView) bool { return op.table() == nil }) {
 		out.findRecipients()
-		for hand := range out.valueSets {
-			out.assignValueSet(int32(hand))
+		for poolRange := range out.valueSets {
+			out.assignValueSet(int32(poolRange))
 		}
 	}
 	j.assigned = out

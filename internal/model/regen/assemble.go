@@ -2,7 +2,7 @@ package regen
 
 import (
 	"math"
-	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/legacy/attrs"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -95,11 +95,15 @@ func (e *engine) addPiece(j joint, parent int32) bool {
 	g, spans := d.group, d.spans[top:top+d.spans[top].size]
 	base, seed := int32(len(e.facts)), p.seed()
 	if parent >= 0 {
-		a := attachment{top: base, parent: parent, base: j.base, group: g, above: j.group, lag: j.lag, mistimed: j.mistimed}
+		a := attachment{top: base, parent: parent, base: j.base, lag: j.lag, mistimed: j.mistimed}
 		a.ended, _ = e.ended(p)
-		a.late = !j.fostered && e.endedAfterTop(p)
 		if j.key != 0 && !j.fostered { // a claim may get another piece than the real one
 			a.afterTop, a.measured = e.between(j.parent, p)
+			if near, timed := e.ended(j.parent); !a.measured && timed && j.topEnd != 0 {
+				end, exact := e.exactEnd(p) // the parent's own place is a guess, so this only decides the side of its top's end
+				after := end - j.topEnd.Near(near.from)
+				a.late, a.early = exact && after > stitch.TopStep, exact && after < -stitch.TopStep
+			}
 		}
 		e.attached = append(e.attached, a)
 	}

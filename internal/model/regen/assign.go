@@ -26,80 +26,90 @@ type assignedSpan struct {
 	path, size       int32
 }
 
-// node is a span while it is being dealt. Its first child follows it, and its next sibling is size further on.
+// node is a span while it is being assigned. Its first child follows it, and its next sibling is size further on. It fills one cache line.
 type node struct {
-	card
+	draw
 	load
 	path, size int32
 	shape      uint32
 	up         int32 // how far back its parent is
+	aim        int32 // in dealer.aims
 	link       link
 	follows    bool // it is a leaf that is tied to a sibling with children
+	far        bool // its parent need not hold its tail
 	queued     bool // for repair
 }
 
-// card is what a cell deals to one span.
-type card struct {
+// draw is what a cell assigns to one span.
+type draw struct {
 	lo     float32 // the least duration of its bucket
 	hi     float32 // just under the greatest, so that a child of the next bucket never seems to fit
 	need   float32 // lo, or up to hi if its children take longer
-	at     int32   // the card's place in the deck
+	at     int32   // the draw's place in the pool
 	bucket uint16
 	place  tree.Place
-	detail uint8 // see group.Stand. Without stands, it is the octave's Covered
+	detail uint8 // the octave's Covered
 }
 
-// load is what follows from a span's card and its children; see refresh.
+// load is what follows from a span's draw and its children; see refresh.
 type load struct {
-	wait    float32 // the least time for which it must wait for its children
-	overrun float32 // by which that is more than hi
-	idle    float32 // by which it is less than lo, if its cell keeps that
-	tail    float32 // see setTail
-	far     bool    // its parent need not hold its tail
+	wait      float32 // the least time for which it must wait for its children
+	overrun   float32 // by which that is more than hi
+	penalties float32 // that the overrun costs
+	idle      float32 // by which it is less than lo, if its cell keeps that
+	tail      float32 // see setTail
 }
 
-// swap trades the cards of two spans of one shape, whose subtrees will follow.
-func (n *node) swap(other *node) {
-	n.card, other.card, n.load, other.load = other.card, n.card, other.load, n.load
+// swap swaps the draws of two spans of one shape, whose subtrees will follow.
+func (d *assigner) swap(n, other *node) {
+	d.exchangeDraws(n, other)
+	n.load, other.load, n.far, other.far = other.load, n.load, other.far, n.far
 }
 
-// assigner deals blocks, and reuses its memory from one to the next.
+func (d *assigner) exchangeDraws(n, other *node) {
+	if n.draw, other.draw = other.draw, n.draw; d.poolRanges[n.path].aimed && d.aims[n.aim].swapsWith(&d.aims[other.aim]) {
+		n.aim, other.aim = other.aim, n.aim
+	}
+}
+
+// assigner assigns blocks, and reuses its memory from one to the next.
 type assigner struct {
 	random
 	salt       uint64
 	g          *group.Group
-	grades     []uint16      // by node, or nil
-	stands     []group.Stand // likewise
-	tails      bool          // some of its spans may have one
+	aims       []aim       // one for each node, or none
+	waits      []tree.Wait // by node: its own, or 0
 	nodes      []node
-	pool       []int32     // cell by cell, and by duration within a cell: the span that holds each card
-	draws      []float32   // by place in the deck: card.lo
+	pool       []int32     // cell by cell, and by duration within a cell: the span that holds each draw
+	draws      []float32   // by place in the pool: card.lo
 	poolRanges []poolRange // by path
 	tops       []int32     // where each tree starts in nodes
 
-	keys, spare   []uint64
-	queue         []int32
-	work          int // children visited
-	least         []int64
-	gaps          []float64
-	shifted       []shifted
-	endings       []ending
-	tiers         []tier
-	tierAt        []int32 // by place in the deck
-	former        []formerSpan
-	stale         []bool
-	turns, ranked []turn
-	timed         group.Layout
+	numbered    []int32 // the tops in the order of their aims
+	lines       []line
+	keys, spare []uint64
+	queue       []int32
+	work        int // children visited
+	gaps        []float64
+	shifted     []shifted
+	endings     []ending
+	tiers       []tier
+	tierAt      []int32 // by place in the pool
+	former      []formerSpan
+	stale       []bool
+	turns       []turn
+	timed       group.Layout
 	mender
 }
 
-// poolRange is a cell's part of the deck.
+// poolRange is a cell's part of the pool.
 type poolRange struct {
 	from, to int32
 	longest  float32
-	least    uint16   // bucket
 	owed     [2]uint8 // see joins
 	follows  bool     // some of its spans do
+	tails    bool     // some may have one
+	aimed    bool     // likewise
 	mixed    bool     // chance decided some of its links
 	// If its spans are parallel: their usual idle share, and by how much their idle time is above that.
 	parallel    bool
@@ -110,25 +120,24 @@ type poolRange struct {
 // used exactly once, and children fit their parents as well as it can find.
 // slow is the group's slowBuckets, or nil if it does not matter which spans end after their top.
 func (d *assigner) assign(g *group.Group, b *group.Block, slow []uint16, seed uint64) *assigned {
+	return d.assignAimed(g, b, slow, nil, seed)
+}
+
+// assignAimed is deal with an aim for each site, unless aims is nil.
+func (d *assigner) assignAimed(g *group.Group, b *group.Block, slow []uint16, aims []aim, seed uint64) *assigned {
 	if b.Times != nil {
 		return d.layOut(g, b)
 	}
 	d.g, d.random, d.salt = g, random(stitch.Mix(seed)), seed
-	d.tails = slices.ContainsFunc(g.UsualStarts, func(h group.UsualStart) bool { return h.Awaited != tree.Alone })
-	d.grades, d.stands = b.CoarseDurations, b.Stands
+	d.aims = d.aims[:0]
 	d.expand(b)
-	for i := len(b.Cells) - 1; i >= 0; i-- {
-		if c := &b.Cells[i]; !d.tiedLeaf(c.Path) {
-			d.eachChild(b.Cells[i:], d.tiedLeaf, d.assignCell)
-			d.assignCell(c)
-			if p := &g.Paths[c.Path]; p.First < p.End {
-				d.weigh(c)
-			}
-		}
+	if d.assignCells(b); aims != nil {
+		d.takeAims(b, aims)
+		d.assignCells(b)
 	}
 	d.repair()
 	for i := range b.Cells {
-		if c := &b.Cells[i]; d.poolRanges[c.Path].follows { // its leaders may have other cards now
+		if c := &b.Cells[i]; d.poolRanges[c.Path].follows { // its leaders may have other draws now
 			d.assignCell(c)
 		}
 	}
@@ -143,20 +152,38 @@ func (d *assigner) assign(g *group.Group, b *group.Block, slow []uint16, seed ui
 		d.assignWaits(&b.Cells[i], out.spans)
 	}
 	if slow != nil {
-		d.grades = nil // a gate depends on these trades, so they may leave any
+		for i, a := range d.aims { // a gate depends on the next swaps, so they keep only as much of an aim as a p99 needs
+			d.aims[i].from, d.aims[i].to = a.least, a.end
+		}
 		d.meetPast(b, slow, out.spans)
 	}
-	if b.CoarseDurations != nil && b.Ends != nil { // each tree has its own duration already, and its time must stay with its traits
-		return out
-	}
-	rest := out.tops
-	for _, run := range b.Roots {
-		slices.SortFunc(rest[:run.Count], func(x, y int32) int {
-			return cmp.Compare(out.spans[x].duration, out.spans[y].duration)
-		})
-		rest = rest[run.Count:]
+	if aims != nil && b.CoarseDurations == nil {
+		copy(out.tops, d.numbered)
+	} else {
+		sortRuns(b, out.tops, func(top int32) int64 { return out.spans[top].duration })
 	}
 	return out
+}
+
+// sortRuns puts the tops of each of a block's runs in order of duration.
+func sortRuns[T cmp.Ordered](b *group.Block, tops []int32, duration func(top int32) T) {
+	for _, run := range b.Roots {
+		slices.SortFunc(tops[:run.Count], func(x, y int32) int { return cmp.Compare(duration(x), duration(y)) })
+		tops = tops[run.Count:]
+	}
+}
+
+// assignCells assigns all of a block's cells, from the leaves up.
+func (d *assigner) assignCells(b *group.Block) {
+	for i := len(b.Cells) - 1; i >= 0; i-- {
+		if c := &b.Cells[i]; !d.tiedLeaf(c.Path) {
+			d.eachChild(b.Cells[i:], d.tiedLeaf, d.assignCell)
+			d.assignCell(c)
+			if p := &d.g.Paths[c.Path]; p.First < p.End {
+				d.weigh(c)
+			}
+		}
+	}
 }
 
 // expand makes a node for each span, and draws the stages.
@@ -171,9 +198,14 @@ func (d *assigner) expand(b *group.Block) {
 	at := int32(0)
 	for _, c := range b.Cells {
 		_, hi := d.g.Grid(c.Path).Bounds(c.Bins[len(c.Bins)-1].Bucket)
-		d.poolRanges[c.Path] = poolRange{from: at, to: at, longest: float32(hi), least: c.Bins[0].Bucket,
+		d.poolRanges[c.Path] = poolRange{from: at, to: at, longest: float32(hi),
 			owed: [2]uint8{uint8(d.next()), uint8(d.next())}}
 		at += int32(c.Count)
+	}
+	for _, c := range slices.Backward(b.Cells[1:]) {
+		if d.poolRanges[c.Path].tails || d.g.UsualStarts[c.Path].Awaited != tree.Alone {
+			d.poolRanges[d.g.Paths[c.Path].Parent].tails = true
+		}
 	}
 	for i := range int32(len(d.nodes)) {
 		h := &d.poolRanges[d.nodes[i].path]
@@ -183,6 +215,12 @@ func (d *assigner) expand(b *group.Block) {
 		for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
 			n := &d.nodes[c]
 			n.up, n.link, previous = c-i, d.link(n.path, previous, c+n.size == end || d.nodes[c+n.size].path != n.path), n
+		}
+	}
+	d.waits = reuse.Zeroed(d.waits, len(d.nodes))
+	for i := range b.Cells { // the pool is still in the order of the trees
+		for at, wait := range b.Cells[i].OwnWaits {
+			d.waits[d.pool[int(d.poolRanges[b.Cells[i].Path].from)+at]] = wait
 		}
 	}
 }
@@ -253,12 +291,14 @@ func (d *assigner) assignCell(c *group.Cell) {
 	}
 }
 
-// assignDraws deals a cell's durations. The longer a span's children take, the longer its card.
+// assignDraws assigns a cell's durations. The longer a span's children take, the longer its draw.
 func (d *assigner) assignDraws(c *group.Cell) {
 	h, leaf := &d.poolRanges[c.Path], d.g.Paths[c.Path].First == d.g.Paths[c.Path].End
 	holders := d.pool[h.from:h.to]
 	if leaf && d.g.UsualStarts[c.Path].Tie == 0 {
-		shuffle(&d.random, holders)
+		if len(d.aims) == 0 { // or else they were shuffled in the first assign
+			shuffle(&d.random, holders)
+		}
 	} else if d.keys = d.keys[:0]; len(holders) > 1 {
 		for _, i := range holders {
 			var proposal float32
@@ -273,8 +313,8 @@ func (d *assigner) assignDraws(c *group.Cell) {
 			holders[at] = int32(key)
 		}
 	}
-	if d.grades != nil && len(holders) > 1 {
-		d.sortByGrade(holders)
+	if h.aimed && len(holders) > 1 {
+		d.meetAims(c, holders)
 	}
 	at := h.from
 	for _, bin := range c.Bins {
@@ -282,20 +322,8 @@ func (d *assigner) assignDraws(c *group.Cell) {
 		for end := at + int32(bin.Count); at < end; at++ {
 			i := d.pool[at]
 			d.draws[at] = float32(lo)
-			d.nodes[i].card = card{lo: float32(lo), hi: float32(hi) * 0.99999, need: float32(lo), at: at, bucket: bin.Bucket}
+			d.nodes[i].draw = draw{lo: float32(lo), hi: float32(hi) * 0.99999, need: float32(lo), at: at, bucket: bin.Bucket}
 		}
-	}
-}
-
-// sortByGrade keeps the order within each grade.
-func (d *assigner) sortByGrade(holders []int32) {
-	d.keys = d.keys[:0]
-	for at, i := range holders {
-		d.keys = append(d.keys, uint64(d.grades[i])<<48|uint64(at)<<24|uint64(i))
-	}
-	slices.Sort(d.keys)
-	for at, key := range d.keys {
-		holders[at] = int32(key % (1 << 24))
 	}
 }
 
@@ -316,7 +344,7 @@ func (d *assigner) leader(i int32) float32 {
 // proposal is how long a span's children take, leaving out those that it cannot have waited for.
 // But an only child that covers all of it counts, however long: the span timed out on it.
 func (d *assigner) proposal(i int32, longest float32) (extent float32) {
-	if n := d.nodes[i:]; n[0].size > 1 && n[0].size == n[1].size+1 && n[1].lo > longest && n[1].detail >= group.Whole-1 && (d.stands == nil || n[1].place < tree.Before) {
+	if n := d.nodes[i:]; n[0].size > 1 && n[0].size == n[1].size+1 && n[1].lo > longest && n[1].detail >= group.Whole-1 {
 		return n[1].lo
 	}
 	s := schedule[float32]{stagger: 1}

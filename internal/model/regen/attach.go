@@ -5,24 +5,20 @@ import (
 	"slices"
 
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
-	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
 
 // attachment is a fragment in the trace at hand.
 type attachment struct {
-	top, parent  int32
-	base         int32      // the top of its parent's piece
-	group, above *groupView // its own, and its parent's
-	lag          stitch.Lag
-	ended        period // when it did, if that is known
-	mistimed     bool   // see joint
-	afterTop     int64  // by how much it ended after the span at base, if that was measured
-	late         bool   // it is known to have ended after that span
-	measured     bool
+	top, parent int32
+	base        int32 // the top of its parent's piece
+	lag         stitch.Lag
+	ended       period // when it did, if that is known
+	mistimed    bool   // see joint
+	afterTop    int64  // by how much it ended after the span at base, if that was measured
+	late, early bool   // it is known to have ended after that span, or before it
+	measured    bool
 }
 
 // attachAll gives each fragment an offset under its parent, which the models know only to a stitch.Tick.
@@ -119,8 +115,6 @@ func (e *engine) closeUp(parent int32, keep int64, scale float64, idle int64) {
 }
 
 // displace starts a consumer its wait after its producer, and a call where its stamps say, if that is outside its parent.
-// Any other call within a region is outside its parent as often as like calls in the two groups are,
-// but only slightly, since a guess should not cut it off the critical path.
 func (e *engine) displace(a attachment) {
 	p, s := &e.trace.Spans[a.parent], &e.trace.Spans[a.top]
 	guess := e.facts[a.top].from - e.facts[a.parent].from
@@ -135,6 +129,15 @@ func (e *engine) displace(a attachment) {
 		e.moveTo(a.top, p.Duration()+lag)
 		return
 	}
+	if a.lag.Exact && s.Op.Kind == span.KindServer {
+		offset := p.Duration() + lag - s.Duration()
+		if !e.timed(a.parent) && -lag < p.Duration() { // it may stick out only because its parent was assigned too short a duration
+			offset = max(offset, min(p.Duration()-s.Duration(), 0))
+		}
+		e.moveTo(a.top, offset)
+		e.facts[a.top].measured = true
+		return
+	}
 	if known && remote(s, p) {
 		if offset, ok := byStamps(lag, a.lag.Old, s, p); ok {
 			e.moveTo(a.top, offset)
@@ -144,16 +147,6 @@ func (e *engine) displace(a attachment) {
 	if slack := p.Duration() - s.Duration(); known && !a.lag.Old && s.Op.Kind != span.KindConsumer && slack > stitch.Tick {
 		byStamp := min(max(s.Start, slack+lag-stitch.Tick), slack+lag+stitch.Tick) // a long parent has many places for it
 		e.moveTo(a.top, min(max(byStamp, 0), slack))
-	}
-	if p.Region != s.Region || p.Op.ServiceHash == s.Op.ServiceHash {
-		return
-	}
-	octave, r := hist.GridOf(0, a.group.Old).Of(s.Duration()), random(s.ID)
-	if like := cmp.Or(a.above.callsNear(octave), a.group.callsNear(octave)); like != nil {
-		slight := [tree.Places]tree.Place{tree.Inside, tree.Early, tree.Late, tree.Early, tree.Late, tree.Early, tree.Late}
-		if place := slight[r.place(like)]; place != tree.Inside {
-			e.moveTo(a.top, r.outside(stray{place: place}, s.Start, s.Duration(), p.Duration(), 0))
-		}
 	}
 }
 
@@ -187,14 +180,16 @@ func (e *engine) cancelSkews() {
 	for i := int32(1); int(i) < len(spans); i++ {
 		s, p := &spans[i], e.facts[i].parent
 		drift := e.drifts[p]
-		if f := &e.facts[i]; f.measured && f.assigned.group.Blocks[f.assigned.block].Times != nil {
+		// An assigned tree knows its own skews only to an octave, so a distance from one of its skewed spans is no surer.
+		sure := e.facts[i].measured && (drift == 0 || e.timed(p))
+		if sure && e.timed(i) {
 			drift = 0 // it is where it was, and so is all of its piece
 		} else if adrift(s, &spans[p]) && remote(s, &spans[p]) {
 			own := s.Start - (spans[p].Duration()-s.Duration())/2
 			// A span that has kept its start only takes up the error of the stamps above it.
 			free := !e.keptStart(i) || max(own+drift, -own-drift) < 3*stitch.Tick
-			slight := max(own, -own) < min(stitch.Tick, max(drift, -drift)/256) // no guess is that far off
-			if i >= e.facts[0].size && free && !slight && !f.measured && drift != 0 && own < 0 != (drift < 0) && max(own, -own, drift, -drift) > stitch.Tick {
+			free = free && !e.onlySlightlyOff(i, own)
+			if i >= e.facts[0].size && free && !sure && drift != 0 && own < 0 != (drift < 0) && max(own, -own, drift, -drift) > stitch.Tick {
 				e.moveTo(i, s.Start-own-drift)
 				own = -drift
 			}
@@ -204,71 +199,21 @@ func (e *engine) cancelSkews() {
 	}
 }
 
+// onlySlightlyOff reports whether a span that lies so far from its parent's middle cannot have had a far skew.
+// Since version 5, a tree that has one is timed, so a short distance within an assigned piece is no average of near and far ones.
+func (e *engine) onlySlightlyOff(i int32, distance int64) bool {
+	f := &e.facts[i]
+	return f.assigned != nil && f.assigned.spans[f.place].path > 0 && !e.timed(i) && f.op.source.Model.HasTimelines() && max(distance, -distance) < stitch.Tick
+}
+
 // keptStart reports whether a span's place in its parent is the real one, as both are in one timed tree.
 func (e *engine) keptStart(i int32) bool {
 	f := &e.facts[i]
-	return f.assigned != nil && f.assigned.spans[f.place].path > 0 && f.assigned.group.Blocks[f.assigned.block].Times != nil
+	return e.timed(i) && f.assigned.spans[f.place].path > 0
 }
 
-// callsNear returns where the group's calls between services lie, in the octave nearest to one. It is nil if there are none.
-func (g *groupView) callsNear(octave uint16) *[tree.Places]uint32 {
-	if g.calls == nil {
-		g.calls = map[uint16]*[tree.Places]uint32{}
-		for _, b := range g.Blocks {
-			if b.Times != nil {
-				g.addTimedCalls(&b)
-				continue
-			}
-			for i := range b.Cells {
-				if c := &b.Cells[i]; g.isCall(c.Path) {
-					g.addCalls(c)
-				}
-			}
-		}
-	}
-	for away := range uint16(4) {
-		if o := cmp.Or(g.calls[octave+away], g.calls[octave-away]); o != nil {
-			return o
-		}
-	}
-	return nil
-}
-
-// isCall reports whether a path's spans are called from another service.
-func (g *groupView) isCall(path int32) bool {
-	p := g.Paths[path].Parent
-	return p >= 0 && g.ops[p].service != g.ops[path].service && g.ops[path].Kind != span.KindConsumer
-}
-
-func (g *groupView) addTimedCalls(b *group.Block) {
-	var l group.Layout
-	l.Set(g.Group, b)
-	for i, site := range l.Sites {
-		if !g.isCall(site.Path) {
-			continue
-		}
-		octave, room := b.Times[i].Bucket>>g.UsualStarts[site.Path].Scale, l.Durations[i-int(site.Up)]
-		if g.calls[octave] == nil {
-			g.calls[octave] = new([tree.Places]uint32)
-		}
-		g.calls[octave][tree.PlaceOf(room-l.Ends[i]-l.Durations[i], l.Durations[i], room)]++
-	}
-}
-
-func (g *groupView) addCalls(c *group.Cell) {
-	scale, at := g.UsualStarts[c.Path].Scale, -1
-	for i, bin := range c.Bins {
-		octave := bin.Bucket >> scale
-		if g.calls[octave] == nil {
-			g.calls[octave] = new([tree.Places]uint32)
-		}
-		if sum := g.calls[octave]; c.Octaves == nil {
-			sum[tree.Inside] += bin.Count
-		} else if i == 0 || c.Bins[i-1].Bucket>>scale != octave {
-			at++
-			for place, n := range c.Octaves[at].Places {
-				sum[place] += n
-			}
-		}
-	}
+// timed reports whether a span is in a timed tree.
+func (e *engine) timed(i int32) bool {
+	f := &e.facts[i]
+	return f.assigned != nil && f.assigned.group.Blocks[f.assigned.block].Times != nil
 }

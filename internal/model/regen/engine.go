@@ -8,10 +8,9 @@ import (
 
 	"tracefold/internal/base/lru"
 	"tracefold/internal/model"
-	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/legacy/attrs"
 	"tracefold/internal/model/stitch"
-	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
@@ -34,7 +33,7 @@ type engine struct {
 	groups [2]*lru.Cache[groupKey, *groupView]
 	blocks [2]*lru.Cache[blockKey, *assigned]
 	last   *groupView
-	spans  int // dealt so far
+	spans  int // assigned so far
 
 	anchorsOf *lru.Cache[anchorsKey, []sourceEnd]
 	claims    map[entryKey]*resolved
@@ -80,6 +79,7 @@ type opView struct {
 	number            int32 // within the service
 	coarsened, folded bool
 	values            atomic.Pointer[values.Table] // see table
+	sound             [4]uint64                    // some values of span.Span.RowKey that are known to give the row
 }
 
 type groupKey struct {
@@ -99,13 +99,13 @@ type groupView struct {
 	links     stitch.Links // in order of piece
 	first     []uint32     // the number of each block's first piece, and of the piece after the last
 	ops       []*opView
+	services  []uint64 // by path
 	windows   []int64
 	slow      []uint16 // see slowBuckets
 	claims    *resolved
 	places    [][]model.Place
-	cursors   []cursor                        // by path
-	valueSets []int32                         // by path; scratch for findRecipients
-	calls     map[uint16]*[tree.Places]uint32 // see callsNear
+	cursors   []cursor // by path
+	valueSets []int32  // by path; scratch for findRecipients
 }
 
 // The spans and bins that the caches hold, for whole trees and for fragments.
@@ -177,7 +177,8 @@ func (e *engine) group(s *source, g int) *groupView {
 			weight += 4 * len(block.Cells)
 		}
 		for _, p := range v.Paths {
-			v.ops = append(v.ops, s.op(p.Row))
+			op := s.op(p.Row)
+			v.ops, v.services = append(v.ops, op), append(v.services, uint64(op.service.FirstRow))
 		}
 		v.addRootTwins()
 		groups.Add(v.groupKey, v, weight)
@@ -219,7 +220,7 @@ func (g *groupView) prepare() {
 }
 
 func (g *groupView) assign(with *assigner, block int) *assigned {
-	d := with.assign(g.Group, &g.Blocks[block], g.slow, g.source.seed+uint64(g.first[block]))
+	d := with.assignAimed(g.Group, &g.Blocks[block], g.slow, g.aims(block), g.source.seed+uint64(g.first[block]))
 	d.group, d.block = g, block
 	return d
 }

@@ -43,7 +43,7 @@ func outline(all []*regen.Trace) string {
 // arrive fits each batch of one trace in a window's model of its own, and regenerates them all.
 func arrive(t *testing.T, batches ...[]span.Span) []*regen.Trace {
 	var sources []regen.Source
-	f := model.NewFitter(model.Config{})
+	f := model.NewFitter(model.Config{CrossRegion: true})
 	for _, spans := range batches {
 		f.AddTrace(span.TraceID{1}, spans)
 		next := f.Next()
@@ -97,16 +97,15 @@ func TestTreesCutByALostShardAreJoinedOrFlagged(t *testing.T) {
 		"a late server": {[]span.Span{a, client}, []span.Span{server}, [][]span.Span{{a, client, server}},
 			">a a>client client>server | >a a>client client>server", false},
 		"a late server that is a database": {[]span.Span{a, query}, []span.Span{server}, [][]span.Span{{a, query, server}},
-			">a a>client | >a a>client client>server | ?>server", true},
-		"a late server with no client":   {[]span.Span{a}, []span.Span{direct}, [][]span.Span{{a, direct}}, ">a | >a a>server | ?>server", true},
-		"and such servers are all late":  {[]span.Span{a}, []span.Span{direct}, [][]span.Span{{a}, {direct}}, ">a | >a a>server | ?>server", true},
+			">a a>client client>server | >a a>client client>server", false},
+		"a late server with no client":   {[]span.Span{a}, []span.Span{direct}, [][]span.Span{{a, direct}}, ">a a>server | >a a>server", false},
+		"and such servers are all late":  {[]span.Span{a}, []span.Span{direct}, [][]span.Span{{a}, {direct}}, ">a a>server | >a a>server", false},
 		"no client, but nothing was cut": {[]span.Span{a}, nil, [][]span.Span{{a, direct}}, ">a | >a a>server", false},
-		"a late local child":             {[]span.Span{a}, []span.Span{local}, nil, ">a | ?>local", true},
+		"a late local child":             {[]span.Span{a}, []span.Span{local}, nil, ">a a>local", false},
 	} {
 		cfg := model.Config{CrossRegion: true}
 		lost, next := model.NewFitter(cfg), model.NewFitter(cfg)
 		lost.AddTrace(span.TraceID{1}, test.before)
-		next.Doubt(span.TraceID{1})
 		next.AddTrace(span.TraceID{1}, test.after)
 		for _, piece := range test.usual {
 			next.AddTrace(span.TraceID{2}, piece)

@@ -16,7 +16,8 @@ type joint struct {
 	node   uint32
 	child  piece
 	lag    stitch.Lag
-	key    stitch.Key // the fragment's, if it has one
+	key    stitch.Key    // the fragment's, if it has one
+	topEnd stitch.TopEnd // of the parent's piece
 	// fostered means that the fragment's parent is lost, and the span is only in its trace.
 	fostered bool
 	// mistimed means that the parent only stands in for the real one, which ended at another time.
@@ -78,8 +79,9 @@ func (e *engine) keyed(p piece) (joint, bool) {
 func (e *engine) anchor(p piece, end stitch.End, named stitch.Key) (joint, bool) {
 	var found []joint
 	for _, a := range e.anchors(anchorsKey{p.source, named, named == end.Key}) {
-		j := joint{parent: piece{a.source, a.Piece}, node: a.Node, child: p, lag: end.Stamp.Since(a.Stamp), key: end.Key, fostered: named != end.Key}
-		if a.Check.Agrees(end.Check) && e.isTree(j.parent) && (end.Node != stitch.Twin || e.opAt(j.parent, j.node).Kind == span.KindClient) {
+		j := joint{parent: piece{a.source, a.Piece}, node: a.Node, child: p, lag: end.Stamp.Since(a.Stamp), key: end.Key, topEnd: a.Top, fostered: named != end.Key}
+		if a.Check.Agrees(end.Check) && e.isTree(j.parent) &&
+			(end.Node != stitch.Twin || e.opAt(j.parent, j.node).Kind == span.KindClient) {
 			found = append(found, j)
 		}
 	}
@@ -107,7 +109,7 @@ type sourceEnd struct {
 // anchorsLimit is how many keys and anchors the engine remembers.
 const anchorsLimit = 1 << 16
 
-// anchors returns those with a key. That searches hundreds of sources, and a cut trace asks for one key many times.
+// anchors returns those with a key. That searches hundreds of sources, and a split trace asks for one key many times.
 func (e *engine) anchors(k anchorsKey) []sourceEnd {
 	found, ok := e.anchorsOf.Get(k)
 	if ok {
@@ -129,6 +131,10 @@ func (e *engine) anchors(k anchorsKey) []sourceEnd {
 // opAt returns the operation at a place in a piece, or that of its top if it has no such place.
 func (e *engine) opAt(p piece, node uint32) *opView {
 	g := e.groupOf(p)
+	return g.ops[g.pathAt(p, node)]
+}
+
+func (g *groupView) pathAt(p piece, node uint32) int32 {
 	b := sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
 	path, next := int32(0), g.first[b]
 	for _, run := range g.Blocks[b].Roots {
@@ -142,7 +148,7 @@ func (e *engine) opAt(p piece, node uint32) *opView {
 		}
 		break
 	}
-	return g.ops[path]
+	return path
 }
 
 func (e *engine) isTree(p piece) bool { return p.number < flatPiece && e.has(p) }

@@ -1,9 +1,7 @@
 package regen
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
@@ -14,7 +12,7 @@ import (
 // layout chooses each span's duration within its bucket, and its start within its parent.
 func (d *assigner) layout() []assignedSpan {
 	spans := make([]assignedSpan, len(d.nodes))
-	d.least, d.gaps = reuse.Resize(d.least, len(d.nodes)), reuse.Resize(d.gaps, len(d.nodes))
+	d.gaps = reuse.Resize(d.gaps, len(d.nodes))
 	for i := int32(len(spans)) - 1; i >= 0; i-- {
 		d.size(i, spans)
 	}
@@ -26,15 +24,15 @@ func (d *assigner) layout() []assignedSpan {
 	return spans
 }
 
-// size chooses a span's duration, once its children have theirs.
+// size gives a span the shortest duration of its bucket that holds its children, as a timed span has. If the two kinds
+// were rounded differently, one of them would always be the slower where a coarse clock made the real spans equal.
 func (d *assigner) size(i int32, spans []assignedSpan) {
 	n := &d.nodes[i]
 	lo, hi := d.g.Grid(n.path).Bounds(n.bucket)
-	d.least[i] = lo
-	if n.size > 1 {
-		d.least[i] = min(max(lo, toInt(d.extent(i, 0, func(c int32) int64 { return d.least[c] }))+int64(n.size)), hi)
+	if extent := toInt(d.extent(i, 0, spans)); extent > lo {
+		lo = min(extent+int64(n.size), hi)
 	}
-	spans[i] = assignedSpan{spans[i].offset, max(d.least[i], min(lo+toInt(d.unit()*float64(hi-lo+1)), hi)), n.path, n.size}
+	spans[i] = assignedSpan{spans[i].offset, lo, n.path, n.size}
 }
 
 // toInt converts nanoseconds, which a sum of absurd durations can take out of range.
@@ -44,40 +42,33 @@ func toInt(ns float64) int64 { return int64(max(min(ns, math.MaxInt64/2), math.M
 var bucketWidth = 1 + hist.Width(hist.FineScale)
 
 // extent is how long a span waits for its children. stagger scales their offsets within stages.
-func (d *assigner) extent(i int32, stagger float64, duration func(int32) int64) float64 {
+func (d *assigner) extent(i int32, stagger float64, spans []assignedSpan) float64 {
 	s := schedule[float64]{stagger: stagger}
 	var held float64
 	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
-		held = max(held, s.next(d.g, &d.nodes[c], float64(duration(c)))+float64(d.heldTail(&d.nodes[c]))*bucketWidth)
+		held = max(held, s.next(d.g, &d.nodes[c], float64(spans[c].duration))+float64(d.heldTail(&d.nodes[c]))*bucketWidth)
 	}
 	return max(s.frontier, held)
 }
 
-// fit makes room for a span's children: it staggers them less, then takes the short end of their buckets.
+// fit makes room for a span's children, by staggering them less.
 func (d *assigner) fit(i int32, spans []assignedSpan) (extent, stagger float64) {
 	room := float64(spans[i].duration - int64(spans[i].size))
-	duration := func(c int32) int64 { return spans[c].duration }
-	if extent = d.extent(i, 1, duration); extent <= room {
+	if extent = d.extent(i, 1, spans); extent <= room {
 		return extent, 1
 	}
-	if tight := d.extent(i, 0, duration); tight < room {
-		for stagger = 0.9 * (room - tight) / (extent - tight); stagger > 0.01; stagger /= 2 {
-			if extent = d.extent(i, stagger, duration); extent <= room {
-				return extent, stagger
-			}
+	tight := d.extent(i, 0, spans)
+	for stagger = 0.9 * (room - tight) / (extent - tight); stagger > 0.01; stagger /= 2 {
+		if extent = d.extent(i, stagger, spans); extent <= room {
+			return extent, stagger
 		}
-		return tight, 0
 	}
-	for c := i + 1; c < i+spans[i].size; c += spans[c].size {
-		spans[c].duration = d.least[c]
-	}
-	return d.extent(i, 0, duration), 0
+	return tight, 0
 }
 
 // arrange starts a span's children. Its idle time is shared among the gaps between
-// stages. If they do not fit after all, one sticks out: an overlap would
-// mislead more, since it takes a whole sibling off the critical path. But with
-// stands the durations and places are true, so a large excess means that the stages were drawn wrongly, and they overlap.
+// stages. If they do not fit after all, the first start early: an overlap would
+// mislead more, since it takes a whole sibling off the critical path.
 func (d *assigner) arrange(i int32, spans []assignedSpan) {
 	extent, stagger := d.fit(i, spans)
 	room, end := spans[i].duration, i+spans[i].size
@@ -92,7 +83,7 @@ func (d *assigner) arrange(i int32, spans []assignedSpan) {
 	}
 	slack := max(float64(room-int64(spans[i].size))-extent, 0)
 	var latest, lasted int64 // the end of the children so far, and the duration of the last
-	var instants, overrun bool
+	var instants bool
 	plan, stage := schedule[float64]{stagger: stagger, frontier: -d.headStart(i, extent, spans)}, i+1
 	for c := i + 1; c < end; c += spans[c].size {
 		n, s := &d.nodes[c], &spans[c]
@@ -107,8 +98,8 @@ func (d *assigner) arrange(i int32, spans []assignedSpan) {
 			s.offset = d.outside(d.stray(n), s.offset, s.duration, room, slack)
 		}
 		switch {
-		case n.place == tree.Inside && (overrun || d.stands != nil) && s.duration < room: // one that sticks out is enough
-			s.offset = min(s.offset, room-1-s.duration)
+		case n.place == tree.Inside:
+			s.offset = min(s.offset, room-s.duration)
 		case n.place != tree.Beyond:
 		case n.link != joins:
 			s.offset = max(s.offset, latest+1)
@@ -117,35 +108,11 @@ func (d *assigner) arrange(i int32, spans []assignedSpan) {
 		}
 		latest = max(latest, s.offset+s.duration)
 		lasted = s.duration
-		overrun = overrun || n.place == tree.Inside && s.offset+s.duration > room
 		instants = instants || s.duration == 0
 	}
 	d.settle(stage, end, toInt(plan.frontier), spans)
 	if instants {
 		d.placeInstants(i, spans)
-	}
-	if d.stands != nil && d.g.UsualStarts[spans[i].path].Hangs {
-		d.restoreOrder(i, spans)
-	}
-}
-
-// restoreOrder puts a span's children in the order of their ranks, if they run one after another within it. The gaps stay in theirs.
-func (d *assigner) restoreOrder(i int32, spans []assignedSpan) {
-	d.turns = d.turns[:0]
-	var frontier int64
-	for c := i + 1; c < i+spans[i].size; c += spans[c].size {
-		s := &spans[c]
-		if s.offset < frontier || d.nodes[c].place != tree.Inside || s.duration == 0 || d.g.Paths[s.path].Shift != 0 {
-			return
-		}
-		d.turns, frontier = append(d.turns, turn{c, s.offset - frontier}), s.offset+s.duration
-	}
-	d.ranked = append(d.ranked[:0], d.turns...)
-	slices.SortStableFunc(d.ranked, func(a, b turn) int { return cmp.Compare(d.stands[a.span].Rank, d.stands[b.span].Rank) })
-	frontier = 0
-	for k, t := range d.ranked {
-		spans[t.span].offset = frontier + d.turns[k].gap
-		frontier = spans[t.span].offset + spans[t.span].duration
 	}
 }
 
@@ -155,24 +122,14 @@ type turn struct {
 	gap  int64
 }
 
-// headStart returns how long before a span its first child should start, if they do not all fit and that one alone would then
-// stick out. That reads as a clock that is a little off, while a last child that sticks out claims work after the answer.
-// With stands the other way out is an overlap, so any small excess is taken up here, whichever children then stick out.
+// headStart returns how long before a span its first child should start, if they do not all fit. That reads as a clock
+// that is a little off, while a last child that sticks out claims work after the answer.
 func (d *assigner) headStart(i int32, extent float64, spans []assignedSpan) float64 {
-	over, second := extent+float64(spans[i].size-1)-float64(spans[i].duration), i+1+spans[i+1].size
-	most := float64(spans[i+1].duration)
-	if d.stands != nil {
-		most = float64(spans[i].duration) / 8
-	}
-	if extent <= float64(spans[i].duration) || over >= most || d.nodes[i+1].tail > 0 {
+	room := float64(spans[i].duration)
+	if extent <= room || extent >= 2*room || d.nodes[i+1].tail > 0 {
 		return 0
 	}
-	for c := i + 1; c < i+spans[i].size; c += spans[c].size {
-		if d.nodes[c].place != tree.Inside || c == second && d.nodes[c].link != opens {
-			return 0
-		}
-	}
-	return over
+	return extent + float64(spans[i].size-1) - room
 }
 
 // settle decides which of a stage's tied spans ends last, and returns the stage's new end.
@@ -192,15 +149,15 @@ func (d *assigner) settle(from, to int32, frontier int64, spans []assignedSpan) 
 	if winner < 0 || frontier-spans[winner].offset-spans[winner].duration > spans[winner].duration/2 {
 		return frontier
 	}
-	spans[winner].offset = frontier + 1 - spans[winner].duration
+	spans[winner].offset = min(frontier+1, spans[winner-d.nodes[winner].up].duration) - spans[winner].duration
 	return frontier + 1
 }
 
-// stray is how a span lies outside its parent. See group.Octave and group.Habit.
+// stray is how a span lies outside its parent. See group.Octave and group.UsualStart.
 type stray struct {
 	place             tree.Place
 	covered, distance uint8
-	own               bool // covered is the span's, and not a mean
+	queued            bool
 }
 
 func (d *assigner) stray(n *node) stray {
@@ -208,10 +165,7 @@ func (d *assigner) stray(n *node) stray {
 	if place == tree.Late && d.g.Old { // it has no distance, but clocks that are behind show how far others are ahead
 		place = tree.Early
 	}
-	if d.stands != nil && place >= tree.Before && !d.g.UsualStarts[n.path].Queued {
-		return stray{place: place, distance: n.detail}
-	}
-	return stray{n.place, n.detail, d.g.UsualStarts[n.path].Distance[place], d.stands != nil}
+	return stray{n.place, n.detail, d.g.UsualStarts[n.path].Distance[place], d.g.UsualStarts[n.path].Queued}
 }
 
 // outside returns the start of a child that is not within its parent, given where its stage would start it.
@@ -235,10 +189,12 @@ func (r *random) outside(n stray, start, duration, room int64, slack float64) in
 		}
 		return room + by
 	}
-	most := [2]float64{0.99, 0.999}[bit(n.own)]
-	mean := max(min(float64(n.covered)/group.Whole, most), 0.01)
+	mean := max(min(float64(n.covered)/group.Whole, 0.99), 0.01)
 	covered := min(toInt(float64(min(room, duration))*(mean+0.1*min(mean, 1-mean)*(2*r.unit()-1))), duration-slight-1)
 	if n.place == tree.Ahead {
+		if n.queued && duration > room+slight+1 { // only its clock puts a consumer's start first, and most of its work comes after
+			return -slight - 1
+		}
 		return covered - duration
 	}
 	return room - covered

@@ -54,11 +54,7 @@ func TestLinesAreBoundedInBytes(t *testing.T) {
 			}
 		})), b.Flush()
 	}
-	kept := 0
-	for _, s := range b.scopes[:cap(b.scopes)] {
-		kept += cap(s.text)
-	}
-	if kept > 8<<20 {
+	if kept := cap(b.text) + cap(b.line); kept > 8<<20 {
 		t.Errorf("lines of 1 MB left buffers of %d bytes", kept)
 	}
 }

@@ -19,34 +19,36 @@ import (
 // those that pdata makes of OTLP's result, which takes several times as long.
 type Batcher struct {
 	size, spans int
-	bytes       int // of the line so far
 	send        func(line []byte) error
 
+	text      []byte // of the line so far, in the order in which it came
+	scraps    []scrap
 	resources []jsonResource
-	scopes    []jsonScope
+	scopes    []scraps
 	resource  map[resourceID]int
 	scope     map[scopeID]int
 
 	parts parts
 	set   pairSet
 	line  []byte
+	texts pairTexts
 
 	unpaired bool
 }
 
+// A scrap is a stretch of Batcher.text: the head of a resource or a scope, or a span. Those of one resource or scope make a list.
+type scrap struct{ from, to, next int }
+
+// scraps is the first and the last of such a list.
+type scraps struct{ first, last int }
+
 type jsonResource struct {
-	head   []byte
+	head   int // a scrap
 	scopes []int
 }
 
-type jsonScope struct{ text []byte } // all but its closing brackets
-
-const (
-	// A line ends with the trace that takes it past fullBytes, or with the span that takes it past mostBytes.
-	fullBytes, mostBytes = 1 << 20, 3 << 20
-	// spareBytes bounds the buffers that are kept for the next line. Each of them may have held most of some line.
-	spareBytes = 2 * mostBytes
-)
+// A line ends with the trace that takes it past fullBytes, or with the span that takes it past mostBytes.
+const fullBytes, mostBytes = 1 << 20, 3 << 20
 
 // NewBatcher returns a Batcher that calls send with lines of at most size spans, each valid
 // only during the call. A trace is split only if it has more spans than that, or over 2 MiB.
@@ -60,7 +62,7 @@ func (b *Batcher) Add(t *Trace) error {
 	hex.Encode(id[:], t.ID[:])
 	randomness := t.randomness()
 	for i := range t.Spans {
-		if b.spans == b.size || b.bytes > mostBytes || i == 0 && (b.spans+len(t.Spans) > b.size || b.bytes > fullBytes) {
+		if b.spans == b.size || len(b.text) > mostBytes || i == 0 && (b.spans+len(t.Spans) > b.size || len(b.text) > fullBytes) {
 			if err := b.Flush(); err != nil {
 				return err
 			}
@@ -69,9 +71,8 @@ func (b *Batcher) Add(t *Trace) error {
 		b.unpaired = b.unpaired || t.Unpaired || s.Unpaired
 		b.parts.split(s, randomness)
 		scope := b.scopeOf(s)
-		before := len(scope.text)
-		scope.text = b.parts.appendJSON(scope.text, id[:], s)
-		b.spans, b.bytes = b.spans+1, b.bytes+len(scope.text)-before
+		added := b.keep(append(b.parts.appendJSON(b.text, id[:], s, &b.texts), ','))
+		b.scraps[scope.last].next, scope.last, b.spans = added, added, b.spans+1
 	}
 	return nil
 }
@@ -79,26 +80,28 @@ func (b *Batcher) Add(t *Trace) error {
 // Unpaired reports whether UnpairedWarning holds for the traces that were added.
 func (b *Batcher) Unpaired() bool { return b.unpaired }
 
-// scopeOf returns the scope of the span in b.parts, ready for one more span.
-func (b *Batcher) scopeOf(s *Span) *jsonScope {
+// keep takes b.text with something appended, and returns the scrap of that.
+func (b *Batcher) keep(text []byte) int {
+	b.scraps, b.text = append(b.scraps, scrap{from: len(b.text), to: len(text)}), text
+	return len(b.scraps) - 1
+}
+
+// scopeOf returns the scope of the span in b.parts.
+func (b *Batcher) scopeOf(s *Span) *scraps {
 	id := b.parts.scope
 	if i, ok := b.scope[id]; ok {
-		b.scopes[i].text = append(b.scopes[i].text, ',')
 		return &b.scopes[i]
 	}
 	r, ok := b.resource[id.resourceID]
 	if !ok {
 		r = len(b.resources)
 		b.resource[id.resourceID], b.resources = r, reuse.Resize(b.resources, r+1)
-		head := appendPairs(append(b.resources[r].head[:0], `{"resource":{"attributes":`...), resourceOf(s, &b.set))
-		b.resources[r] = jsonResource{append(head, `},"scopeSpans":[`...), b.resources[r].scopes[:0]}
-		b.bytes += len(head)
+		text := b.texts.appendPairs(append(b.text, `{"resource":{"attributes":`...), resourceOf(s, &b.set))
+		b.resources[r] = jsonResource{b.keep(append(text, `},"scopeSpans":[`...)), b.resources[r].scopes[:0]}
 	}
-	i := len(b.scopes)
-	b.scope[id], b.scopes, b.resources[r].scopes = i, reuse.Resize(b.scopes, i+1), append(b.resources[r].scopes, i)
-	text := appendText(append(b.scopes[i].text[:0], `{"scope":{`...), `"name":`, id.name)
-	b.scopes[i].text = append(closed(appendAttributes(text, b.parts.ofScope), '}'), `,"spans":[`...)
-	b.bytes += len(b.scopes[i].text)
+	text := appendText(append(b.text, `{"scope":{`...), `"name":`, id.name)
+	i, head := len(b.scopes), b.keep(append(closed(b.texts.appendAttributes(text, b.parts.ofScope), '}'), `,"spans":[`...))
+	b.scope[id], b.scopes, b.resources[r].scopes = i, append(b.scopes, scraps{head, head}), append(b.resources[r].scopes, i)
 	return &b.scopes[i]
 }
 
@@ -110,34 +113,30 @@ func (b *Batcher) Flush() error {
 	line := b.line[:0]
 	line = append(line, `{"resourceSpans":[`...)
 	for _, r := range b.resources {
-		line = append(line, r.head...)
+		line = b.appendScraps(line, r.head)
 		for _, i := range r.scopes {
-			line = append(append(line, b.scopes[i].text...), "]},"...)
+			line = append(closed(b.appendScraps(line, b.scopes[i].first), ']'), "},"...)
 		}
 		line = append(closed(line, ']'), "},"...)
 	}
-	b.line, b.spans, b.bytes, b.resources, b.scopes = append(closed(line, ']'), "}\n"...), 0, 0, b.resources[:0], b.scopes[:0]
-	if b.spare() > spareBytes {
-		b.resources, b.scopes = nil, nil
-	}
+	b.line, b.spans = append(closed(line, ']'), "}\n"...), 0
+	b.text, b.scraps, b.resources, b.scopes = b.text[:0], b.scraps[:0], b.resources[:0], b.scopes[:0]
 	clear(b.resource)
 	clear(b.scope)
 	return b.send(b.line)
 }
 
-// spare returns the size of the buffers of resources and scopes.
-func (b *Batcher) spare() (bytes int) {
-	for _, r := range b.resources[:cap(b.resources)] {
-		bytes += cap(r.head)
+// appendScraps appends a list. The line's first scrap follows no other, so a next of 0 ends it.
+func (b *Batcher) appendScraps(dst []byte, first int) []byte {
+	for s := b.scraps[first]; ; s = b.scraps[s.next] {
+		if dst = append(dst, b.text[s.from:s.to]...); s.next == 0 {
+			return dst
+		}
 	}
-	for _, s := range b.scopes[:cap(b.scopes)] {
-		bytes += cap(s.text)
-	}
-	return bytes
 }
 
 // appendJSON appends a span. Like OTLP's other writers, it leaves out the fields that are zero.
-func (p *parts) appendJSON(dst, traceID []byte, s *Span) []byte {
+func (p *parts) appendJSON(dst, traceID []byte, s *Span, texts *pairTexts) []byte {
 	dst = append(append(append(dst, `{"traceId":"`...), traceID...), `",`...)
 	dst = appendID(dst, `"spanId":"`, s.ID)
 	dst = appendText(dst, `"traceState":`, p.state)
@@ -147,12 +146,12 @@ func (p *parts) appendJSON(dst, traceID []byte, s *Span) []byte {
 	dst = appendNumber(dst, `"kind":`, int64(s.Op.Kind), ",")
 	dst = appendNumber(dst, `"startTimeUnixNano":"`, s.Start, `",`)
 	dst = appendNumber(dst, `"endTimeUnixNano":"`, s.End, `",`)
-	dst = appendAttributes(dst, p.attributes.list)
+	dst = texts.appendAttributes(dst, p.attributes.list)
 	if len(p.events) > 0 {
 		dst = append(dst, `"events":[`...)
 		for _, e := range p.events {
 			dst = appendNumber(append(dst, '{'), `"timeUnixNano":"`, s.End, `",`)
-			dst = append(closed(appendAttributes(appendText(dst, `"name":`, e.name), e.attributes), '}'), ',')
+			dst = append(closed(texts.appendAttributes(appendText(dst, `"name":`, e.name), e.attributes), '}'), ',')
 		}
 		dst = append(closed(dst, ']'), ',')
 	}
@@ -190,28 +189,45 @@ func appendText(dst []byte, field, text string) []byte {
 	return append(appendQuoted(append(dst, field...), text), ',')
 }
 
-func appendAttributes(dst []byte, pairs []*span.Pair) []byte {
+// pairTexts remembers the JSON of recent pairs, by their hashes. Most spans have the same few.
+type pairTexts [1 << 12]struct {
+	hash uint64
+	size uint8
+	text [119]byte
+}
+
+func (t *pairTexts) appendAttributes(dst []byte, pairs []*span.Pair) []byte {
 	if len(pairs) == 0 {
 		return dst
 	}
-	return append(appendPairs(append(dst, `"attributes":`...), pairs), ',')
+	return append(t.appendPairs(append(dst, `"attributes":`...), pairs), ',')
 }
 
-func appendPairs(dst []byte, pairs []*span.Pair) []byte {
+func (t *pairTexts) appendPairs(dst []byte, pairs []*span.Pair) []byte {
 	dst = append(dst, '[')
 	for _, p := range pairs {
-		dst = append(appendText(append(dst, '{'), `"key":`, p.Key), `"value":`...)
-		switch {
-		case p.Opaque || p.Type == span.TypeString:
-			dst = append(appendQuoted(append(dst, `{"stringValue":`...), values.Text(p)), '}')
-		case p.Type == span.TypeInt:
-			dst = appendInt(dst, int64(binary.LittleEndian.Uint64([]byte(p.Value))))
-		default:
-			dst = appendValue(dst, values.Value(p))
+		known, from := &t[p.Hash%uint64(len(t))], len(dst)
+		hashed := p.Hash != 0 && (!p.Opaque || p.Value == "") // a placeholder's text may have been filled in since
+		if hashed && known.hash == p.Hash {
+			dst = append(dst, known.text[:known.size]...)
+		} else if dst = appendPair(dst, p); hashed && len(dst)-from <= len(known.text) {
+			known.hash, known.size = p.Hash, uint8(copy(known.text[:], dst[from:]))
 		}
-		dst = append(dst, "},"...)
 	}
 	return closed(dst, ']')
+}
+
+func appendPair(dst []byte, p *span.Pair) []byte {
+	dst = append(appendText(append(dst, '{'), `"key":`, p.Key), `"value":`...)
+	switch {
+	case p.Opaque || p.Type == span.TypeString:
+		dst = append(appendQuoted(append(dst, `{"stringValue":`...), values.Text(p)), '}')
+	case p.Type == span.TypeInt:
+		dst = appendInt(dst, int64(binary.LittleEndian.Uint64([]byte(p.Value))))
+	default:
+		dst = appendValue(dst, values.Value(p))
+	}
+	return append(dst, "},"...)
 }
 
 func appendInt(dst []byte, n int64) []byte {

@@ -21,21 +21,10 @@ func (d *assigner) carry(i int32, move func(i, at int32, spans []assignedSpan) b
 	return false
 }
 
-// pinned reports whether a child's stand says how much of its parent it covers, as that of a server whose caller gave up does.
-// To move it blames the caller for time that was not its own.
-func (d *assigner) pinned(child int32) bool {
-	return d.stands != nil && (d.nodes[child].place == tree.Async || d.nodes[child].place == tree.Ahead)
-}
-
-// slideLoose is slide for a child that is not pinned.
-func (d *assigner) slideLoose(i, child int32, spans []assignedSpan) bool {
-	return !d.pinned(child) && d.slide(i, child, spans)
-}
-
 // slide looks for another wait or skew for a child, which takes span i across.
 func (d *assigner) slide(i, child int32, spans []assignedSpan) bool {
 	n := &d.nodes[child]
-	return d.movable(child) && (d.swapPositions(i, child, spans) || !n.place.Awaited() && !d.g.UsualStarts[n.path].Queued && d.reskew(i, child, spans))
+	return d.movable(child) && (d.swapPositions(i, child, spans) || !n.place.Awaited() && !d.waiting(child) && d.reskew(i, child, spans))
 }
 
 // reorder looks for another turn for a child among its siblings, which takes span i across. A model has
@@ -110,13 +99,15 @@ func (d *assigner) exchange(family []int32, child int32, from, to, by int64, spa
 	return cost + d.move(child, by, spans), true
 }
 
+// waiting reports whether a span is a consumer that starts after its producer has ended.
+func (d *assigner) waiting(i int32) bool {
+	return d.nodes[i].place == tree.Beyond && d.g.UsualStarts[d.nodes[i].path].Queued
+}
+
 // movable reports whether a span's start concerns no sibling, and may be outside its parent: it waits in a queue, or is an only child.
 func (d *assigner) movable(i int32) bool {
 	n, h := &d.nodes[i], &d.g.UsualStarts[d.nodes[i].path]
-	if h.Queued {
-		return n.place == tree.Beyond
-	}
-	return h.Strays() && n.up == 1 && d.nodes[i-1].size == n.size+1
+	return d.waiting(i) || h.Strays() && n.up == 1 && d.nodes[i-1].size == n.size+1
 }
 
 // swapPositions looks for another span of a child's cell whose wait or skew would take span i across.
@@ -124,7 +115,7 @@ func (d *assigner) swapPositions(i, child int32, spans []assignedSpan) bool {
 	n := &d.nodes[child]
 	h, scale := &d.poolRanges[n.path], d.g.UsualStarts[n.path].Scale
 	from, to := h.from, h.to
-	if !d.g.UsualStarts[n.path].Queued { // places are counted by octave
+	if !d.waiting(child) { // places are counted by octave
 		octave := func(k int32, of uint16) int { return cmp.Compare(d.nodes[k].bucket>>scale, of) }
 		first, _ := slices.BinarySearchFunc(d.pool[from:to], n.bucket>>scale, octave)
 		end, _ := slices.BinarySearchFunc(d.pool[from:to], n.bucket>>scale+1, octave)
@@ -133,7 +124,8 @@ func (d *assigner) swapPositions(i, child int32, spans []assignedSpan) bool {
 	for range min(2*pastTries, 2*(to-from-1)) {
 		other := d.pool[from+int32(d.below(int(to-from)))]
 		o := &d.nodes[other]
-		if d.work++; !d.movable(other) {
+		// A wait stays among trees of one shape, so that a topic's waits are right for the traces of any one service too.
+		if d.work++; !d.movable(other) || d.g.UsualStarts[n.path].Queued && d.nodes[d.topOf(other)].shape != d.nodes[d.topOf(child)].shape {
 			continue
 		}
 		by, ok := d.toLieLike(child, other, spans)
@@ -142,9 +134,7 @@ func (d *assigner) swapPositions(i, child int32, spans []assignedSpan) bool {
 			continue
 		}
 		if d.move(child, by, spans)+d.move(other, back, spans) < 0 {
-			if n.place, o.place = o.place, n.place; d.stands != nil {
-				n.detail, o.detail = o.detail, n.detail
-			}
+			n.place, o.place = o.place, n.place
 			return true
 		}
 		d.move(child, -by, spans)
@@ -172,19 +162,34 @@ func (d *assigner) toLieLike(i, other int32, spans []assignedSpan) (by int64, ok
 // A path keeps only the usual distance. The first guess is that its clock undoes the skew of its ancestors'.
 func (d *assigner) reskew(i, child int32, spans []assignedSpan) bool {
 	s, room := &spans[child], spans[child-1].duration
+	h := &d.g.UsualStarts[s.path]
 	for try := range pastTries {
 		by := toInt(float64(d.across(i)) * (1 + float64(try)*d.unit()/4))
 		if try == 0 {
 			by = (room-s.duration)/2 - d.drift(child-1, spans) - s.offset
 		}
 		place, was := tree.PlaceOf(s.offset+by, s.duration, room), d.nodes[child].place
-		if (place == was || min(place, was) >= tree.Before && d.g.UsualStarts[s.path].Distance[place] > 0) && d.crosses(i, by) {
+		if (place == was || min(place, was) >= tree.Before && h.Distance[place] > 0 && !h.Queued) && d.crosses(i, by) {
 			if d.move(child, by, spans) < 0 {
 				return true
 			}
 			d.move(child, -by, spans)
 		}
 	}
+	return false
+}
+
+// bend moves a child of a skewed path by as little as takes span i across, even if that changes its place.
+// The counts of places then give way, which hundreds of other spans make up for, while an operation has few slow spans.
+func (d *assigner) bend(i, child int32, spans []assignedSpan) bool {
+	if h := &d.g.UsualStarts[spans[child].path]; !h.Skewed || h.Queued || !d.movable(child) {
+		return false
+	}
+	by := d.across(i)
+	if d.move(child, by, spans) < 0 {
+		return true
+	}
+	d.move(child, -by, spans)
 	return false
 }
 

@@ -200,10 +200,7 @@ type pairSet struct {
 }
 
 func (s *pairSet) put(p *span.Pair) {
-	bit := byte(len(p.Key) * 37)
-	if p.Key != "" {
-		bit += p.Key[len(p.Key)-1] + 11*p.Key[len(p.Key)/2]
-	}
+	bit := byte(p.KeyHash)
 	if s.seen[bit/64]>>(bit%64)&1 != 0 {
 		if i := slices.IndexFunc(s.list, func(q *span.Pair) bool { return q.Key == p.Key }); i >= 0 {
 			s.list[i] = p

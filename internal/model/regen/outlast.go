@@ -6,7 +6,7 @@ import (
 )
 
 // A span can end well after its parent, and still within an ancestor that waits for it. Its parent then
-// has a tail: the time from the parent's start to that span's end. Tails pass up the tree as cards are dealt.
+// has a tail: the time from the parent's start to that span's end. Tails pass up the tree as draws are assigned.
 
 // setTail finds a span's tail, once it and its children have their draws.
 func (d *assigner) setTail(i int32) {
@@ -41,31 +41,37 @@ func (d *assigner) heldTail(child *node) float32 {
 	return child.tail
 }
 
-// assignWaits starts each consumer of a cell one of its waits after its producer has ended.
+// assignWaits starts each consumer of a cell its wait after its producer has ended.
 func (d *assigner) assignWaits(c *group.Cell, spans []assignedSpan) {
-	if c.Waits == nil {
+	if !d.g.UsualStarts[c.Path].Queued {
 		return
 	}
-	start := func(i int32, wait tree.Wait) { spans[i].offset = spans[i-d.nodes[i].up].duration + wait.Nanoseconds() }
-	d.queue = d.queue[:0]
-	for _, i := range d.pool[d.poolRanges[c.Path].from:d.poolRanges[c.Path].to] {
-		if d.nodes[i].place == tree.Beyond {
-			d.queue = append(d.queue, i)
+	holders := d.pool[d.poolRanges[c.Path].from:d.poolRanges[c.Path].to]
+	spare := d.queue[:0] // those that were assigned a place after their producers, and have no wait
+	for _, i := range holders {
+		if d.nodes[i].place == tree.Beyond && d.waits[i] == 0 {
+			spare = append(spare, i)
 		}
 	}
-	if d.stands != nil {
-		for _, i := range d.queue {
-			start(i, tree.Wait(d.nodes[i].detail))
-		}
-		return
-	}
-	shuffle(&d.random, d.queue)
-	waiting := d.queue
+	d.queue = spare
+	shuffle(&d.random, spare)
 	for _, bin := range c.Waits {
-		n := min(int(bin.Count), len(waiting))
-		for _, i := range waiting[:n] {
-			start(i, tree.Wait(bin.Bucket))
+		for n := bin.Count; n > 0 && len(spare) > 0; n, spare = n-1, spare[1:] {
+			d.waits[spare[0]] = max(tree.Wait(bin.Bucket), 1)
 		}
-		waiting = waiting[n:]
+	}
+	for _, i := range holders {
+		n := &d.nodes[i]
+		if d.waits[i] == 0 {
+			continue
+		}
+		if n.place != tree.Beyond && len(spare) > 0 {
+			other, s := &d.nodes[spare[0]], &spans[spare[0]]
+			if other.place, other.detail, s.offset = n.place, n.detail, 0; n.place != tree.Inside {
+				s.offset = d.outside(d.stray(other), 0, s.duration, spans[spare[0]-other.up].duration, 0)
+			}
+			spare = spare[1:]
+		}
+		n.place, spans[i].offset = tree.Beyond, spans[i-n.up].duration+d.waits[i].Nanoseconds()
 	}
 }

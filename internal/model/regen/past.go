@@ -10,7 +10,7 @@ import (
 	"tracefold/internal/model/hist"
 )
 
-// A span is past if it ends after its tree's top. The last step of dealing moves spans
+// A span is past if it ends after its tree's top. The last step of assigning moves spans
 // until each tier of a cell has as many such spans as it really had. See group.Cell.Past.
 
 // tier is the spans of one cell with like durations.
@@ -85,7 +85,7 @@ func fine(g *group.Group, path int32, bucket uint16) uint16 {
 	return bucket << (hist.FineScale - g.UsualStarts[path].Scale)
 }
 
-// meetPast first moves whole subtrees whose start the model leaves open, or trades their cards. Then it moves single spans within their parents.
+// meetPast first moves whole subtrees whose start the model leaves open, or swaps their draws. Then it moves single spans within their parents.
 func (d *assigner) meetPast(b *group.Block, slow []uint16, spans []assignedSpan) {
 	if !d.findTiers(b, slow, spans) {
 		return
@@ -102,29 +102,27 @@ func (d *assigner) meetPast(b *group.Block, slow []uint16, spans []assignedSpan)
 		}
 		return found
 	}
-	shove := func(i int32) bool { return d.stands != nil && d.carry(i, d.shove, spans) }
-	slide := func(i int32) { d.carry(i, d.slideLoose, spans) }
+	shove := func(i int32) bool { return d.carry(i, d.shove, spans) }
+	slide := func(i int32) { d.carry(i, d.slide, spans) }
 	mend(1, 1, func(i int32) { shove(i) })
 	mend(1, 1, slide)
 	mend(quickWeight, 2, slide)
+	bend := func(i int32) { d.carry(i, d.bend, spans) }
+	mend(1, 3, bend)
 	for round, left := 0, true; round < pastRounds && left; round++ {
 		left = mend(1, 6, func(i int32) {
-			if !shove(i) && !d.carry(i, d.slideLoose, spans) {
+			if !shove(i) && !d.carry(i, d.slide, spans) {
 				d.reassign(i, pastHeat*max(1-float32(round+2)/pastRounds, 0), spans)
 			}
 		})
 	}
-	for _, weight := range [...]float32{1, quickWeight, 1} { // last, as a trade of cards restores the usual order
+	for _, weight := range [...]float32{1, quickWeight, 1} { // last, as a swap of draws restores the usual order
 		mend(weight, 8, func(i int32) { d.carry(i, d.reorder, spans) })
 	}
-	mend(1, 10, func(i int32) { // pinned children move last, and only if the operation as a whole is still off
-		if t := d.tierOf(i); d.stands != nil && t.excess > 0 == (d.tiers[t.sum].excess > 0) && d.tiers[t.sum].excess != 0 {
-			d.carry(i, d.slide, spans)
-		}
-	})
 	for i := range b.Cells {
 		d.cross(&b.Cells[i], spans)
 	}
+	mend(1, 10, bend)
 }
 
 // findTiers fills in d.endings and d.tiers, and reports whether any tier is off.

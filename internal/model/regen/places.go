@@ -9,16 +9,10 @@ import (
 	"tracefold/internal/model/tree"
 )
 
-// assignPlaces says which spans lie outside their parents. Without stands, any of an octave may.
+// assignPlaces says which spans lie outside their parents. Any of an octave may.
 // But under the top, those that end after it do so by their places, so each tier gets as many of those as it had.
 func (d *assigner) assignPlaces(c *group.Cell) {
 	holders, tiers := d.pool[d.poolRanges[c.Path].from:d.poolRanges[c.Path].to], c.Past
-	if d.stands != nil {
-		for _, i := range holders {
-			d.nodes[i].place, d.nodes[i].detail = d.stands[i].Place, d.stands[i].Detail
-		}
-		return
-	}
 	if d.g.Paths[c.Path].Parent > 0 {
 		tiers = nil
 	}

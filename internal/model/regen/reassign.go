@@ -10,11 +10,10 @@ import (
 // reassignTries is how many swaps redeal tries for one span.
 const reassignTries = 30
 
-// formerSpan is a span as it was before a trade on trial.
+// formerSpan is a span as it was before a swap on trial.
 type formerSpan struct {
 	assignedSpan
 	ending
-	least int64
 	index int32
 }
 
@@ -55,7 +54,7 @@ func (d *assigner) opposite(i int32, past bool) int32 {
 	return -1
 }
 
-// retime lays out the two trees of a trade on trial again. If the tiers' cost is less than allowed, it keeps the trade. If not, it restores the times.
+// retime lays out the two trees of a swap on trial again. If the tiers' cost is less than allowed, it keeps the swap. If not, it restores the times.
 func (d *assigner) retime(i, j int32, allowed float32, spans []assignedSpan) bool {
 	swapTwins := func() {
 		for _, pair := range d.twins {
@@ -77,7 +76,7 @@ func (d *assigner) retime(i, j int32, allowed float32, spans []assignedSpan) boo
 	swapTwins()
 	for _, f := range d.former {
 		d.setEnding(f.index, f.ending)
-		spans[f.index], d.least[f.index] = f.assignedSpan, f.least
+		spans[f.index] = f.assignedSpan
 	}
 	return false
 }
@@ -87,13 +86,13 @@ func (d *assigner) topOf(i int32) int32 {
 	return d.tops[at-bit(!found)]
 }
 
-// retimeTree lays out the families of a tree in which cards have changed, and returns the cost.
+// retimeTree lays out the families of a tree in which draws have changed, and returns the cost.
 // A span that is wholly outside its parent keeps its distance, which may be a wait. So it must keep that place.
 func (d *assigner) retimeTree(top int32, spans []assignedSpan) (cost float32) {
 	const barred = 1e6
 	size := spans[top].size
 	for i := top; i < top+size; i++ {
-		d.former = append(d.former, formerSpan{spans[i], d.endings[i], d.least[i], i})
+		d.former = append(d.former, formerSpan{spans[i], d.endings[i], i})
 	}
 	d.work, d.stale = d.work+int(size), reuse.Zeroed(d.stale, int(size))
 	former := d.former[len(d.former)-int(size):]

@@ -1,8 +1,13 @@
-// Package regen deals traces out of models.
+// Package regen regenerates traces from models.
 //
-// A block of trees is dealt at once (deal.go, repair.go, layout.go, past.go). Pieces are
-// then joined across models (join.go, assemble.go), placed in their windows and given
-// values (windows.go, values.go). search.go and tags.go decide which blocks a query needs.
+// A model says how many trees have each shape, and has a histogram of durations for each call path. This package assigns
+// those durations to spans, a block of trees at a time, so that children fit their parents (assign.go, repair.go,
+// layout.go, past.go). It then joins the pieces of split traces across models (join.go, assemble.go), places them in
+// their windows, and gives them attribute values (windows.go, values.go). search.go and tags.go decide which blocks a
+// query needs.
+//
+// Regeneration is deterministic. The same models give the same trace on any node and for any query, so a trace's id is
+// enough to find it again, and nothing is stored. Regenerating all traces gives exactly the model's counts.
 package regen
 
 import (
@@ -26,9 +31,9 @@ type Source struct {
 	Answered *model.Answered // may be nil
 	// Sealed is the window that the model was sealed for. The default is its busiest.
 	Sealed time.Time
-	// ModelLookup, which is the same for all sources of a call, finds the other pieces of cut trees. If it is nil, only the call's sources are joined.
+	// ModelLookup, which is the same for all sources of a call, finds the other pieces of split trees. If it is nil, only the call's sources are joined.
 	ModelLookup ModelLookup
-	// AsLarge deals the values of a small model without traits as a large one's are, which is quicker, but its spans then agree less
+	// AsLarge assigns the values of a small model without shared values as a large one's are, which is quicker, but its spans then agree less
 	// on them. It changes the traces, so only tests set it. See journal/agreement.md.
 	AsLarge bool
 }

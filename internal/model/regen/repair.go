@@ -4,27 +4,26 @@ import (
 	"math"
 	"slices"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/model/group"
 )
 
-// Cards that are dealt from the bottom up leave misfits: spans that their children overrun, and
+// Draws that are assigned from the bottom up leave misfits: spans that their children overrun, and
 // spans with parallel calls that are too idle, since their long calls hide behind others elsewhere.
 // The real trees show that a deal without any exists. Repair looks for one by simulated annealing:
-// it trades cards within cells, and keeps a trade that costs less, or while it is hot, not much more.
-// The cost is the time by which spans misfit, and a toll for each overrun. See journal/timing.md.
+// it swaps draws within cells, and keeps a swap that costs less, or while it is hot, not much more.
+// The cost is the time by which spans misfit, and a penalty for each overrun. See journal/timing.md.
 
 const (
-	// As shares of the block's mean tree: the heat at the start, and the toll at the start and at the end.
-	// A low toll lets overruns spread until they find room, and a high one gathers what is left in a few spans.
+	// As shares of the block's mean tree: the heat at the start, and the penalty at the start and at the end.
+	// A low penalty lets overruns spread until they find room, and a high one gathers what is left in a few spans.
 	firstHeat, firstPenalty, lastPenalty = 0.03, 0.01, 0.1
 	// How many spans a repair may visit: for each misfit, for each span of the block, and in all.
 	misfitWork, spanWork, blockWork = 3000, 400, 30 << 20
-	// gradeTolls is the cost of a span that leaves its grade, and so may lose its traits.
-	gradeTolls = 4
-	// rivals is how many partners are drawn for one trade.
+	// rivals is how many partners are drawn for one swap.
 	rivals = 4
-	// The chances that a misfit itself trades, rather than one of its children; that it then leaves its children as they are;
-	// that a trade takes all matching descendants along; and that a partner is any span of the cell.
+	// The chances that a misfit itself swaps, rather than one of its children; that it then leaves its children as they are;
+	// that a swap takes all matching descendants along; and that a partner is any span of the cell.
 	ownChance, aloneChance, allChance, anyChance = 0.4, 0.7, 0.4, 0.3
 )
 
@@ -102,11 +101,20 @@ func (d *assigner) enqueue(i int32) {
 	}
 }
 
-func (d *assigner) cost(overrun float32) float32 {
+// penaltiesFor is how many penalties an overrun of a span's draw costs. They rise with its share of the draw. A flat penalty would pay the search
+// to put all the long calls that it cannot place into a few quick trees, which they would outlast several times over.
+func (n *node) penaltiesFor(overrun float32) float32 {
+	const steepness = 32
 	if overrun <= 0 {
 		return 0
 	}
-	return overrun + d.penalty
+	share := overrun / (n.hi + overrun)
+	return 1 + steepness*share*share
+}
+
+// extraCost is what it would add to the cost if a span's overrun became another.
+func (d *assigner) extraCost(n *node, overrun float32) float32 {
+	return max(overrun, 0) - n.overrun + d.penalty*(n.penaltiesFor(overrun)-n.penalties)
 }
 
 // try makes one swap for a misfit, and takes it back if it costs more than allowed.
@@ -191,25 +199,35 @@ func (d *assigner) pickChild(i int32) (child int32) {
 	return child
 }
 
-// pickPair returns a span and a partner from its cell whose card differs by about so much, the one with the longer card first.
-// Of a few that are drawn, it is the most promising. If alone, the two will keep their children's cards.
+// pickPair returns a span and a partner from its cell whose draw differs by about so much, the one with the longer draw first.
+// Of a few that are drawn, it is the most promising. If alone, the two will keep their children's draws.
 func (d *assigner) pickPair(i int32, by float32, alone bool) (long, short int32) {
 	n := &d.nodes[i]
 	from, to := d.poolRanges[n.path].from, n.at
 	if by > 0 {
 		from, to = n.at+1, d.poolRanges[n.path].to
 	}
-	cards, least := d.draws[from:to], float32(math.MaxFloat32)
+	draws, least := d.draws[from:to], float32(math.MaxFloat32)
 	const near = 2
-	first, _ := slices.BinarySearch(cards, n.lo+min(by/2, 2*by))
-	last, _ := slices.BinarySearch(cards, n.lo+max(by/2, 2*by))
-	first, last = max(first-near, 0), min(last+near, len(cards))
-	for range min(rivals, len(cards)) {
+	first, _ := slices.BinarySearch(draws, n.lo+min(by/2, 2*by))
+	last, _ := slices.BinarySearch(draws, n.lo+max(by/2, 2*by))
+	first, last = max(first-near, 0), min(last+near, len(draws))
+	var drawn [rivals]int32
+	partners := drawn[:min(rivals, len(draws))]
+	if alone == (by < 0) { // for idleness, which the guess leaves out
+		partners = drawn[:min(1, len(draws))]
+	}
+	for k := range partners { // all first, so that their cache misses overlap
 		at := first + d.below(last-first)
 		if d.unit() < anyChance {
-			at = d.below(len(cards))
+			at = d.below(len(draws))
 		}
-		x, y := i, d.pool[int(from)+at]
+		partners[k] = d.pool[int(from)+at]
+		prefetch.At(d.nodes, int(partners[k]))
+		prefetch.At(d.nodes, int(partners[k]-n.up))
+	}
+	for _, partner := range partners {
+		x, y := i, partner
 		if by > 0 {
 			x, y = y, x
 		}
@@ -217,55 +235,43 @@ func (d *assigner) pickPair(i int32, by float32, alone bool) (long, short int32)
 		a, b := &d.nodes[x], &d.nodes[y]
 		if n.up > 0 {
 			p, q, gain := &d.nodes[x-a.up], &d.nodes[y-b.up], a.need-b.need
-			guess = d.cost(p.wait-gain-p.hi) + d.cost(q.wait+gain-q.hi) - d.cost(p.overrun) - d.cost(q.overrun)
+			guess = d.extraCost(p, p.wait-gain-p.hi) + d.extraCost(q, q.wait+gain-q.hi)
 		}
 		if alone {
-			guess += d.cost(a.wait-b.hi) + d.cost(b.wait-a.hi) - d.cost(a.overrun) - d.cost(b.overrun)
+			guess += d.extraCost(b, a.wait-b.hi) + d.extraCost(a, b.wait-a.hi)
 		}
 		if d.work++; guess < least {
 			long, short, least = x, y, guess
-		}
-		if alone == (by < 0) { // for idleness, which the guess leaves out
-			break
 		}
 	}
 	return long, short
 }
 
-// edit returns a node that the trade on trial will change.
+// edit returns a node that the swap on trial will change.
 func (d *assigner) edit(i int32) *node {
-	d.undo = append(d.undo, formerNode{d.nodes[i], i})
+	d.undo = slices.Grow(d.undo, 1)[:len(d.undo)+1]
+	former := &d.undo[len(d.undo)-1]
+	former.node, former.index = d.nodes[i], i
 	return &d.nodes[i]
 }
 
-// regrade returns the cost of a trade of two spans' cards, by how many more of them then lack their own grade.
-func (d *assigner) regrade(i, j int32) float32 {
-	if d.grades == nil {
-		return 0
-	}
-	path := d.nodes[i].path
-	a, b := d.g.Grade(path, d.nodes[i].bucket, d.poolRanges[path].least), d.g.Grade(path, d.nodes[j].bucket, d.poolRanges[path].least)
-	return gradeTolls * d.penalty * float32(bit(b != d.grades[i])+bit(a != d.grades[j])-bit(a != d.grades[i])-bit(b != d.grades[j]))
-}
-
 func (d *assigner) swapDraws(i, j int32) {
-	d.change += d.regrade(i, j)
-	a, b := d.edit(i), d.edit(j)
-	a.card, b.card = b.card, a.card
+	d.change += d.aimCost(i, j)
+	d.exchangeDraws(d.edit(i), d.edit(j))
 	d.refresh(i)
 	d.refresh(j)
 }
 
-// trySwap swaps two spans' cards, and those of their matching descendants: all, or those that the first has no room for any more.
-// Twins, which have one shape, swap whole subtrees. That changes no cost within them, so it is put off until the trade is kept.
+// trySwap swaps two spans' draws, and those of their matching descendants: all, or those that the first has no room for any more.
+// Twins, which have one shape, swap whole subtrees. That changes no cost within them, so it is put off until the swap is kept.
 func (d *assigner) trySwap(i, j int32, all bool) {
 	d.work += 2
 	a, b := &d.nodes[i], &d.nodes[j]
 	if a.shape == b.shape {
-		for k := int32(0); k < a.size && d.grades != nil; k++ {
-			d.change, d.work = d.change+d.regrade(i+k, j+k), d.work+1
+		for k := int32(0); k < a.size && len(d.aims) > 0; k++ {
+			d.change, d.work = d.change+d.aimCost(i+k, j+k), d.work+bit(k%16 == 15) // it is far quicker than a visit
 		}
-		d.edit(i).swap(d.edit(j))
+		d.swap(d.edit(i), d.edit(j))
 		if a.size > 1 {
 			d.twins = append(d.twins, [2]int32{i, j})
 		}
@@ -292,7 +298,7 @@ func (d *assigner) trySwap(i, j int32, all bool) {
 func (d *assigner) swapBelow(i, j int32) {
 	for k := int32(1); k < d.nodes[i].size; k++ {
 		x, y := &d.nodes[i+k], &d.nodes[j+k]
-		x.swap(y)
+		d.swap(x, y)
 		x.link, y.link, x.follows, y.follows = y.link, x.link, y.follows, x.follows
 		d.pool[x.at], d.pool[y.at] = i+k, j+k
 	}
@@ -320,31 +326,47 @@ func (d *assigner) refreshAbove(i, j int32) {
 	}
 }
 
-// refresh works out what follows from a span's card and its children, and adds to d.change. It reports whether that concerns its parent.
+// refresh works out what follows from a span's draw and its children, and adds to d.change. It reports whether that concerns its parent.
 func (d *assigner) refresh(i int32) bool {
 	n := &d.nodes[i]
-	need, tail, overrun := n.need, n.tail, n.overrun
-	var s schedule[float32]
-	var held float32
-	for c, end := i+1, i+n.size; c < end; c += d.nodes[c].size {
-		child := &d.nodes[c]
-		if start := s.next(d.g, child, child.binding()); child.tail > 0 {
-			held = max(held, start+d.heldTail(child))
+	need, tail, overrun, penalties := n.need, n.tail, n.overrun, n.penalties
+	// This is a schedule without stagger, written out since it is a third of all assigning.
+	var starts [repeats + 1]float32 // by link
+	var wait float32
+	for children := d.nodes[i+1 : i+n.size]; len(children) > 0; children, d.work = children[children[0].size:], d.work+1 {
+		child := &children[0]
+		start := starts[child.link]
+		starts[repeats-link(bit(child.link == opens))] = start
+		starts[repeats] = start + child.binding()
+		starts[opens] = longer(starts[opens], starts[repeats])
+		if child.tail > 0 {
+			wait = longer(wait, start+d.heldTail(child))
 		}
-		d.work++
 	}
-	if d.tails {
+	h := &d.poolRanges[n.path]
+	if h.tails {
 		d.setTail(i)
 	}
-	n.wait = max(s.frontier, held)
-	n.need, n.overrun = max(min(n.wait, n.hi), n.lo), max(n.wait-max(n.hi, n.lo), 0)
-	d.change += d.cost(n.overrun) - d.cost(overrun)
-	if h := &d.poolRanges[n.path]; h.parallel {
-		idle := max(n.lo-n.wait, 0)
+	n.wait = longer(starts[opens], wait)
+	most := longer(n.hi, n.lo)
+	n.need, n.overrun = longer(shorter(n.wait, n.hi), n.lo), longer(n.wait, most)-most
+	n.penalties = n.penaltiesFor(n.overrun)
+	d.change += n.overrun - overrun + d.penalty*(n.penalties-penalties)
+	if h.parallel {
+		idle := longer(n.lo, n.wait) - n.wait
 		d.change += max(h.idle+idle-n.idle, 0) - max(h.idle, 0)
 		h.idle, n.idle = h.idle+idle-n.idle, idle
 	}
 	return n.need != need || n.tail != tail
+}
+
+// longer and shorter compare durations, which are never negative, by their bits. That spares them max's care for NaNs.
+func longer(a, b float32) float32 {
+	return math.Float32frombits(max(math.Float32bits(a), math.Float32bits(b)))
+}
+
+func shorter(a, b float32) float32 {
+	return math.Float32frombits(min(math.Float32bits(a), math.Float32bits(b)))
 }
 
 // binding is how much of a span must lie within its parent.

@@ -78,7 +78,7 @@ func (s *search) makeRoom(reading *source) {
 	}
 	clear(s.searches)
 	s.groups[1].Clear()
-	for _, blocks := range s.blocks { // their cards refer to the tables
+	for _, blocks := range s.blocks { // their value sets refer to the tables
 		blocks.Clear()
 	}
 }

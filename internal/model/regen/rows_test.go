@@ -8,7 +8,6 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
-	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 	"tracefold/internal/tools/workload"
 )
@@ -113,7 +112,7 @@ func TestFoldingBreaksNoJoin(t *testing.T) {
 		"words": func(n int, s span.Span) span.Span { return in("wild", sp(letters(n), s.Op.Kind, s.ID, s.Parent, 1, 9)) },
 	} {
 		for _, folded := range []int{0, 1} { // the entry, or a callee
-			cfg := model.Config{MaxOperations: 8}
+			cfg := model.Config{MaxOperations: 8, CrossRegion: true}
 			f := model.NewFitter(cfg)
 			for n := range requests {
 				spans := []span.Span{in("calm", sp("top", span.KindServer, 1, 0, 0, 90)), in("calm", sp("other", span.KindServer, 2, 1, 1, 9)),
@@ -131,17 +130,12 @@ func TestFoldingBreaksNoJoin(t *testing.T) {
 			if wild, _ := sources[0].Model.Service("wild"); got[[2]uint64{a, late}] != requests || len(wild.GaveUp) == 0 {
 				t.Errorf("%s in span %d: %d joined, with %v given up", name, folded, got[[2]uint64{a, late}], wild.GaveUp)
 			}
-			claimed, _ := sources[1].Model.Claims(epoch.Unix()/60, 0, 1<<24)
-			callers := make([]model.Boundary, 1)
-			if err := regen.Callers(t.Context(), sources[0].Model, []stitch.Claim{claimed[0].Claim}, callers); err != nil || callers[0].Row == nil || callers[0].Row.Hash != a {
-				t.Errorf("%s in span %d: the caller is %+v, %v", name, folded, callers[0], err)
-			}
 		}
 	}
 }
 
 func TestAJoinAfterFoldingGuessesNoCaller(t *testing.T) {
-	cfg := model.Config{MaxOperations: 8}
+	cfg := model.Config{MaxOperations: 8, CrossRegion: true}
 	f := model.NewFitter(cfg)
 	for n := range 12 {
 		f.AddTrace(numbered(n), []span.Span{in("calm", sp("top", 0, 1, 0, 0, 90)), in("wild", sp(fmt.Sprint("GET /", n), 0, 2, 1, 1, 9)),
@@ -155,8 +149,8 @@ func TestAJoinAfterFoldingGuessesNoCaller(t *testing.T) {
 		if slices.ContainsFunc(tr.Spans, func(s regen.Span) bool { return s.Row.Value(span.DimVersion) == "0" }) {
 			t.Fatal("the old version makes the new one's call")
 		}
-		if !tr.Fragment || !tr.Spans[0].Coarsened {
-			t.Fatalf("the call that folding cut off is not flagged: %+v", tr.Spans[0])
+		if tr.Fragment || len(tr.Spans) != 4 {
+			t.Fatalf("folding has cut the call off: %+v", tr.Spans)
 		}
 	}
 }

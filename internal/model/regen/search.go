@@ -29,6 +29,7 @@ type search struct {
 	found       int
 	sinceRoom   int                                   // see makeRoom
 	windows     map[*model.Service]map[uint32][]int64 // see rowWindows
+	scoped      scopedBlock
 	byRow       map[*opView]*tagged
 	searches    map[*values.Table]*values.Search
 }
@@ -283,8 +284,8 @@ func (s *search) sample() {
 	}
 }
 
-// thrift is the spans dealt after which a search passes over large blocks, unless it needs them.
-const thrift = 300_000
+// thrift is the spans assigned after which a search passes over large blocks, unless it needs them.
+const thrift = 40_000
 
 // sample emits traces until goal are found, at most each from one group.
 func (sc *scope) sample(r *random, goal, each int) {
@@ -408,7 +409,7 @@ func (s *search) emit(top piece) {
 		return
 	}
 	check(err)
-	wanted, dealt := false, false
+	wanted, assigned := false, false
 	if s.Clip && !slices.ContainsFunc(t.Spans, func(sp Span) bool { return s.shows(&sp) }) {
 		return
 	}
@@ -418,16 +419,17 @@ func (s *search) emit(top piece) {
 		wanted = (s.Clip || s.shows(sp)) && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
 			s.passes(op, sp.Status, func() recipient { return s.recipientOf(i) }) && (!s.Unnested || !s.nested(i) && !s.polls(sp, op))
 		if wanted && len(s.Tags) > 0 && op.table() == nil {
-			if !dealt {
+			if !assigned {
 				s.assignValues()
 			}
-			wanted, dealt = s.showsTags(op, sp), true
+			wanted, assigned = s.showsTags(op, sp), true
 		}
 	}
 	if !wanted {
 		return
 	}
-	if !s.Bare && !dealt {
+	if !s.Bare && !assigned {
+		s.loadTables()
 		s.assignValues()
 	}
 	if s.adoptTwins(); s.Match != nil && !s.Match(t) {

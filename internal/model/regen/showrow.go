@@ -9,12 +9,18 @@ import (
 )
 
 // showRow mends a span whose row depends on a value that was not kept, so that whoever derives the row again gets the same one.
-func showRow(s *span.Span) {
-	again := *s
-	if again.Derive(); again.Row.Hash == s.Row.Hash {
+func (v *opView) showRow(s *span.Span) {
+	key := s.RowKey()
+	known := &v.sound[key%uint64(len(v.sound))]
+	if *known == key {
 		return
 	}
-	shown := map[string]bool{span.DimSampling: true, span.DimAdded: true} // one is in the trace state, and the other is no attribute
+	again := *s
+	if again.Derive(); again.Row.Hash == s.Row.Hash {
+		*known = key
+		return
+	}
+	shown := append(make([]string, 0, 32), span.DimSampling, span.DimAdded) // one is in the trace state, and the other is no attribute
 	// missing returns the row's value for a placeholder, or nil if the row has no need of it.
 	missing := func(p *span.Pair) *span.Pair {
 		if !p.Opaque {
@@ -22,7 +28,7 @@ func showRow(s *span.Span) {
 		}
 		dimension := span.Feeds(p.Key)
 		if value := s.Row.Value(dimension); value != "" && again.Row.Value(dimension) != value {
-			shown[dimension] = true
+			shown = append(shown, dimension)
 			return span.NewPair(p.Key, span.TypeString, value)
 		}
 		return nil
@@ -37,25 +43,27 @@ func showRow(s *span.Span) {
 	route, peer := s.Row.Value(span.DimRoute), s.Row.Value(span.DimPeer)
 	for i, a := range s.Attrs {
 		if !a.Opaque {
-			shown[a.Key] = true
+			shown = append(shown, a.Key)
 			continue
 		}
 		// The placeholder of a path or a URL gets the part that the row knows. Any other source is its dimension.
-		p, other := *a.Pair, values.Text(a.Pair)
+		show := func(dimension, text string) {
+			p := *a.Pair
+			p.Value, s.Attrs[i].Pair, shown = text, &p, append(shown, dimension)
+		}
 		switch use, server := span.UseOf(a.Key), s.Op.Kind == span.KindServer && route != ""; {
 		case server && use == span.UsePath:
-			p.Value, shown[span.DimRoute] = route+"?"+other, true
+			show(span.DimRoute, route+"?"+values.Text(a.Pair))
 		case server && use == span.UseURL:
-			p.Value, shown[span.DimRoute] = other+"://"+route, true
+			show(span.DimRoute, values.Text(a.Pair)+"://"+route)
 		case peer != "" && use == span.UseURL:
-			p.Value, shown[span.DimPeer] = other+"://"+peer, true
+			show(span.DimPeer, values.Text(a.Pair)+"://"+peer)
 		default:
-			p = *cmp.Or(missing(a.Pair), a.Pair)
+			s.Attrs[i].Pair = cmp.Or(missing(a.Pair), a.Pair)
 		}
-		s.Attrs[i].Pair = &p
 	}
 	for _, d := range s.Row.Dimensions {
-		if !shown[d.Key] && !span.IsInternal(d.Key) && again.Row.Value(d.Key) != d.Value && !slices.ContainsFunc(s.Resource.Attrs, func(p *span.Pair) bool { return p.Key == d.Key }) {
+		if !span.IsInternal(d.Key) && again.Row.Value(d.Key) != d.Value && !slices.Contains(shown, d.Key) && !slices.ContainsFunc(s.Resource.Attrs, func(p *span.Pair) bool { return p.Key == d.Key }) {
 			s.Attrs = append(s.Attrs, span.Attr{Pair: d})
 		}
 	}

@@ -31,7 +31,7 @@ func (d *assigner) shift(c *group.Cell, spans []assignedSpan) {
 		n := o.Count()
 		if o.Movable() || skewed && o.Places[tree.Inside] < n {
 			strays, excess := d.gather(holders[:n], spans, skewed)
-			if o.Movable() && strays > 0 && d.stands == nil { // stands say that already
+			if o.Movable() && strays > 0 {
 				d.hide(strays, excess-o.Hidden.Share()*float32(n), skewed)
 			}
 		}

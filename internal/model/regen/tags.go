@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strings"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 	spans "tracefold/internal/span/search"
@@ -116,7 +118,7 @@ func (s *search) mayHaveTags(op *opView, status span.Status) (some bool) {
 	return some
 }
 
-// cellHasTags reports, without dealing its block, whether a cell may have a match.
+// cellHasTags reports, without assigning its block, whether a cell may have a match.
 func (s *search) cellHasTags(g *groupView, block int, c *group.Cell) bool {
 	op := g.ops[c.Path]
 	if len(s.Tags) == 0 || op.table() == nil {
@@ -124,14 +126,48 @@ func (s *search) cellHasTags(g *groupView, block int, c *group.Cell) bool {
 	}
 	class := g.class(c.Path)
 	v := s.verdict(op, class)
-	if !v.Some || op.table().Bands(class) == 0 || g.source.agrees() { // whose cards may be anywhere
+	if !v.Some || op.table().Bands(class) == 0 || g.source.agrees() { // whose tuples may be anywhere
 		return v.Some
 	}
-	first := g.ordinals(nil, c.Path, class, block)
+	if v.Shared() {
+		return s.treesHaveTags(g, block, c.Path, v)
+	}
+	first := g.ordinals(nil, &op.table().Layout, c.Path, class, block)
 	counts := make([]uint32, len(first))
 	model.CountBands(counts, g.Group, c, &op.table().Layout, class)
 	for band, n := range counts {
 		if v.Among(band, first[band], n) {
+			return true
+		}
+	}
+	return false
+}
+
+// scopedBlock is the shared values of the block that a search looked at last.
+type scopedBlock struct {
+	blockKey
+	sites        []group.Site
+	scopes       []shared.Scope
+	sets         shared.Sets
+	last, before []int32 // by path and by site: the last site of that path so far, plus one
+}
+
+// treesHaveTags is cellHasTags for a verdict that goes by shared values.
+func (s *search) treesHaveTags(g *groupView, block int, path int32, v *values.Verdict) bool {
+	b := &s.scoped
+	if key := (blockKey{g.groupKey, block}); b.blockKey != key {
+		b.sets.Reset()
+		b.blockKey, b.sites = key, g.Sites(b.sites, &g.Blocks[block])
+		b.scopes, b.last, b.before = g.scopes(b.scopes, block, b.sites, &b.sets), reuse.Resize(b.last, len(g.Paths)), reuse.Resize(b.before, len(b.sites))
+		for _, c := range g.Blocks[block].Cells {
+			b.last[c.Path] = 0
+		}
+		for i, site := range b.sites {
+			b.before[i], b.last[site.Path] = b.last[site.Path], int32(i+1)
+		}
+	}
+	for at := b.last[path]; at > 0; at = b.before[at-1] {
+		if scope := b.scopes[at-1]; v.MayHold(g.ops[path].table(), &values.Home{Resource: scope.Resource, Shared: b.sets.Pairs(scope.Set)}) {
 			return true
 		}
 	}

@@ -53,18 +53,17 @@ func (e *engine) exactEnd(p piece) (at int64, known bool) {
 	g := e.groupOf(p)
 	b := g.blockOf(p)
 	step, _ := e.ended(p)
-	if fractions := g.Blocks[b].Fractions; fractions != nil {
-		return step.from + (step.to-step.from)>>group.FractionBits*int64(fractions[p.number-g.first[b]]%group.AfterTop), true
+	fractions := g.Blocks[b].Fractions
+	if fractions == nil {
+		return 0, false
+	}
+	if !g.Fragment || g.ops[0].Kind != span.KindServer {
+		return step.from + (step.to-step.from)>>group.FractionBits*int64(fractions[p.number-g.first[b]]), true
+	}
+	if ends := g.links.Within(p.number, p.number+1).Fragments; len(ends) > 0 {
+		return ends[0].Stamp.Near(step.from), true
 	}
 	return 0, false
-}
-
-// endedAfterTop reports whether a fragment is known to have ended after the top span of its parent's piece.
-func (e *engine) endedAfterTop(p piece) bool {
-	g := e.groupOf(p)
-	b := g.blockOf(p)
-	fractions := g.Blocks[b].Fractions
-	return fractions != nil && fractions[p.number-g.first[b]] >= group.AfterTop
 }
 
 // between returns the time from the end of one piece's top span to that of another's, if both have kept theirs.
@@ -80,7 +79,7 @@ func (e *engine) placeByEnds(a attachment) {
 	const deepest, leastDoubt = 256, int64(100 * time.Microsecond)
 	spans := e.trace.Spans
 	s, parent := &spans[a.top], &spans[a.parent]
-	if !a.measured && !a.late || a.lag.Exact && s.Op.Kind == span.KindConsumer { // which keeps its wait instead
+	if !a.measured && !a.late && !a.early || a.lag.Exact && s.Op.Kind == span.KindConsumer { // which keeps its wait instead
 		return
 	}
 	var early int64 // by how much the parent ends before the top
@@ -89,8 +88,14 @@ func (e *engine) placeByEnds(a attachment) {
 			return
 		}
 	}
-	if !a.measured { // all that is known is that it ended after that top
-		e.moveTo(a.top, max(s.Start, parent.Duration()+early+leastDoubt-s.Duration()))
+	switch withTop := parent.Duration() + early - s.Duration(); {
+	case a.late:
+		e.moveTo(a.top, max(s.Start, withTop+leastDoubt))
+		return
+	case a.early:
+		if s.Start > withTop {
+			e.moveTo(a.top, withTop-leastDoubt)
+		}
 		return
 	}
 	doubt := max(early, -early)
@@ -98,6 +103,7 @@ func (e *engine) placeByEnds(a attachment) {
 		doubt /= 8
 	}
 	offset, doubt := parent.Duration()+early+a.afterTop-s.Duration(), max(doubt, leastDoubt)
+	doubt = min(doubt, max(a.afterTop, -a.afterTop)/2) // it stays on its side of the top's end
 	latest := offset + doubt
 	if latest < 0 && offset+early >= 0 && s.Duration() <= parent.Duration() { // rounding can move a timed span half way to its parent's end
 		latest = 0

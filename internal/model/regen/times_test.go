@@ -78,7 +78,7 @@ func TestABurstRegeneratesWhereItWas(t *testing.T) {
 
 // The callers hide the failures, so their trees are all alike, and only its time tells which one a late span belongs to.
 func TestABurstOfLateSpansRegeneratesWhereItWas(t *testing.T) {
-	f, r := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(1, 2))
+	f, r := model.NewFitter(model.Config{CrossRegion: true}), rand.New(rand.NewPCG(1, 2))
 	var all [][]span.Span
 	for i := range 3000 {
 		at := time.Duration(i) * 20 * time.Millisecond

@@ -3,12 +3,14 @@ package regen
 import (
 	"slices"
 	"sort"
+	"sync"
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model"
-	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/legacy/attrs"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/values"
 )
 
@@ -19,10 +21,12 @@ type recipient struct {
 	class, band int
 }
 
-// seating is the hands of a dealt block. Each path has one, which is made when it is first needed.
+// seating is the value sets of an assigned block. Each path has one, which is made when it is first needed.
 type seating struct {
 	recipients []seated       // by span
 	valueSets  []pathValueSet // by cell
+	scopes     []shared.Scope // by span
+	sets       shared.Sets
 }
 
 type seated struct{ valueSet, recipient int32 }
@@ -48,12 +52,19 @@ func (v *opView) table() *values.Table {
 func (v *opView) caller() values.Caller { return values.CallerOf(v.ServiceHash, v.row.Hash) }
 
 // class returns the class of a path's spans.
-func (g *groupView) class(path int32) int {
+func (g *groupView) class(path int32) int { return g.classIn(&g.ops[path].table().Layout, path) }
+
+func (g *groupView) classIn(layout *values.Layout, path int32) int {
 	var caller values.Caller
 	if parent := g.Paths[path].Parent; parent >= 0 {
 		caller = g.ops[parent].caller()
 	}
-	return g.ops[path].table().Class(int(g.ops[path].number), g.Paths[path].Status, g.windows[path], caller)
+	return layout.Class(int(g.ops[path].number), g.Paths[path].Status, g.windows[path], caller)
+}
+
+// scopes returns the shared values of each of a block's sites, in the memory of buf.
+func (g *groupView) scopes(buf []shared.Scope, block int, sites []group.Site, sets *shared.Sets) []shared.Scope {
+	return g.Scopes(buf, block, sites, g.services, sets)
 }
 
 // cursor is a path's next ordinal in each band, at the start of a block.
@@ -63,9 +74,9 @@ type cursor struct {
 }
 
 // ordinals returns the first ordinal in each band of a path's spans in a block, in the memory of buf.
-func (g *groupView) ordinals(buf []uint32, path int32, class, block int) []uint32 {
+func (g *groupView) ordinals(buf []uint32, layout *values.Layout, path int32, class, block int) []uint32 {
 	g.cursors = reuse.Extend(g.cursors, len(g.Paths))
-	layout, c := &g.ops[path].table().Layout, &g.cursors[path]
+	c := &g.cursors[path]
 	if c.next == nil || c.block > block {
 		*c = cursor{next: reuse.Zeroed(c.next, max(layout.Bands(class), 1))}
 		for _, p := range g.places[path] {
@@ -105,38 +116,50 @@ func (d *assigned) recipient(i int32) recipient {
 func (d *assigned) findRecipients() {
 	g, cells := d.group, d.group.Blocks[d.block].Cells
 	d.recipients, d.valueSets, g.valueSets = make([]seated, len(d.spans)), make([]pathValueSet, len(cells)), reuse.Extend(g.valueSets, len(g.Paths))
-	spans, seats := make([]int32, len(d.spans)), make([]values.Recipient, len(d.spans))
+	d.scopes = make([]shared.Scope, len(d.spans))
+	bySite := g.scopes(nil, d.block, g.Sites(make([]group.Site, 0, len(d.spans)), &g.Blocks[d.block]), &d.sets)
+	spans, recipients := make([]int32, len(d.spans)), make([]values.Recipient, len(d.spans))
 	for i := range cells {
 		c, h := &cells[i], &d.valueSets[i]
-		*h = pathValueSet{spans: spans[:0:c.Count], recipients: seats[:0:c.Count], path: c.Path, above: -1}
-		if g.valueSets[c.Path], spans, seats = int32(i), spans[c.Count:], seats[c.Count:]; c.Path > 0 {
+		*h = pathValueSet{spans: spans[:0:c.Count], recipients: recipients[:0:c.Count], path: c.Path, above: -1}
+		if g.valueSets[c.Path], spans, recipients = int32(i), spans[c.Count:], recipients[c.Count:]; c.Path > 0 {
 			h.above = g.valueSets[g.Paths[c.Path].Parent]
 		}
 	}
-	for i := range d.spans { // in preorder, so a span's parent has the last seat of its hand
-		at := g.valueSets[d.spans[i].path]
-		h, s := &d.valueSets[at], values.Recipient{}
-		if h.above >= 0 {
-			s.Parent = int32(len(d.valueSets[h.above].spans) - 1)
+	tops := d.tops // what a block keeps of each tree goes by its number
+	if g.Blocks[d.block].CoarseDurations != nil {
+		tops = slices.Sorted(slices.Values(tops))
+	}
+	for _, top := range tops {
+		bySite = bySite[copy(d.scopes[top:top+d.spans[top].size], bySite):]
+		for i := top; i < top+d.spans[top].size; i++ { // in preorder, so a span's parent has the last recipient of its value set
+			at := g.valueSets[d.spans[i].path]
+			h, s := &d.valueSets[at], values.Recipient{}
+			if h.above >= 0 {
+				s.Parent = int32(len(d.valueSets[h.above].spans) - 1)
+			}
+			d.recipients[i] = seated{at, int32(len(h.spans))}
+			h.spans, h.recipients = append(h.spans, i), append(h.recipients, s)
 		}
-		d.recipients[i] = seated{at, int32(len(h.spans))}
-		h.spans, h.recipients = append(h.spans, int32(i)), append(h.recipients, s)
 	}
 }
 
-// assignValueSet deals a hand, after those of its ancestors.
-func (d *assigned) assignValueSet(hand int32) {
+// assignValueSet assigns a value set, after those of its ancestors.
+func (d *assigned) assignValueSet(valueSet int32) {
 	g, todo, next := d.group, make([]int32, 0, 32), make([]uint32, 0, 32)
-	for ; hand >= 0 && d.valueSets[hand].ValueSet == nil; hand = d.valueSets[hand].above { // not by recursion, since a trace may be very deep
-		todo = append(todo, hand)
+	for ; valueSet >= 0 && d.valueSets[valueSet].ValueSet == nil; valueSet = d.valueSets[valueSet].above { // not by recursion, since a trace may be very deep
+		todo = append(todo, valueSet)
 	}
-	for _, hand := range slices.Backward(todo) {
-		h := &d.valueSets[hand]
+	room := spareHomes.Get().(*[]values.Home)
+	defer spareHomes.Put(room)
+	for _, valueSet := range slices.Backward(todo) {
+		h := &d.valueSets[valueSet]
 		p, t := h.path, g.ops[h.path].table()
 		var homes []values.Home
 		if h.class = g.class(p); t.Bands(h.class) > 0 {
-			next, grid := g.ordinals(next, p, h.class, d.block), g.Grid(p)
-			homes = d.homes(hand, next)
+			next, grid := g.ordinals(next, &t.Layout, p, h.class, d.block), g.Grid(p)
+			homes = d.homes(reuse.Zeroed(*room, len(h.spans)), valueSet, next)
+			*room = homes
 			for j, i := range h.spans {
 				s := &h.recipients[j]
 				if len(next) > 1 {
@@ -147,7 +170,7 @@ func (d *assigned) assignValueSet(hand int32) {
 				next[s.Band]++
 			}
 		}
-		if g.source.agreement != nil && !t.Partial() { // or cards would be traded to seats that show none
+		if g.source.agreement != nil && !t.Partial() { // or tuples would be swapped to recipients that show none
 			h.ValueSet = t.ValueSet(h.class, g.source.agreement[[2]uint32{g.first[d.block], uint32(p)}])
 			continue
 		}
@@ -159,18 +182,19 @@ func (d *assigned) assignValueSet(hand int32) {
 	}
 }
 
-// homes returns those of a hand's spans, given its first ordinal in each band, or nil if its block has no grades.
-func (d *assigned) homes(hand int32, first []uint32) []values.Home {
-	h, b := &d.valueSets[hand], &d.group.Blocks[d.block]
-	if b.CoarseDurations == nil {
-		return nil
-	}
-	t, homes, next := d.group.ops[h.path].table(), make([]values.Home, len(h.spans)), append(make([]uint32, 0, 32), first...)
+var spareHomes = sync.Pool{New: func() any { return new([]values.Home) }}
+
+// homes fills in and returns those of a value set's spans, given its first ordinal in each band.
+func (d *assigned) homes(homes []values.Home, valueSet int32, first []uint32) []values.Home {
+	h, b := &d.valueSets[valueSet], &d.group.Blocks[d.block]
+	t, next := d.group.ops[h.path].table(), append(make([]uint32, 0, 32), first...)
+	left := append(make([]uint32, 0, 32), make([]uint32, len(next))...)
+	model.CountBands(left, d.group.Group, &b.Cells[valueSet], &t.Layout, h.class)
 	for j, i := range h.spans {
 		if len(next) > 1 {
-			homes[j].Band = t.Band(h.class, d.group.Least(&b.Cells[hand], b.CoarseDurations[i]))
+			homes[j].Band = model.TakeBand(left, t.Band(h.class, d.group.Least(b, &b.Cells[valueSet], int(i))))
 		}
-		homes[j].Ordinal = next[homes[j].Band]
+		homes[j].Ordinal, homes[j].Resource, homes[j].Shared = next[homes[j].Band], d.scopes[i].Resource, d.sets.Pairs(d.scopes[i].Set)
 		next[homes[j].Band]++
 	}
 	return homes
@@ -192,8 +216,8 @@ func (f *flatForest) findFlatRecipients(op *opView, key flat.Key) {
 	taken, granted := must(op.source.Model.Taken(op.service)), map[int]uint32{}
 	type wish struct {
 		flatRecipients
-		seats  *[]flatRecipients
-		window int64
+		recipients *[]flatRecipients
+		window     int64
 	}
 	var wishes []wish
 	for _, cell := range f.alike[key] {
@@ -219,7 +243,7 @@ func (f *flatForest) findFlatRecipients(op *opView, key flat.Key) {
 			first += taken[at]
 		}
 		if n := min(w.to-w.from, uint64(t.Spans(class, band)-min(first, t.Spans(class, band)))); n > 0 {
-			*w.seats = append(*w.seats, flatRecipients{w.from, w.from + n, class, values.Recipient{Band: band, Ordinal: first}})
+			*w.recipients = append(*w.recipients, flatRecipients{w.from, w.from + n, class, values.Recipient{Band: band, Ordinal: first}})
 			w.from, granted[at] = w.from+n, granted[at]+uint32(n)
 		}
 	}
@@ -280,7 +304,7 @@ func (e *engine) assignValues() {
 			e.attrs = s.valueSet.Fill(s.recipient, &spans[i].Span, e.attrs)
 			spans[i].Unpaired = s.valueSet.Unpaired()
 			e.pairing.add(s)
-			showRow(&spans[i].Span)
+			e.facts[i].op.showRow(&spans[i].Span)
 		}
 	}
 	if e.trace.Unpaired = e.pairing.mixed; e.trace.Unpaired {

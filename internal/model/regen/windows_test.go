@@ -20,9 +20,9 @@ func TestValuesStayInTheirWindows(t *testing.T) {
 		service, value string
 	}
 	for name, budget := range map[string]model.Budget{
-		"trees":          {},
-		"without traits": {NoTraits: true},
-		"flat":           {Paths: 1},
+		"trees":                 {},
+		"without shared values": {NoShared: true},
+		"flat":                  {Paths: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, r, want := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(1, 2)), map[valueAt]uint64{}

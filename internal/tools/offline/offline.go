@@ -89,9 +89,7 @@ func Read(ctx context.Context, paths []string, options Options) (*Input, error) 
 		return nil, errors.New("the input holds no spans and no profiles")
 	}
 	slices.SortStableFunc(in.runs, func(a, b run) int { return bytes.Compare(a.trace[:], b.trace[:]) })
-	for i := range in.Profiles {
-		in.Profiles[i].End = cmp.Or(in.Profiles[i].End, in.latest)
-	}
+	in.dateProfiles()
 	return in, nil
 }
 
@@ -131,18 +129,28 @@ func (in *Input) readSpans(ctx context.Context, r io.Reader) error {
 }
 
 func (in *Input) addRuns(dict *record.Dict, runs []record.Run) {
-	in.batch.Reset()
 	for _, r := range runs {
 		if cap(in.arena)-len(in.arena) < len(r.Data) {
 			in.arena = make([]byte, 0, max(len(r.Data), 1<<20))
 		}
 		in.arena = append(in.arena, r.Data...)
 		in.runs = append(in.runs, run{r.Trace, dict, in.arena[len(in.arena)-len(r.Data):]})
-		in.unpacker.Add(in.batch, dict, r.Data)
+		in.spans += r.Spans()
 	}
-	in.unpacker.Finish(in.batch)
-	for i := range in.batch.Spans {
-		in.spans, in.latest = in.spans+1, max(in.latest, in.batch.Spans[i].End)
+}
+
+// dateProfiles gives those that have no time the end of the latest span or profile.
+func (in *Input) dateProfiles() {
+	if !slices.ContainsFunc(in.Profiles, func(p Profile) bool { return p.End == 0 }) {
+		return
+	}
+	in.batches(func(b *span.Batch) {
+		for i := range b.Spans {
+			in.latest = max(in.latest, b.Spans[i].End)
+		}
+	})
+	for i := range in.Profiles {
+		in.Profiles[i].End = cmp.Or(in.Profiles[i].End, in.latest)
 	}
 }
 

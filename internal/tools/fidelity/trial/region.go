@@ -98,11 +98,11 @@ func (f *regionFit) fit(ctx context.Context) error {
 			s.fitter = sealed.Next()
 			parts = append(parts, sealed.Seal())
 		}
-		file, reserve, err := link.Finish(f.Model, model.LinkBudget(f.LinkRate, f.Model.Window), parts...)
+		file, spanIndex, err := link.Finish(f.Model, model.LinkBudget(f.LinkRate, f.Model.Window), parts...)
 		if err != nil {
 			return err
 		}
-		f.files, f.spanIndexes = append(f.files, file), append(f.spanIndexes, reserve)
+		f.files, f.spanIndexes = append(f.files, file), append(f.spanIndexes, spanIndex)
 	}
 	f.shards = nil
 	return nil

@@ -61,7 +61,7 @@ func (r *Result) describe(region string, m *model.Model, fileBytes, linkBytes in
 		d.Spans += w.Spans
 		for _, c := range w.Coarsened {
 			services[c.Service] = true
-			if !c.OnlyTraits() { // which excuses it from no gate
+			if !c.OnlyShared() { // which excuses it from no gate
 				flagged[c.Service] = max(flagged[c.Service], c.Error)
 			}
 			for _, what := range c.GaveUp {

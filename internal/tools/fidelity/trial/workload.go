@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/tools/fidelity"
 	"tracefold/internal/tools/workload"
 )
@@ -142,21 +143,21 @@ func (r *run) tallyReal(ctx context.Context, c *contest) error {
 	return nil
 }
 
-// exchange puts every model's ask to every reserve, as the center would, and makes the sources.
+// exchange puts every model's ask to every span index, as the center would, and makes the sources.
 func (r *run) exchange(result *Result, regions []*regionFit, models [][]*model.Model) (err error) {
 	all := slices.Concat(models...)
-	asks := make([][]byte, len(all))
+	asks := make([]stitch.Ask, len(all))
 	for i, m := range all {
 		if asks[i], err = m.Ask(); err != nil {
 			return err
 		}
 	}
 	for region, f := range regions {
-		for _, reserve := range f.spanIndexes {
+		for _, spanIndex := range f.spanIndexes {
 			i := len(r.sources)
 			size, source := &result.Models[i], regen.Source{Region: regionName(region), Model: all[i]}
-			size.SpanIndexBytes, size.AskBytes = len(reserve), len(asks[i])
-			if source.Answered, size.AnswerBytes, err = model.Exchange(reserve, asks...); err != nil {
+			size.SpanIndexBytes, size.AskBytes = len(spanIndex), len(asks[i].Steps)
+			if source.Answered, size.AnswerBytes, err = model.Exchange(spanIndex, asks...); err != nil {
 				return err
 			}
 			r.sources = append(r.sources, source)

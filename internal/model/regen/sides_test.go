@@ -1,0 +1,49 @@
+package regen_test
+
+import (
+	"testing"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/span"
+)
+
+// afterRoot counts the traces whose last span ends after their root.
+func afterRoot(t *testing.T, sources ...regen.Source) (n int) {
+	for _, tr := range traces(t, sources, regen.Query{}) {
+		if tr.Spans[len(tr.Spans)-1].End > tr.Spans[0].End {
+			n++
+		}
+	}
+	return n
+}
+
+// Half of the servers' clocks are 20 ms ahead. Their clients end early in their roots, which an untimed tree does not know.
+func TestAFragmentThatEndedBeforeAnUntimedRootStaysBeforeIt(t *testing.T) {
+	near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
+	for i := range 100 {
+		end, skew := []int64{10_011, 10_039}[i%2], []int64{20, 0}[i%2]
+		near.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 10_000, 10_040), sp("client", span.KindClient, 2, 1, end-10, end)})
+		far.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("server", span.KindServer, 3, 2, end-9+skew, end-1+skew)})
+	}
+	if n := afterRoot(t, sealWith(t, "r1", near, model.Config{TimedSpans: 1}, model.Budget{}), seal(t, "r2", far, model.Budget{})); n > 0 {
+		t.Errorf("%d servers end after their roots, and none did", n)
+	}
+}
+
+// Only the fragments that start early have messages that wait long, so every consumer ends before its root.
+func TestAFragmentsConsumerKeepsItsOwnWait(t *testing.T) {
+	near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
+	for i := range 100 {
+		at, wait := []int64{10_001, 10_150}[i%2], []int64{100, 5}[i%2]
+		near.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 10_000, 10_200), sp("client", span.KindClient, 2, 1, at, at+10)})
+		far.AddTrace(span.TraceID{1, byte(i)}, []span.Span{
+			sp("server", span.KindServer, 3, 2, at+1, at+9), sp("send", span.KindProducer, 4, 3, at+2, at+4), sp("process", span.KindConsumer, 5, 4, at+4+wait, at+14+wait),
+		})
+		far.AddTrace(span.TraceID{2, byte(i)}, []span.Span{sp("slow", span.KindServer, 1, 0, 10_000, 12_000), sp("part", span.KindInternal, 2, 1, 10_100, 11_000)})
+	}
+	few := model.Config{TimedSpans: 310}
+	if n := afterRoot(t, sealWith(t, "r1", near, few, model.Budget{}), sealWith(t, "r2", far, few, model.Budget{})); n > 0 {
+		t.Errorf("%d consumers end after their roots, and none did", n)
+	}
+}
