@@ -315,7 +315,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (candidate Candidat
 	}
 	f.measure(spans)
 	f.hide(spans)
-	f.finder.Learn(f.batch, spans, f.linker.Order)
+	f.learnShared(spans)
 	f.values.Add(f.batch, trace, spans, f.nodes)
 	f.noteDirect(spans)
 	main := f.mainTop(spans)
@@ -408,11 +408,7 @@ func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
 	fits, blame := f.admits(&f.sharedRoom, piece)
 	fits = fits && !f.cramped
 	f.exactTimes(head, piece, fits)
-	if found := f.finder.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }); fits {
-		head.Logged = found
-	} else if f.unshare(piece); len(found.Changes) > 0 && (len(piece) > 1 || head.Fragment || len(head.Anchors) > 0) { // a lone span has none to agree with
-		f.mark(blame, markShared)
-	}
+	f.share(head, piece, fits, blame)
 	tree, keys, changes := f.logs[to].Add(head, piece, f.records, f.timings)
 	if f.keyBytes < keysToTrees*f.treeRoom.limit {
 		f.keyBytes += int64(keys)
@@ -456,13 +452,6 @@ func (f *Fitter) withRoom(slot int) int {
 
 // flatRange is the range that takes what shards could not log.
 const flatRange = 0
-
-// unshare has the services of some spans count their shared values, as no tree keeps those.
-func (f *Fitter) unshare(piece []int32) {
-	for _, i := range piece {
-		f.values.Unshare(f.nodes[i].Service)
-	}
-}
 
 func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 	f.unshare(piece)
