@@ -8,45 +8,87 @@ import (
 	"tracefold/internal/base/codec"
 )
 
-// PrefixBits is how much of a key an ask has. In 12 full regions, about one anchor in 1,000 is then sent for nothing.
+// PrefixBits is the size of a TracePrefix, and of the prefix of a key.
 const PrefixBits = 40
 
 // Prefix returns the top PrefixBits of a key.
 func (k Key) Prefix() uint64 { return uint64(k) >> (KeyBits - PrefixBits) }
 
-// Ask returns what asks a region for the parents of one model's fragments, given their keys in order.
-func Ask(keys []Key) []byte {
-	b, last := []byte{}, uint64(0)
-	for _, k := range keys {
-		step := k.Prefix() - last
-		b, last = binary.AppendUvarint(binary.LittleEndian.AppendUint16(b, uint16(step)), step>>16), k.Prefix()
+// TracePrefix is the hash of a trace by which a span index finds its pieces. From the lowest bit,
+// it is the trace's Tag, the low byte of its checks, and the bits that only an AskingCheck has.
+type TracePrefix uint64
+
+// Tag returns the trace's.
+func (t TracePrefix) Tag() Tag { return Tag(t) }
+
+// Prefix returns the trace's.
+func (t Trace) Prefix() TracePrefix { return prefixOf(Key(tagOf(t.Hash)), t.sharedCheck()) }
+
+func prefixOf(k Key, asking Check) TracePrefix {
+	return TracePrefix(asking>>askingAt)<<(tagBits+8) | TracePrefix(uint8(asking))<<tagBits | TracePrefix(k.Tag())
+}
+
+// askedBits is how much of a key an ask by trace has. It picks the parent among the spans of its trace.
+const askedBits = 16
+
+// Asked returns the number by which an ask by trace names one of the trace's spans.
+func (t TracePrefix) Asked(k Key) uint64 {
+	return uint64(t)<<askedBits | uint64(k)>>(KeyBits-askedBits)
+}
+
+// Ask is what asks a region for the parents of one model's fragments. It is a list of numbers in order.
+type Ask struct {
+	// ByTrace means that each number is a TracePrefix.Asked. Otherwise it is the Prefix of a key.
+	// That is all that can be said of the models of releases up to 1672ed94, and all that their span indexes understand.
+	ByTrace bool
+	Steps   []byte // from each number to the next
+}
+
+// AskFor returns the ask with the keys of some ends. It is by trace if that is wanted, and each has an AskingCheck.
+func AskFor(ends []End, byTrace bool) Ask {
+	ask := Ask{ByTrace: byTrace && !slices.ContainsFunc(ends, func(e End) bool { return !e.Check.asks() }), Steps: []byte{}}
+	numbers := make([]uint64, len(ends))
+	for i, e := range ends {
+		if numbers[i] = e.Key.Prefix(); ask.ByTrace {
+			numbers[i] = prefixOf(e.Key, e.Check).Asked(e.Key)
+		}
 	}
-	return b
-}
-
-// AskReader reads the prefixes in an Ask, in order.
-type AskReader struct {
-	*codec.Reader
-	Prefix uint64 // the one at hand; past the last, it is above all prefixes
-}
-
-// ReadAsk returns a reader at an Ask's first prefix.
-func ReadAsk(ask []byte) *AskReader {
-	r := &AskReader{Reader: codec.NewReader(ask)}
-	r.Next()
-	return r
-}
-
-// Next moves to the next prefix.
-func (r *AskReader) Next() {
-	if r.Len() == 0 || r.Err() != nil {
-		r.Prefix = 1 << PrefixBits
-	} else if b := r.Peek(); len(b) >= 3 && b[2] < 0x80 { // most steps of a large ask
-		r.Prefix += uint64(b[0]) | uint64(b[1])<<8 | uint64(b[2])<<16
-		r.Take(3)
-	} else {
-		r.Prefix += uint64(r.Byte()) | uint64(r.Byte())<<8 | r.Uvarint()<<16
+	slices.Sort(numbers)
+	var last uint64
+	for _, n := range slices.Compact(numbers) {
+		ask.Steps, last = binary.AppendUvarint(binary.LittleEndian.AppendUint16(ask.Steps, uint16(n-last)), (n-last)>>16), n
 	}
+	return ask
+}
+
+// Pack returns the ask for UnpackAsk.
+func (a Ask) Pack() []byte { return append(slices.Clip(a.Steps), byte(bit(a.ByTrace))) }
+
+// UnpackAsk returns the ask that was packed.
+func UnpackAsk(b []byte) Ask {
+	if len(b) == 0 {
+		return Ask{}
+	}
+	return Ask{ByTrace: b[len(b)-1] == 1, Steps: b[:len(b)-1]}
+}
+
+// shift returns how many bits of each number follow its prefix.
+func (a Ask) shift() uint32 { return askedBits * bit(a.ByTrace) }
+
+// eachAsked calls fn with each number of some asks, and its prefix.
+func eachAsked(asks []Ask, fn func(prefix, whole uint64)) error {
+	for _, ask := range asks {
+		var number uint64
+		for b, shift := ask.Steps, ask.shift(); len(b) > 0; {
+			high, n := binary.Uvarint(b[min(2, len(b)):])
+			if n <= 0 {
+				return codec.ErrCorrupt
+			}
+			number, b = number+(high<<16|uint64(binary.LittleEndian.Uint16(b))), b[2+n:]
+			fn(number>>shift, number)
+		}
+	}
+	return nil
 }
 
 // SortByKey sorts ends by all their fields, the key first.

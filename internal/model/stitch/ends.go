@@ -1,67 +1,119 @@
 package stitch
 
 import (
-	"math/bits"
 	"slices"
 
-	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
 )
 
+// Ends are coded in order of piece, each against the one before. Most of an end is hashes, which no coder can shrink.
+// But the ends of one trace share 40 bits of those and have nearly the same time, and a fostered fragment has its anchor's key and check.
+
 const tagBits = 16
 
-// endCoder has what one end in order of piece predicts of the next: those of one piece have one tag, and often one stamp.
+var (
+	colTrace = entropy.NewColumn("links/trace", 2*endKinds)
+	colSpan  = entropy.NewColumn("links/key", 2*endKinds)
+	colTime  = entropy.NewColumn("links/stamp", 4*endKinds)
+	colPlace = entropy.NewColumn("links/piece", 2*endKinds)
+	colMore  = entropy.NewColumn("links/stamp", 5*endKinds)
+	colTop   = entropy.NewColumn("links/top", 2)
+)
+
+// The kinds of end. A ward is a fragment that an anchor fosters, and follows that.
+const (
+	ofFragment = iota
+	ofAnchor
+	ofWard
+	endKinds
+)
+
+// endCoder writes or reads ends, so that the format is described once.
 type endCoder struct {
-	last      End
-	fragments []End // in order of piece, from the last end's on
+	entropy.Stream
+	last   End
+	asking Check            // the last that any end had of those bits
+	time   int64            // of the last exact stamp, in its steps
+	pieces [endKinds]uint32 // the last of each kind
 }
 
-// like returns the end that one of a piece is most like.
-func (c *endCoder) like(piece uint32) (_ End, samePiece bool) {
-	for len(c.fragments) > 0 && c.fragments[0].Piece < piece {
-		c.fragments = c.fragments[1:]
+func (c *endCoder) follow(e End) {
+	if c.last = e; e.Check.asks() {
+		c.asking = e.Check >> askingAt
 	}
-	if piece != c.last.Piece && len(c.fragments) > 0 && c.fragments[0].Piece == piece {
-		return c.fragments[0], true
-	}
-	return c.last, piece == c.last.Piece
-}
-
-func (c *endCoder) write(w *entropy.Writer, steps entropy.Column, e End) {
-	w.Uint(steps, uint64(e.Piece-c.last.Piece))
-	like, samePiece := c.like(e.Piece)
-	newTag, newStamp := !samePiece || e.Key.Tag() != like.Key.Tag(), !samePiece || e.Stamp != like.Stamp
-	if samePiece {
-		w.Bool(colKey.In(1), newTag)
-		w.Bool(colKey.In(2), newStamp)
-	}
-	if w.Bits(colKey, uint64(e.Key>>tagBits), KeyBits-tagBits); newTag {
-		w.Bits(colKey, uint64(e.Key.Tag()), tagBits)
-	}
-	if c.last = e; newStamp {
-		e.Stamp.encode(w)
+	if e.Stamp&message != 0 {
+		c.time = e.Stamp.inSteps()
 	}
 }
 
-func (c *endCoder) read(r *entropy.Reader, steps entropy.Column) End {
-	piece := c.last.Piece + uint32(r.Uint(steps))
-	like, samePiece := c.like(piece)
-	newTag, newStamp := !samePiece || r.Bool(colKey.In(1)), !samePiece || r.Bool(colKey.In(2))
-	e := End{Key: Key(r.Bits(colKey, KeyBits-tagBits)) << tagBits, Piece: piece, Stamp: like.Stamp}
-	if newTag {
-		e.Key |= Key(r.Bits(colKey, tagBits))
+// rest codes all of an end but its piece.
+func (c *endCoder) rest(kind int, e End) End {
+	trace, like := e.traceBits(), c.last.traceBits()
+	sameTrace := c.Bool(colTrace.In(kind), trace == like)
+	if sameTrace {
+		trace = like
 	} else {
-		e.Key |= Key(like.Key.Tag())
+		trace = c.Bits(colTrace, trace, tagBits+8)
 	}
-	if newStamp {
-		e.Stamp = decodeStamp(r, false)
+	own, like := e.spanBits(), End{Key: c.last.Key.Fallback(), Check: c.last.Check}.spanBits()
+	if sameTrace && c.Bool(colSpan.In(kind), own == like) {
+		own = like
+	} else {
+		own = c.Bits(colSpan, own, KeyBits-tagBits+CheckBits-8)
 	}
-	c.last = e
+	asking := e.Check >> askingAt
+	switch c.Below(colTrace.In(endKinds+kind), int(bit(asking != 0)+bit(asking != 0 && asking != c.asking)), 3) {
+	case 1:
+		asking = c.asking
+	case 2:
+		asking = Check(c.Bits(colTrace, uint64(asking), 16))
+	}
+	fallbacks := Fallbacks * Check(bit(c.Bool(colSpan.In(endKinds+kind), e.Check&Fallbacks != 0)))
+	e.Key, e.Check = Key(own>>16<<tagBits|trace>>8), asking<<askingAt|fallbacks|Check(uint16(own))<<8|Check(uint8(trace))
+	e.Stamp = c.details(kind, e.Stamp, c.stamp(4*kind+2*int(bit(sameTrace)), e.Stamp.time()))
+	if e.Node = uint32(c.Below(colPlace.In(endKinds+kind), int(e.Node), 1<<32)); kind == ofAnchor && c.Bool(colTop, hasTop(e)) {
+		e.Top, e.Unshared = TopEnd(c.Bits(colTop, uint64(e.Top), 16)), c.Bool(colTop.In(1), e.Unshared)
+	}
+	c.follow(e)
 	return e
 }
 
-// writeEnds writes the ends, which are in order of key, in order of piece. A fragment that one of the anchors fosters follows that, without a key.
-func (l *Links) writeEnds(w *entropy.Writer) {
+// traceBits returns those of an end's key and check that its whole trace has, and spanBits the others.
+func (e End) traceBits() uint64 { return uint64(e.Key.Tag())<<8 | uint64(uint8(e.Check)) }
+func (e End) spanBits() uint64  { return uint64(e.Key>>tagBits)<<16 | uint64(uint16(e.Check>>8)) }
+
+// stamp codes one by its distance from the last exact one, the shorter way round.
+func (c *endCoder) stamp(context int, s Stamp) Stamp {
+	around := func(col entropy.Column, v, guess, round int64) int64 {
+		return (guess + c.Int(col, (v-guess+round/2)&(round-1)-round/2)) & (round - 1)
+	}
+	if !c.Bool(colTime.In(context), s&message != 0) {
+		return Stamp(around(colTime.In(context), int64(s), c.time/steps, dial))
+	}
+	return stamp(around(colTime.In(context+1), s.inSteps(), c.time, dial<<messageBits)<<stepBits, true)
+}
+
+// details codes what a stamp has beside its time, and returns that time with it.
+func (c *endCoder) details(kind int, s, time Stamp) Stamp {
+	in := func(n int) entropy.Column { return colMore.In(5*kind + n) }
+	if !c.Bool(in(int(bit(time&message != 0))), s != s.time()) {
+		return time
+	}
+	optional := func(column entropy.Column, v uint64, bits int) Stamp {
+		if !c.Bool(column, v != 0) {
+			return 0
+		}
+		return Stamp(c.Bits(colMore, v, bits))
+	}
+	bucket, _ := s.Bucket()
+	if n := c.Below(in(2), int(bucket+1), 1<<16); n > 0 {
+		time = time.Lasting(uint16(n - 1))
+	}
+	return time | optional(in(3), s.part(), signAt-partAt)<<partAt | optional(in(4), s.sign(), signBits)<<signAt
+}
+
+// code codes the ends of some links, which must be in order of key. A reader's are empty, and get their ends in no order.
+func (c *endCoder) code(l *Links) {
 	anchors, fostered := byPiece(l.Anchors), make([]bool, len(l.Fragments))
 	wards := make([][]End, len(anchors))
 	for i, a := range anchors {
@@ -79,82 +131,39 @@ func (l *Links) writeEnds(w *entropy.Writer) {
 		}
 	}
 	others = byPiece(others)
-
-	var c endCoder
-	w.Count(colCount, len(others))
-	for _, f := range others {
-		c.write(w, colPiece, f)
+	c.list(ofFragment, others, &l.Fragments, func(_ int, e End) End { return c.rest(ofFragment, e) })
+	if c.Reading() {
+		others = l.Fragments
 	}
-	c = endCoder{fragments: others}
-	w.Count(colCount, len(anchors))
-	for i, a := range anchors {
-		c.write(w, colPiece.In(1), a)
-		w.Uint(colNode, uint64(a.Node))
-		w.Count(colNode.In(1), len(wards[i]))
-		for _, f := range wards[i] {
-			w.Uint(colPiece.In(3), uint64(f.Piece))
-			f.Stamp.encode(w)
-		}
-	}
-}
-
-func (l *Links) readEnds(r *entropy.Reader) {
-	var c endCoder
-	for n := r.Count(colCount); n > 0 && r.Err() == nil; n-- {
-		l.Fragments = append(l.Fragments, c.read(r, colPiece))
-	}
-	c = endCoder{fragments: l.Fragments}
-	for n := r.Count(colCount); n > 0 && r.Err() == nil; n-- {
-		a := c.read(r, colPiece.In(1))
-		a.Node = uint32(r.Uint(colNode))
-		l.Anchors = append(l.Anchors, a)
-		for wards := r.Count(colNode.In(1)); wards > 0 && r.Err() == nil; wards-- {
-			l.Fragments = append(l.Fragments, End{Key: a.Key.Fallback(), Piece: uint32(r.Uint(colPiece.In(3))), Stamp: decodeStamp(r, false)})
-		}
-	}
-	SortByKey(l.Fragments)
-	SortByKey(l.Anchors)
-}
-
-// writeTwins writes the second ends of some fragments, whose first ends predict their tags and stamps.
-func writeTwins(w *entropy.Writer, twins, first []End) {
-	c := endCoder{fragments: byPiece(first)}
-	w.Count(colCount, len(twins))
-	for _, f := range byPiece(twins) {
-		c.write(w, colPiece, f)
-	}
-}
-
-func (l *Links) readTwins(r *entropy.Reader) {
-	c := endCoder{fragments: byPiece(l.Fragments)}
-	for n := r.Count(colCount); n > 0 && r.Err() == nil; n-- {
-		f := c.read(r, colPiece)
-		f.Node = Twin
-		l.Fragments = append(l.Fragments, f)
-	}
-	SortByKey(l.Fragments)
-}
-
-// readOldEnds reads those of a model of version 2: in order of key, in 2^n pages by the key's top n bits. It stops at a bad page.
-func readOldEnds(in *codec.Reader, next func() *entropy.Reader) (ends []End) {
-	pages := in.Count()
-	if bits.OnesCount(uint(pages)) != 1 {
-		in.Fail("a bad number of pages")
-	}
-	for i := 0; i < pages && in.Err() == nil; i++ {
-		r, last := next(), End{Key: Key(i) * (1 << KeyBits / Key(pages))}
-		for n := r.Count(colCount); n > 0 && r.Err() == nil; n-- {
-			if step := Key(r.Uint(colKey)); step == 0 {
-				last.Piece += uint32(r.Uint(colPiece.In(1)))
-			} else {
-				last.Key, last.Piece = last.Key+step, uint32(r.Uint(colPiece))
+	c.list(ofAnchor, anchors, &l.Anchors, func(i int, a End) End {
+		for ; len(others) > 0 && others[0].Piece <= a.Piece; others = others[1:] {
+			if others[0].Piece == a.Piece {
+				c.follow(others[0])
 			}
-			last.Node, last.Stamp = uint32(r.Uint(colNode)), decodeStamp(r, true)
-			ends = append(ends, last)
 		}
-		if r.Err() != nil {
-			in.Fail("a bad page of links")
+		var own []End
+		if a = c.rest(ofAnchor, a); !c.Reading() {
+			own = wards[i]
+		}
+		c.list(ofWard, own, &l.Fragments, func(_ int, e End) End {
+			c.last = a
+			return c.rest(ofWard, e)
+		})
+		return a
+	})
+}
+
+// list codes some ends: their number, and each one's piece and then what rest codes. A reader appends them to read.
+func (c *endCoder) list(kind int, ends []End, read *[]End, rest func(int, End) End) {
+	for i, n := 0, c.Count(colCount.In(kind), len(ends)); i < n && !c.Failed(); i++ {
+		var e End
+		if !c.Reading() {
+			e = ends[i]
+		}
+		c.pieces[kind] += uint32(c.Int(colPlace.In(kind), int64(int32(e.Piece-c.pieces[kind]))))
+		e.Piece = c.pieces[kind]
+		if e = rest(i, e); c.Reading() {
+			*read = append(*read, e)
 		}
 	}
-	return ends
 }

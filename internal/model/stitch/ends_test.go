@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"tracefold/internal/span"
 )
 
 func TestEndsComeBackAndAFosteredFragmentCostsNoKey(t *testing.T) {
@@ -33,5 +35,54 @@ func TestEndsComeBackAndAFosteredFragmentCostsNoKey(t *testing.T) {
 	}
 	if sizes[0]-sizes[1] < 4*traces {
 		t.Errorf("%d bytes, and %d if they are fostered", sizes[0], sizes[1])
+	}
+}
+
+func TestEveryFieldOfAnEndComesBack(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	var l Links
+	for range 2000 {
+		trace, at := TraceOf(span.TraceID{byte(rng.Uint32()), byte(rng.Uint32())}), rng.Int64()
+		end := func(id uint64) End {
+			checks := []Check{0, trace.Check(id), trace.AskingCheck(id)}
+			return End{Key: KeyOf(trace.Hash, id), Check: checks[rng.IntN(3)], Piece: rng.Uint32() >> rng.IntN(20),
+				Stamp: AnchorStamp(span.Kind(rng.IntN(6)), at+rng.Int64N(1<<(10+rng.IntN(35))))}
+		}
+		ids := [...]uint64{rng.Uint64(), rng.Uint64(), rng.Uint64(), rng.Uint64()}
+		twin, fallback, answer := end(ids[1]), end(ids[2]), end(ids[3])
+		twin.Node, fallback.Piece, fallback.Key, fallback.Check = Twin, twin.Piece, fallback.Key.Fallback(), trace.Check(ids[2])|Fallbacks
+		answer.Node, answer.Top, answer.Unshared = rng.Uint32N(1<<16), TopEnd(1+rng.IntN(1<<16-1)), rng.IntN(2) == 0
+		l.Fragments, l.Anchors = append(l.Fragments, end(ids[0]), twin, end(ids[2])), append(l.Anchors, fallback, answer)
+	}
+	got, err := Decode(l.Encode(nil), false, nil)
+	if err != nil || !slices.Equal(got.Fragments, l.Fragments) || !slices.Equal(got.Anchors, l.Anchors) {
+		t.Fatalf("the ends differ: %v", err)
+	}
+}
+
+func TestReorderedKeysAreThoseThatWerePackedInThatOrder(t *testing.T) {
+	rng, trace := rand.New(rand.NewPCG(5, 6)), TraceOf(span.TraceID{1})
+	var o Reorderer
+	for n := 1; n < 70; n++ {
+		var sent, want Keys
+		sent.Reset(trace, n, 1e18)
+		want.Reset(trace, n, 1e18)
+		var places []uint32
+		for i, place := range rng.Perm(n) {
+			sent.Spans[i] = trace.SpanKey(rng.Uint64(), AnchorStamp(span.Kind(rng.IntN(6)), 1e18-rng.Int64N(1<<(20+rng.IntN(20)))), i%2 == 0)
+			want.Spans[place], places = sent.Spans[i], append(places, uint32(place))
+		}
+		withTop, packed := n%3 > 0, sent.AppendWhole(nil)
+		if !withTop {
+			want.Spans[0] = SpanKey{}
+		}
+		if !slices.Equal(o.Reorder(packed, places, withTop), want.AppendWhole(nil)) {
+			t.Errorf("the keys of %d spans differ", n)
+		}
+		for cut := range packed {
+			if o.Reorder(packed[:cut], places, withTop) != nil {
+				t.Fatalf("%d of %d bytes passed for the keys of %d spans", cut, len(packed), n)
+			}
+		}
 	}
 }

@@ -8,13 +8,14 @@ import (
 	"tracefold/internal/span"
 )
 
-// Stamp is when one end of a cut edge ended by its own host's clock, or for a consumer, when it
+// Stamp is when one end of a split edge ended by its own host's clock, or for a consumer, when it
 // started. The two ends' stamps show whether their clocks disagree by more than a call takes,
 // and whether the fragment outlasts its parent, which neither model can know alone.
 //
-// Its low bits count Ticks, on a dial that goes round in 137 s. That of a producer or consumer
-// has a bit that says so, and above it the steps of 66 µs within the tick, and the dial's turns in 73 minutes.
-// Above those it may have the details of Stamp.Detailed.
+// Its low bits count Ticks, on a dial that goes round in 137 s. The two ends of a call or a message may have
+// different clocks, so the stamp of a client, server, producer or consumer is exact.
+// It has a bit that says so, and above it the steps of 66 µs within the tick, and the dial's turns in 73 minutes.
+// Above those, any stamp may have the details of Stamp.Lasting and Stamp.Detailed.
 type Stamp uint64
 
 const (
@@ -34,8 +35,10 @@ const (
 	partAt   = DialBits + 1 + messageBits
 	signAt   = partAt + tickBits - stepBits
 	signBits = 9
+	// An exact stamp has its bucket here. Any other has it where an exact one has its steps and turns.
+	bucketAt = signAt + signBits + 1
 	// StampBytes is enough for any stamp.
-	StampBytes = 6
+	StampBytes = 8
 
 	// In a model of version 2, a stamp is the tick of a start, on a dial of 4.3 s.
 	oldStamp    = Stamp(1 << (signAt + signBits))
@@ -46,23 +49,37 @@ var colStamp = entropy.NewColumn("links/stamp", 2)
 var colDetail = entropy.NewColumn("links/stamp", 3)
 
 // AnchorStamp returns the stamp of a parent. Times are in Unix nanoseconds.
-func AnchorStamp(kind span.Kind, end int64) Stamp { return stamp(end, kind == span.KindProducer) }
+func AnchorStamp(kind span.Kind, end int64) Stamp {
+	return stamp(end, kind == span.KindProducer || kind == span.KindClient)
+}
 
-// Lasting returns a stamp with its span's hist.Fine bucket, above the bit of a message.
+// Lasting returns a stamp with its span's hist.Fine bucket.
 func (s Stamp) Lasting(bucket uint16) Stamp {
 	if s&message != 0 {
-		return s
+		return s | (Stamp(bucket)+1)<<bucketAt
 	}
 	return s | (Stamp(bucket)+1)<<(DialBits+1)
 }
 
 // Bucket returns what Lasting was given.
 func (s Stamp) Bucket() (_ uint16, ok bool) {
-	return uint16(s.middle() - 1), s.middle() != 0 && s&(message|oldStamp) == 0
+	n := s.middle()
+	if s&message != 0 {
+		n = uint64(s >> bucketAt)
+	}
+	return uint16(n - 1), n != 0 && s&oldStamp == 0
 }
 
-// middle is the bits of a message's time, or of another span's duration.
-func (s Stamp) middle() uint64 { return uint64(s.Plain() >> (DialBits + 1)) }
+// time returns a stamp without its bucket and its details.
+func (s Stamp) time() Stamp {
+	if s&message != 0 {
+		return s % (1 << partAt)
+	}
+	return s % dial
+}
+
+// middle is the steps and turns of an exact stamp, or the bucket of another.
+func (s Stamp) middle() uint64 { return uint64(s%(1<<partAt)) >> (DialBits + 1) }
 
 // Detailed returns a stamp with what a join needs to judge two spans of one process as their shard would have:
 // the span's end to within 66 µs, and a few bits of a hash, which is 0 if there is nothing to compare. See model/details.go.
@@ -76,8 +93,8 @@ func (s Stamp) Detailed(end int64, sign uint64) Stamp {
 	return s
 }
 
-// Plain returns a stamp without its details.
-func (s Stamp) Plain() Stamp { return s % (1 << partAt) }
+// Plain returns a stamp without what Detailed added.
+func (s Stamp) Plain() Stamp { return s &^ (oldStamp - 1<<partAt) }
 
 func (s Stamp) part() uint64 { return uint64(s>>partAt) % steps }
 func (s Stamp) sign() uint64 { return uint64(s>>signAt) % (1 << signBits) }
@@ -96,50 +113,12 @@ func (s Stamp) CompareSigns(to Stamp) (same, other bool) {
 	return both && s.sign() == to.sign(), both && s.sign() != to.sign()
 }
 
-// writeDetails writes what Stamp.encode leaves out of the stamps of the ends, which are in order of key.
-func (l *Links) writeDetails(w *entropy.Writer) {
-	optional := func(column int, v uint64, bits int) {
-		if w.Bool(colDetail.In(column), v != 0); v != 0 {
-			w.Bits(colDetail, v, bits)
-		}
-	}
-	for _, ends := range [][]End{l.Fragments, l.Anchors} {
-		for _, e := range ends {
-			w.Uint(colDetail, e.Stamp.middle()*uint64(bit(e.Stamp&message == 0)))
-			optional(1, e.Stamp.part(), signAt-partAt)
-			optional(2, e.Stamp.sign(), signBits)
-		}
-	}
-}
-
-func (l *Links) readDetails(r *entropy.Reader) {
-	optional := func(column, bits int) (v Stamp) {
-		if r.Bool(colDetail.In(column)) {
-			v = Stamp(r.Bits(colDetail, bits))
-		}
-		return v
-	}
-	for _, ends := range [][]End{l.Fragments, l.Anchors} {
-		for i := range ends {
-			if n := r.Below(colDetail, 1<<16); n > 0 {
-				ends[i].Stamp = ends[i].Stamp.Lasting(uint16(n - 1))
-			}
-			ends[i].Stamp |= optional(1, signAt-partAt)<<partAt | optional(2, signBits)<<signAt
-		}
-	}
-}
-
-func hasDetails(e End) bool {
-	_, lasts := e.Stamp.Bucket()
-	return lasts || e.Stamp.part()|e.Stamp.sign() != 0
-}
-
 // FragmentStamp returns the stamp of a fragment's top span.
 func FragmentStamp(kind span.Kind, start, end int64) Stamp {
 	if kind == span.KindConsumer {
 		return stamp(start, true)
 	}
-	return stamp(end, false)
+	return stamp(end, kind == span.KindServer)
 }
 
 func stamp(at int64, isMessage bool) Stamp {
@@ -157,14 +136,19 @@ func (s Stamp) Append(dst []byte) []byte { return binary.AppendUvarint(dst, uint
 // ReadStamp reads what Append wrote.
 func ReadStamp(r *codec.Reader) Stamp { return Stamp(r.Uvarint()) }
 
-func (s Stamp) encode(w *entropy.Writer) {
-	w.Bits(colStamp, uint64(s%dial), DialBits)
-	if w.Bool(colStamp.In(1), s&message != 0); s&message != 0 {
-		w.Bits(colStamp, s.middle(), messageBits)
-	}
+// Near returns the time of an exact stamp, in Unix nanoseconds, that is nearest to a guess.
+func (s Stamp) Near(guess int64) int64 {
+	at, _ := s.Since(message).Near(guess)
+	return at
 }
 
-// decodeStamp reads one of a model before version 5. old is set for version 2.
+// inSteps returns the time of an exact stamp.
+func (s Stamp) inSteps() int64 {
+	above := int64(s.middle())
+	return (above/steps*dial+int64(s%dial))*steps + above%steps
+}
+
+// decodeStamp reads one of a model before version 7. old is set for version 2.
 func decodeStamp(r *entropy.Reader, old bool) Stamp {
 	if old {
 		return oldStamp | Stamp(r.Bits(colStamp, oldDialBits))
@@ -176,7 +160,7 @@ func decodeStamp(r *entropy.Reader, old bool) Stamp {
 	return s
 }
 
-// MarkOld says that the links are those of a model of version 2. The guides that were stored with one do not.
+// MarkOld says that the links are those of a model of version 2. The query indexes that were stored with one do not.
 func (l *Links) MarkOld() {
 	for _, ends := range [][]End{l.Fragments, l.Anchors} {
 		for i := range ends {
