@@ -24,19 +24,19 @@ type outgoing struct {
 
 // split returns the batch of one large model, or nil if that is small or damaged.
 func (s *session) split(it *spool.Item, whole heading, file, base []byte, baseHash string) *batch {
-	halves, err := model.SplitNames(file)
-	if err != nil || len(halves.Rest) <= splitChunks*s.chunk {
+	names, err := model.NamesIn(file)
+	if err != nil || names.RestBytes(0, len(file)) <= splitChunks*s.chunk {
 		return nil
 	}
 	name := fmt.Sprint(it.Hash(), whole.Sent, "/", s.chunk) // two windows may have the same bytes
-	rest := &outgoing{message: message{route: routeDeliver, body: halves.Rest, name: name}, named: make(chan struct{})}
+	rest := &outgoing{message: message{route: routeDeliver, body: names.Rest(0, file), name: name}, named: make(chan struct{})}
 	b := &batch{message: message{route: routeDeliver}, items: []*spool.Item{it}, rest: rest}
 	h := whole
-	h.Base, h.Rest = baseHash, &restRef{name, len(halves.Rest), s.chunk}
+	h.Base, h.Rest = baseHash, &restRef{name, len(rest.body), s.chunk}
 	go background.Do(func() {
 		defer close(rest.named)
 		began := time.Now()
-		payload, err := halves.Names(base)
+		payload, err := model.DiffNames(base, names)
 		if err != nil {
 			h, payload = whole, file
 		}

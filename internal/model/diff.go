@@ -124,6 +124,15 @@ func Patch(base, diff []byte) ([]byte, error) {
 	return draft.Bytes, nil
 }
 
+// DiffNames returns a model's names as a difference from those of base, which may be nil.
+func DiffNames(base []byte, names Names) ([]byte, error) {
+	old, err := NamesIn(base)
+	if err != nil {
+		return nil, err
+	}
+	return text.Diff(old, names)
+}
+
 // PatchNames returns a model that has only its names, and that the caller must check when it is whole.
 func PatchNames(base, names []byte, restBytes int) (*text.Draft, error) {
 	old, err := NamesIn(base)

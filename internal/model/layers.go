@@ -191,7 +191,7 @@ func (l *layers) valueOf(s *span.Skeleton, key string) (_ *span.Pair, digest uin
 		case l.batch.Variables[at].Opaque():
 			return p, l.batch.Digest(l.batch.Variables[at])
 		default:
-			return l.batch.Pair(l.batch.Variables[at].Value()), 0
+			return l.batch.PairUnder(v, l.batch.Variables[at].Value()), 0
 		}
 	}
 	return nil, 0

@@ -192,12 +192,7 @@ func (b *Batch) Expand(s *Skeleton) Span {
 				v = b.Variables[at].Value()
 			}
 		}
-		if v.Spelled() {
-			key := b.Pair(form[i])
-			attrs[i].Pair = NewPair(key.Key, key.Type, string(b.AppendSpelled(nil, v)))
-		} else {
-			attrs[i].Pair = b.Pair(v)
-		}
+		attrs[i].Pair = b.PairUnder(form[i], v)
 	}
 	return Span{ID: s.ID, Parent: s.Parent, Start: s.Start, End: s.End, Op: row.Op, Row: row,
 		Resource: b.Resource(b.Variables[s.First].Value()), Attrs: attrs, Status: s.Status, Flags: s.Flags}

@@ -74,3 +74,12 @@ func (b *Batch) AppendSpelled(dst []byte, v Value) []byte {
 	text, _ := b.spelled.get(v.Number() % serials)
 	return append(dst, text...)
 }
+
+// PairUnder is Pair for a value that may be spelled. key is the entry of the span's form that the value stands for.
+func (b *Batch) PairUnder(key, v Value) *Pair {
+	if !v.Spelled() {
+		return b.Pair(v)
+	}
+	p := b.Pair(key)
+	return NewPair(p.Key, p.Type, string(b.AppendSpelled(nil, v)))
+}

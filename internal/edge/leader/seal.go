@@ -228,7 +228,7 @@ func (l *leader) owners() (list []merge.Worker) {
 type progress struct{ sealed, stored, merged time.Duration }
 
 // gather returns the next window's model, its reserve, and the result of each tenure.
-func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *merge.Merges, steps *progress) (file []byte, reserve model.ReserveFile, results []shard.Result, err error) {
+func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *merge.Merges, steps *progress) (file []byte, reserve merge.SpanIndex, results []shard.Result, err error) {
 	st, began := snap.State, time.Now()
 	note := func(step *time.Duration) { *step = time.Since(began).Round(time.Millisecond) }
 	manifest := shard.ChunkList{Window: st.Next}

@@ -61,8 +61,8 @@ func (n *Node) Merges(owners func() []Worker) *Merges {
 	return &Merges{node: n, workers: owners, placed: map[int]string{}}
 }
 
-// Model returns the file of the chunks that a manifest names, and that of its model.Reserve, which can be read until the next call or Release.
-func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget model.Budget) (file []byte, none model.ReserveFile, _ error) {
+// Model returns the file of the chunks that a manifest names, and its span index, which can be read until the next call or Release.
+func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget model.Budget) (file []byte, none SpanIndex, _ error) {
 	m.Release()
 	m.bodies = m.node.Scratch.NewFile()
 	m.turnTo(manifest.Window)
@@ -70,7 +70,7 @@ func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget mod
 	cfg.Coarser = coarser(m.inherited)
 	budget.Paths = cfg.MaxPaths()
 	a := &attempt{Merges: m, load: manifest.Load(), failed: map[string]bool{}}
-	offers, bodies := make([][]byte, len(a.load)), make([]scratch.Piece, len(a.load))
+	offers, bodies := make([][]byte, len(a.load)), newBodies(len(a.load))
 
 	err := a.spread(ctx, true, func(ctx context.Context, addr string, slot int) (err error) {
 		offers[slot], err = peer.CallBytes(ctx, m.node.peer, addr, offerPath, jobOf(manifest, slot, m.coarser(slot)))
@@ -85,17 +85,17 @@ func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget mod
 	}
 	err = a.spread(ctx, false, func(ctx context.Context, addr string, slot int) error {
 		body, err := peer.CallData(ctx, m.node.peer, addr, encodePath, jobOf(manifest, slot, m.coarser(slot)), plan)
-		if err == nil {
-			bodies[slot] = m.bodies.Put(body)
+		if err != nil {
+			return err
 		}
-		return err
+		return bodies.put(slot, body, m.bodies)
 	})
 	if err != nil {
 		return nil, none, err
 	}
-	made := new(model.ReserveFile) // which a call that outlives ctx may still write
+	made := new(SpanIndex) // which a call that outlives ctx may still write
 	file, err = m.node.compute(ctx, func() (file []byte, err error) {
-		file, *made, err = model.AssemblePieces(m.node.cfg, bodies)
+		file, *made, err = bodies.assemble(m.node.cfg)
 		return file, err
 	})
 	if err != nil {
@@ -104,7 +104,7 @@ func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget mod
 	return file, *made, nil
 }
 
-// Release gives up the last model's reserve.
+// Release gives up the last model's span index.
 func (m *Merges) Release() {
 	if m.bodies != nil {
 		m.bodies.Close()

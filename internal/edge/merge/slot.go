@@ -76,7 +76,8 @@ func (s *slot) encode(plan []byte, chunks [][][]byte, plain func(uint64) bool) (
 	if plan == nil {
 		return s.merger.Offer(), nil
 	}
-	return s.merger.Encode(plan)
+	body, err := s.merger.Encode(plan)
+	return packBody(body), err
 }
 
 // culprits returns few services that must be plain for try to succeed, given that it fails with none.

@@ -27,8 +27,6 @@ const (
 // sink takes what an assembler has found to be new, for the open window's model.
 type sink interface {
 	traces(*span.Batch)
-	// doubt names a trace of which an earlier tenure may have had pieces.
-	doubt(id span.TraceID)
 	profile(body []byte, end int64)
 	// badClock names the service of a profile that counts at its arrival, though it states another time. Spans carry a flag for that.
 	badClock(service string)
@@ -45,7 +43,6 @@ type assembler struct {
 	index    *dedup.Index
 	out      sink
 
-	resumed  int64    // the first window, if earlier tenures counted anything
 	window   int64    // the open one
 	interval          // of what is being read
 	stretch  *Skip    // likewise; nil for a file of records that were set aside
@@ -70,8 +67,7 @@ type assembler struct {
 	replayed position.Replayed
 	noted    []origin // by source: the last one that writers has
 
-	taken   labels          // what the open window has taken since its end
-	omitted map[uint64]bool // by record.TraceLabel: the traces of which an earlier tenure took a part; see inherited
+	taken labels // what the open window has taken since its end
 
 	remembrance
 	passing

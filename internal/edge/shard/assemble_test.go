@@ -37,7 +37,6 @@ type rig struct {
 	passed  []string // as "window:trace:spans"
 	spans   []span.Skeleton
 	pieces  int
-	doubted []uint64
 	clocks  []string // the services that badClock named
 }
 
@@ -59,8 +58,6 @@ func (r *rig) traces(b *span.Batch) {
 	}
 	r.spans = append(r.spans, b.Spans...)
 }
-
-func (r *rig) doubt(id span.TraceID) { r.doubted = append(r.doubted, binary.BigEndian.Uint64(id[8:])) }
 
 func (r *rig) badClock(service string) { r.clocks = append(r.clocks, service) }
 
@@ -133,17 +130,6 @@ func (r *rig) want(passed ...string) {
 		r.t.Fatalf("at %d s, passed %v, want %v", r.now, r.passed, passed)
 	}
 	r.passed = nil
-}
-
-func TestANewTenureDoubtsWhatAnOldOneMayHaveHad(t *testing.T) {
-	r := newRig(t)
-	r.a.resumed = epoch
-	r.at(1, sent{1, 1, 0, -5}, sent{2, 1, 0, 1}, sent{2, 1, 0, 1}, sent{3, 1, 0, 1}) // begun before, replayed, and new
-	r.at(30, sent{4, 1, 0, 30}, sent{4, 1, 0, 30})                                   // only a sender's retry
-	r.at(50)
-	if slices.Sort(r.doubted); !slices.Equal(r.doubted, []uint64{1, 2}) {
-		t.Errorf("doubted %v", r.doubted)
-	}
 }
 
 func TestSpansTenSecondsApartStayOneTrace(t *testing.T) {

@@ -24,7 +24,7 @@ import (
 // ErrCheckpoint means that a tenure's partitions must be replayed after all.
 var ErrCheckpoint = peer.Sentinel("shard/checkpoint", "a checkpoint cannot be used")
 
-var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 3}
+var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 4}
 
 // keepCheckpoints stores each window that the leader wants a checkpoint of, until ctx ends.
 func (w *worker) keepCheckpoints(ctx context.Context) {

@@ -172,17 +172,3 @@ func consumedIn(s position.ByteRange, records []*position.Consumed, schedule pos
 		return slices.ContainsFunc(tests, func(test func(int, record.Label) bool) bool { return test(partition, l) })
 	}
 }
-
-// noting returns omit, which may be nil, but notes the traces that it leaves something out of.
-func (a *assembler) noting(omit func(int, record.Label) bool) func(int, record.Label) bool {
-	if omit == nil || a.since >= a.resumed+int64(a.schedule.Grace) {
-		return omit
-	}
-	return func(partition int, l record.Label) bool {
-		taken := omit(partition, l)
-		if taken && a.omitted != nil {
-			a.omitted[l.Trace] = true
-		}
-		return taken
-	}
-}

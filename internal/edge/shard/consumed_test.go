@@ -86,13 +86,3 @@ func TestOnlyWhatACommitReadIsPassedOver(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
-
-func TestANewTenureDoubtsATraceOfWhichItOmitsARun(t *testing.T) {
-	r := newRig(t)
-	r.a.resumed, r.a.omitted = epoch, map[uint64]bool{}
-	r.a.noting(func(int, record.Label) bool { return true })(0, sent{2, 1, 0, 1}.label())
-	r.at(2, sent{2, 2, 0, 2}, sent{3, 1, 0, 2})
-	if r.at(50); !slices.Equal(r.doubted, []uint64{2}) {
-		t.Errorf("doubted %v", r.doubted)
-	}
-}

@@ -41,12 +41,11 @@ func (f *fit) begin(window int64, fitter *model.Fitter) {
 	}
 }
 
-// drain notes the time of a cut, and makes the chunks that are due after it. Each costs its owner a request, but
+// drain makes the chunks that are due at a log position. Each costs its owner a request, but
 // the logs keep room for twice their size in every slot. They get smaller towards the seal, so that little is left for it.
 func (f *fit) drain(now int64) {
 	const least, most = 32 << 10, 384 << 10
 	s := f.cfg.Schedule
-	f.fitter.SetTime(now)
 	left := float64(s.End(f.window)+int64(s.Grace)-now) / float64(s.Window)
 	f.fitter.Drain(int(min(max(3*left*most, least), most)), func(slot int, data []byte) { f.add(slot).set(f.scratch.Put(data)) })
 }
@@ -81,6 +80,7 @@ func (f *fit) seal(publish func(chunks [][]*chunk, load []int)) {
 		}
 	})
 	f.load = load
+	next.Recycle(f.fitter)
 	f.begin(f.cfg.Schedule.End(f.window), next)
 }
 
@@ -94,8 +94,6 @@ func (f *fit) traces(b *span.Batch) {
 	}
 	f.fitter.Add(b, f.cfg.OnCandidate)
 }
-
-func (f *fit) doubt(id span.TraceID) { f.fitter.Doubt(id) }
 
 func (f *fit) badClock(service string) { f.fitter.MarkBadClock(service) }
 

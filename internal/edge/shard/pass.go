@@ -8,7 +8,6 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -150,34 +149,10 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 		}
 		a.pending.unuse(r.source)
 	}
-	if a.inherited(t.ID, first, spans[t.From:t.To], verdicts[t.From:t.To]) {
-		a.out.doubt(t.ID)
-	}
 }
 
 // noteSpanClock names a span's clock by its service. What releases up to c298602d stored names it by its whole resource.
 func (a *assembler) noteSpanClock(s *span.Skeleton, counts int64, bad bool) {
 	a.noteRepeat(a.batch.Resource(a.batch.Variables[s.First].Value()).Hash, s.End, counts, bad)
 	a.noteClock(s.Service, s.End, counts, bad)
-}
-
-// inherited reports whether an earlier tenure may have counted part of a trace, whose parents this one then lacks.
-// There are two signs. The replay of the first grace has duplicates or omits runs, which are what that tenure counted after its
-// last window's end. Or a span began shortly before this tenure's first window, so its relatives may have come earlier.
-func (a *assembler) inherited(id span.TraceID, first int64, spans []span.Skeleton, verdicts []dedup.Verdict) bool {
-	reach := int64(stitch.Reach)
-	if a.resumed == 0 || a.window > a.resumed+reach {
-		a.omitted = nil
-		return false
-	}
-	if a.omitted[record.TraceLabel(id)] {
-		return true
-	}
-	replayed := first < a.resumed+int64(a.schedule.Grace)
-	for i, verdict := range verdicts {
-		if start := spans[i].Start; verdict != dedup.New && replayed || verdict == dedup.New && start < a.resumed && start > a.resumed-reach {
-			return true
-		}
-	}
-	return false
 }

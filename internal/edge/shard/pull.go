@@ -169,7 +169,7 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 	}
 	w := r.writer
 	read := func() error {
-		w.decoder.Omit = a.noting(r.omit)
+		w.decoder.Omit = r.omit
 		return a.read(w.decoder, r.slice)
 	}
 	if r.err = read(); errors.Is(r.err, record.ErrNeedDefinitions) {

@@ -109,9 +109,6 @@ func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *positi
 	}
 	w.assembler.index.UseDisk(cfg.Scratch, cfg.Model.MemoryBytes/24)
 	w.assembler.index.Breathe = func() { w.breathe(ctx); w.awaitDisk(ctx) }
-	if slices.ContainsFunc(snap.Fingerprints, func(f *position.Fingerprints) bool { return len(f.Files) > 0 }) {
-		w.assembler.resumed, w.assembler.omitted = snap.State.Next, map[uint64]bool{}
-	}
 	return w
 }
 

@@ -11,7 +11,7 @@ import (
 
 const (
 	versionHeader   = "Tracefold-Peer"
-	protocolVersion = "6"
+	protocolVersion = "7"
 
 	// versionRefusal begins the answer to a caller with another version, in every release. The node's own version follows it.
 	versionRefusal = "this node speaks peer protocol "

@@ -9,7 +9,7 @@ import (
 	"tracefold/internal/base/reuse"
 )
 
-const frameVersion = 5
+const frameVersion = 6
 
 // The low bits of a frame's head say which items come before its runs.
 const (

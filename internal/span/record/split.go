@@ -11,7 +11,7 @@ import (
 	"tracefold/internal/base/codec"
 )
 
-var sliceFormat = codec.Format{Name: "record slice", Magic: "TFRS", Version: 5}
+var sliceFormat = codec.Format{Name: "record slice", Magic: "TFRS", Version: 6}
 
 // Range is some frames of one segment, sorted by partition. It is immutable.
 type Range struct{ stretches []*stretch }

@@ -187,7 +187,7 @@ func (e *Encoder) addKey(a *attr, id ident, trace uint8) word {
 	k.secrecy = redact.Ordinary.Under(borrow(key))
 	k.measures = place != restOfKeys && (a.typ == span.TypeInt || a.typ == span.TypeDouble) && span.Measures(borrow(key))
 	facts := place | r.facts() | word(r.source.Gives(a.typ, 1)&(span.UseRoute|span.UsePeer))<<givesShift | word(w.code())<<keyShift
-	if spelledValues && k.measures && a.typ == span.TypeInt && r == (role{}) && w != 0 {
+	if k.measures && a.typ == span.TypeInt && r == (role{}) && w != 0 {
 		facts |= takesLiterals
 	}
 	if limit := span.KeyLimit(key); len(key) <= limit && utf8.Valid(key) {

@@ -36,7 +36,7 @@ func (u *Unpacker) variables(r *addedRun, t *template, first, at int) int {
 func (u *Unpacker) text(t *template, variable int, tag uint8, text []byte) span.Variable {
 	const manyNew, sample = 4096, 64
 	b, novelty := u.batch, &u.novelty[tag]
-	if spelledValues && *novelty >= manyNew && len(text) <= span.MaxSpelledBytes && xxh3.Hash(text)%sample != 0 {
+	if *novelty >= manyNew && len(text) <= span.MaxSpelledBytes && xxh3.Hash(text)%sample != 0 {
 		return b.TextVariable(text)
 	}
 	before := b.Values()
@@ -48,9 +48,6 @@ func (u *Unpacker) text(t *template, variable int, tag uint8, text []byte) span.
 	}
 	return b.Variable(v)
 }
-
-// spelledValues must stay off until package model reads spelled values. To turn it on changes frames, which then need a new version.
-const spelledValues = false
 
 // A code from literalCode on, other than inlineCode, is in no dictionary. The rest of it is the value of an integer key.
 const literalCode = 1 << 23
