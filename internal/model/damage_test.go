@@ -61,7 +61,8 @@ func runDamaged(parts [model.Ranges][]byte, stage uint8, hard uint16, at uint32,
 	}
 	change(stagePart, parts[:])
 	var mergers []*model.Merger
-	var offers, bodies [][]byte
+	var offers, reports [][]byte
+	var bodies []model.Body
 	for _, part := range parts {
 		if part != nil {
 			m := model.NewMerger(model.Config{})
@@ -83,9 +84,12 @@ func runDamaged(parts [model.Ranges][]byte, stage uint8, hard uint16, at uint32,
 		if err != nil {
 			return err
 		}
-		bodies = append(bodies, body)
+		bodies, reports = append(bodies, body), append(reports, body.Report)
 	}
-	change(stageBody, bodies)
+	change(stageBody, reports)
+	for i := range bodies {
+		bodies[i].Report = reports[i]
+	}
 	file, _, err := model.Assemble(model.Config{}, bodies)
 	if err != nil {
 		return err

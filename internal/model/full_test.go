@@ -45,7 +45,7 @@ func TestProfilesPastTheLargestTotalAreFlaggedAndTheModelDecodes(t *testing.T) {
 		merged := stacks.NewMerger()
 		err = m.Profiles("", func(service string, _ time.Time, s *stacks.Series) {
 			counted += s.Profiles
-			merged.Add(service, s) // as a roll-up of two such windows does
+			merged.Add(service, s) // as a block of two such windows does
 			merged.Add(service, s)
 		})
 		var nanos float64

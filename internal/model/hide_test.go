@@ -21,11 +21,11 @@ func TestAModelOfAnyVersionHidesSomeKeysAndKeepsAllElse(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	guide, err := m.QueryIndex()
+	queryIndex, err := m.QueryIndex()
 	if err != nil {
 		t.Fatal(err)
 	}
-	files := map[string][]byte{"today's, as the center stores it": slices.Concat(today, guide)}
+	files := map[string][]byte{"today's, as the center stores it": slices.Concat(today, queryIndex)}
 	for _, release := range []string{"frozen", "frozen-2416ff7", "frozen-732badbd"} {
 		if files[release], err = os.ReadFile("../../test/testdata/" + release + "/file.model"); err != nil {
 			t.Fatal(err)
@@ -40,7 +40,7 @@ func TestAModelOfAnyVersionHidesSomeKeysAndKeepsAllElse(t *testing.T) {
 		maps.DeleteFunc(got, func(k [2]string, _ uint64) bool {
 			return strings.HasPrefix(k[0], "tracefold.dropped.") || k[0] == "service.version" && (k[1] == stacks.DroppedVersion || k[1] == "")
 		})
-		if name == "frozen" { // it deals a service's values out to its operations, so only the set of them is fixed
+		if name == "frozen" { // it assigns a service's values out to its operations, so only the set of them is fixed
 			want, got = byValue(want), byValue(got)
 		}
 		if hadNone || !maps.Equal(got, want) {

@@ -245,21 +245,22 @@ func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
 		countShapes(others, tr.Spans, offender)
 	}
 	untimed := model.Config{TimedSpans: -1} // or the budget would have to leave out the starts of the slowest trees too
-	whole, full := finish(t, untimed, model.Budget{}, parts...)
-	bare := int64(len(full)) - traitBytes(t, whole)
+	whole, _ := finish(t, untimed, model.Budget{}, parts...)
+	_, counted := finish(t, untimed, model.Budget{NoShared: true}, parts...) // a coarsened model derives no counts
+	bare := int64(len(counted))
 
-	// While the budget has room for all else, the offender gives way, and the others do not even lose their traits.
-	m, _ := finish(t, untimed, model.Budget{Hard: int64(len(full)) * 85 / 100}, parts...)
+	// While the budget has room for all else, the offender gives way, and the others do not even lose their shared values.
+	m, _ := finish(t, untimed, model.Budget{Hard: (bare + sharedBytes(t, whole)) * 85 / 100}, parts...)
 	checkFlags(t, m, sent)
 	if flags := flagged(m); len(flags) != 1 || flags[offender] == nil {
 		t.Errorf("with room for the others, flagged %v", flags)
 	}
 
-	// This budget is too small for the others' traits even without the offender. They lose nothing else.
-	m, _ = finish(t, untimed, model.Budget{Hard: bare * 80 / 100}, parts...)
+	// This budget is too small for the others' shared values even without the offender. They lose nothing else.
+	m, _ = finish(t, untimed, model.Budget{Hard: bare * 76 / 100}, parts...)
 	checkFlags(t, m, sent)
 	flags := flagged(m)
-	maps.DeleteFunc(flags, func(_ string, gaveUp []string) bool { return model.Coarsened{GaveUp: gaveUp}.OnlyTraits() })
+	maps.DeleteFunc(flags, func(_ string, gaveUp []string) bool { return model.Coarsened{GaveUp: gaveUp}.OnlyShared() })
 	// A service that the offender calls has spans in the trees that it gave up, and those differ in their children.
 	if len(flags) != 2 || flags[offender] == nil || !slices.Equal(flags["document-scorer"], []string{model.GaveUpShapes}) {
 		t.Errorf("flagged %v", flags)
@@ -348,9 +349,9 @@ func TestNotableTracesAreFew(t *testing.T) {
 		if spans[0].Start -= int64(n) * 1e6; n >= 150 {
 			spans = call("back", "new")
 		}
-		notable := f.AddTrace(traceID(n), spans)
+		candidate := f.AddTrace(traceID(n), spans)
 		for _, reason := range []model.Candidate{model.CandidateError, model.CandidateSlow, model.CandidateShape} {
-			counts[notable&reason]++
+			counts[candidate&reason]++
 		}
 	}
 	if counts[model.CandidateError] != 3 || counts[model.CandidateSlow] > 50 || counts[model.CandidateSlow] < 30 || counts[model.CandidateShape] != 1 {

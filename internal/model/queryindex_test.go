@@ -29,11 +29,11 @@ func TestTheGuideHoldsEveryGroupAsItsChunkDoes(t *testing.T) {
 func TestAStoredGuideFindsAServicesGroupsByReadingLittle(t *testing.T) {
 	parts, _ := shards(model.Config{}, small(workload.Reference), 2)
 	m, file := finish(t, model.Config{}, model.Budget{}, parts...)
-	guide, err := m.QueryIndex()
+	queryIndex, err := m.QueryIndex()
 	if err != nil {
 		t.Fatal(err)
 	}
-	stored := slices.Concat(file, guide)
+	stored := slices.Concat(file, queryIndex)
 	if bare, err := model.Bare(stored); !bytes.Equal(bare, file) {
 		t.Errorf("the bare model differs: %v", err)
 	}
@@ -77,13 +77,13 @@ func TestLargeProfilesAreReadFromTheGuide(t *testing.T) {
 		}
 	}
 	bare, file := finish(t, model.Config{}, model.Budget{}, f.Seal())
-	guide, err := bare.QueryIndex()
+	queryIndex, err := bare.QueryIndex()
 	if err != nil {
 		t.Fatal(err)
 	}
-	stored, fromGuide := slices.Concat(file, guide), false
+	stored, fromQueryIndex := slices.Concat(file, queryIndex), false
 	guided, _ := model.OpenAt(int64(len(stored)), func(offset, n int64) ([]byte, error) {
-		fromGuide = offset >= int64(len(file)) && n > 1000
+		fromQueryIndex = offset >= int64(len(file)) && n > 1000
 		return stored[offset : offset+n], nil
 	})
 	var read [2][]byte
@@ -92,8 +92,8 @@ func TestLargeProfilesAreReadFromTheGuide(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if !fromGuide || !bytes.Equal(read[0], read[1]) {
-		t.Errorf("read from the guide: %v; %d bytes against the model's %d", fromGuide, len(read[1]), len(read[0]))
+	if !fromQueryIndex || !bytes.Equal(read[0], read[1]) {
+		t.Errorf("read from the guide: %v; %d bytes against the model's %d", fromQueryIndex, len(read[1]), len(read[0]))
 	}
 }
 

@@ -51,7 +51,7 @@ func fitInChunks(t *testing.T, drainAt int, slots ...int) (file []byte, chunks, 
 			}
 		}
 	}
-	offers, bodies := make([][]byte, len(mergers)), make([][]byte, len(mergers))
+	offers, bodies := make([][]byte, len(mergers)), make([]model.Body, len(mergers))
 	for slot, m := range mergers {
 		offers[slot] = m.Offer()
 	}

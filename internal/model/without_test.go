@@ -84,7 +84,7 @@ func TestAModelWithoutSomeKeysKeepsAllElse(t *testing.T) {
 	if !maps.Equal(got, want) {
 		t.Errorf("%d counts differ from the %d of the other keys", len(got), len(want))
 	}
-	if m, _ := model.Open(without); traitBytes(t, m) > 200 {
+	if m, _ := model.Open(without); sharedBytes(t, m) > 200 {
 		t.Error("the model still has hashes of values")
 	}
 	// http.route is also a dimension, which the path feeds.

@@ -197,10 +197,10 @@ func TestVerdicts(t *testing.T) {
 		{"a bad clock counted in two windows", func(s *scene) { s.sendBadClock(); s.spans = append(s.spans, odd(59), odd(60)) }, []string{Counts}, "bad clock"},
 
 		{"names folded and flagged", func(s *scene) { s.fold(true) }, nil, "coarsened"},
-		{"names folded, and flagged only for traits", func(s *scene) {
+		{"names folded, and flagged only for shared values", func(s *scene) {
 			s.fold(true)
 			for _, w := range s.windows {
-				w.Flagged[0].GaveUp = []string{lostTraits}
+				w.Flagged[0].GaveUp = []string{lostShared}
 			}
 		}, counts, "(other)"},
 		{"names folded without a flag", func(s *scene) { s.fold(false) }, counts, "(other)"},

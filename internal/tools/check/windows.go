@@ -166,15 +166,15 @@ func (c *checker) checkAge() {
 	}
 }
 
-// lostTraits is the one loss that touches no count, percentile or shape, and so excuses a service from no check.
-const lostTraits = "values shared within a trace"
+// lostShared is the one loss that touches no count, percentile or shape, and so excuses a service from no check.
+const lostShared = "values shared within a trace"
 
 // coarsened returns the services that a window flags, with the error that it declares for each.
 func (c *checker) coarsened(start int64) map[string]float64 {
 	services := map[string]float64{}
 	if w := c.find(start); w != nil && w.Coarsened {
 		for _, f := range w.Flagged {
-			if !slices.Equal(f.GaveUp, []string{lostTraits}) {
+			if !slices.Equal(f.GaveUp, []string{lostShared}) {
 				services[f.Service] = max(services[f.Service], f.Error)
 			}
 		}
