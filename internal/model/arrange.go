@@ -209,7 +209,7 @@ func (a *arrangement) work(trees values.Trees) (parts [arrangedParts][]byte, _ e
 		return parts, err
 	}
 	defer background.Admit()() // only now, as the block may have had to cross the link
-	table, made, err := values.Arrange(block, s.model.HasTimelines(), words, trees)
+	table, made, err := values.Arrange(block, s.model.format.Values, words, trees)
 	if errors.Is(err, values.ErrNotDerived) {
 		slog.Error("a service's attributes cannot be read from its model", "service", s.Name, "error", err)
 		return parts, nil
@@ -269,29 +269,10 @@ func (s *Service) Aims() (*values.Aims, error) {
 			return nil, err
 		}
 		bytes.Add(valuesExpansion * int64(len(s.layout)))
-		layout, err := values.DecodeLayout(s.layout, s.model.HasTimelines())
+		layout, err := values.DecodeLayout(s.layout, s.model.format.Values)
 		if err != nil {
 			return nil, err
 		}
 		return values.ReadAims(layout, aims)
 	})
-}
-
-// findLegacyKeys returns what legacy.NewReader needs.
-func (m *Model) findLegacyKeys() (map[shared.Value]shared.Key, error) {
-	keys := map[shared.Value]shared.Key{}
-	for s, err := range m.services("") {
-		var table *values.Table
-		if err == nil {
-			block, words, failed := s.valueBlock()
-			if err = failed; err == nil {
-				table, err = values.Decode(block, false, words, nil)
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-		table.EachShared(func(key shared.Key, hash uint64) { keys[shared.ValueOf(hash)] = key })
-	}
-	return keys, nil
 }

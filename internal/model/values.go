@@ -131,20 +131,17 @@ func (s *Service) decodeWith(restore func(block []byte) ([]byte, error)) (values
 	if err != nil {
 		return nil, err
 	}
-	if m.old {
+	if m.format.NoDimensions {
 		return attrs.Decode(block, words, m.usage)
 	}
-	table, err := values.Decode(block, m.HasTimelines(), words, m.usage)
+	table, err := values.Decode(block, m.format.Values, words, m.usage)
 	if errors.Is(err, values.ErrLeftOut) {
 		if block, err = restore(block); err == nil {
-			table, err = values.Decode(block, true, words, m.usage)
+			table, err = values.Decode(block, m.format.Values, words, m.usage)
 		}
 	}
 	if err != nil {
 		return nil, err
-	}
-	if m.version < 6 {
-		table.DoubtResources()
 	}
 	return m.hideValues(table)
 }
@@ -221,7 +218,7 @@ func newPlacer(g graph) (*placer, error) {
 	p := &placer{steps: group.Steps(g.summary.Window), services: map[*Service]*placed{}, rows: make([]placedRow, len(g.rows))}
 	for n, s := range g.owners {
 		if uint32(n) == s.FirstRow {
-			layout, err := values.DecodeLayout(s.layout, g.HasTimelines())
+			layout, err := values.DecodeLayout(s.layout, g.format.Values)
 			if err != nil {
 				return nil, err
 			}

@@ -52,11 +52,11 @@ type Arrangement struct {
 // shared values are counted together with a span's own, or by period, or some spans lack them. There it gives each place a tuple.
 //
 // It takes a service's block, which may lack its derived counts, and also returns the table.
-func Arrange(block []byte, byWindow bool, words *Words, trees Trees) (t *Table, all Arrangement, err error) {
+func Arrange(block []byte, d Dialect, words *Words, trees Trees) (t *Table, all Arrangement, err error) {
 	a := arrangers.Get()
 	defer arrangers.Put(a)
 	defer a.end()
-	if t, err = Decode(block, byWindow, words, nil); errors.Is(err, ErrLeftOut) {
+	if t, err = Decode(block, d, words, nil); errors.Is(err, ErrLeftOut) {
 		t, all.Derived, err = a.derive(block, words, trees)
 	} else if err == nil {
 		a.begin(t, trees.Sets)

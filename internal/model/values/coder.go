@@ -127,7 +127,7 @@ func (t *Table) encode() (p parts) {
 	p.derived = entropy.Block(func(derived *entropy.Writer) {
 		p.body = entropy.Block(func(w *entropy.Writer) { c.w, c.other.w = w, derived; c.body() })
 	})
-	if !t.byWindow {
+	if t.plain {
 		p.derived = nil
 	}
 	return p
@@ -163,26 +163,26 @@ func Halves(block []byte) (layout, body []byte) {
 	return block[:len(block)-in.Len()], in.Peek()
 }
 
-// DecodeLayout reads the small first half of a block. See Layout.ByWindow.
-func DecodeLayout(block []byte, byWindow bool) (*Layout, error) {
-	c, in := &coder{t: &Table{Layout: Layout{byWindow: byWindow, partial: len(block) == 0}}}, codec.NewReader(block)
+// DecodeLayout reads the small first half of a block.
+func DecodeLayout(block []byte, d Dialect) (*Layout, error) {
+	c, in := &coder{t: d.emptyTable(block)}, codec.NewReader(block)
 	if c.t.partial {
 		return &c.t.Layout, nil
 	}
 	return &c.t.Layout, cmp.Or(c.read(in.Bytes(), nil, func() { c.layout(&c.t.Layout) }), in.Err())
 }
 
-// Decode reads a block. usage may be nil. See Layout.ByWindow.
-func Decode(block []byte, byWindow bool, words *Words, usage entropy.Usage) (*Table, error) {
-	c := &coder{t: &Table{Layout: Layout{byWindow: byWindow, partial: len(block) == 0}}, words: words}
+// Decode reads a block. usage may be nil.
+func Decode(block []byte, d Dialect, words *Words, usage entropy.Usage) (*Table, error) {
+	c := &coder{t: d.emptyTable(block), words: words}
 	if c.t.partial {
 		return c.t, nil
 	}
-	p, err := partsOf(block, byWindow)
+	p, err := partsOf(block, !d.Plain)
 	if err != nil || p.leftOut {
 		return nil, cmp.Or(err, ErrLeftOut)
 	}
-	if byWindow {
+	if !d.Plain {
 		c.other.r = readers.Get().(*entropy.Reader)
 		defer readers.Put(c.other.r)
 		c.other.r.Reset(p.derived)
@@ -190,6 +190,9 @@ func Decode(block []byte, byWindow bool, words *Words, usage entropy.Usage) (*Ta
 	}
 	if err := c.decode(p, usage); err != nil {
 		return nil, err
+	}
+	if d.DoubtedResources {
+		c.t.doubtResources()
 	}
 	return c.t, nil
 }
@@ -387,7 +390,7 @@ func (c *coder) cause(i int, x *cause) {
 	if c.r != nil && (i >= maxCauses || len(x.pairs) == 0) {
 		c.r.Fail("a cause")
 	}
-	if c.t.byWindow {
+	if !c.t.plain {
 		x.tails[0] = uint16(c.below(colCauses.In(4), int(x.tails[0]), buckets))
 		x.tails[1] = x.tails[0] + uint16(c.below(colCauses.In(5), int(x.tails[1]-x.tails[0]), buckets-int(x.tails[0])))
 	}

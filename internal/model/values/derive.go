@@ -61,7 +61,7 @@ func (f *factor) leading(columns uint64) (n int) {
 
 // derivedColumns codes which of a class's set of columns follow from the trees.
 func (c *coder) derivedColumns(class *Class, set uint64) {
-	if !c.t.byWindow {
+	if c.t.plain {
 		return
 	}
 	if !c.flag(colForms.In(3), class.derived&set == c.lastDerived&set) {
@@ -141,9 +141,9 @@ func (p *parts) join() []byte {
 	return append(block, p.body...)
 }
 
-func partsOf(block []byte, byWindow bool) (p parts, _ error) {
+func partsOf(block []byte, hasDerived bool) (p parts, _ error) {
 	in := codec.NewReader(block)
-	if p.layout, p.pairs = in.Bytes(), in.Bytes(); byWindow {
+	if p.layout, p.pairs = in.Bytes(), in.Bytes(); hasDerived {
 		if p.derived = in.Bytes(); len(p.derived) == 0 {
 			p.leftOut, p.checksum = true, in.Uint32()
 		}

@@ -381,7 +381,7 @@ func TestRungsShrinkAndSayWhatTheyGaveUp(t *testing.T) {
 		if size > previous || level < values.FirstFlagged && len(c.GaveUp) > 0 || level > values.FirstFlagged && len(c.GaveUp) == 0 {
 			t.Errorf("rung %d has %d bytes after %d, and gave up %q", level, size, previous, c.GaveUp)
 		}
-		table, err := values.Decode(block, true, values.NewWords(words), nil)
+		table, err := values.Decode(block, values.Dialect{}, values.NewWords(words), nil)
 		check(t, err)
 		if v := table.Search(0, math.MaxInt64).Judge(table.Class(0, 0, 0, 0), tags("zone", "bad")); level == values.Levels-1 && v.Unknown == "" {
 			t.Error("a service without values claims to know them")
@@ -416,7 +416,7 @@ func FuzzDecode(f *testing.F) {
 	_, words, block, _ := encode(shards, place, 0)
 	f.Add(block, "")
 	f.Fuzz(func(_ *testing.T, block []byte, word string) {
-		if t, err := values.Decode(block, true, values.NewWords(append(slices.Clip(words[:len(words)-1]), words[len(words)-1]+word)), nil); err == nil {
+		if t, err := values.Decode(block, values.Dialect{}, values.NewWords(append(slices.Clip(words[:len(words)-1]), words[len(words)-1]+word)), nil); err == nil {
 			use(t)
 		}
 	})
@@ -428,7 +428,7 @@ func FuzzChunk(f *testing.F) {
 	f.Add(slices.Concat(shards[0]...), uint8(0))
 	f.Fuzz(func(t *testing.T, chunk []byte, level uint8) {
 		if _, words, block, err := encode([][][]byte{{chunk}}, place, int(level%values.Levels)); err == nil {
-			table, err := values.Decode(block, true, values.NewWords(words), nil)
+			table, err := values.Decode(block, values.Dialect{}, values.NewWords(words), nil)
 			check(t, err)
 			use(table)
 		}

@@ -88,7 +88,7 @@ func BenchmarkMinute(b *testing.B) {
 			words, err := text.Decode(e.Words)
 			check(b, err)
 			for _, block := range e.Blocks {
-				_, err := values.Decode(block, true, values.NewWords(words), usage)
+				_, err := values.Decode(block, values.Dialect{}, values.NewWords(words), usage)
 				check(b, err)
 				bytes += len(block)
 			}

@@ -306,7 +306,7 @@ func (f *factor) periodOf(tuple int) int {
 
 // factor codes the tuples of a factor of n spans, period by period.
 func (c *coder) factor(class *Class, f *factor, n uint32) {
-	if !c.t.byWindow || !c.flag(colPeriods, f.periods != 0) {
+	if c.t.plain || !c.flag(colPeriods, f.periods != 0) {
 		if few := f.leading(class.derived); few > 0 {
 			c.derivedTuples(f, few, n)
 		} else {

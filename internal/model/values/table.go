@@ -17,6 +17,7 @@ type Layout struct {
 	order    []uint64 // their rows and statuses, to search by
 	allBands int
 	byWindow bool // see ByWindow
+	plain    bool // see Dialect
 	partial  bool // some spans' values were not counted
 }
 
@@ -105,14 +106,6 @@ type tableKey struct {
 	short      bool // intake made some uses opaque that may have had one of its values
 }
 
-// DoubtResources takes any use of a resource's key whose value is not kept for one that may have had a kept value.
-// A model before version 6 does not say for which of those keys that is so.
-func (t *Table) DoubtResources() {
-	for i, k := range t.keys {
-		t.keys[i].short = k.short || k.column == resourceColumn && slices.ContainsFunc(t.pairs[k.first:k.end], isRemainder)
-	}
-}
-
 // absent is the value of a span that has nothing in a column.
 const absent = 0
 
@@ -135,7 +128,7 @@ type cause struct {
 	pairs     []uint32  // rising; several if all those are slow alike
 	slowdown  int64     // in sixteenths of an octave
 	evidence  uint64    // in nats
-	tails     [2]uint16 // the buckets of its p99 and of its server spans', the lower first; 0 before version 5
+	tails     [2]uint16 // the buckets of its p99 and of its server spans', the lower first; 0 in a plain table
 	durations []band    // a bucket each; the first also holds all that are shorter
 }
 

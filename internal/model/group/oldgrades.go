@@ -1,11 +1,13 @@
 package group
 
 import (
+	"slices"
+
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/tree"
 )
 
-// In a model of version 4, most spans have a coarse duration. It says roughly which of its cell's durations
+// In a model that has traits (see package legacy), most spans have a coarse duration. It says roughly which of its cell's durations
 // a span had: its bucket at coarseDurationScale, counted from that of the cell's shortest.
 const coarseDurationScale = 3
 
@@ -42,7 +44,7 @@ func (g *Group) Least(b *Block, c *Cell, site int) (ns int64) {
 // AppendCoarseDurations appends the group's coarse durations for a query index, if it has any.
 func (g *Group) AppendCoarseDurations(dst []byte) []byte {
 	p := plain{b: dst}
-	if g.Blocks[0].CoarseDurations != nil {
+	if slices.ContainsFunc(g.Blocks, func(b Block) bool { return b.CoarseDurations != nil }) {
 		p.coarseDurations(g)
 	}
 	return p.b
@@ -52,6 +54,11 @@ func (g *Group) AppendCoarseDurations(dst []byte) []byte {
 func (g *Group) ReadCoarseDurations(r *codec.Reader) {
 	if r.Len() > 0 {
 		(&plain{r: r}).coarseDurations(g)
+	}
+	for i := range g.Blocks {
+		if b := &g.Blocks[i]; b.Times != nil { // which say more, though a query index of version 1 has both
+			b.CoarseDurations = nil
+		}
 	}
 }
 
