@@ -14,7 +14,6 @@ import (
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/legacy"
-	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -37,9 +36,9 @@ type unpacked struct {
 type unpacker struct {
 	*Model
 	outlines   []*group.Outline
-	firstPiece []uint32                    // by group
-	serviceOf  []uint32                    // by row: the FirstRow of its own
-	legacyKeys map[shared.Value]shared.Key // in a model of version 4
+	firstPiece []uint32 // by group
+	serviceOf  []uint32 // by row: the FirstRow of its own
+	traitKeys  legacy.Keys
 	links      *stitch.Links
 	byPiece    *stitch.Links
 	decoders   reuse.Pool[chunkDecoder]
@@ -123,9 +122,9 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 
 func (m *Model) newUnpacker() (*unpacker, error) {
 	u := &unpacker{Model: m}
-	if m.version == 4 {
+	if m.format.Sharing == legacy.Traits {
 		var err error
-		if u.legacyKeys, err = m.findLegacyKeys(); err != nil {
+		if u.traitKeys, err = m.findTraitKeys(); err != nil {
 			return nil, err
 		}
 	}
@@ -200,13 +199,11 @@ func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
 	decoder, each := d.coder.Reset(), &d.group
 	service := func(row uint32) uint64 { return uint64(u.serviceOf[row]) }
 	decoder.SetServices(service)
-	older := legacy.NewReader(&d.reader, u.legacyKeys)
+	readShared := u.sharedReader(d, service)
 	for i := c.first; i < c.first+c.groups; i++ {
 		decoded, err := decoder.Decode(u.outlines[i])
-		if err == nil && u.legacyKeys != nil {
-			err = older.Read(decoded, service)
-		} else if err == nil && u.since4 {
-			err = decoder.DecodeShared()
+		if err == nil {
+			err = readShared(decoded)
 		}
 		if err != nil {
 			return err
@@ -221,7 +218,7 @@ func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
 
 // withWindow returns a coder, ready for the chunks of the model's version.
 func (m *Model) withWindow(c *group.Coder) *group.Coder {
-	if m.HasTimelines() {
+	if c.SetDialect(m.format.Groups); m.HasTimelines() {
 		c.SetWindow(m.summary.Window)
 	}
 	return c

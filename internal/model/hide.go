@@ -107,7 +107,7 @@ func (m *Model) hideValues(t *values.Table) (*values.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	without, err := values.Decode(again.Blocks[0], m.HasTimelines(), values.NewWords(list), nil)
+	without, err := values.Decode(again.Blocks[0], m.format.Values, values.NewWords(list), nil)
 	if err == nil {
 		without.SharesAs(t)
 	}

@@ -16,7 +16,7 @@ import (
 // LeanSize returns the length to which the stored file can be cut. It then gives the same answers, but its trees take longer to read.
 // The file of an earlier release, or one without a query index, has nothing to spare.
 func (m *Model) LeanSize() (int64, error) {
-	if m.bare == m.size || !m.HasTimelines() {
+	if m.bare == m.size || m.version < fileFormat.Version {
 		return m.size, nil
 	}
 	x, err := m.openQueryIndex()

@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
+	"tracefold/internal/model/legacy"
 )
 
 // Model is an opened file. It reads and decodes a table when it is first needed. It is safe for concurrent use.
@@ -21,6 +22,7 @@ type Model struct {
 	bare      int64 // the size without any query index
 	id        uint64
 	version   byte
+	format    legacy.Format
 	old       bool // of version 2, whose rows have no dimensions and whose buckets are not split
 	since4    bool // of version 4 or later, which has stretches, and whose groups may have shared values
 	excerpt   bool // see OpenExcerpt
@@ -147,7 +149,8 @@ func OpenAt(size int64, read func(offset, n int64) ([]byte, error)) (*Model, err
 	m := &Model{file: file{size, read}, flags: map[string][]string{}}
 	index, at, version, err := m.index(fileFormat, 0)
 	if err == nil {
-		m.id, m.version, m.old, m.since4 = xxh3.Hash(index), version, version == 2, version >= 4
+		m.id, m.version, m.format = xxh3.Hash(index), version, legacy.Of(version)
+		m.old, m.since4 = m.format.NoDimensions, !m.format.NoStretches
 		m.held.Add(int64(8<<10 + 16*len(index)))
 		err = m.readIndex(&cursor{codec.NewReader(index), at, size})
 	}

@@ -194,7 +194,9 @@ func (m *Model) Group(g int) (*Group, error) {
 	}
 	in := codec.NewReader(b)
 	read := &Group{Group: group.ReadPlain(in, m.old)}
-	if m.HasTimelines() {
+	if m.HasTimelines() && m.queryIndex.value.chunks == nil { // the query index is of version 1
+		read.ReadOldTimes(in)
+	} else if m.HasTimelines() {
 		read.ReadTimes(in)
 	}
 	if read.Links.Merge(in, 0); m.queryIndex.value.chunks != nil {

@@ -39,8 +39,8 @@ func (c *Counts) Add(o Counts) {
 	*c = Counts{c.Spans + o.Spans, c.Errors + o.Errors, c.Requests + o.Requests, c.FailedRequests + o.FailedRequests}
 }
 
-// HasTimelines reports whether the model keeps time within its windows, as those of version 5 and later do.
-func (m *Model) HasTimelines() bool { return m.version >= 5 }
+// HasTimelines reports whether the model keeps time within its windows. Those of the first releases do not.
+func (m *Model) HasTimelines() bool { return !m.format.NoTimelines }
 
 // Timeline returns the service's exact spans and errors for each tick in which it has any, in order of time.
 // They add up to its sums, whatever the model gave up. It is empty unless the model HasTimelines.

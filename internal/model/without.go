@@ -205,7 +205,7 @@ func (s *scrubber) chunksWithoutShared(summary *digest) (all []chunkHead, blocks
 					entries = append(entries, entry{g.Paths[0].Row, g.Window})
 				}
 				coder.Encode(g.Group.Group)
-				coder.EncodeShared() // a decoded group has no Changes, which versions 4 and 5 say alike
+				coder.EncodeShared() // a decoded group has no Changes, which a model with traits says in the same way
 			})
 			block = w.Finish(nil)
 		}
