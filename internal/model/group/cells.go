@@ -43,7 +43,7 @@ func (c *Coder) timing(cell *Cell) {
 	if state.past = 0; usualStart.Hangs {
 		state.past = c.past(cell, c.states[c.g.Paths[cell.Path].Parent].past)
 	}
-	if usualStart.Queued && c.steps > 0 {
+	if usualStart.Queued && !c.dialect.BinnedWaits {
 		c.ownWaits(cell)
 	} else if usualStart.Queued {
 		c.waits(cell)

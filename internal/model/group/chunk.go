@@ -30,6 +30,7 @@ type Coder struct {
 	precedents     []precedent
 	usual          [2]pace // of all operations; see precedent
 	old            bool
+	dialect        Dialect
 	steps, lastEnd uint32    // see SetWindow and ends
 	oldOps         []oldCell // like precedents
 	times          timeCoder

@@ -67,11 +67,14 @@ func (c *Coder) ends(g *Group) {
 			b.Fractions = c.read.fractions.Take(int(b.Pieces))
 		}
 		for j, fraction := range b.Fractions {
-			if g.Fragment && c.Bool(colFraction.In(1), fraction == 0) { // see Block.Fractions
+			switch {
+			case c.dialect.FlaggedFractions:
+				b.Fractions[j] = c.flaggedFraction(fraction)
+			case g.Fragment && c.Bool(colFraction.In(1), fraction == 0): // see Block.Fractions
 				b.Fractions[j] = 0
-				continue
+			default:
+				b.Fractions[j] = uint16(c.Bits(colFraction, uint64(fraction), FractionBits))
 			}
-			b.Fractions[j] = uint16(c.Bits(colFraction, uint64(fraction), FractionBits))
 		}
 	}
 }

@@ -44,7 +44,7 @@ func (p *plain) times(g *Group) {
 			p.time(&b.Times[j])
 		}
 		for j := range b.Cells {
-			if c := &b.Cells[j]; c.beyond() > 0 {
+			if c := &b.Cells[j]; c.beyond() > 0 && !p.noOwnWaits {
 				for k := range list(p, &c.OwnWaits, nil) {
 					number(p, &c.OwnWaits[k])
 				}
@@ -70,6 +70,8 @@ type plain struct {
 	b   []byte
 	r   *codec.Reader
 	old bool // see Group.Old
+
+	noOwnWaits bool // see ReadOldTimes
 
 	// Arenas, when reading.
 	runs    []Run

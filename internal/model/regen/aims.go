@@ -85,7 +85,7 @@ func (g *groupView) aims(block int) (all []aim) {
 	return all
 }
 
-// coarseDurationAims is aims for a block of a model of version 4.
+// coarseDurationAims is aims for a block that has CoarseDurations.
 func coarseDurationAims(g *group.Group, b *group.Block) []aim {
 	all := make([]aim, b.Spans)
 	for i, site := range g.Sites(make([]group.Site, 0, b.Spans), b) {
@@ -96,7 +96,7 @@ func coarseDurationAims(g *group.Group, b *group.Block) []aim {
 }
 
 // takeAims numbers the trees of a block that has been assigned once, and gives their spans the aims of their sites.
-// In a model of version 4 those are in the order of the nodes, as each span has one.
+// With CoarseDurations those are in the order of the nodes, as each span has one.
 func (d *assigner) takeAims(b *group.Block, bySite []aim) {
 	d.aims, d.numbered = reuse.Resize(d.aims, len(d.nodes)), append(d.numbered[:0], d.tops...)
 	if b.CoarseDurations == nil {

@@ -157,9 +157,11 @@ func (d *assigner) assignAimed(g *group.Group, b *group.Block, slow []uint16, ai
 		}
 		d.meetPast(b, slow, out.spans)
 	}
-	if aims != nil && b.CoarseDurations == nil {
+	switch {
+	case b.CoarseDurations != nil && b.Ends != nil: // each tree has its own duration already, and its time must stay with its values
+	case b.CoarseDurations == nil && aims != nil:
 		copy(out.tops, d.numbered)
-	} else {
+	default:
 		sortRuns(b, out.tops, func(top int32) int64 { return out.spans[top].duration })
 	}
 	return out

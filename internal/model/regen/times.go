@@ -57,8 +57,8 @@ func (e *engine) exactEnd(p piece) (at int64, known bool) {
 	if fractions == nil {
 		return 0, false
 	}
-	if !g.Fragment || g.ops[0].Kind != span.KindServer {
-		return step.from + (step.to-step.from)>>group.FractionBits*int64(fractions[p.number-g.first[b]]), true
+	if fraction := fractions[p.number-g.first[b]]; fraction != 0 || !g.Fragment || g.ops[0].Kind != span.KindServer {
+		return step.from + (step.to-step.from)>>group.FractionBits*int64(fraction), true
 	}
 	if ends := g.links.Within(p.number, p.number+1).Fragments; len(ends) > 0 {
 		return ends[0].Stamp.Near(step.from), true
