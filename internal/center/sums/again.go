@@ -30,7 +30,7 @@ func (j *Joined) AddLater(x *Index) { j.withoutUnseen = j.withoutUnseen || x.sto
 
 // AddParents takes in what Claims.Encode wrote.
 func (j *Joined) AddParents(b []byte) error {
-	l, err := readEnds(b, false, time.Time{})
+	l, err := OpenEnds(int64(len(b)), inMemory(b), false, time.Time{})
 	if err != nil {
 		return err
 	}
@@ -42,17 +42,11 @@ func (j *Joined) AddCallers(l *Ends) error {
 	if j.targets == nil {
 		j.targets = map[likeCalls]node{}
 	}
-	for _, encoded := range l.encoded {
-		in := codec.NewReader(encoded)
-		s := readSide(in)
-		if in.Err() != nil {
-			return in.Err()
-		}
+	return l.eachSide(func(s *side) {
 		if s.Open || s.message {
 			j.targets[s.like()] = s.target
 		}
-	}
-	return nil
+	})
 }
 
 func (j Joined) target(s model.End) (node, bool) {

@@ -5,14 +5,19 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/model"
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 )
 
 // Boundaries is all the ends of one model.
-type Boundaries struct{ Callees, Callers, Answers *Ends }
-
-func (c Boundaries) lists() [3]*Ends { return [...]*Ends{c.Callees, c.Callers, c.Answers} }
+type Boundaries struct {
+	Callees, Callers *Ends
+	Answers          Answers
+	// LastAnswers has the number of the last answer in each of Answers.
+	LastAnswers []uint32
+}
 
 // Party is a model in a step of one region's joins.
 type Party struct {
@@ -23,26 +28,27 @@ type Party struct {
 	// Reach is how far from the start of one of that region's models this one may start, and be joined with it.
 	Reach time.Duration
 	// FirstNew is the first answer that no earlier step took in. The ends that came with the model count as answer 0.
+	// Answers after LastAnswer are left out, so that a step can be taken again as it first was.
 	FirstNew, LastAnswer uint32
-	Read                 func() (Boundaries, error)
+	Open                 func() (Boundaries, error)
 
 	// Claimed finds the parents that some claims describe.
 	Claimed func(*Claims) error
 	// Keep reports whether its spans of a window count. It is only for the region's own models.
 	Keep func(window time.Time) bool
 
+	cuts     Boundaries
+	lists    []*Ends // all of cuts, once they are open
 	order    int
-	wanted   bool                        // it is in reach of a model that has a gathered end
-	found    bool                        // it has one itself
-	searched int                         // how many of the batches it has been searched for
-	groups   map[uint64]bool             // those that have been gathered
-	sampled  map[likeCalls]bool          // see sample
-	relays   map[stitch.Key][]stitch.Key // those that have not been descended
+	wanted   bool            // it is in reach of a model that has a gathered end
+	found    bool            // it has one itself
+	led      bool            // new ends of its region lead to a Loose anchor of it
+	searched int             // how many of the batches it has been searched for
+	groups   *groupSet       // those that have been gathered
+	sampled  map[uint64]bool // see sample
 }
 
 func (p *Party) own() bool { return p.Region == "" }
-
-func (p *Party) hasNew() bool { return p.FirstNew <= p.LastAnswer }
 
 // near reports whether p is in reach of a model of its own region, or of the one whose step it is.
 func (p *Party) near(other *Party) bool {
@@ -52,7 +58,79 @@ func (p *Party) near(other *Party) bool {
 	return p.Start.Sub(other.Start).Abs() <= p.Reach
 }
 
-// end is a model.Cut as a step has gathered it.
+func (p *Party) open() (err error) {
+	if p.lists == nil {
+		if p.cuts, err = p.Open(); err == nil {
+			p.lists = append([]*Ends{p.cuts.Callees, p.cuts.Callers}, p.cuts.Answers...)
+		}
+	}
+	return err
+}
+
+// preload opens some parties side by side, and reads the keys of some lists of each. They may be on other nodes.
+// A failure is left for the search to meet again.
+func (g *gathering) preload(due func(*Party) bool, lists func(*Party) []*Ends) {
+	const atOnce = 8
+	var reads errgroup.Group
+	reads.SetLimit(atOnce)
+	for _, p := range g.parties {
+		if !due(p) {
+			continue
+		}
+		reads.Go(func() error {
+			if err := p.open(); err != nil {
+				return err
+			}
+			defer p.shrink()
+			for _, l := range lists(p) {
+				if _, err := l.section(prefixSection); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait()
+}
+
+func (p *Party) allLists() []*Ends { return p.lists }
+
+// looseTops returns the list that looseUnder searches, if it searches any.
+func (p *Party) looseTops() []*Ends {
+	if slices.ContainsFunc(p.lists[1:], func(l *Ends) bool { return l.loose > 0 }) {
+		return p.lists[:1]
+	}
+	return nil
+}
+
+func (p *Party) release() {
+	for _, l := range p.lists {
+		l.release()
+	}
+}
+
+func (p *Party) shrink() {
+	for _, l := range p.lists {
+		l.shrink()
+	}
+}
+
+// newKeys appends the prefixes of the keys that no earlier step took in.
+func (p *Party) newKeys(prefixes []uint64) (_ []uint64, err error) {
+	if p.FirstNew > p.LastAnswer {
+		return prefixes, nil
+	}
+	err = p.open()
+	defer p.shrink()
+	for i := 0; i < len(p.lists) && err == nil; i++ {
+		if p.FirstNew == 0 || i >= 2 && p.cuts.LastAnswers[i-2] >= p.FirstNew {
+			prefixes, err = p.lists[i].prefixesFrom(prefixes, p.FirstNew)
+		}
+	}
+	return prefixes, err
+}
+
+// end is a model.Boundary as a step has gathered it.
 type end struct {
 	*side
 	party  *Party
@@ -60,63 +138,67 @@ type end struct {
 	check  stitch.Check
 	stamp  stitch.Stamp // plus one, or 0 if it has none
 	group  uint64
+	number uint32 // of the answer that brought it
+	at     uint32 // its place in its list
 	bucket uint16
-	isNew  bool
-	parent *end   // of a fragment with a claim, if it was found
-	lead   *end   // of such a parent, if it is Led
-	rivals []*end // likewise: the spans that it may be, if those differ
 
-	underFlat bool // of such a fragment: its parent may have been counted flat
-	foreign   bool // likewise: that may be in another service
+	// Of a fragment with a claim.
+	underFlat bool   // its parent may have been counted flat
+	foreign   bool   // that may be in another service
+	parent    *end   // if it was found
+	lead      *end   // of such a parent, if it is Led
+	rivals    []*end // likewise: the spans that it may be, if those differ
 }
+
+func (e *end) isNew() bool { return e.number >= e.party.FirstNew }
 
 // gathering finds the ends that the new ones bear on: those with their keys and, in the region's
 // own models, those in the groups of these, and so on. In other regions it follows only the groups of
-// Loose anchors, which lead to the spans that lead their calls. It reads a model at a time, and keeps only what it finds.
+// Loose anchors, which lead to the spans that lead their calls. It goes by the prefixes of keys, so it may find a few ends more.
 type gathering struct {
 	parties []*Party
-	batches [][]stitch.Key // each in order; no key is in two
-	seen    map[stitch.Key]bool
-	next    []stitch.Key
+	batches []*keySet       // no prefix is in two
+	seen    reuse.Numbers   // the prefixes of the region's own batches
+	relayed map[uint64]bool // those of the batches that only the region at hand is searched for
+	next    []uint64
 	ends    []*end
 }
 
 func gather(parties []*Party) ([]*end, error) {
-	g := &gathering{parties: parties, seen: map[stitch.Key]bool{}}
+	g := &gathering{parties: parties}
+	var regions []string
 	for i, p := range parties {
-		p.order, p.groups, p.sampled = i, map[uint64]bool{}, map[likeCalls]bool{}
+		if p.order, p.groups, p.sampled = i, new(groupSet), map[uint64]bool{}; !p.own() && (i == 0 || parties[i-1].Region != p.Region) {
+			regions = append(regions, p.Region)
+		}
 	}
-	if err := g.begin(); err != nil {
+	if err := g.begin(regions); err != nil {
 		return nil, err
 	}
 	if err := g.searchAll(""); err != nil {
 		return nil, err
 	}
 	own := len(g.batches)
-	for i, p := range parties {
-		if p.own() || i > 0 && parties[i-1].Region == p.Region {
-			continue
-		}
-		if err := g.searchAll(p.Region); err != nil {
+	for _, region := range regions {
+		g.batches, g.relayed = g.batches[:own], map[uint64]bool{} // what is found in one region, no other needs
+		if err := g.searchAll(region); err != nil {
 			return nil, err
 		}
-		for _, key := range slices.Concat(g.batches[own:]...) { // no other region needs them
-			delete(g.seen, key)
-		}
-		g.batches = g.batches[:own]
 	}
 	return g.ends, nil
 }
 
 // searchAll searches a region's models until no key is wanted.
 func (g *gathering) searchAll(region string) error {
+	defer g.release(region)
 	for more := true; more; {
 		if more = false; len(g.next) > 0 {
-			slices.Sort(g.next)
-			g.batches, g.next = append(g.batches, g.next), nil
+			g.batches, g.next = append(g.batches, newKeySet(g.next)), nil
 		}
+		due := func(p *Party) bool { return p.Region == region && p.wanted && p.searched < len(g.batches) }
+		g.preload(due, (*Party).allLists)
 		for _, p := range g.parties {
-			if p.Region == region && p.wanted && p.searched < len(g.batches) {
+			if due(p) {
 				if err := g.search(p); err != nil {
 					return err
 				}
@@ -127,135 +209,164 @@ func (g *gathering) searchAll(region string) error {
 	return nil
 }
 
-// begin wants the region's new keys, and those of its keys that are new in another region.
-func (g *gathering) begin() error {
-	theirs := map[*Party][][]stitch.Key{}
+func (g *gathering) release(region string) {
 	for _, p := range g.parties {
-		if !p.hasNew() {
-			continue
+		if p.Region == region {
+			p.release()
 		}
-		cuts, err := p.Read()
-		if err != nil {
+	}
+}
+
+// newKeys returns the prefixes of a region's.
+func (g *gathering) newKeys(region string) (prefixes []uint64, err error) {
+	for i := 0; i < len(g.parties) && err == nil; i++ {
+		if p := g.parties[i]; p.Region == region {
+			prefixes, err = p.newKeys(prefixes)
+		}
+	}
+	return prefixes, err
+}
+
+// begin wants the region's new keys, and those of its keys that are new in the other regions.
+func (g *gathering) begin(others []string) error {
+	own, err := g.newKeys("")
+	if err != nil {
+		return err
+	}
+	g.seen.Reset(len(own))
+	for _, prefix := range own {
+		g.want(prefix)
+	}
+	for _, p := range g.parties {
+		if p.own() && p.FirstNew <= p.LastAnswer {
+			g.spread(p)
+		}
+		if p.own() && p.FirstNew == 0 {
+			if err := g.followClaims(p); err != nil {
+				return err
+			}
+		}
+	}
+	var theirs []uint64
+	for _, region := range others {
+		prefixes, err := g.newKeys(region)
+		if err == nil {
+			theirs, err = g.descend(theirs, region, prefixes)
+		}
+		if g.release(region); err != nil {
 			return err
 		}
-		var keys []stitch.Key
-		for _, l := range cuts.lists() {
-			for key, number := range l.Keys() {
-				if number >= p.FirstNew {
-					keys = append(keys, key)
+	}
+	return g.probe(newKeySet(theirs))
+}
+
+// descend appends some prefixes of another region's keys, and those of the Loose anchors under them, whose calls they may lead.
+func (g *gathering) descend(all []uint64, region string, prefixes []uint64) ([]uint64, error) {
+	due := func(p *Party) bool { // a span leads nothing that is out of its reach
+		return p.Region == region && slices.ContainsFunc(g.parties, func(other *Party) bool { return other.Region == region && other.hasNews() && p.near(other) })
+	}
+	for seen := map[uint64]bool{}; len(prefixes) > 0; {
+		all = append(all, prefixes...)
+		tops := newKeySet(prefixes)
+		prefixes = nil
+		g.preload(due, (*Party).looseTops)
+		for _, p := range g.parties {
+			if !due(p) {
+				continue
+			}
+			anchors, err := p.looseUnder(tops)
+			if err != nil {
+				return nil, err
+			}
+			for _, a := range anchors {
+				p.led = p.led || a.Loose
+				if prefix := a.key.Prefix(); a.Loose && !seen[prefix] {
+					seen[prefix], prefixes = true, append(prefixes, prefix)
 				}
 			}
 		}
-		if !p.own() {
-			slices.Sort(keys)
-			if err := g.descend(p, slices.Compact(keys), theirs); err != nil {
-				return err
-			}
-			continue
-		}
-		for _, key := range keys {
-			g.want(key)
-		}
-		groups := map[uint64]bool{}
-		for i := 0; p.FirstNew == 0 && i < len(cuts.Callees.Claims); i++ {
-			groups[cuts.Callees.claimed.group(i)] = true
-		}
-		if err := g.follow(p, cuts, groups); err != nil {
-			return err
-		}
-		g.spread(p)
 	}
-	return g.probe(theirs)
+	return all, nil
 }
 
-// descend adds to theirs some keys of another region's model, and those of the Loose anchors under them, whose calls they may lead.
-func (g *gathering) descend(from *Party, keys []stitch.Key, theirs map[*Party][][]stitch.Key) error {
-	theirs[from] = append(theirs[from], keys)
-	for _, p := range g.parties {
-		if !p.near(from) {
+// looseUnder returns callers that include the Loose anchors in the fragments with some keys.
+func (p *Party) looseUnder(tops *keySet) (anchors []end, _ error) {
+	if err := p.open(); err != nil {
+		return nil, err
+	}
+	defer p.shrink()
+	var groups *groupSet
+	for _, l := range p.lists[1:] {
+		if l.loose == 0 {
 			continue
 		}
-		if p.relays == nil {
-			cuts, err := p.Read()
-			if err == nil {
-				p.relays, err = cuts.relays()
-			}
+		var places []int
+		var err error
+		if groups == nil {
+			groups, err = p.cuts.Callees.groupsWith(tops)
+		}
+		if err == nil && groups.len > 0 {
+			places, err = l.inGroups(groups)
+		}
+		if err != nil {
+			return nil, err
+		}
+		ends, err := l.ends(places)
+		if anchors = append(anchors, ends...); err != nil {
+			return nil, err
+		}
+	}
+	return anchors, nil
+}
+
+// probe wants those of some keys that the region's own models have.
+func (g *gathering) probe(theirs *keySet) error {
+	due := func(p *Party) bool { return p.own() && len(theirs.sorted) > 0 && g.nearNews(p) }
+	g.preload(due, (*Party).allLists)
+	for _, p := range g.parties {
+		if !due(p) {
+			continue
+		}
+		if err := p.open(); err != nil {
+			return err
+		}
+		for _, l := range p.lists {
+			places, err := l.with(theirs)
 			if err != nil {
 				return err
 			}
-		}
-		var under []stitch.Key
-		for top, anchors := range p.relays {
-			if _, ok := slices.BinarySearch(keys, top); ok {
-				under = append(under, anchors...)
-				delete(p.relays, top)
-			}
-		}
-		if slices.Sort(under); len(under) > 0 {
-			if err := g.descend(p, under, theirs); err != nil {
-				return err
+			for _, i := range places {
+				g.want(stitch.PrefixAt(l.loaded[prefixSection], i))
+				g.spread(p)
 			}
 		}
 	}
 	return nil
 }
 
-// relays returns the keys of a model's Loose anchors, by those of their fragments.
-func (c Boundaries) relays() (map[stitch.Key][]stitch.Key, error) {
-	byGroup, relays := map[uint64][]stitch.Key{}, map[stitch.Key][]stitch.Key{}
-	for _, l := range []*Ends{c.Callers, c.Answers} {
-		for i := range l.keyed.len() {
-			if group := l.keyed.group(i); uint32(group) == 0 {
-				s, err := l.side(l.keyed, i)
-				if err != nil {
-					return nil, err
-				}
-				if s.Loose {
-					byGroup[group] = append(byGroup[group], l.keyed.key(i))
-				}
-			}
+// hasNews reports whether the model has new ends, or such ends lead to it.
+func (p *Party) hasNews() bool { return p.FirstNew <= p.LastAnswer || p.led }
+
+// nearNews reports whether one of the region's models is in reach of another region's that has new ends, or of one that such ends lead to.
+func (g *gathering) nearNews(p *Party) bool {
+	for _, other := range g.parties {
+		if !other.own() && other.hasNews() && other.near(p) {
+			return true
 		}
 	}
-	for i, tops := 0, c.Callees.keyed; len(byGroup) > 0 && i < tops.len(); i++ {
-		if anchors, ok := byGroup[tops.group(i)]; ok {
-			relays[tops.key(i)] = append(relays[tops.key(i)], anchors...)
-			delete(byGroup, tops.group(i))
-		}
-	}
-	return relays, nil
+	return false
 }
 
-func (g *gathering) probe(theirs map[*Party][][]stitch.Key) error {
-	for _, p := range g.parties {
-		var near [][]stitch.Key
-		for other, keys := range theirs {
-			if p.own() && other.near(p) {
-				near = append(near, keys...)
-			}
-		}
-		if len(near) == 0 {
-			continue
-		}
-		cuts, err := p.Read()
-		if err != nil {
-			return err
-		}
-		for _, l := range cuts.lists() {
-			for _, keys := range near {
-				for i := range l.keyed.with(keys) {
-					g.want(l.keyed.key(i))
-					g.spread(p)
-				}
-			}
-		}
+func (g *gathering) want(prefix uint64) {
+	switch {
+	case g.seen.Find(prefix) != 0 || g.relayed[prefix]:
+		return
+	case g.relayed != nil:
+		g.relayed[prefix] = true
+	default:
+		g.seen.Add(prefix, 1)
 	}
-	return nil
-}
-
-func (g *gathering) want(key stitch.Key) {
-	if !g.seen[key] {
-		g.seen[key], g.next = true, append(g.next, key)
-	}
+	g.next = append(g.next, prefix)
 }
 
 // spread wants the models in reach of one.
@@ -268,109 +379,93 @@ func (g *gathering) spread(p *Party) {
 
 // search gathers a model's ends with the keys that it has not been searched for.
 func (g *gathering) search(p *Party) error {
-	cuts, err := p.Read()
-	if err != nil {
+	if err := p.open(); err != nil {
 		return err
 	}
-	groups, decks := map[uint64]bool{}, map[likeCalls]int{}
-	for _, l := range cuts.lists() {
+	defer p.shrink()
+	groups, pools := new(groupSet), map[uint64]int{}
+	for _, l := range p.lists {
 		for _, keys := range g.batches[p.searched:] {
-			for i := range l.keyed.with(keys) {
-				e, err := l.end(l.keyed, i)
-				if err != nil {
-					return err
+			places, err := l.with(keys)
+			if err != nil {
+				return err
+			}
+			ends, err := l.ends(places)
+			if err != nil {
+				return err
+			}
+			for i := range ends {
+				e := &ends[i]
+				if e.number > p.LastAnswer {
+					continue
 				}
-				e.party, e.isNew = p, l.number(i) >= p.FirstNew
-				if p.own() && e.Role <= model.Lead && e.Open && e.varied && !e.mixed && !p.sampled[e.like()] {
-					p.sampled[e.like()], decks[e.like()] = true, poolSample
+				if e.party = p; p.own() && p.FirstNew > 0 && e.sampledAs != 0 && !p.sampled[e.sampledAs] {
+					p.sampled[e.sampledAs], pools[e.sampledAs] = true, poolSample
 				}
-				if g.ends = append(g.ends, e); (p.own() || e.Loose) && !p.groups[e.group] {
-					groups[e.group] = true
+				if g.ends = append(g.ends, e); (p.own() || e.Loose) && !p.groups.has(groupHash(e.group)) {
+					groups.add(groupHash(e.group))
 					g.spread(p)
 				}
 			}
 		}
 	}
 	p.searched = len(g.batches)
-	if err := g.sample(p, cuts, decks); err != nil {
-		return err
-	}
-	return g.follow(p, cuts, groups)
+	return cmp.Or(g.sample(p, pools), g.follow(p, groups))
 }
 
 // poolSample is how many of a pool's earlier callers a step takes in again. Nearly all that came from a
 // span index were joined, and one is enough: if their callees differed, an earlier step has flagged them.
 const poolSample = 16
 
-// sample wants so many earlier keys of each of some decks, so that the step sees whether their durations go to several services.
-func (g *gathering) sample(p *Party, cuts Boundaries, decks map[likeCalls]int) error {
-	for _, l := range []*Ends{cuts.Answers, cuts.Callers} {
-		for i := 0; i < l.keyed.len() && len(decks) > 0; i++ {
-			if l.number(i) >= p.FirstNew {
-				continue
+// sample wants so many earlier keys of each of some pools, so that the step sees whether their durations go to several services.
+func (g *gathering) sample(p *Party, pools map[uint64]int) error {
+	for i := len(p.lists) - 1; i > 0 && len(pools) > 0; i-- {
+		err := p.lists[i].eachSample(func(pool uint64, number uint32, prefix uint64) {
+			if number < p.FirstNew && pools[pool] > 0 && g.seen.Find(prefix) == 0 {
+				pools[pool]--
+				g.want(prefix)
 			}
-			s, err := l.side(l.keyed, i)
-			if err != nil {
-				return err
-			}
-			if !s.Open || !s.varied || g.seen[l.keyed.key(i)] {
-				continue
-			}
-			if like := s.like(); decks[like] > 0 {
-				decks[like]--
-				g.want(l.keyed.key(i))
-			}
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // follow wants the keys of some of a model's groups, and gathers their ends that have claims.
-func (g *gathering) follow(p *Party, cuts Boundaries, groups map[uint64]bool) error {
-	if len(groups) == 0 {
+func (g *gathering) follow(p *Party, groups *groupSet) error {
+	if groups.len == 0 {
 		return nil
 	}
-	for group := range groups {
-		p.groups[group] = true
-	}
-	for _, l := range cuts.lists() {
-		for i := range l.keyed.len() {
-			if groups[l.keyed.group(i)] {
-				g.want(l.keyed.key(i))
-			}
-		}
-	}
-	var tops []*end
-	var claims []stitch.Claim
-	for i, claim := range cuts.Callees.Claims {
-		if !groups[cuts.Callees.claimed.group(i)] {
-			continue
-		}
-		e, err := cuts.Callees.end(cuts.Callees.claimed, i)
+	var claimed []int
+	for _, l := range p.lists {
+		places, err := l.inGroups(groups)
 		if err != nil {
 			return err
 		}
-		e.party, e.isNew, e.key = p, p.FirstNew == 0, noKey
-		e.foreign = claim.Foreign || claim.Name == 0 && e.Span.Kind.Serves()
-		if g.ends = append(g.ends, e); e.Role == model.Top {
-			tops, claims = append(tops, e), append(claims, claim)
+		prefixes, err := l.section(prefixSection)
+		if err != nil {
+			return err
+		}
+		for _, i := range places {
+			if p.groups.add(l.groupHash(i)); i < l.keyed {
+				g.want(stitch.PrefixAt(prefixes, i))
+			} else if l == p.cuts.Callees {
+				claimed = append(claimed, i)
+			}
 		}
 	}
-	if len(claims) == 0 {
-		return nil
-	}
-	found := &Claims{List: claims, party: p, tops: tops, parents: make([]*end, len(claims)), fits: map[stitch.Claim][]*end{}}
-	err := p.Claimed(found)
-	for i, top := range tops {
-		top.parent = found.parents[i]
-	}
-	return err
+	return g.gatherClaimed(p, claimed)
 }
-
-// noKey is the key of an end that a claim stands for.
-const noKey = stitch.Withheld
 
 // compareEnds is an order that does not depend on when ends were found.
 func compareEnds(a, b *end) int {
-	return cmp.Or(cmp.Compare(a.party.order, b.party.order), cmp.Compare(a.group, b.group), cmp.Compare(a.key, b.key), cmp.Compare(a.Role, b.Role))
+	if a.party != b.party {
+		return a.party.order - b.party.order
+	}
+	if a.group != b.group {
+		return cmp.Compare(a.group, b.group)
+	}
+	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.Role, b.Role), cmp.Compare(a.at, b.at))
 }

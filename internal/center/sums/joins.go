@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
@@ -50,8 +51,8 @@ func Join(parties []*Party) (*Joins, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.SortStableFunc(ends, compareEnds)
-	before, after := settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return e.isNew })), settle(ends)
+	slices.SortFunc(ends, compareEnds)
+	before, after := settle(slices.DeleteFunc(slices.Clone(ends), (*end).isNew)), settle(ends)
 	j := newJoins(outcome{ends, before, after}, map[likeCalls]map[string]bool{})
 	for c := range after {
 		if c.what == closed && c.other != nil && c.span.varied {
@@ -81,7 +82,6 @@ func (j *Joins) file() {
 			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide}, e.doubt())
 		}
 	}
-	j.flagUnclaimed(j.ends)
 }
 
 // nowShared reports whether a correction that stands needs a flag, since its step knew of no other callee.
@@ -128,6 +128,10 @@ func (j *Joins) add(c correction, undo Marks) {
 		j.addSpan(e, false, 0, e.doubt())
 	case mayClose:
 		j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, 0}, *e.doubt(), true, false)
+	case calledByFlat:
+		j.addRow(spanRow{e.name, e.window, GaveUp, Key{Name: model.GaveUpCallers}}, e.doubt())
+	case unplaced:
+		j.addUnplaced(e, c.other, undo)
 	case nested:
 		j.addSpan(e, false, less, &v)
 		j.addSpan(e, true, undo, &v)

@@ -20,20 +20,22 @@ type correction struct {
 type change uint8
 
 const (
-	called    change = iota // by other, in another service
-	adopted                 // what is above it was found, so it is no call from CallerNotSeen
-	led                     // its piece has its call, but from an internal span under other
-	nested                  // it is no request of its own
-	closed                  // it is no open call. If other is set, that answered it from another service.
-	timed                   // other answered it, though it is part of another call
-	polled                  // it only received the message that other sent, or without that, its target
-	brought                 // it was taken for a poll that failed, but has a message
-	doubled                 // it stays an open call, and may also count from CallerNotSeen
-	unsure                  // it may be nested in a span that a claim did not find
-	mayClose                // it is an open call that a fragment may answer or be part of, as its claim fits several spans
-	orphan                  // it is the top of a fragment that has no parent
-	exposed                 // it may be nested in a span that a fragment above it lacks, or answer that span's call
-	misplaced               // it shares its id with a span of another piece, without which spans were linked wrongly
+	called       change = iota // by other, in another service
+	adopted                    // what is above it was found, so it is no call from CallerNotSeen
+	led                        // its piece has its call, but from an internal span under other
+	nested                     // it is no request of its own
+	closed                     // it is no open call. If other is set, that answered it from another service.
+	timed                      // other answered it, though it is part of another call
+	polled                     // it only received the message that other sent, or without that, its target
+	brought                    // it was taken for a poll that failed, but has a message
+	doubled                    // it stays an open call, and may also count from CallerNotSeen
+	unsure                     // it may be nested in a span that was counted flat, or that a claim did not find
+	mayClose                   // it is an open call that may be part of one that was counted flat, or that a fragment whose claim fits several spans may answer
+	calledByFlat               // it is the top of a fragment whose parent was counted flat, in another service
+	unplaced                   // it is the top of an unplaced fragment. If other is set, that is its parent, in another service
+	orphan                     // it is the top of a fragment that has no parent
+	exposed                    // it may be nested in a span that a fragment above it lacks, or answer that span's call
+	misplaced                  // it shares its id with a span of another piece, without which spans were linked wrongly
 )
 
 // groupID is a model.Boundary's Group in its model.
@@ -83,13 +85,13 @@ func settle(ends []*end) map[correction]bool {
 			servers = append(servers, e)
 		}
 		switch e.Role {
-		case model.Anchor, model.Lead, model.Placed, model.Doubtful, model.Foster, model.Wrapper:
+		case model.Anchor, model.Lead, model.Placed, model.Doubtful, model.Foster, model.Wrapper, model.Flat:
 			s.callers[e.key] = append(s.callers[e.key], e)
 			continue
 		case model.Stray:
 			s.strays[e.key] = append(s.strays[e.key], e)
 			continue
-		case model.Seeker:
+		case model.Seeker, model.Unplaced:
 			continue
 		}
 		f := s.fragments[e.id()]
@@ -121,8 +123,10 @@ func settle(ends []*end) map[correction]bool {
 		} else if f.top != nil && f.top.Role == model.Top {
 			s.correct(correction{what: orphan, span: f.top})
 			s.nest(f)
+			s.flagUnderFlat(f)
 		}
 	}
+	s.countUnplaced(ends)
 	s.pairTwins(servers)
 	s.pairMessages(all)
 	for _, a := range doubtful {
@@ -172,6 +176,9 @@ func (s *settling) foster(all []*fragment) (doubtful []*end) {
 	}
 	for _, f := range all {
 		if f.parent != nil || f.top == nil || f.top.Span.Kind != span.KindServer {
+			continue
+		}
+		if own, foreign := s.flatParent(f.top); own || foreign {
 			continue
 		}
 		for _, a := range s.callers[f.top.key] {
@@ -353,10 +360,8 @@ func (s *settling) nest(f *fragment) {
 		case entered.Nests(&e.Span):
 			s.correct(correction{what: nested, span: e})
 		case highest == nil || !e.Span.Kind.Serves():
-		case highest.key != noKey:
-			s.correct(correction{what: exposed, span: e})
-		case highest != f.top: // see flagUnclaimed
-			s.correct(correction{what: unsure, span: e})
+		default:
+			s.doubtNesting(f, e, highest)
 		}
 	}
 }

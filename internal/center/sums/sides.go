@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
@@ -26,6 +28,7 @@ type side struct {
 	message       bool       // likewise: it did not fail, and has counted as one
 	row           Key        // of a Top, Inner or Placed that serves; see spanKeys
 	topicWhere    Dimensions // of a consumer: those of its topic's node
+	sampledAs     uint64     // its sampleHash, once it has been read
 }
 
 // The flags of a stored side.
@@ -42,6 +45,9 @@ const (
 
 // sideOf returns a cut's side. It is an open call only if it was counted as one, and so has a deck.
 func (g *graph) sideOf(c model.Boundary, ds pools) side {
+	if c.Role == model.Flat {
+		return side{Facts: c.Facts}
+	}
 	v := g.flag(new(Value), c.Row)
 	s := side{
 		node: nodeOf(c.Row), Facts: c.Facts, Span: call.Of(c.Row), window: c.Window.UnixMilli(), sampling: dimensionsOf(c.Row, span.DimSampling),
@@ -56,7 +62,10 @@ func (g *graph) sideOf(c model.Boundary, ds pools) side {
 	if g.joined.withoutUnseen && (c.Role == model.Top || c.Role == model.Inner) {
 		s.Serving = 0
 	}
-	d := ds[poolOf(c.End)]
+	var d *pool
+	if c.Open || c.RootPoll {
+		d = ds.get(poolOf(c.End))
+	}
 	if s.Open = c.Open && d != nil; s.Open {
 		s.target, s.varied, s.mixed = d.target, len(d.durations) > 1, d.mixed
 	}
@@ -75,6 +84,18 @@ func (g *graph) sideOf(c model.Boundary, ds pools) side {
 		s.row = rowKey(c.Row, c.Status)
 	}
 	return s
+}
+
+// sampleHash returns a hash of the likeCalls of a caller whose duration is flagged if several services answer those. It is 0 for any other.
+func (s *side) sampleHash() (hash uint64) {
+	if s.Role > model.Lead || !s.Open || !s.varied || s.mixed {
+		return 0
+	}
+	hash = uint64(s.window)<<8 | uint64(s.unknown)<<1 | uint64(flagsOf(s.Failed))
+	for _, text := range [...]string{s.name, string(s.where), s.operation, s.Span.To} {
+		hash = xxh3.HashStringSeed(text, hash)
+	}
+	return hash | 1
 }
 
 // source returns the node of a consumer's topic.
@@ -137,6 +158,7 @@ func readSide(in *codec.Reader) *side {
 	s.Place, s.Under, s.Span.Service, s.Span.To = uint32(in.Uvarint()), uint32(in.Uvarint()), s.name, string(in.Bytes())
 	s.row = Key{string(in.Bytes()), Dimensions(in.Bytes()), s.Span.Kind, span.Status(in.Byte()), Marks(in.Byte())}
 	s.operation, s.Span.Namespace = string(in.Bytes()), s.where.Value(span.DimNamespace)
+	s.sampledAs = s.sampleHash()
 	if in.Len() > 0 { // since version 4
 		flags := in.Byte()
 		s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0

@@ -17,7 +17,7 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 7, Oldest: 3}
+var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 8, Oldest: 3}
 
 // Table is one kind of row. Every table is indexed by service.
 type Table int
@@ -28,7 +28,7 @@ const (
 	Operations               // the operation
 	Calls                    // a service that this one calls
 	Callers                  // a service that calls this one
-	GaveUp                   // something that the model gave up; the row has no spans
+	GaveUp                   // something that the model gave up; the row has no spans, unless it counts unplaced fragments
 	Brief                    // empty: as Totals, with the Kind of Key.Brief, no Status, and the service's version
 	Profiles                 // only in a roll-up of profiles, and not for Scan
 	Rows                     // the operation, with all its dimensions
@@ -270,7 +270,7 @@ func ReadIndex(b []byte) (*Index, error) {
 	}
 	in := codec.NewReader(body)
 	x := &Index{base: time.UnixMilli(in.Varint()).UTC(), old: codec.VersionOf(b) == 3, earlier: codec.VersionOf(b) < 5}
-	x.stored = [...]Table{3: Rows, 4: Deployments, 5: Timeline, 6: tables, 7: tables}[codec.VersionOf(b)]
+	x.stored = [...]Table{3: Rows, 4: Deployments, 5: Timeline, 6: tables, 7: tables, 8: tables}[codec.VersionOf(b)]
 	x.unblanked = codec.VersionOf(b) < 7
 	if !x.old {
 		for range in.Count() {

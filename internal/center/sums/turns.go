@@ -35,7 +35,7 @@ type coming struct {
 	isNew bool
 }
 
-func (e *end) coming() coming { return coming{e.party.Came.UnixMilli(), e.isNew} }
+func (e *end) coming() coming { return coming{e.party.Came.UnixMilli(), e.isNew()} }
 
 func (c coming) and(other coming) coming {
 	return coming{max(c.turn, other.turn), c.isNew || other.isNew}
@@ -45,12 +45,12 @@ func (c coming) and(other coming) coming {
 func causes(ends []*end) func(correction) coming {
 	anchors, children, parents := map[stitch.Key]coming{}, map[stitch.Key]coming{}, map[groupID]coming{}
 	for _, e := range ends {
-		if e.Role == model.Anchor {
+		if e.Role == model.Anchor || e.Role == model.Flat {
 			anchors[e.key] = anchors[e.key].and(e.coming())
 		}
 	}
 	for _, e := range ends {
-		if e.Role == model.Top || e.Role == model.Twin || e.Role == model.Root {
+		if e.Role == model.Top || e.Role == model.Twin || e.Role == model.Root || e.Role == model.Unplaced {
 			children[e.key], parents[e.id()] = children[e.key].and(e.coming()), parents[e.id()].and(anchors[e.key])
 			if e.parent != nil {
 				parents[e.id()] = parents[e.id()].and(e.parent.coming())
@@ -98,15 +98,9 @@ func (j *Joins) Portions(since time.Time) (all []Portion) {
 		}
 		return dating{c.span.window, came.turn}
 	}
-	counts, flagged := map[dating]int{}, map[*Party]dating{}
+	counts := map[dating]int{}
 	for c := range j.changes {
 		counts[date(c)]++
-	}
-	for _, e := range j.ends {
-		if e.unclaimed() {
-			flagged[e.party] = dating{e.coming().turn, e.coming().turn}
-			counts[flagged[e.party]]++
-		}
 	}
 	portions := portionsFor(counts)
 	for _, p := range portions {
@@ -123,11 +117,6 @@ func (j *Joins) Portions(since time.Time) (all []Portion) {
 				}
 			} else {
 				p.after[c] = true
-			}
-		}
-		for _, e := range j.ends {
-			if d, ok := flagged[e.party]; ok {
-				portions[d].ends = append(portions[d].ends, e)
 			}
 		}
 		all = slices.DeleteFunc(all, func(p Portion) bool { p.file(); return p.Empty() })

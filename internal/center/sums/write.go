@@ -22,7 +22,7 @@ type File struct {
 	IndexBytes int // how much of Data ReadIndex needs
 	// A model's sums end with the callees and then the callers of its cut calls, in so many bytes.
 	Callees, Callers int64
-	Pools            int64  // the bytes before those, which EncodeAnswers needs
+	Pools            int64  // the bytes before those, which Answers.With needs
 	Spans, Errors    uint64 // in all, if it is from FromModel
 }
 

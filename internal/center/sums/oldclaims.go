@@ -10,6 +10,59 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
+// The fragments in the models of releases up to 1672ed94 may have a stitch.Claim in place of a key.
+
+// noKey is the key of an end that a claim stands for.
+const noKey = stitch.Key(1 << stitch.KeyBits)
+
+// claimedPlaces returns those of the ends that have claims.
+func (l *Ends) claimedPlaces() (places []int) {
+	for i := range l.Claims {
+		places = append(places, l.keyed+i)
+	}
+	return places
+}
+
+// followClaims gathers the groups with claims in a model that is open, and new to its region's joins.
+func (g *gathering) followClaims(p *Party) error {
+	ends, err := p.cuts.Callees.ends(p.cuts.Callees.claimedPlaces())
+	if err != nil || len(ends) == 0 {
+		return err
+	}
+	groups := new(groupSet)
+	for _, e := range ends {
+		groups.add(groupHash(e.group))
+	}
+	return g.follow(p, groups)
+}
+
+// gatherClaimed gathers a model's callees at some places, which have claims, with their parents.
+func (g *gathering) gatherClaimed(p *Party, places []int) error {
+	l := p.cuts.Callees
+	ends, err := l.ends(places)
+	if err != nil || len(ends) == 0 {
+		return err
+	}
+	found := &Claims{party: p, fits: map[stitch.Claim][]*end{}}
+	for i := range ends {
+		e, claim := &ends[i], l.Claims[places[i]-l.keyed]
+		e.party, e.key, e.foreign = p, noKey, claim.Foreign || claim.Name == 0 && e.Span.Kind.Serves()
+		if g.ends = append(g.ends, e); e.Role == model.Top {
+			found.tops, found.List, found.parents = append(found.tops, e), append(found.List, claim), append(found.parents, nil)
+		}
+	}
+	err = p.Claimed(found)
+	for i, top := range found.tops {
+		top.parent = found.parents[i]
+	}
+	return err
+}
+
+// WindowsOfClaims is WindowsOfKeys for claims.
+func (l *Ends) WindowsOfClaims(claims map[stitch.Claim]bool) ([]time.Time, error) {
+	return windowsOf(l.ends(slices.DeleteFunc(l.claimedPlaces(), func(i int) bool { return !claims[l.Claims[i-l.keyed]] })))
+}
+
 // Claims is some fragments' claims, and the parents that have been found for them.
 type Claims struct {
 	List    []stitch.Claim
@@ -19,8 +72,8 @@ type Claims struct {
 	fits    map[stitch.Claim][]*end // see withFit
 }
 
-// Found takes the parents that one model holds, in the order of List. One that it lacks has no Row. encodedDecks is the model's File.Decks.
-func (cs *Claims) Found(parents []model.Boundary, encodedDecks func() ([]byte, error)) error {
+// Found takes the parents that one model holds, in the order of List. One that it lacks has no Row. encodedPools is the model's File.Pools.
+func (cs *Claims) Found(parents []model.Boundary, encodedPools func() ([]byte, error)) error {
 	var ds pools
 	sides, same := map[model.Boundary]*side{}, map[stitch.Claim]*end{}
 	endOf := func(c model.Boundary, piece stitch.Claim) *end {
@@ -31,7 +84,7 @@ func (cs *Claims) Found(parents []model.Boundary, encodedDecks func() ([]byte, e
 		id := xxh3.Hash(piece.Append(nil))
 		e := &end{side: sides[c], party: cs.party, group: id | 1<<63}
 		if e.Open {
-			e.bucket = ds[poolOf(c.End)].duration(id>>32 + uint64(c.Place))
+			e.bucket = ds.get(poolOf(c.End)).duration(id>>32 + uint64(c.Place))
 		}
 		return e
 	}
@@ -52,7 +105,7 @@ func (cs *Claims) Found(parents []model.Boundary, encodedDecks func() ([]byte, e
 			fits = *c.Fits
 		}
 		if ds == nil && slices.ContainsFunc(fits, func(c model.Boundary) bool { return c.Open || c.Led && c.Lead.Open }) {
-			b, err := encodedDecks()
+			b, err := encodedPools()
 			if err == nil {
 				ds, err = readPools(b)
 			}
@@ -83,7 +136,7 @@ func (cs *Claims) Found(parents []model.Boundary, encodedDecks func() ([]byte, e
 
 // Encode returns a list of the parents that have been found, or nil. Each is before its rivals, and each of those before its lead.
 func (cs *Claims) Encode() []byte {
-	w, written := new(endWriter), map[*end]bool{}
+	w, written := new(listWriter), map[*end]bool{}
 	for i, parent := range cs.parents {
 		if parent == nil || written[parent] {
 			continue
@@ -91,7 +144,7 @@ func (cs *Claims) Encode() []byte {
 		written[parent] = true
 		for _, e := range append([]*end{parent}, parent.rivals...) {
 			for ; e != nil; e = e.lead {
-				w.add(&model.Boundary{Claim: &cs.List[i], Group: e.group, Bucket: e.bucket}, w.number(*e.side))
+				w.add(entry{group: e.group, bucket: e.bucket, side: w.side(e.side)}, &cs.List[i])
 			}
 		}
 	}
@@ -100,17 +153,18 @@ func (cs *Claims) Encode() []byte {
 
 // Restore takes the parents from what Encode wrote for these claims, or for more.
 func (cs *Claims) Restore(b []byte) error {
-	l, err := readEnds(b, false, time.Time{})
+	l, err := OpenEnds(int64(len(b)), inMemory(b), false, time.Time{})
+	if err != nil {
+		return err
+	}
+	ends, err := l.ends(l.claimedPlaces())
 	if err != nil {
 		return err
 	}
 	var last *end
 	same := map[stitch.Claim]*end{}
 	for i, claim := range l.Claims {
-		e, err := l.end(l.claimed, i)
-		if err != nil {
-			return err
-		}
+		e := &ends[i]
 		switch e.party = cs.party; {
 		case same[claim] == nil:
 			same[claim] = e
