@@ -4,23 +4,21 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/mark"
-	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
-	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
-	"tracefold/internal/node/coord"
 )
 
-// A region keeps the anchors of calls that may have crossed a border, in a reserve for each model. The ledger
-// asks it with the keys of every model's fragments, and stores what comes beside the model, which never changes.
-// Each answer that brings new anchors gets a number, by which the keeper joins them once.
+// A fragment's parent may be in any region's model. Each region keeps a span index for each of its models, and the ledger
+// asks it to look up the keys of all fragments. For each parent that it finds, the region returns an anchor: the key, and
+// the parent's place in the model. The ledger stores those beside the model, which never changes. Each answer that brings
+// new anchors gets a number, so that the keeper joins them exactly once.
 
 const (
 	// roundWait is how long a region's poll waits for work.
@@ -195,11 +193,16 @@ func (l *Ledger) AwaitAnswers(ctx context.Context, before time.Time) {
 }
 
 // Ask implements link.Asker.
-func (l *Ledger) Ask(ctx context.Context, region string, window time.Time) ([]byte, error) {
-	return l.made.once(key(region, kindWindow, timeName(window)), func() ([]byte, error) { return l.makeAsk(ctx, region, window) })
+func (l *Ledger) Ask(ctx context.Context, region string, window time.Time, byTrace bool) (stitch.Ask, error) {
+	packed, err := l.made.once(fmt.Sprint(key(region, kindWindow, timeName(window)), byTrace), func() ([]byte, error) {
+		keys, err := l.askedKeys(ctx, region, window)
+		return stitch.AskFor(keys, byTrace).Pack(), err
+	})
+	return stitch.UnpackAsk(packed), err
 }
 
-func (l *Ledger) makeAsk(ctx context.Context, region string, window time.Time) ([]byte, error) {
+// askedKeys returns the keys of the fragments that came with a window.
+func (l *Ledger) askedKeys(ctx context.Context, region string, window time.Time) (keys []stitch.End, _ error) {
 	r, err := l.region(ctx, region)
 	if err != nil {
 		return nil, err
@@ -208,18 +211,17 @@ func (l *Ledger) makeAsk(ctx context.Context, region string, window time.Time) (
 	if rec == nil {
 		return nil, errors.New("no such window")
 	}
-	var keys []stitch.Key
 	for _, by := range r.comingWith(rec) {
-		ends, err := l.readEnds(ctx, r, by)
+		ends, err := l.openEnds(ctx, r, by)
 		if err != nil {
 			return nil, err
 		}
-		for key := range ends.Callees.Keys() {
-			keys = append(keys, key)
+		own, err := ends.Callees.Keys()
+		if keys = append(keys, own...); err != nil {
+			return nil, err
 		}
 	}
-	slices.Sort(keys)
-	return stitch.Ask(slices.Compact(keys)), nil
+	return keys, nil
 }
 
 // Reply implements link.Asker. The cursor moves last, so a reply that fails halfway is sent again.
@@ -343,106 +345,4 @@ func (v *View) askers(r *Region, reply *link.Reply, window time.Time) (askers []
 		}
 	}
 	return askers
-}
-
-// takeAnchors adds to rec those anchors that it lacks. It reports false if another answer came first.
-func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchors []stitch.End) (done bool, err error) {
-	number := r.asked.Answers + 1
-	files, err := l.answerFiles(ctx, r, rec, anchors, number)
-	if err != nil || files == nil {
-		return err == nil, err
-	}
-	var staged [2]coord.Op
-	stored := *rec
-	stored.LastAnswer = number
-	if stored.Anchors, staged[0], err = l.stageBeside(ctx, anchorsKind, r.Name, &stored, files[0]); err != nil {
-		return false, err
-	}
-	if stored.Answers, staged[1], err = l.stageBeside(ctx, answersKind, r.Name, &stored, files[1]); err != nil {
-		return false, err
-	}
-	for !done && err == nil { // the keeper may have changed the record meanwhile
-		if r, err = l.region(ctx, r.Name); err != nil {
-			return false, err
-		}
-		latest := r.Latest(rec)
-		if latest == nil || latest.joinModel() != rec.joinModel() || !latest.Withheld || r.asked.Answers+1 != number {
-			return false, nil
-		}
-		c, next := &change{region: r.Name, ops: staged[:]}, *latest
-		c.deleteFile(next.Anchors)
-		c.deleteFile(next.Answers)
-		next.Anchors, next.Answers, next.LastAnswer = stored.Anchors, stored.Answers, number
-		c.put(next.kind(), next.name, &next)
-		c.put(kindAsked, "", asked{r.asked.Cursor, number, r.asked.Missed})
-		done, err = l.edit(ctx, r, c, r.Horizon)
-	}
-	return done, err
-}
-
-// answerFiles returns rec's Anchors and Answers with some more anchors, or nil if none of those is new.
-func (l *Ledger) answerFiles(ctx context.Context, r *Region, rec *Record, anchors []stitch.End, number uint32) (files [][]byte, _ error) {
-	before, err := l.readAnswers(ctx, rec)
-	if err != nil {
-		return nil, err
-	}
-	numbers := maps.Collect(before.Keys())
-	anchors = slices.DeleteFunc(slices.Clone(anchors), func(a stitch.End) bool { return numbers[a.Key] != 0 })
-	if len(anchors) == 0 {
-		return nil, nil
-	}
-	for _, a := range anchors {
-		numbers[a.Key] = number
-	}
-	return l.withAnchors(ctx, r, rec, anchors, numbers)
-}
-
-// withAnchors makes those files, given the answer that brought each key. Any other counts as of rec's last.
-func (l *Ledger) withAnchors(ctx context.Context, r *Region, rec *Record, anchors []stitch.End, numbers map[stitch.Key]uint32) (files [][]byte, _ error) {
-	brought := maps.Clone(numbers) // exports need each anchor to keep its number, even if the keeper has no use for it
-	if rec.Anchors.Name != "" {
-		b, err := l.files.Get(ctx, rec.Anchors.Name)
-		if err != nil {
-			return nil, err
-		}
-		old, err := model.ReadAnswered(b)
-		if err != nil {
-			return nil, err
-		}
-		all, earlier, err := old.Numbered()
-		if err != nil {
-			return nil, err
-		}
-		anchors = append(anchors, all...)
-		maps.Copy(brought, earlier)
-	}
-	for _, a := range anchors {
-		numbers[a.Key] = cmp.Or(numbers[a.Key], rec.LastAnswer)
-	}
-	decks, err := l.readPools(ctx, r, rec)
-	if err != nil {
-		return nil, err
-	}
-	m, err := l.openModel(ctx, rec.joinModel())
-	if err != nil {
-		return nil, err
-	}
-	background.Do(func() {
-		files = [][]byte{model.EncodeAnswered(anchors, brought), nil}
-		var callers []model.Boundary
-		if callers, err = m.Callers(anchors); err == nil {
-			files[1], err = sums.EncodeAnswers(callers, decks, numbers)
-		}
-	})
-	return files, err
-}
-
-func (l *Ledger) readAnswers(ctx context.Context, rec *Record) (_ *sums.Ends, err error) {
-	var b []byte
-	if rec.Answers.Name != "" {
-		if b, err = l.files.Get(ctx, rec.Answers.Name); err != nil {
-			return nil, err
-		}
-	}
-	return sums.ReadAnswers(b)
 }

@@ -25,9 +25,10 @@ const (
 
 var labelledKinds = []string{modelKind, sumsKind, anchorsKind, answersKind, spanIndexKind, parentsKind, mergedKind, mergedJoinsKind}
 
-// stageBeside stores such a file of rec. Its label has the Anchors and the LastAnswer that go with it.
+// stageBeside stores such a file of rec. Its label has the answers that go with it, and the file is the last of those.
 func (l *Ledger) stageBeside(ctx context.Context, kind, region string, rec *Record, data []byte) (File, coord.Op, error) {
-	of := Record{Start: rec.Start, Hash: rec.Hash, Anchors: rec.Anchors, LastAnswer: rec.LastAnswer}
+	of := Record{Start: rec.Start, Hash: rec.Hash, Answered: rec.Answered, Later: rec.Later}
+	of.Answers, of.Later.Answers = File{}, File{}
 	file, ref, err := l.stageLabelled(ctx, kind, label{Region: region, Entry: spool.Entry{Start: rec.Start, Length: rec.Length}, Conflict: rec.second(), Record: of}, sums.File{Data: data})
 	return file, ref.Op(), err
 }
@@ -47,8 +48,8 @@ func (r *Region) answered() *answered {
 	}
 	a := &answered{r.asked, map[int64]uint32{}}
 	for _, rec := range r.withheld {
-		if !rec.second() && rec.LastAnswer > 0 && rec.LastAnswer+latest > r.asked.Answers {
-			a.Latest[rec.Start.UnixMilli()] = rec.LastAnswer
+		if last := rec.LatestAnswer(); !rec.second() && last > 0 && last+latest > r.asked.Answers {
+			a.Latest[rec.Start.UnixMilli()] = last
 		}
 	}
 	return a
@@ -60,25 +61,36 @@ type nameless struct {
 	label
 }
 
-// find returns the fullest of the window's files of a kind, or nil. name, if not empty, is the one that it must have.
-func (w *orphanFiles) find(kind, name string) (best *nameless) {
-	for i, f := range w.beside {
-		if f.Kind == kind && cmp.Or(name, f.Name) == f.Name &&
-			(best == nil || cmp.Or(cmp.Compare(f.Record.LastAnswer, best.Record.LastAnswer), cmp.Compare(f.File.Bytes, best.File.Bytes)) > 0) {
-			best = &w.beside[i]
+// find returns the fullest of the window's files of a kind, or nil. fits, if set, chooses among them.
+func (w *orphanFiles) find(kind string, fits func(*nameless) bool) (best *nameless) {
+	for i := range w.beside {
+		if f := &w.beside[i]; f.Kind == kind && (fits == nil || fits(f)) &&
+			(best == nil || cmp.Or(cmp.Compare(f.Record.LatestAnswer(), best.Record.LatestAnswer()), cmp.Compare(f.File.Bytes, best.File.Bytes)) > 0) {
+			best = f
 		}
 	}
 	return best
 }
 
-// answers returns the window's Answers, and the Anchors that go with them if its model is there.
-func (w *orphanFiles) answers() (answers, anchors *nameless) {
-	if answers = w.find(answersKind, ""); answers != nil && w.model != nil {
-		if anchors = w.find(anchorsKind, answers.Record.Anchors.Name); anchors == nil {
-			return nil, nil
+// answers returns the lists of answers of the window's Answered and of its Later, and the number of their last answer.
+// If the window's model is there, each must have its anchors.
+func (w *orphanFiles) answers() (parts []*nameless, last uint32) {
+	for _, later := range [...]bool{false, true} {
+		part := w.find(answersKind, func(f *nameless) bool {
+			return f.Record.Later.LastAnswer > 0 == later && (!later || f.Record.LastAnswer == last) && (w.model == nil || w.anchorsOf(f) != nil)
+		})
+		if part == nil {
+			break
 		}
+		parts, last = append(parts, part), part.Record.LatestAnswer()
 	}
-	return answers, anchors
+	return parts, last
+}
+
+// anchorsOf returns those that go with a file of answers, or nil.
+func (w *orphanFiles) anchorsOf(answers *nameless) *nameless {
+	name := cmp.Or(answers.Record.Later.Anchors.Name, answers.Record.Anchors.Name)
+	return w.find(anchorsKind, func(f *nameless) bool { return f.Name == name })
 }
 
 // attach gives a revived window the files that it had got.
@@ -90,15 +102,17 @@ func (w *orphanFiles) attach(a *arrival) {
 		}
 	}
 	rec := a.record
-	answers, anchors := w.answers()
-	if answers != nil {
-		rec.LastAnswer = answers.Record.LastAnswer
+	to := [...]*Answered{&rec.Answered, &rec.Later}
+	parts, _ := w.answers()
+	for i, part := range parts {
+		to[i].LastAnswer = part.Record.LatestAnswer()
+		if name(&to[i].Answers, part); w.model != nil {
+			name(&to[i].Anchors, w.anchorsOf(part))
+		}
 	}
-	name(&rec.Answers, answers)
-	name(&rec.Anchors, anchors)
-	name(&rec.Parents, w.find(parentsKind, ""))
+	name(&rec.Parents, w.find(parentsKind, nil))
 	if w.model != nil {
-		name(&rec.SpanIndex, w.find(spanIndexKind, ""))
+		name(&rec.SpanIndex, w.find(spanIndexKind, nil))
 	}
 }
 
@@ -114,9 +128,8 @@ func (l *Ledger) resumeAsking(ctx context.Context, region string, windows []*orp
 			next = r.lastAsked(windows)
 		}
 		for _, w := range windows { // a later answer must not get the number of one that the keeper takes for joined
-			if answers, _ := w.answers(); answers != nil {
-				next.Answers = max(next.Answers, answers.Record.LastAnswer)
-			}
+			_, last := w.answers()
+			next.Answers = max(next.Answers, last)
 		}
 		if next.Answers == r.asked.Answers && len(next.Cursor) == len(r.asked.Cursor) {
 			return nil
@@ -142,7 +155,7 @@ func (r *Region) lastAsked(windows []*orphanFiles) (last asked) {
 	}
 	last.Missed = slices.Clone(last.Missed)
 	for _, w := range windows {
-		if answers, _ := w.answers(); w.State == nil && had[w.Entry.Start.UnixMilli()] > 0 && (answers == nil || answers.Record.LastAnswer < had[w.Entry.Start.UnixMilli()]) {
+		if _, found := w.answers(); w.State == nil && found < had[w.Entry.Start.UnixMilli()] {
 			for other := range last.Cursor {
 				last.Missed = last.Missed.with(missedRun(r.Name, other, w.Entry.Start.Add(-r.reach()), w.Entry.End().Add(r.reach()), mark.AnswersGone), 0)
 			}

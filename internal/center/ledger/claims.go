@@ -12,7 +12,8 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// The parents that a model's claims describe are looked up once, and kept for as long as its sums.
+// In the models of releases up to 1672ed94, a fragment may describe its parent with a claim. Those parents are
+// looked up once, and kept for as long as the model's sums.
 
 // findings is what a step of a region's joins has found for the claims of its new models.
 type findings struct {
@@ -45,16 +46,16 @@ func (f *findings) file(step *change, r *Region, host *Record) {
 }
 
 // claimedFirst is claimed for all the claims of a model that is new to its region's joins.
-func (l *Ledger) claimedFirst(ctx context.Context, r *Region, rec *Record, claims *sums.Claims, read func() (sums.Boundaries, error), found *findings) error {
+func (l *Ledger) claimedFirst(ctx context.Context, r *Region, rec *Record, claims *sums.Claims, found *findings) error {
 	gone, err := l.claimed(ctx, r, rec, claims)
 	if err != nil {
 		return err
 	}
-	cuts, err := read()
+	ends, err := l.openEnds(ctx, r, rec)
 	if err != nil {
 		return err
 	}
-	windows, err := cuts.Callees.WindowsOfClaims(gone)
+	windows, err := ends.Callees.WindowsOfClaims(gone)
 	for _, w := range windows {
 		found.missed = found.missed.add(r, r, w, mark.ModelGone)
 	}

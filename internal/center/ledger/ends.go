@@ -12,7 +12,6 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/lru"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/stitch"
 	"tracefold/internal/node/store"
 )
 
@@ -51,83 +50,91 @@ func (m *made) once(name string, build func() ([]byte, error)) ([]byte, error) {
 	return b.([]byte), err
 }
 
-// standIn returns what takes the place of a file if read finds that no node serves it, and else nil.
-func (l *Ledger) standIn(file File, read func() error, build func() ([]byte, error)) ([]byte, error) {
-	if b, ok := l.made.get(file.Name); ok {
+// withStandIn calls open with a way to read a record's files. If no node serves one of them, it returns what build makes to take their place.
+// The lists that are opened read on demand, so a later read may fail likewise. That fails its step, and has the stand-in ready for the next.
+func (l *Ledger) withStandIn(ctx context.Context, name string, build func() ([]byte, error), open func(reader func(File) sums.ReadFunc) error) ([]byte, error) {
+	if b, ok := l.made.get(name); ok {
 		return b, nil
 	}
-	away := read()
-	if !errors.Is(away, store.ErrAway) {
-		return nil, away
-	}
-	b, err := l.made.once(file.Name, build)
-	if err != nil {
-		return nil, away
-	}
-	slog.Warn("Joins go on without a file that cannot be read", "err", away)
-	return b, nil
-}
-
-// cutParts is the end of a model's sums.
-type cutParts struct {
-	decks, ends []byte
-	callees     int
-}
-
-// readCutParts calls read to fill in some of the parts of rec's sums, or makes them all again.
-func (l *Ledger) readCutParts(ctx context.Context, r *Region, rec *Record, read func(*cutParts) error) (parts cutParts, _ error) {
-	b, err := l.standIn(rec.Sums, func() error { return read(&parts) }, func() ([]byte, error) {
-		f, err := l.sumsAgain(ctx, r, new(*rec))
-		ends := int64(len(f.Data)) - f.Callees - f.Callers
-		return append(codec.AppendBytes(binary.AppendUvarint(nil, uint64(f.Callees)), f.Data[ends-f.Pools:ends]), f.Data[ends:]...), err
-	})
-	if in := codec.NewReader(b); b != nil {
-		parts = cutParts{callees: int(in.Uvarint()), decks: in.Bytes(), ends: in.Take(in.Len())}
-	}
-	return parts, err
-}
-
-func (l *Ledger) readEnds(ctx context.Context, r *Region, rec *Record) (sums.Boundaries, error) {
-	parts, err := l.readCutParts(ctx, r, rec, func(parts *cutParts) (err error) {
-		if f := rec.Sums; f.Callers+f.Callees > 0 {
-			parts.callees = int(f.Callees)
-			parts.ends, err = l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees, f.Callers+f.Callees)
+	standIn := func(away error) ([]byte, error) {
+		if !errors.Is(away, store.ErrAway) {
+			return nil, away
 		}
-		return err
-	})
-	if err != nil {
-		return sums.Boundaries{}, err
-	}
-	return sums.ReadEnds(parts.ends, parts.callees, rec.Start)
-}
-
-func (l *Ledger) readPools(ctx context.Context, r *Region, rec *Record) ([]byte, error) {
-	parts, err := l.readCutParts(ctx, r, rec, func(parts *cutParts) (err error) {
-		f := rec.Sums
-		parts.decks, err = l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees-f.Pools, f.Pools)
-		return err
-	})
-	return parts.decks, err
-}
-
-// answersFrom is readAnswers for a party to a step. Only their own file says which answer
-// brought each key, so nothing stands in for it unless the step has them all, and all or none are new.
-func (l *Ledger) answersFrom(ctx context.Context, r *Region, rec *Record, p *sums.Party) (answers *sums.Ends, err error) {
-	if p.FirstNew > 0 && p.FirstNew <= rec.LastAnswer || p.LastAnswer < rec.LastAnswer || rec.Anchors.Name == "" {
-		if answers, err = l.readAnswers(ctx, rec); err == nil && p.LastAnswer < rec.LastAnswer {
-			answers = answers.UpTo(p.LastAnswer)
-		}
-		return answers, err
-	}
-	b, err := l.standIn(rec.Answers, func() (err error) { answers, err = l.readAnswers(ctx, rec); return err }, func() ([]byte, error) {
-		files, err := l.withAnchors(ctx, r, rec, nil, map[stitch.Key]uint32{})
+		b, err := l.made.once(name, build)
 		if err != nil {
-			return nil, err
+			return nil, away
 		}
-		return files[1], nil
-	})
-	if b != nil {
-		return sums.ReadAnswers(b)
+		slog.Warn("Joins go on without a file that cannot be read", "err", away)
+		return b, nil
 	}
-	return answers, err
+	opened := false
+	err := open(func(f File) sums.ReadFunc {
+		return func(offset, n int64) ([]byte, error) {
+			b, err := l.files.ReadAt(ctx, f.Name, offset, n)
+			if opened {
+				_, _ = standIn(err)
+			}
+			return b, err
+		}
+	})
+	opened = true
+	return standIn(err)
+}
+
+// readTail calls open with what ends rec's sums: its pools and its two lists of ends, whose sizes f has.
+func (l *Ledger) readTail(ctx context.Context, r *Region, rec *Record, open func(f File, read sums.ReadFunc) error) error {
+	b, err := l.withStandIn(ctx, rec.Sums.Name, func() ([]byte, error) {
+		f, err := l.sumsAgain(ctx, r, new(*rec))
+		sizes := binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(nil, f.Pools), f.Callees), f.Callers)
+		return append(sizes, f.Data[int64(len(f.Data))-f.Pools-f.Callees-f.Callers:]...), err
+	}, func(reader func(File) sums.ReadFunc) error { return open(rec.Sums, reader(rec.Sums)) })
+	if in := codec.NewReader(b); b != nil {
+		return open(File{Bytes: int64(len(b)), Pools: in.Varint(), Callees: in.Varint(), Callers: in.Varint()}, sums.InMemory(b))
+	}
+	return err
+}
+
+// openEnds opens the lists of ends that came with a record's model. They read under ctx.
+func (l *Ledger) openEnds(ctx context.Context, r *Region, rec *Record) (ends sums.Boundaries, err error) {
+	err = l.readTail(ctx, r, rec, func(f File, read sums.ReadFunc) (err error) {
+		from := func(start int64) sums.ReadFunc {
+			return func(offset, n int64) ([]byte, error) { return read(start+offset, n) }
+		}
+		if ends.Callees, err = sums.OpenEnds(f.Callees, from(f.Bytes-f.Callers-f.Callees), true, rec.Start); err == nil {
+			ends.Callers, err = sums.OpenEnds(f.Callers, from(f.Bytes-f.Callers), false, rec.Start)
+		}
+		return err
+	})
+	return ends, err
+}
+
+func (l *Ledger) readPools(ctx context.Context, r *Region, rec *Record) (pools []byte, err error) {
+	err = l.readTail(ctx, r, rec, func(f File, read sums.ReadFunc) (err error) {
+		if f.Pools > 0 {
+			pools, err = read(f.Bytes-f.Callers-f.Callees-f.Pools, f.Pools)
+		}
+		return err
+	})
+	return pools, err
+}
+
+// openAllEnds is openEnds, with the record's answers.
+func (l *Ledger) openAllEnds(ctx context.Context, r *Region, rec *Record) (sums.Boundaries, error) {
+	ends, err := l.openEnds(ctx, r, rec)
+	if err != nil || rec.Answers.Name == "" {
+		return ends, err
+	}
+	for _, a := range rec.answered() {
+		ends.LastAnswers = append(ends.LastAnswers, a.LastAnswer)
+	}
+	b, err := l.withStandIn(ctx, rec.Answers.Name+rec.Later.Answers.Name, func() ([]byte, error) { return l.answersAgain(ctx, r, rec) },
+		func(reader func(File) sums.ReadFunc) (err error) {
+			ends.Answers, err = rec.openAnswers(reader)
+			return err
+		})
+	if b != nil {
+		ends.Answers, ends.LastAnswers = make(sums.Answers, 1), []uint32{rec.LatestAnswer()}
+		ends.Answers[0], err = sums.OpenAnswers(int64(len(b)), sums.InMemory(b))
+	}
+	return ends, err
 }

@@ -70,7 +70,7 @@ func (r *Record) joinModel() File {
 // letGo drops the files that only joins need.
 func (r *Record) letGo() {
 	if r.Retained, r.SpanIndex = (File{}), (File{}); r.Model.Name == "" {
-		r.Anchors = File{}
+		r.Anchors, r.Later.Anchors = File{}, File{}
 	}
 }
 
@@ -102,21 +102,19 @@ func (l *Ledger) TakeSpanIndex(ctx context.Context, region string, window time.T
 	}
 }
 
-// answerFor fills in an answer from the reserve that rec's region passed on, unless that turns out to be useless.
-func (l *Ledger) answerFor(ctx context.Context, rec *Record, askers []asker, a *link.Answer) (err error) {
-	asks := make([][]byte, len(askers))
-	for i, by := range askers {
-		if asks[i], err = l.Ask(ctx, by.region.Name, by.ask); err != nil {
-			return err
+// answerFor fills in an answer from the span index that rec's region passed on, unless that turns out to be useless.
+func (l *Ledger) answerFor(ctx context.Context, rec *Record, askers []asker, a *link.Answer) error {
+	index, err := model.OpenSpanIndex(rec.SpanIndex.Bytes, l.reader(ctx, rec.SpanIndex))
+	if err == nil {
+		asks := make([]stitch.Ask, len(askers))
+		for i, by := range askers {
+			if asks[i], err = l.Ask(ctx, by.region.Name, by.ask, index.ByTrace()); err != nil {
+				return err
+			}
 		}
+		a.Lacking = index.Lacking()
+		background.Do(func() { a.Anchors, err = index.Answer(asks...) })
 	}
-	background.Do(func() {
-		var reserve *model.SpanIndex
-		if reserve, err = model.OpenSpanIndex(rec.SpanIndex.Bytes, l.reader(ctx, rec.SpanIndex)); err == nil {
-			a.Lacking = reserve.Lacking()
-			a.Anchors, err = reserve.Answer(asks...)
-		}
-	})
 	if link.Useless(err) {
 		return nil
 	}

@@ -12,7 +12,6 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
-	"tracefold/internal/base/lru"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -27,8 +26,6 @@ const (
 	// One step takes in at most so many new models of each region, and no more once it has so many bytes of their ends.
 	joinBatch      = 8
 	joinBatchBytes = 8 << 20
-	// joinCacheBytes holds the ends that a step has read, as it may need a model's several times.
-	joinCacheBytes = 64 << 20
 	// joinsAtOnce is the most regions that take a step side by side.
 	joinsAtOnce = 4
 	// A step looks so many times its reach away: from a new end to its caller, to that one's other callees, and to their other callers.
@@ -71,7 +68,7 @@ func (r *Region) unjoined(other *Region) (records []*Record) {
 func (r *Region) firstUnjoined(other *Region) (time.Time, bool) {
 	todo := r.unjoined(other)
 	if taken := r.taken[other.Name]; taken < other.asked.Answers {
-		if at := slices.IndexFunc(other.withheld, func(rec *Record) bool { return rec.LastAnswer > taken }); at >= 0 {
+		if at := slices.IndexFunc(other.withheld, func(rec *Record) bool { return rec.LatestAnswer() > taken }); at >= 0 {
 			todo = append(todo, other.withheld[at])
 		}
 	}
@@ -205,7 +202,7 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 
 // parties returns the models that a step of r may need, if it takes in those up to next. What comes of their claims goes into found, unless that is nil.
 func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress, found *findings) (parties []*sums.Party) {
-	first, cache := r.Next, lru.New[*Record, sums.Boundaries](joinCacheBytes)
+	first := r.Next
 	for _, other := range v.Regions {
 		if since, due := r.firstUnjoined(other); due {
 			first = clock.Earlier(first, since)
@@ -223,30 +220,18 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress,
 			if !rec.hasEnds() || !rec.delivered().Before(to) || own && rec.Length != r.Length {
 				continue
 			}
-			p := &sums.Party{Start: rec.Start, Came: r.turnOf(rec), Reach: r.reach(), LastAnswer: min(rec.LastAnswer, next.taken[other.Name])}
+			p := &sums.Party{Start: rec.Start, Came: r.turnOf(rec), Reach: r.reach(), LastAnswer: min(rec.LatestAnswer(), next.taken[other.Name])}
 			if rec.delivered().Before(r.joined[other.Name]) {
 				p.FirstNew = r.taken[other.Name] + 1
 			}
-			p.Read = func() (cuts sums.Boundaries, err error) {
-				cuts, ok := cache.Get(rec)
-				if ok {
-					return cuts, nil
-				}
-				if cuts, err = l.readEnds(ctx, other, rec); err == nil {
-					cuts.Answers, err = l.answersFrom(ctx, other, rec, p)
-				}
-				if err == nil {
-					cache.Add(rec, cuts, int(rec.endBytes()))
-				}
-				return cuts, err
-			}
+			p.Open = func() (sums.Boundaries, error) { return l.openAllEnds(ctx, other, rec) }
 			if !own {
 				p.Region = other.Name
 			}
 			p.Keep = func(window time.Time) bool { return r.Adds(rec, window) }
 			p.Claimed = func(claims *sums.Claims) error {
 				if own && found != nil && p.FirstNew == 0 && rec.Parents.Name == "" && !rec.second() {
-					return l.claimedFirst(ctx, r, rec, claims, p.Read, found)
+					return l.claimedFirst(ctx, r, rec, claims, found)
 				}
 				_, err := l.claimed(ctx, other, rec, claims)
 				return err

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -85,26 +84,26 @@ func (v *View) missedWindows(r *Region) (ms missed) {
 // missedAnchors returns the windows of the fragments that want some anchors of a model that is gone, unless those came before,
 // and those of that model's open calls. rec may be nil.
 func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, askers []asker, anchors []stitch.End) (missed, error) {
-	keys := map[stitch.Key]bool{}
-	for _, a := range anchors {
-		keys[a.Key] = true
-	}
 	if rec != nil {
-		before, err := l.readAnswers(ctx, rec)
+		before, err := l.openAnswers(ctx, rec)
+		if err == nil {
+			anchors, err = before.Lacks(anchors)
+		}
 		if err != nil {
 			return nil, err
 		}
-		for key := range before.Keys() {
-			delete(keys, key)
-		}
+	}
+	keys := make([]stitch.Key, len(anchors))
+	for i, a := range anchors {
+		keys[i] = a.Key
 	}
 	var ms missed
-	for sorted := slices.Sorted(maps.Keys(keys)); len(sorted) > 0 && len(askers) > 0; askers = askers[1:] {
-		ends, err := l.readEnds(ctx, askers[0].region, askers[0].Record)
+	for ; len(keys) > 0 && len(askers) > 0; askers = askers[1:] {
+		ends, err := l.openEnds(ctx, askers[0].region, askers[0].Record)
 		if err != nil {
 			return nil, err
 		}
-		windows, err := ends.Callees.WindowsOfKeys(sorted)
+		windows, err := ends.Callees.WindowsOfKeys(keys)
 		if err != nil {
 			return nil, err
 		}

@@ -19,7 +19,7 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 5, Oldest: 1}
+var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 6, Oldest: 1}
 
 // A key is ledger/region/<region>/<kind>/<name>.
 const (
@@ -175,15 +175,14 @@ type Record struct {
 	// LateOpen is the earlier windows to which the model adds calls that lack their callee, and LateUnseen those to which it adds any that lack their caller.
 	LateOpen, LateUnseen spool.Times `json:",omitempty"`
 
-	// Withheld means that the region kept a reserve of the model's anchors. Those that came out of it
-	// are in Anchors for regeneration, and in Answers for the keeper. LastAnswer brought the latest.
-	Withheld   bool   `json:",omitempty"`
-	Anchors    File   `json:",omitzero"`
-	Answers    File   `json:",omitzero"`
-	LastAnswer uint32 `json:",omitempty"`
+	// Withheld means that the model's keys stayed in the region, in a span index. Most of the parents that lookups have
+	// found there are in Answered. The latest are in Later, which is small and so cheap to write again.
+	Withheld bool `json:",omitempty"`
+	Answered
+	Later Answered `json:",omitzero"`
 	// Parents has those that the keeper found for the model's claims.
 	Parents File `json:",omitzero"`
-	// Retained is the model once it has expired, and Reserve the reserve if the region passed it on. Both stay only while joins may need them.
+	// Retained is the model once it has expired, and SpanIndex its span index if the region passed it on. Both stay only while joins may need them.
 	Retained  File `json:"Held,omitzero"`
 	SpanIndex File `json:"Reserve,omitzero"`
 
@@ -260,7 +259,7 @@ func (r *Record) lastUse() time.Time {
 func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
 
 func (r *Record) files() []File {
-	return append([]File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Retained, r.SpanIndex, r.Parents}, r.Joins.partFiles()...)
+	return append([]File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Later.Anchors, r.Later.Answers, r.Retained, r.SpanIndex, r.Parents}, r.Joins.partFiles()...)
 }
 
 // due is the time up to which a region's windows expire with the record.

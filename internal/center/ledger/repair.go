@@ -109,9 +109,9 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string, joins *rejoin
 			if err := l.mendJoins(ctx, r, c, &rec, file, joins); err != nil {
 				return nil, err
 			}
-		case rec.Anchors.Name, rec.Answers.Name: // no more answers are taken, since it is not known which are new
+		case rec.Anchors.Name, rec.Answers.Name, rec.Later.Anchors.Name, rec.Later.Answers.Name: // no more answers are taken, since it is not known which are new
 			c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: mark.JoinsLost.Sentence(), From: rec.Start, To: rec.End}})
-			rec.Withheld, rec.Anchors, rec.Answers = false, File{}, File{}
+			rec.Withheld, rec.Answered, rec.Later = false, Answered{}, Answered{}
 		default:
 			if !slices.ContainsFunc(rec.Joins.partFiles(), func(f File) bool { return f.Name == file }) {
 				continue
@@ -168,11 +168,11 @@ func (l *Ledger) sumsAgain(ctx context.Context, r *Region, rec *Record) (file su
 
 // joined reads what the files in reach of a record show of its lost sums. Those that are lost too show nothing.
 func (l *Ledger) joined(ctx context.Context, r *Region, rec *Record) (j sums.Joined, _ error) {
-	answers, err := l.readAnswers(ctx, rec)
-	if err == nil {
-		err = j.AddCallers(answers)
-	}
+	answers, err := l.openAnswers(ctx, rec)
 	errs := []error{err}
+	for _, list := range answers {
+		errs = append(errs, j.AddCallers(list))
+	}
 	for _, later := range within(r.Records, rec.Start, rec.End.Add(r.reach())) {
 		if later.Parents.Name != "" {
 			b, err := l.files.Get(ctx, later.Parents.Name)

@@ -88,7 +88,8 @@ func (v *View) uses() usage {
 			if rec.empty() {
 				rec = &Record{Sums: rec.Model, Joins: rec.Joins, Ahead: rec.Ahead} // it goes with the sums
 			}
-			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.SpanIndex.stored()}), append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Parents.stored() + rec.Joins.joinsFile().Bytes + rec.Ahead.joinsFile().Bytes})
+			models = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.Later.Anchors.stored() + rec.SpanIndex.stored()})
+			sums = append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Later.Answers.stored() + rec.Parents.stored() + rec.Joins.joinsFile().Bytes + rec.Ahead.joinsFile().Bytes})
 		}
 		for _, u := range r.rollups {
 			if one := (use{u.Start.Add(r.Length), u.Sums.Bytes}); u.Profiles {

@@ -33,8 +33,15 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 		sc := scope{Region: r}
 		sc.from, sc.to = r.Align(clamp(q.From), clamp(cmp.Or(q.To, end)))
 		all = append(all, sc)
+		unplaced := map[int64]int64{} // by step, the fragments that q's service may have called
 		note := func(p *ledger.Piece, service string, marks sums.Marks) func(*sums.Row) {
 			return func(row *sums.Row) {
+				if n, counts := row.UnplacedUnder(q.Service); counts {
+					if q.Table == sums.Calls && !row.Window.Before(sc.from) && row.Window.Before(sc.to) {
+						unplaced[a.startOf(row.Window)] += n
+					}
+					return
+				}
 				steps, callers, what := others, otherCallers, string(row.Name)
 				old := (row.Marks|marks)&sums.Unknown != 0 && (what == model.GaveUpShapes || what == model.GaveUpJoins)
 				if what == model.GaveUpCalleeKeys || what == model.GaveUpCallers {
@@ -74,6 +81,11 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 			})
 			if err != nil {
 				return nil, err
+			}
+		}
+		for start, n := range unplaced {
+			if n > 0 {
+				own[stepOf{r.Name, "", start}] = true
 			}
 		}
 	}
@@ -198,15 +210,13 @@ func (e *Engine) lacksEarlierCallers(ctx context.Context, rec *ledger.Record, wi
 	if x, err := e.index(ctx, window.Name, f); err != nil || !x.Earlier() {
 		return false, err
 	}
-	b, err := e.read(ctx, window.Name, f, f.Bytes-f.Callers-f.Callees, f.Callees)
+	callees, err := sums.OpenEnds(f.Callees, func(offset, n int64) ([]byte, error) {
+		return e.read(ctx, window.Name, f, f.Bytes-f.Callers-f.Callees+offset, n)
+	}, true, rec.Start)
 	if err != nil {
 		return false, err
 	}
-	cuts, err := sums.ReadEnds(b, len(b), rec.Start)
-	if err != nil {
-		return false, err
-	}
-	services, err := cuts.Callees.Services(window.from)
+	services, err := callees.Services(window.from)
 	if err != nil {
 		return false, err
 	}

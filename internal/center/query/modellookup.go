@@ -154,7 +154,7 @@ func around(v *ledger.View, x extent) string {
 	for _, r := range v.Regions {
 		sealed := slices.DeleteFunc(slices.Clone(r.Records), func(rec *ledger.Record) bool { return rec.Start.Before(from) || rec.Start.After(to) })
 		for _, rec := range slices.Concat(sealed, r.Holding(from, to)) {
-			state = append(append(state, rec.Model.Name...), rec.Anchors.Name...)
+			state = append(state, rec.Model.Name+rec.Anchors.Name+rec.Later.Anchors.Name...)
 		}
 		state = fmt.Appendln(state, r.Name, r.Epoch, r.Horizon, clock.Earlier(r.Next, to))
 	}

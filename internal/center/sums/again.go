@@ -30,7 +30,7 @@ func (j *Joined) AddLater(x *Index) { j.withoutUnseen = j.withoutUnseen || x.sto
 
 // AddParents takes in what Claims.Encode wrote.
 func (j *Joined) AddParents(b []byte) error {
-	l, err := OpenEnds(int64(len(b)), inMemory(b), false, time.Time{})
+	l, err := OpenEnds(int64(len(b)), InMemory(b), false, time.Time{})
 	if err != nil {
 		return err
 	}

@@ -151,7 +151,7 @@ func (l *Ends) Renew(callers []model.Boundary, encodedPools []byte) (*Ends, erro
 	}
 	w.used = uses.encode()
 	b := w.finish()
-	return openList(int64(len(b)), inMemory(b))
+	return openList(int64(len(b)), InMemory(b))
 }
 
 // usedPools says what some pools have given out, by poolOf. A list of answers has that for the pools of its own ends.

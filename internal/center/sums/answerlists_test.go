@@ -53,7 +53,7 @@ func TestAnswersKeepTheirDurationsHoweverTheyAreStored(t *testing.T) {
 	must(json.NewDecoder(text).Decode(&stored))
 	open := func(b []byte, err error) *Ends {
 		must(err)
-		l, _, err := OpenAnswers(int64(len(b)), inMemory(b))
+		l, _, err := OpenAnswers(int64(len(b)), InMemory(b))
 		must(err)
 		return l
 	}

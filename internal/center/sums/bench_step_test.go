@@ -20,7 +20,7 @@ var endsDir = flag.String("ends", "", "the directory in which BenchmarkJoins of 
 // rekeyed returns a list in which only the keys of a share, from 0 to 10, still match anything.
 func rekeyed(b *testing.B, list []byte, share uint64) []byte {
 	w := new(listWriter)
-	l, err := openList(int64(len(list)), inMemory(list))
+	l, err := openList(int64(len(list)), InMemory(list))
 	if err != nil || w.copy(l) != nil {
 		b.Fatal("a list cannot be read: ", err)
 	}

@@ -45,8 +45,8 @@ func TestEndsAreFoundByKeyWhicheverListIsLonger(t *testing.T) {
 
 // cutsOf opens the two lists of a model.
 func cutsOf(callees, callers []byte) (c Boundaries, err error) {
-	if c.Callees, err = OpenEnds(int64(len(callees)), inMemory(callees), true, start); err == nil {
-		c.Callers, err = OpenEnds(int64(len(callers)), inMemory(callers), false, start)
+	if c.Callees, err = OpenEnds(int64(len(callees)), InMemory(callees), true, start); err == nil {
+		c.Callers, err = OpenEnds(int64(len(callers)), InMemory(callers), false, start)
 	}
 	return c, err
 }

@@ -21,15 +21,18 @@ func (e *end) since(anchor *end) time.Duration {
 	if e.Span.Kind == span.KindConsumer {
 		guess -= e.duration()
 	}
-	lag, _ := (e.stamp - 1).Since(anchor.stamp - 1).Near(int64(guess))
+	lag, _ := e.details().Since(anchor.details()).Near(int64(guess))
 	return time.Duration(lag)
 }
 
 // details returns an end's stamp, or one that has no details.
 func (e *end) details() stitch.Stamp { return max(e.stamp, 1) - 1 }
 
-// exactlySince is since to within 66 µs, if both stamps have details. The anchor is no producer.
+// exactlySince is since to within 66 µs, if both stamps are exact or have details.
 func (e *end) exactlySince(anchor *end) (_ time.Duration, ok bool) {
+	if e.details().Since(anchor.details()).Exact {
+		return e.since(anchor), true
+	}
 	own, has := e.details().InTick()
 	its, hasToo := anchor.details().InTick()
 	return e.since(anchor) + time.Duration(own-its), has && hasToo

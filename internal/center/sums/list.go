@@ -144,7 +144,8 @@ func (w *listWriter) finish() []byte {
 // ReadFunc reads part of a file, which has checksums of its own.
 type ReadFunc = func(offset, n int64) ([]byte, error)
 
-func inMemory(b []byte) ReadFunc {
+// InMemory reads a file that is in memory.
+func InMemory(b []byte) ReadFunc {
 	return func(offset, n int64) ([]byte, error) { return b[offset : offset+n], nil }
 }
 

@@ -153,7 +153,7 @@ func (cs *Claims) Encode() []byte {
 
 // Restore takes the parents from what Encode wrote for these claims, or for more.
 func (cs *Claims) Restore(b []byte) error {
-	l, err := OpenEnds(int64(len(b)), inMemory(b), false, time.Time{})
+	l, err := OpenEnds(int64(len(b)), InMemory(b), false, time.Time{})
 	if err != nil {
 		return err
 	}

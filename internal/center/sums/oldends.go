@@ -29,7 +29,7 @@ func openConverted(size int64, read ReadFunc, convert func(old []byte) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	l, err := openList(int64(len(b)), inMemory(b))
+	l, err := openList(int64(len(b)), InMemory(b))
 	if err != nil {
 		return nil, err
 	}
