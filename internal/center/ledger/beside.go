@@ -87,10 +87,14 @@ func (w *orphanFiles) answers() (parts []*nameless, last uint32) {
 	return parts, last
 }
 
+// named returns the window's file of a kind and a name, or nil.
+func (w *orphanFiles) named(kind, name string) *nameless {
+	return w.find(kind, func(f *nameless) bool { return f.Name == name })
+}
+
 // anchorsOf returns those that go with a file of answers, or nil.
 func (w *orphanFiles) anchorsOf(answers *nameless) *nameless {
-	name := cmp.Or(answers.Record.Later.Anchors.Name, answers.Record.Anchors.Name)
-	return w.find(anchorsKind, func(f *nameless) bool { return f.Name == name })
+	return w.named(anchorsKind, cmp.Or(answers.Record.Later.Anchors.Name, answers.Record.Anchors.Name))
 }
 
 // attach gives a revived window the files that it had got.

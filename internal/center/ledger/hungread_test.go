@@ -52,7 +52,7 @@ func callAcross(t *testing.T, c *querytest.Center, window int) {
 	caller := withheld(t, window, querytest.Trace{ID: call.ID, Spans: call.Spans[:1]})
 	c.Deliver("r1", caller)
 	c.Deliver("r2", spool.Window{Start: at(window), Model: querytest.Fit(t, time.Minute, querytest.Trace{ID: call.ID, Spans: call.Spans[1:]})})
-	ask, err := c.Ledger.Ask(t.Context(), "r2", at(window))
+	ask, err := c.Ledger.Ask(t.Context(), "r2", at(window), true)
 	must(t, err)
 	answered, _, err := model.Exchange(caller.SpanIndex, ask)
 	must(t, err)

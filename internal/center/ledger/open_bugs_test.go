@@ -110,7 +110,7 @@ func (c center) answer(region string, w spool.Window) {
 	must(c.t, err)
 	reply := &link.Reply{From: round.From, To: round.To}
 	for asker, window := range round.Asked(w.Start, time.Minute) {
-		ask, err := c.Ledger.Ask(c.t.Context(), asker, window)
+		ask, err := c.Ledger.Ask(c.t.Context(), asker, window, true)
 		must(c.t, err)
 		found, _, err := model.Exchange(w.SpanIndex, ask)
 		if must(c.t, err); found != nil {

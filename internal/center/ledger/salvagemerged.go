@@ -85,7 +85,7 @@ func (w *orphanFiles) reviveMerged() *arrival {
 	if rec.Sums.LabelBytes = w.sums.LabelSize; rec.Joins == nil {
 		return a
 	}
-	if joins := w.find(mergedJoinsKind, rec.Joins.Sums.Name); joins != nil {
+	if joins := w.named(mergedJoinsKind, rec.Joins.Sums.Name); joins != nil {
 		a.files = append(a.files, joins.Op())
 	} else {
 		a.Notes, rec.Joins = slices.Concat(a.Notes, lostJoins(rec.Joins)), nil

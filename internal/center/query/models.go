@@ -222,39 +222,64 @@ func (e *Engine) reader(region string, file ledger.File) func(offset, n int64) (
 	}
 }
 
-// openAnswered is open for the anchors that came out of a model's reserve. A later answer replaces
-// their file, so a query that cannot start again asks for lasting ones.
+// openAnswered is open for the anchors that came out of a model's span index. A later answer replaces
+// their files, so a query that cannot start again asks for lasting ones.
 func (e *Engine) openAnswered(ctx context.Context, region string, rec *ledger.Record, lasting bool) (a *model.Answered, done func(), err error) {
-	file := rec.Anchors
-	if file.Name == "" {
-		return nil, func() {}, nil
+	opened := map[part]*model.Answered{}
+	done = func() {
+		for key, a := range opened {
+			e.models.put(key, a, a.Bytes())
+		}
 	}
-	if lasting {
-		a, err = e.openLasting(ctx, region, rec, file)
-		return a, func() {}, err
+	if lasting && rec.Anchors.Name != "" {
+		a, err = e.openLasting(ctx, region, rec, rec)
+		return a, done, err
 	}
-	a, err = cached(ctx, e.models, part{file: file.Name}, func() (*model.Answered, int64, error) {
-		a, err := model.OpenAnswered(file.Bytes, e.reader(region, file))
-		return a, 0, err
+	a, err = bothAnswered(rec, func(file ledger.File) (*model.Answered, error) {
+		a, err := cached(ctx, e.models, part{file: file.Name}, func() (*model.Answered, int64, error) {
+			a, err := model.OpenAnswered(file.Bytes, e.reader(region, file))
+			return a, 0, err
+		})
+		if err == nil {
+			opened[part{file: file.Name}] = a
+		}
+		return a, err
 	})
-	return a, func() { e.models.put(part{file: file.Name}, a, a.Bytes()) }, err
+	return a, done, err
 }
 
-// openLasting returns the anchors that rec had. They are read from a file that has them all, and once that is gone, from the next.
-func (e *Engine) openLasting(ctx context.Context, region string, rec *ledger.Record, file ledger.File) (*model.Answered, error) {
+// bothAnswered opens a record's files of anchors as one. It returns nil if there is none.
+func bothAnswered(rec *ledger.Record, open func(ledger.File) (*model.Answered, error)) (*model.Answered, error) {
+	if rec.Anchors.Name == "" {
+		return nil, nil
+	}
+	first, err := open(rec.Anchors)
+	if err != nil || rec.Later.Anchors.Name == "" {
+		return first, err
+	}
+	later, err := open(rec.Later.Anchors)
+	if err != nil {
+		return nil, err
+	}
+	return first.With(later), nil
+}
+
+// openLasting returns the anchors that rec had. They are read from the files of the same record at some time since, and once those are gone, from the next.
+func (e *Engine) openLasting(ctx context.Context, region string, rec, since *ledger.Record) (*model.Answered, error) {
 	reopen := func(failure error) (*model.Answered, error) {
 		if v, err := e.ledger.View(ctx); err == nil && v.Region(region) != nil {
-			now := v.Region(region).Latest(rec)
-			if now != nil && now.Hash == rec.Hash && now.LastAnswer > rec.LastAnswer && now.Anchors.Name != "" && now.Anchors.Name != file.Name {
-				return e.openLasting(ctx, region, rec, now.Anchors)
+			if now := v.Region(region).Latest(rec); now != nil && now.Hash == rec.Hash && now.LatestAnswer() > since.LatestAnswer() && now.Anchors.Name != "" {
+				return e.openLasting(ctx, region, rec, now)
 			}
 		}
 		return nil, failure
 	}
-	a, err := model.OpenAnswered(file.Bytes, e.reader(region, file))
+	a, err := bothAnswered(since, func(file ledger.File) (*model.Answered, error) {
+		return model.OpenAnswered(file.Bytes, e.reader(region, file))
+	})
 	if err != nil {
 		return reopen(err)
 	}
-	a.AsOf(rec.LastAnswer, reopen)
+	a.AsOf(rec.LatestAnswer(), reopen)
 	return a, nil
 }
