@@ -16,26 +16,24 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/lru"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/model"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/node/store"
 )
 
 // usualCacheBytes is what an answerer keeps in memory, unless it is told. An ask is needed again for each new span index in its reach.
 const usualCacheBytes = 192 << 20
 
-// answerer answers the center's asks from the region's reserves, during one term.
+// answerer answers the center's asks from the region's span indexes, during one term.
 type answerer struct {
 	spool    *spool.Spool
-	asks     *lru.Cache[askName, []byte]
-	reserves *lru.Cache[string, *model.SpanIndex] // by file
-	largest  int                                  // a reserve that is kept
+	asks     *lru.Cache[askName, stitch.Ask]
 	term     context.Context
 	needed   atomic.Pointer[time.Time] // of the last Round, if any
 	answered atomic.Pointer[time.Time] // the region's own time in the Cursor of the last Reply, if any
 }
 
 func newAnswerer(term context.Context, sp *spool.Spool, cacheBytes int) *answerer {
-	return &answerer{spool: sp, asks: lru.New[askName, []byte](cacheBytes / 2), reserves: lru.New[string, *model.SpanIndex](cacheBytes / 2), largest: cacheBytes / 2, term: term}
+	return &answerer{spool: sp, asks: lru.New[askName, stitch.Ask](cacheBytes), term: term}
 }
 
 // run does one round after another, until the lane's session ends.
@@ -72,7 +70,7 @@ func (a *answerer) round(ctx context.Context, lane *Lane) error {
 	return a.spool.Release(ctx, a.delivered(release))
 }
 
-// delivered returns a time, or the first spooled window if that is earlier. A center that has other models of those windows knows nothing of their reserves.
+// delivered returns a time, or the first spooled window if that is earlier. A center that has other models of those windows knows nothing of their span indexes.
 func (a *answerer) delivered(t time.Time) time.Time {
 	for _, it := range a.spool.Oldest(math.MaxInt) { // one that was taken over waits behind later ones
 		if t = clock.Earlier(t, it.Place()); it.Withheld {
@@ -83,19 +81,16 @@ func (a *answerer) delivered(t time.Time) time.Time {
 }
 
 func (a *answerer) reply(lane *Lane, r *Round) error {
-	asks, err := a.fetch(lane, r)
-	if err != nil {
-		return err
-	}
+	asks := map[askName]stitch.Ask{} // those of this round, which the cache may be too small for
 	kept, err := a.spool.SpanIndexes(lane.s.ctx)
 	if err != nil {
 		return err
 	}
 	reply, began := &Reply{From: r.From, To: r.To}, time.Now()
 	for _, window := range r.SpanIndexes {
-		var asked [][]byte
+		var asked []askName
 		for region, w := range r.Asked(window, a.spool.Window()) {
-			asked = append(asked, asks[askName{region, w.UnixMilli()}])
+			asked = append(asked, askName{Region: region, Window: w.UnixMilli()})
 		}
 		if len(asked) == 0 {
 			continue
@@ -106,10 +101,10 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 		}
 		for _, reserve := range stored {
 			answer := Answer{Window: window}
-			if background.Do(func() { err = a.search(reserve, asked, &answer) }); err != nil {
+			if err := a.search(lane, reserve, asked, asks, &answer); err != nil {
 				return err
 			}
-			// That an older reserve has nothing goes without saying, if it is the window's only one.
+			// That an older span index has nothing goes without saying, if it is the window's only one.
 			if len(answer.Anchors) > 0 || answer.ModelHash == "" || answer.Lacking || !window.Before(r.From[r.Region]) || len(stored) > 1 {
 				reply.Answers = append(reply.Answers, answer)
 			}
@@ -123,17 +118,19 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 	return err
 }
 
-// search fills in an answer, unless the reserve turns out to be gone or useless.
-func (a *answerer) search(stored spool.SpanIndex, asks [][]byte, answer *Answer) (err error) {
-	reserve, ok := a.reserves.Get(stored.File)
-	if !ok {
-		if reserve, err = a.spool.OpenSpanIndex(a.term, stored); err == nil && reserve.Bytes() <= a.largest {
-			a.reserves.Add(stored.File, reserve, reserve.Bytes())
-		}
-	}
+// search fills in an answer, unless the span index turns out to be gone or useless.
+func (a *answerer) search(lane *Lane, stored spool.SpanIndex, names []askName, fetched map[askName]stitch.Ask, answer *Answer) error {
+	spanIndex, err := a.spool.OpenSpanIndex(a.term, stored)
 	if err == nil {
-		answer.Lacking = reserve.Lacking()
-		answer.Anchors, err = reserve.Answer(asks...)
+		for i := range names {
+			names[i].ByTrace = spanIndex.ByTrace()
+		}
+		asks, fetchErr := a.fetch(lane, names, fetched)
+		if fetchErr != nil {
+			return fetchErr
+		}
+		answer.Lacking = spanIndex.Lacking()
+		background.Do(func() { answer.Anchors, err = spanIndex.Answer(asks...) })
 	}
 	if Useless(err) {
 		return nil
@@ -147,36 +144,32 @@ func Useless(err error) bool {
 	return errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
 }
 
-// fetch returns the asks that a round puts to any reserve.
-func (a *answerer) fetch(lane *Lane, r *Round) (map[askName][]byte, error) {
-	asks := map[askName][]byte{}
-	var missing []askName
-	for _, window := range r.SpanIndexes {
-		for region, w := range r.Asked(window, a.spool.Window()) {
-			name := askName{region, w.UnixMilli()}
-			if _, seen := asks[name]; !seen {
-				if asks[name], seen = a.asks.Get(name); !seen {
-					missing = append(missing, name)
-				}
-			}
-		}
-	}
+// fetch returns some asks, and adds them to those at hand.
+func (a *answerer) fetch(lane *Lane, names []askName, atHand map[askName]stitch.Ask) ([]stitch.Ask, error) {
 	var g errgroup.Group
 	g.SetLimit(fetchCalls)
-	fetched := make([][]byte, len(missing))
-	for i, name := range missing {
+	asks, fetched := make([]stitch.Ask, len(names)), make([]bool, len(names))
+	for i, name := range names {
+		var ok bool
+		if asks[i], ok = atHand[name]; !ok {
+			asks[i], ok = a.asks.Get(name)
+		}
+		if ok {
+			continue
+		}
 		g.Go(func() error {
-			packed, err := packJSON(name)
+			b, err := packJSON(name)
 			if err == nil {
-				fetched[i], err = lane.fetch(routeAsk, packed)
+				b, err = lane.fetch(routeAsk, b)
 			}
+			asks[i], fetched[i] = name.unpack(b), err == nil
 			return err
 		})
 	}
 	err := g.Wait()
-	for i, b := range fetched {
-		if asks[missing[i]] = b; b != nil {
-			a.asks.Add(missing[i], b, len(b)+100)
+	for i, name := range names {
+		if atHand[name] = asks[i]; fetched[i] {
+			a.asks.Add(name, asks[i], len(asks[i].Steps)+100)
 		}
 	}
 	return asks, err

@@ -30,13 +30,13 @@ type Round struct {
 	Region      string
 	From, To    Cursor
 	SpanIndexes []time.Time            `json:"Reserves"`   // the windows of those that are in reach
-	Again       []time.Time            `json:",omitempty"` // those of Reserves that are new though the Cursor is past them
+	Again       []time.Time            `json:",omitempty"` // those of SpanIndexes that are new though the Cursor is past them
 	Asks        map[string][]time.Time // the windows of those that are in reach, by region
-	Release     time.Time              // no round will need the reserves of earlier windows
+	Release     time.Time              // no round will need the span indexes of earlier windows
 	Needed      time.Time              // and those before this are thinned before they are passed on, if the region lacks room for them
 }
 
-// Asked returns the asks that the round puts to the reserve of a window of that length.
+// Asked returns the asks that the round puts to the span index of a window of that length.
 func (r *Round) Asked(reserve time.Time, length time.Duration) iter.Seq2[string, time.Time] {
 	return func(yield func(string, time.Time) bool) {
 		again := slices.ContainsFunc(r.Again, reserve.Equal)
@@ -57,11 +57,11 @@ type Reply struct {
 	Answers  []Answer
 }
 
-// Answer is the anchors that one reserve had for a Round.
+// Answer is the anchors that one span index had for a Round.
 type Answer struct {
 	Window    time.Time
-	ModelHash string       // of the reserve's model; empty if the reserve is gone
-	Lacking   bool         `json:",omitempty"` // the reserve was thinned, and may have had more
+	ModelHash string       // of the span index's model; empty if the span index is gone
+	Lacking   bool         `json:",omitempty"` // the span index was thinned, and may have had more
 	Anchors   []stitch.End `json:"-"`
 }
 
@@ -69,16 +69,32 @@ type Answer struct {
 type Asker interface {
 	// Round waits a while for a region to have work. Without any, only Release and Needed are set.
 	Round(ctx context.Context, region string) (*Round, error)
-	// Ask returns the stitch.Ask of a region's window, which never changes.
-	Ask(ctx context.Context, region string, window time.Time) ([]byte, error)
+	// Ask returns the stitch.Ask of a region's window, which never changes. It is by trace if that is wanted, and the window's model allows it.
+	Ask(ctx context.Context, region string, window time.Time, byTrace bool) (stitch.Ask, error)
 	Reply(ctx context.Context, region string, reply *Reply) error
-	// TakeSpanIndex takes over the reserve of a model that was delivered. Replies then say that it is gone.
+	// TakeSpanIndex takes over the span index of a model that was delivered. Replies then say that it is gone.
 	TakeSpanIndex(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error
 }
 
 type askName struct {
 	Region string
 	Window int64 // in Unix milliseconds
+	// ByTrace wants an ask by trace if there is one. It then comes packed, and else as its steps.
+	ByTrace bool `json:",omitempty"`
+}
+
+func (n askName) pack(ask stitch.Ask) []byte {
+	if n.ByTrace {
+		return ask.Pack()
+	}
+	return ask.Steps
+}
+
+func (n askName) unpack(b []byte) stitch.Ask {
+	if n.ByTrace {
+		return stitch.UnpackAsk(b)
+	}
+	return stitch.Ask{Steps: b}
 }
 
 // HandleAsks serves an Asker. Call it before Serve.
@@ -95,7 +111,8 @@ func (s *Server) HandleAsks(a Asker) {
 		if err := unpackJSON(name, &ask); err != nil {
 			return nil, err
 		}
-		return a.Ask(ctx, ask.Region, time.UnixMilli(ask.Window))
+		found, err := a.Ask(ctx, ask.Region, time.UnixMilli(ask.Window), ask.ByTrace)
+		return ask.pack(found), err
 	})
 	s.HandleLane(routeReply, func(ctx context.Context, region string, body []byte) ([]byte, error) {
 		reply, err := unpackReply(body)

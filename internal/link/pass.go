@@ -14,10 +14,10 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-// While one region is cut off, the others keep their reserves for its asks. One that runs out of room passes
+// While one region is cut off, the others keep their span indexes for its asks. One that runs out of room passes
 // its oldest to the center, which then answers for it. If it cannot, or not fast enough, they are thinned; see thin.go.
 
-// keepWithin takes steps while the reserves take more than some bytes, until ctx ends. A step reports whether it did anything.
+// keepWithin takes steps while the span indexes take more than some bytes, until ctx ends. A step reports whether it did anything.
 func (a *answerer) keepWithin(ctx context.Context, bytes func() int64, failure string, step func(kept []spool.SpanIndex) (bool, error)) {
 	steps := func() error {
 		for {
@@ -43,7 +43,7 @@ func (a *answerer) keepWithin(ctx context.Context, bytes func() int64, failure s
 	}
 }
 
-// passOn passes reserves to the center while they take more than their room, until the lane's session ends.
+// passOn passes span indexes to the center while they take more than their room, until the lane's session ends.
 func (a *answerer) passOn(lane *Lane, room func() int64) {
 	ctx := lane.s.ctx
 	a.keepWithin(ctx, room, "cannot pass keys to the center yet", func(kept []spool.SpanIndex) (bool, error) {
@@ -55,7 +55,7 @@ func (a *answerer) passOn(lane *Lane, room func() int64) {
 			return true, a.thin(ctx, kept[i], stitch.Thinnest)
 		}
 		oldest := kept[0]
-		// The center keeps a reserve with its model, so that goes first.
+		// The center keeps a span index with its model, so that goes first.
 		if waiting, _, err := a.spool.Find(ctx, cmp.Or(oldest.Place, oldest.Start)); err != nil || waiting != nil {
 			return false, err
 		}

@@ -13,7 +13,7 @@ import (
 // A busy region makes keys faster than its link could carry them, and few of them are ever asked for. So when
 // the disks can hold no more, the least likely ones go, and no span is refused for their sake. The center marks what may lack them.
 
-// giveWay keeps the reserves within a limit, with or without a center, until the term ends.
+// giveWay keeps the span indexes within a limit, with or without a center, until the term ends.
 func (a *answerer) giveWay(limit func() int64) {
 	a.keepWithin(a.term, limit, "cannot make room for keys yet", func(kept []spool.SpanIndex) (bool, error) {
 		newest := kept[len(kept)-1].Start
@@ -33,7 +33,7 @@ func (a *answerer) giveWay(limit func() int64) {
 	})
 }
 
-// short returns whether a reserve has yet to take a step.
+// short returns whether a span index has yet to take a step.
 func short(step stitch.Thinning) func(spool.SpanIndex) bool {
 	return func(r spool.SpanIndex) bool { return r.Thinning < step }
 }

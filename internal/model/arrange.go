@@ -174,7 +174,7 @@ func (p *placer) arrangeOnce() func() ([]arrangement, error) {
 // arrange returns those of the services that have spans in trees, in order.
 func (p *placer) arrange() (all []arrangement, _ error) {
 	for s, placed := range p.services {
-		if placed.occupants != nil && !s.model.excerpt {
+		if placed.occupants != nil {
 			all = append(all, arrangement{service: s})
 		}
 	}

@@ -14,35 +14,56 @@ import (
 )
 
 // Where a cut parts two spans of one process, the center makes the findings of layers.go from the details of their stamps.
-// Those take up to 6 bytes, so a span has them only where such a cut is known, or likely.
+// Those take up to 6 bytes, so only the kinds of span that the findings are about have them.
 
-// detailAnchor adds them for an open request, a receive span, and a query or server that is at a cut. A server that no client called has them too,
-// since a context that leaks goes on from there. A span under a query has the query's sign.
-func (f *Fitter) detailAnchor(stamp stitch.Stamp, spans []span.Skeleton, i int32, waited bool) stitch.Stamp {
-	s, anchored := &spans[i], f.records[i].Anchored
-	signed, wanted := s, false
+// anchorStamp returns the stamp of a span that has its role. open says that the span calls, or may be part of a call, and has no callee here.
+// It then has the duration of its nearest client. A server, a receive span, a query and an open request have details. A span under a query has the query's sign.
+func (f *Fitter) anchorStamp(spans []span.Skeleton, i int32, open bool) stitch.Stamp {
+	s, inQuery, client := &spans[i], f.roles[i]&inQuery != 0, int32(-1)
+	if open || inQuery {
+		client = f.clientAt(spans, i)
+	}
+	kind, unfinished := s.Kind, s.Duration() == 0
+	if kind == span.KindClient && (inQuery || unfinished) { // a query's children share its clock
+		kind = span.KindInternal
+	}
+	stamp := stitch.AnchorStamp(kind, s.End)
+	if open && client >= 0 && s.Kind != span.KindProducer {
+		stamp = stamp.Lasting(f.records[client].Bucket)
+	}
 	switch {
-	case s.Kind == span.KindServer:
-		wanted = waited || f.linker.Parent[i] < 0 && s.Flags&span.RemoteParent == 0 || f.layers.span(s).Apart
 	case s.Kind == span.KindConsumer:
-		wanted = f.batch.Row(s.Row).Value(span.DimMessaging) == "receive"
-	case anchored:
-		if client := f.clientAt(spans, i); client >= 0 {
-			signed = &spans[client]
-			wanted = f.queries(signed) || client == i && f.layers.span(s).Target == call.Request && f.unanswered(spans, i)
+		if f.batch.Row(s.Row).Value(span.DimMessaging) == "receive" {
+			return stamp.Detailed(s.End, f.layers.sign(s))
 		}
+	case unfinished:
+	case s.Kind == span.KindServer:
+		return stamp.Detailed(s.End, f.layers.sign(s))
+	case client >= 0 && (inQuery || client == i && f.layers.span(s).Target == call.Request):
+		return stamp.Detailed(s.End, f.layers.sign(&spans[client]))
 	}
-	if !wanted || s.Duration() == 0 && s.Kind != span.KindConsumer { // it may not have been finished
-		return stamp
-	}
-	return stamp.Detailed(s.End, f.layers.sign(signed))
+	return stamp
 }
 
-// detailFragment adds them, and the duration, for a top span whose parent may be in its process. parent is nil unless the shard remembers that.
-func (f *Fitter) detailFragment(stamp stitch.Stamp, s *span.Skeleton, parent *recalled) stitch.Stamp {
-	local := s.Flags&span.LocalParent != 0 || parent != nil && parent.service == s.Service&stitch.ServiceBits
-	if s.Flags&span.RemoteParent == 0 && (s.Kind == span.KindClient || s.Kind == span.KindConsumer || s.Kind == span.KindServer && local) {
+// clientAt returns the nearest client at or above a span in its request, or -1.
+func (f *Fitter) clientAt(spans []span.Skeleton, i int32) int32 {
+	for n := 0; n < layerReach && i >= 0 && !called(&spans[i]); n, i = n+1, f.linker.Parent[i] {
+		if spans[i].Kind == span.KindClient {
+			return i
+		}
+	}
+	return -1
+}
+
+// fragmentStamp returns the stamp of a fragment's top span. It has details, and the span's duration, if the parent may be in its process.
+func (f *Fitter) fragmentStamp(s *span.Skeleton) stitch.Stamp {
+	stamp := stitch.FragmentStamp(s.Kind, s.Start, s.End)
+	switch {
+	case s.Flags&span.RemoteParent != 0:
+	case s.Kind == span.KindClient || s.Kind == span.KindServer:
 		return stamp.Lasting(hist.Fine(s.Duration())).Detailed(s.End, f.layers.sign(s))
+	case s.Kind == span.KindConsumer:
+		return stamp.Detailed(s.End, f.layers.sign(s))
 	}
 	return stamp
 }

@@ -145,8 +145,8 @@ func (v Verdicts) leads(path int32) bool {
 }
 
 // Anchor returns the span at a place of a shape as the parent of another piece. Its Group
-// lacks the piece's number. cut returns a Boundary with what the row of a path says.
-func (v Verdicts) Anchor(m *Model, root, node uint32, boundary func(path int32) Boundary) Boundary {
+// lacks the piece's number. cut returns a Cut with what the row of a path says.
+func (v Verdicts) Anchor(root, node uint32, cut func(path int32) Boundary) Boundary {
 	var path int32
 	var lead, leadShape, under uint32
 	for place, shape := range v.trees.Descend(root, node) {
@@ -157,7 +157,7 @@ func (v Verdicts) Anchor(m *Model, root, node uint32, boundary func(path int32) 
 			lead, leadShape = place, shape
 		}
 	}
-	is, anchor := &v.paths[path], boundary(path)
+	is, anchor := &v.paths[path], cut(path)
 	anchor.Failed, anchor.Serving = is.making.Failed, is.entered.With(v.spanOf(path))
 	switch anchor.Loose = is.loose; {
 	case is.loose:
@@ -173,11 +173,10 @@ func (v Verdicts) Anchor(m *Model, root, node uint32, boundary func(path int32) 
 	}
 	c := &anchor
 	if anchor.Led = is.making.Lead != path; anchor.Led {
-		c = new(boundary(is.making.Lead))
+		c = new(cut(is.making.Lead))
 		c.Role, c.Group, c.Failed, anchor.Lead = Lead, anchor.Group, c.Status == span.StatusError, c
 	}
-	// A loose one is withdrawn as a Below. But the centers that stored the ends of models before version 4 listed none of those.
-	if c.Open = v.open[leadShape] && (!is.loose || !m.since4); c.Open {
+	if c.Open = v.open[leadShape] && !is.loose; c.Open { // a loose one is withdrawn only as a Below
 		c.Place = lead - uint32(c.Group)
 	} else if v.open[leadShape] {
 		c.OpenBelow = lead + 1

@@ -52,15 +52,16 @@ const (
 	Below                // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
 	Root                 // a server with no parent, under the key of its own id
 	Placed               // a server under a span of its piece, likewise
-	Seeker               // a top with a key that is only to be asked for: a client's own, or that of a parent on which it has a claim
+	Seeker               // a top with a key that is only to be asked for: a client's own, or that of a parent on which it has a claim in an old model
 	Stray                // a client's child that may be its server's and ends in another window, under the client's key
 	Foster               // a client that is the parent while no Anchor is; see proxies.go
 	Wrapper              // an open call under which the anchor's is made; it is the same call if it names the service that answers
 	Doubtful             // a Foster that the center does not take, as two lost spans are as likely
-
+	Flat                 // a parent that was counted flat. It has no row, and its Place is the low 16 bits of its service's hash
+	Unplaced             // the top of a stitch.Unplaced. Its row is any of its service
 )
 
-// Facts is what a piece says of a Cut's span, beyond its row.
+// Facts is what a piece says of a Boundary's span, beyond its row.
 type Facts struct {
 	Role            Role
 	Open, Coarsened bool // see Edge
@@ -78,7 +79,7 @@ type Facts struct {
 	Longest uint16
 }
 
-// Callers returns the cuts that some anchors of the model's Reserve stand for. Those that name no span are left out.
+// Callers returns the cuts that some anchors of the model's SpanIndex stand for. Those that name no span are left out.
 func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
 	c, err := m.Catalog()
 	if err != nil {
@@ -100,6 +101,7 @@ func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
 			ends.add(rows, &unpacked{Group: *g, first: h.First, windows: g.Windows(nil)}, rows.judge(g.Group))
 		}
 	}
+	ends.addFlat(anchors)
 	return append(ends.Callers, ends.Callees...), nil
 }
 
@@ -109,6 +111,15 @@ func joinEnds(all []Ends) Ends {
 		callers[i], callees[i] = e.Callers, e.Callees
 	}
 	return Ends{slices.Concat(callers...), slices.Concat(callees...)}
+}
+
+// addFlat adds those of some anchors whose spans were counted flat.
+func (e *Ends) addFlat(anchors []stitch.End) {
+	for _, a := range anchors {
+		if a.Piece == stitch.Flat {
+			e.Callers = append(e.Callers, Boundary{Key: a.Key, Check: a.Check, Facts: Facts{Role: Flat, Place: a.Node}, Group: flatGroup(a.Key)})
+		}
+	}
 }
 
 // add finds the ends in a group.

@@ -97,7 +97,7 @@ type Fitter struct {
 	windows   []int64
 	hashes    []uint64 // of its subtree
 	places    []int32
-	calling   []bool // see calls
+	roles     []spanRole
 	servings  []call.Serving
 	keys      stitch.Keys  // of the piece at hand
 	anchors   []stitch.End // likewise
@@ -318,13 +318,13 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (candidate Candidat
 	f.learnShared(spans)
 	f.values.Add(f.batch, trace, spans, f.nodes)
 	f.noteDirect(spans)
-	main := f.mainTop(spans)
+	fosters := f.fosters(spans)
 	for rest := f.linker.Order; len(rest) > 0; {
 		top := rest[0]
 		piece := rest[:f.records[top].Size]
 		rest = rest[len(piece):]
 		head := f.head(&spans[top], top)
-		head.Keys, head.Anchors = f.findKeys(spans, piece), f.ownAnchors(spans, piece, top == main)
+		f.findAnchors(spans, &head, piece, fosters)
 		entry := f.entry(top)
 		f.tops = f.tops.Add(hist.Round(hist.FineScale).Index(f.records[top].Bucket), 1)
 		reasons := f.judge(entry, piece)
@@ -346,7 +346,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (candidate Candidat
 func (f *Fitter) describe(spans []span.Skeleton) {
 	n := len(spans)
 	f.records, f.timings, f.hashes = reuse.Resize(f.records, n), reuse.Zeroed(f.timings, n), reuse.Zeroed(f.hashes, n)
-	f.windows, f.places, f.calling = reuse.Resize(f.windows, n), reuse.Resize(f.places, n), reuse.Resize(f.calling, n)
+	f.windows, f.places, f.roles = reuse.Resize(f.windows, n), reuse.Resize(f.places, n), reuse.Resize(f.roles, n)
 	for i := range spans {
 		node := &f.nodes[i]
 		f.records[i] = tree.Record{Row: node.Number, Bucket: node.Bucket, Status: node.Status, Size: 1}

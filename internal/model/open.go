@@ -25,7 +25,6 @@ type Model struct {
 	format    legacy.Format
 	old       bool // of version 2, whose rows have no dimensions and whose buckets are not split
 	since4    bool // of version 4 or later, which has stretches, and whose groups may have shared values
-	excerpt   bool // see OpenExcerpt
 	summary   Summary
 	stretches stretches
 	flags     map[string][]string // what each flagged service gave up

@@ -232,7 +232,7 @@ func (m *Model) Ends(key stitch.Key) (fragments, anchors []stitch.End, _ error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	if lacks, err := x.keys.lacks(x.file, &m.held, key); lacks || err != nil {
+	if lacks, err := x.keys.lacks(x.file, &m.filters, key); lacks || err != nil {
 		return nil, nil, err
 	}
 	return x.pages[pageOf(key, len(x.pages))].with(key, &m.filters, &m.spares, func(page blob, bytes *atomic.Int64) (*stitch.Links, error) {

@@ -7,8 +7,9 @@ import (
 	"tracefold/internal/span"
 )
 
-// In Zipkin a server span may have its client's id and parent. A piece that lacks one of the two can look like a whole tree,
-// so the Fitter leaves to the center what it cannot know: it cuts off the children that may be the server's, and has a client ask for its server.
+// In Zipkin, a server span may have the same id and parent as its client span. If a piece has only one of the two, it can
+// look like a whole tree, and the Fitter cannot tell which of them a child belongs to. So it leaves that to the center.
+// It makes fragments of the children that may be the server's, and has the client's key looked up to find the server.
 
 // sharers is the services whose server spans have been seen with their clients' ids.
 type sharers map[uint64]bool
@@ -23,7 +24,7 @@ func (f *Fitter) hasTwin(spans []span.Skeleton, i int32) bool {
 
 // detachStrays makes a fragment of each span that seems to be under another service's client, but
 // may be under a server with that client's id: one that serves nothing, or that may share its own id.
-func (f *Fitter) detachStrays(trace uint64, spans []span.Skeleton) {
+func (f *Fitter) detachStrays(spans []span.Skeleton) {
 	var strays []int32
 	for i, p := range f.linker.Parent {
 		if p < 0 || spans[p].Kind != span.KindClient || !f.cfg.CrossRegion {
@@ -36,7 +37,6 @@ func (f *Fitter) detachStrays(trace uint64, spans []span.Skeleton) {
 			}
 		case s.Service != client.Service && mayShare(client) && !f.queries(client) && (!called(s) || f.sharers[s.Service] || f.mayHaveTwinElsewhere(s, client)):
 			strays = append(strays, int32(i))
-			f.memory.Want(trace, stitch.KeyOf(trace, s.Parent))
 		}
 	}
 	if len(strays) > 0 {
@@ -73,6 +73,11 @@ func (f *Fitter) seeksTwin(spans []span.Skeleton, top int32) bool {
 		return s.Parent == 0 && (f.sharers[s.Service] || s.ID != f.trace.Low && f.fromZipkin(s))
 	}
 	return false
+}
+
+// seeksClient reports whether the top of a piece is a server that seeksTwin, given the piece's own anchors.
+func seeksClient(top span.Kind, anchors []stitch.End) bool {
+	return top == span.KindServer && slices.ContainsFunc(anchors, stitch.End.Seeks)
 }
 
 // fromZipkin reports whether a span looks translated from Zipkin's format: it has tags, but no instrumentation scope, which

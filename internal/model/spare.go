@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// Most of what an open file holds in memory is tables that it can decode again: values, pages of links, and the filters of those pages' keys.
+// Most of what an open file holds in memory is tables that it can decode again: values, pages of links, the groups of a lean model, and filters of keys.
 // An export reads hundreds of models, so it has them drop those.
 
 // spares is the tables of one file that may be dropped.
@@ -66,17 +66,17 @@ func (m *Model) SpareBytes() int64 { return m.spares.bytes.Load() }
 func (m *Model) DropSpare() { m.spares.drop() }
 
 // SpareBytes is that of a Model.
-func (a *Answered) SpareBytes() int64 {
-	if a == nil {
-		return 0
+func (a *Answered) SpareBytes() (bytes int64) {
+	for _, f := range a.latestFiles() {
+		bytes += f.spares.bytes.Load()
 	}
-	return a.latest().spares.bytes.Load()
+	return bytes
 }
 
 // DropSpare is that of a Model.
 func (a *Answered) DropSpare() {
-	if a != nil {
-		a.latest().spares.drop()
+	for _, f := range a.latestFiles() {
+		f.spares.drop()
 	}
 }
 
@@ -87,16 +87,16 @@ func (m *Model) FilterBytes() int64 { return m.filters.bytes.Load() }
 func (m *Model) DropFilters() { m.filters.drop() }
 
 // FilterBytes is that of a Model.
-func (a *Answered) FilterBytes() int64 {
-	if a == nil {
-		return 0
+func (a *Answered) FilterBytes() (bytes int64) {
+	for _, f := range a.latestFiles() {
+		bytes += f.filters.bytes.Load()
 	}
-	return a.latest().filters.bytes.Load()
+	return bytes
 }
 
 // DropFilters is that of a Model.
 func (a *Answered) DropFilters() {
-	if a != nil {
-		a.latest().filters.drop()
+	for _, f := range a.latestFiles() {
+		f.filters.drop()
 	}
 }

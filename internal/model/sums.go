@@ -31,10 +31,8 @@ type Sum struct {
 
 // Tally is what one pass over a model's groups gives.
 type Tally struct {
-	Ends Ends
-	// Structure is for Model.CallersIn.
-	Structure []byte
-	Services  []*Service // those that have rows
+	Ends     Ends
+	Services []*Service // those that have rows
 	// QueryIndex finishes the query index, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
 	QueryIndex func() ([]byte, error)
 
@@ -65,7 +63,6 @@ func (m *Model) Tally() (*Tally, error) {
 	}
 	logs, ends := make([]noteLog, len(m.chunks)+1), make([]Ends, len(m.chunks))
 	t := &Tally{graph: g, Services: slices.Compact(slices.Clone(g.owners))}
-	structure := make([]structureWriter, len(m.chunks))
 	var noters reuse.Pool[noter]
 	t.QueryIndex, err = g.unpack(cells, true, func(chunk int, groups iter.Seq[*unpacked]) {
 		w := noters.Get()
@@ -75,7 +72,6 @@ func (m *Model) Tally() (*Tally, error) {
 			v := g.judge(u.Group.Group)
 			w.add(u, v)
 			ends[chunk].add(g, u, v)
-			structure[chunk].add(u)
 		}
 		logs[chunk] = noteLog{slices.Clone(w.notes), slices.Clone(w.bins)}
 	})
@@ -95,9 +91,6 @@ func (m *Model) Tally() (*Tally, error) {
 		if err == nil {
 			t.Ends.addFlat(links.Anchors)
 			err = t.Ends.addUnplaced(g, links.Unplaced)
-		}
-		if err == nil {
-			t.Structure, err = m.appendExcerpt(joinStructure(structure))
 		}
 		return err
 	})

@@ -1,53 +1,56 @@
 package model
 
 import (
-	"slices"
+	"cmp"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/stitch"
 )
 
-// Lacking reports whether thinning has taken anchors out of the reserve.
+// Lacking reports whether thinning has taken keys out of the span index.
 func (r *SpanIndex) Lacking() bool { return r.lacking }
 
-// Thin returns the reserve's file without the anchors that go at a step or before it, or nil if it has none of those.
-// The others lose their stamps' details.
-func (r *SpanIndex) Thin(step stitch.Thinning) ([]byte, error) {
-	var file spanIndexWriter
-	var part withheld
-	for i := 0; i < len(r.pages) && r.staying*prefixBytes < int64(len(r.prefixes)); i++ {
-		p := r.pages[i]
-		err := r.readPage(p, func(_ int, a stitch.End, goneAt stitch.Thinning) bool {
-			if a.Piece -= p.firstPiece; goneAt == stitch.Unthinned || goneAt > step {
-				a.Stamp = a.Stamp.Plain()
-				part.add(a, goneAt)
-			} else {
-				file.lacking = true
-			}
-			return true
-		})
-		if err != nil {
-			return nil, err
-		}
-		if i+1 == len(r.pages) || r.pages[i+1].firstPiece != p.firstPiece {
-			encoded := slices.Concat(part.parts()...)
-			file.add(codec.NewReader(encoded), scratch.Of(encoded), p.firstPiece)
-			part.reset()
-		}
-	}
-	if !file.lacking {
+// Thin returns the span index's file without the keys that go at a step or before it, or nil if it has none of those.
+// It keeps those that some asks mean. A file that an earlier release wrote is left as it is.
+func (r *SpanIndex) Thin(step stitch.Thinning, asks ...stitch.Ask) ([]byte, error) {
+	if !r.ByTrace() {
 		return nil, nil
 	}
-	return file.file().join()
+	wanted, err := r.Answer(asks...)
+	if err != nil {
+		return nil, err
+	}
+	column, err := r.column()
+	if err != nil {
+		return nil, err
+	}
+	var file spanIndexWriter
+	var part slotKeys
+	var packed []byte
+	filter := stitch.FilterOf(wanted)
+	err = r.eachEntry(column, r.allEntries(), func(piece uint32, keys *stitch.Keys) {
+		lacking := keys.Thin(step, func(i int) bool {
+			a, _ := keys.Anchor(piece, i)
+			return filter.Has(uint64(a.Key)) && len(equalRun(wanted, func(e stitch.End) int { return cmp.Compare(e.Key, a.Key) })) > 0
+		})
+		if file.lacking = file.lacking || lacking; len(keys.Spans) > 0 {
+			packed = keys.AppendWhole(packed[:0])
+			part.add(piece, packed)
+		}
+	})
+	if err != nil || !file.lacking {
+		return nil, err
+	}
+	var body Body
+	file.add(codec.NewReader(part.finish(nil, &body)), 0, 0)
+	return file.head().join([]Body{body}), nil
 }
 
-// ThinnestBytes estimates what is left of the file after all thinning.
-func (f ReserveFile) ThinnestBytes() int64 {
-	r := &SpanIndex{file: file{int64(len(f.Head)) + f.Rest.Len(), inMemory(f.Head).read}}
-	prefixes, err := r.readIndex()
-	if err != nil || prefixes.size == 0 {
-		return r.size
+// ThinnestBytes estimates what is left of a span index of some size after all thinning, given the start of its file.
+func ThinnestBytes(head []byte, size int64) int64 {
+	r, err := OpenSpanIndex(size, inMemory(head).read)
+	if err != nil {
+		return size
 	}
-	return r.size * r.staying / (prefixes.size / prefixBytes)
+	return r.firm
 }

@@ -61,16 +61,11 @@ func (f *endFinder) addStrays(client *Boundary, shape uint32) {
 
 // tupleOf returns a duration of a path in the block at hand, by a piece's rank there. It does not depend on which other anchors have come.
 func (f *endFinder) tupleOf(piece uint32, path int32) uint16 {
-	g := f.timed()
-	if g == nil {
-		return 0
-	}
-	block := &g.Blocks[f.block]
-	at := slices.IndexFunc(block.Cells, func(c group.Cell) bool { return c.Path == path })
-	cell := &block.Cells[at]
-	rank, bins := uint32(uint64(piece-f.base)*uint64(cell.Count)/uint64(block.Pieces)), cell.Bins
+	at := slices.IndexFunc(f.block.Cells, func(c group.Cell) bool { return c.Path == path })
+	cell := &f.block.Cells[at]
+	rank, bins := uint32(uint64(piece-f.base)*uint64(cell.Count)/uint64(f.block.Pieces)), cell.Bins
 	for ; len(bins) > 1 && rank >= bins[0].Count; bins = bins[1:] {
 		rank -= bins[0].Count
 	}
-	return g.Grid(path).Index(bins[0].Bucket)
+	return f.unpacked.Grid(path).Index(bins[0].Bucket)
 }

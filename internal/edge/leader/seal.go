@@ -259,7 +259,7 @@ func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *me
 	})
 	g.Go(func() (err error) {
 		defer note(&steps.merged)
-		file, err = l.link.Fit(l.Budget(), func(budget model.Budget) (made []byte, err error) {
+		file, err = l.link.FitFile(l.Budget(), func(budget model.Budget) (made []byte, err error) {
 			made, reserve, err = merges.Model(both, manifest, budget)
 			return made, err
 		})

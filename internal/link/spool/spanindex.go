@@ -22,11 +22,11 @@ import (
 
 const (
 	spanIndexPrefix = "spool/reserve/"
-	// ReserveFilePrefix begins the names of reserves in the store. Each has its Reserve as a label.
+	// ReserveFilePrefix begins the names of span indexes in the store. Each has its SpanIndex as a label.
 	ReserveFilePrefix = "reserve/"
 )
 
-// SpanIndex is a stored model.Reserve. It outlasts its window's Item, until the center has no more to ask of it, or has taken it over.
+// SpanIndex is a stored model.SpanIndex. It outlasts its window's Item, until the center has no more to ask of it, or has taken it over.
 type SpanIndex struct {
 	Start     time.Time
 	ModelHash string
@@ -35,7 +35,7 @@ type SpanIndex struct {
 	Thinning  stitch.Thinning `json:",omitempty"`
 	Yielding  int64           `json:",omitempty"` // about how many of the Bytes more thinning would free
 	Sealer    string          `json:",omitempty"` // of its model
-	// Place is that of its model's Item, if that was taken over. The window may then have another reserve too.
+	// Place is that of its model's Item, if that was taken over. The window may then have another span index too.
 	Place time.Time `json:",omitzero"`
 	rev   int64     // of its entry
 }
@@ -63,16 +63,16 @@ func (s *Spool) SpanIndexes(ctx context.Context) ([]SpanIndex, error) {
 	return list, err
 }
 
-// stageSpanIndex returns the operations that keep a window's reserve.
+// stageSpanIndex returns the operations that keep a window's span index.
 func (s *Spool) stageSpanIndex(ctx context.Context, e Entry, w Window) ([]coord.Op, error) {
-	return s.stageKeys(ctx, SpanIndex{Start: e.Start, ModelHash: e.ModelHash, Sealer: e.Sealer}, model.ReserveFile{Head: w.SpanIndex, Rest: w.MoreReserve})
+	return s.stageKeys(ctx, SpanIndex{Start: e.Start, ModelHash: e.ModelHash, Sealer: e.Sealer}, w.SpanIndex, w.MoreReserve)
 }
 
-// stageKeys returns the operations that give a reserve its file.
-func (s *Spool) stageKeys(ctx context.Context, r SpanIndex, file model.ReserveFile) ([]coord.Op, error) {
-	keys := append(scratch.Content{scratch.Of(file.Head)}, file.Rest...)
+// stageKeys returns the operations that give a span index its file.
+func (s *Spool) stageKeys(ctx context.Context, r SpanIndex, head []byte, rest scratch.Content) ([]coord.Op, error) {
+	keys := append(scratch.Content{scratch.Of(head)}, rest...)
 	r.File, r.Bytes = fmt.Sprintf("%s%s-%d-%s", ReserveFilePrefix, s.region, r.Start.Unix(), rand.Text()), keys.Len()
-	r.Yielding = r.Bytes - file.ThinnestBytes()
+	r.Yielding = r.Bytes - model.ThinnestBytes(head, r.Bytes)
 	if r.Bytes > store.MaxSize { // the center learns of that when it asks
 		slog.Warn("A window's keys are too many to store, so its calls to other regions will not be joined", "window", r.Start, "bytes", r.Bytes)
 		return nil, nil
@@ -84,7 +84,7 @@ func (s *Spool) stageKeys(ctx context.Context, r SpanIndex, file model.ReserveFi
 	return []coord.Op{ref.Op(), coord.Put(r.key(), format.WrapJSON(r))}, nil
 }
 
-// takeOverReserves returns the operations that name the reserves of some models again, for each that still has its own.
+// takeOverReserves returns the operations that name the span indexes of some models again, for each that still has its own.
 func (s *Spool) takeOverReserves(ctx context.Context, models []*Orphan) (pieces [][]coord.Op, _ error) {
 	if !slices.ContainsFunc(models, func(o *Orphan) bool { return o.Withheld }) {
 		return nil, nil
@@ -119,13 +119,13 @@ func (s *Spool) takeOverReserves(ctx context.Context, models []*Orphan) (pieces 
 	return pieces, err
 }
 
-// Released reports whether a nameless file is a reserve of the region's own history, which has then deleted it.
+// Released reports whether a nameless file is a span index of the region's own history, which has then deleted it.
 func (c *Chain) Released(f store.Orphan, window time.Duration) bool {
 	var r SpanIndex
 	return strings.HasPrefix(f.Name, ReserveFilePrefix) && format.UnwrapJSON(f.Label, &r) == nil && c.Remembers(r.Sealer, r.Start.Add(window))
 }
 
-// followSpanIndexes keeps the list of reserves current, until ctx ends.
+// followSpanIndexes keeps the list of span indexes current, until ctx ends.
 func (s *Spool) followSpanIndexes(ctx context.Context) {
 	byKey := map[string]SpanIndex{}
 	s.kv.Watch(ctx, spanIndexPrefix, func(all bool, changed []coord.Entry) {
@@ -145,7 +145,7 @@ func (s *Spool) followSpanIndexes(ctx context.Context) {
 	})
 }
 
-// BytesOf returns the size of one copy of some reserves.
+// BytesOf returns the size of one copy of some span indexes.
 func BytesOf(reserves []SpanIndex) (bytes int64) {
 	for _, r := range reserves {
 		bytes += r.Bytes
@@ -153,15 +153,15 @@ func BytesOf(reserves []SpanIndex) (bytes int64) {
 	return bytes
 }
 
-// SpanIndexBytes returns the size of one copy of all reserves, as Run last saw them.
+// SpanIndexBytes returns the size of one copy of all span indexes, as Run last saw them.
 func (s *Spool) SpanIndexBytes() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return BytesOf(s.reserves)
 }
 
-// FirmBytes returns how much of that the region never gives up for room, and the newest reserve's part in it.
-// That is what thinning leaves of the reserves from stitch.Near before the first window that the center lacks, so no other region bears on it.
+// FirmBytes returns how much of that the region never gives up for room, and the newest span index's part in it.
+// That is what thinning leaves of the span indexes from stitch.Near before the first window that the center lacks, so no other region bears on it.
 func (s *Spool) FirmBytes() (all, newest int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -180,7 +180,7 @@ func (s *Spool) FirmBytes() (all, newest int64) {
 	return all, newest
 }
 
-// Near reports whether a reserve is within stitch.Near of the windows from a time on.
+// Near reports whether a span index is within stitch.Near of the windows from a time on.
 func (s *Spool) Near(r SpanIndex, from time.Time) bool {
 	return !r.Start.Before(from.Add(-stitch.Near - s.window))
 }
@@ -201,13 +201,13 @@ func keyBytes(file []byte) (int64, error) {
 	return int64(m.Summary().Bytes["links"]), nil
 }
 
-// ReadSpanIndex returns a reserve's file.
+// ReadSpanIndex returns a span index's file.
 func (s *Spool) ReadSpanIndex(ctx context.Context, r SpanIndex) ([]byte, error) {
 	b, err := s.files.Get(ctx, r.File)
 	return b, s.unlessReplaced(ctx, r, err)
 }
 
-// OpenSpanIndex opens a reserve, which reads under ctx.
+// OpenSpanIndex opens a span index, which reads under ctx.
 func (s *Spool) OpenSpanIndex(ctx context.Context, r SpanIndex) (*model.SpanIndex, error) {
 	return model.OpenSpanIndex(r.Bytes, func(offset, n int64) ([]byte, error) {
 		b, err := s.files.ReadAt(ctx, r.File, offset, n)
@@ -215,7 +215,7 @@ func (s *Spool) OpenSpanIndex(ctx context.Context, r SpanIndex) (*model.SpanInde
 	})
 }
 
-// unlessReplaced returns the error of reading a reserve's file, or ErrChanged if that is no longer its file.
+// unlessReplaced returns the error of reading a span index's file, or ErrChanged if that is no longer its file.
 func (s *Spool) unlessReplaced(ctx context.Context, r SpanIndex, failure error) error {
 	if failure == nil {
 		return nil
@@ -227,12 +227,12 @@ func (s *Spool) unlessReplaced(ctx context.Context, r SpanIndex, failure error) 
 	return failure
 }
 
-// Thinned records that a reserve has taken a step. file replaces its own, unless it is nil.
+// Thinned records that a span index has taken a step. file replaces its own, unless it is nil.
 func (s *Spool) Thinned(ctx context.Context, r SpanIndex, step stitch.Thinning, file []byte) (err error) {
 	r.Thinning = step
 	ops := []coord.Op{coord.Put(r.key(), format.WrapJSON(r))}
 	if file != nil {
-		if ops, err = s.stageKeys(ctx, r, model.ReserveFile{Head: file}); err != nil {
+		if ops, err = s.stageKeys(ctx, r, file, nil); err != nil {
 			return err
 		}
 		ops = append(ops, store.DeleteOp(r.File))
@@ -240,7 +240,7 @@ func (s *Spool) Thinned(ctx context.Context, r SpanIndex, step stitch.Thinning, 
 	return s.changeReserves(ctx, []SpanIndex{r}, ops)
 }
 
-// changeReserves commits some operations, or returns ErrChanged if any of the reserves has changed since it was listed.
+// changeReserves commits some operations, or returns ErrChanged if any of the span indexes has changed since it was listed.
 func (s *Spool) changeReserves(ctx context.Context, reserves []SpanIndex, ops []coord.Op) error {
 	var conds []coord.Cond
 	for _, r := range reserves {
@@ -252,12 +252,12 @@ func (s *Spool) changeReserves(ctx context.Context, reserves []SpanIndex, ops []
 	return nil
 }
 
-// Drop deletes one reserve.
+// Drop deletes one span index.
 func (s *Spool) Drop(ctx context.Context, r SpanIndex) error {
 	return s.changeReserves(ctx, []SpanIndex{r}, r.deletion())
 }
 
-// Release deletes the reserves of the windows that start before a time.
+// Release deletes the span indexes of the windows that start before a time.
 func (s *Spool) Release(ctx context.Context, to time.Time) error {
 	for {
 		due, err := s.SpanIndexes(ctx)

@@ -1,5 +1,11 @@
 package stitch
 
+import (
+	"encoding/binary"
+
+	"tracefold/internal/base/codec"
+)
+
 // Thinning says which keys a span index does without. A region gives those up before it would refuse data for lack of room.
 type Thinning uint8
 
@@ -43,4 +49,31 @@ func (k *Keys) Thin(step Thinning, wanted func(i int) bool) (lacking bool) {
 		k.Places = places[:0]
 	}
 	return lacking
+}
+
+// ThinnestBytes is about what a piece takes in a span index after all thinning.
+func (p Packed) ThinnestBytes() (bytes int) {
+	const ofPiece, ofSpan = PrefixBytes + 6, 9
+	r := codec.NewReader(p[min(PrefixBytes, len(p)):])
+	n := r.Uvarint()
+	spans := int(min(n>>pieceFlags, uint64(len(p))))
+	r.Take(4 + 2*int(n&flatFlag))
+	for i := 0; n&placesFlag != 0 && i < spans; i++ {
+		r.Uvarint()
+	}
+	words, stamps, end := r.Take(8*spans), r.Peek(), 0
+	for ; len(words) >= 8; words = words[8:] {
+		form := words[0] % stampForms
+		if end += int(stampBytes[form]); form < signedStamp || end > len(stamps) {
+			continue
+		}
+		stays := stamps[end-1]&(shortStays>>24) != 0
+		if form == wholeStamp {
+			stays = Stamp(binary.LittleEndian.Uint64(stamps[end-8:]))&wholeStays != 0
+		}
+		if stays {
+			bytes += ofSpan + int(stampBytes[form])
+		}
+	}
+	return bytes + ofPiece*min(bytes, 1)
 }
