@@ -1,6 +1,6 @@
 # Where a model's bytes are, and 3 MB fewer
 
-The work and the figures here are those of b28d206d.
+The figures here were measured on b28d206d.
 
 ## The problem
 
@@ -40,7 +40,7 @@ The first change owes something to the workload, whose thread follows from the t
 
 | Tried | Saved | Why not |
 |---|---|---|
-| No bands at the p1, p50 and p90 of a slight shared cause in a busy service | 0.10 MB; 0.12 | We had expected five times that. It is not worth a weaker Attributes page |
+| No bands at the p1, p50 and p90 of a slight shared cause in a busy service (`journal/model-bytes.slight-causes.patch` of b28d206d) | 0.10 MB; 0.12 | We had expected five times that. It is not worth a weaker Attributes page |
 | Chunks of 320 KiB, not 160 | 0.12 MB; 0.15 | Reading one group of a lean model would take twice as long |
 
 ## What is left

@@ -10,6 +10,7 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -39,7 +40,8 @@ func (c *cutter) sources(t *testing.T) (sources []regen.Source) {
 			t.Fatal(err)
 		}
 	}
-	var reserves, asks [][]byte
+	var reserves [][]byte
+	var asks []stitch.Ask
 	for region, models := range c.parts {
 		f := model.NewFitter(cfg)
 		for _, traces := range models {

@@ -54,7 +54,7 @@ func TestALargeTraceGivesUpItsTimesBeforeItsShape(t *testing.T) {
 	}
 	for _, w := range source.Model.Summary().Windows {
 		for _, c := range w.Coarsened {
-			if !c.OnlyTraits() {
+			if !c.OnlyShared() {
 				t.Errorf("it gave up %q", c.GaveUp)
 			}
 		}

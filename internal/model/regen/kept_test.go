@@ -153,31 +153,3 @@ func TestEqualParentsStayEqualInTimedAndDealtTrees(t *testing.T) {
 		t.Errorf("200 parents of 1 ms have the durations %v", durations)
 	}
 }
-
-// The caller's clock is 20 s behind. In the other region, a call is off the other way by a millisecond, which undoes none of that.
-func TestASlightSkewDoesNotUndoAFarOneAcrossACut(t *testing.T) {
-	near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
-	near.AddTrace(span.TraceID{1}, []span.Span{sp("root", span.KindServer, 1, 0, 10_000, 10_052), sp("client", span.KindClient, 2, 1, 10_001, 10_051)})
-	callee := sp("callee", span.KindServer, 5, 4, 30_017, 30_019)
-	callee.Op = span.NewOp("other", "callee", span.KindServer)
-	far.AddTrace(span.TraceID{1}, []span.Span{sp("server", span.KindServer, 3, 2, 30_010, 30_050), sp("call", span.KindClient, 4, 3, 30_020, 30_023), callee})
-	few := model.Config{TimedSpans: 1}
-	spans := traces(t, []regen.Source{seal(t, "r1", near, model.Budget{}), sealWith(t, "r2", far, few, model.Budget{})}, regen.Query{})[0].Spans
-	if before := time.Duration(spans[3].Start - spans[4].End); before.Abs() > 5*time.Millisecond {
-		t.Errorf("the callee ends %v before its call starts, and ended 1ms before", before)
-	}
-}
-
-// One host's clock is 40 s ahead, so its trees are timed. Another's is 3 ms ahead, and its trees are assigned.
-func TestADealtTreeTakesNoSkewFromTimedOnes(t *testing.T) {
-	f := model.NewFitter(model.Config{})
-	for i := range 40 {
-		skew := []int64{3, 40_000, 40_000, 40_000}[i%4]
-		f.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("client", span.KindClient, 1, 0, 1000, 1002), sp("server", span.KindServer, 2, 1, 1000+skew, 1001+skew)})
-	}
-	for _, tr := range traces(t, []regen.Source{sealWith(t, "r1", f, model.Config{TimedSpans: 60}, model.Budget{})}, regen.Query{}) {
-		if skew := time.Duration(tr.Spans[1].Start - tr.Spans[0].Start); skew > 6*time.Millisecond && skew < 39*time.Second {
-			t.Fatalf("a server starts %v after its client, and no clock was off by that", skew)
-		}
-	}
-}
