@@ -52,7 +52,7 @@ func (a *answerer) passOn(lane *Lane, room func() int64) {
 			return false, nil
 		}
 		if i := slices.IndexFunc(kept, short(stitch.Thinnest)); i >= 0 && kept[i].Start.Before(*needed) {
-			return true, a.thin(ctx, kept[i], stitch.Thinnest)
+			return true, a.thin(ctx, kept[i], stitch.Thinnest, kept)
 		}
 		oldest := kept[0]
 		// The center keeps a span index with its model, so that goes first.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/link/spool"
@@ -21,7 +22,7 @@ func (a *answerer) giveWay(limit func() int64) {
 		for _, some := range [][]spool.SpanIndex{kept[:recent], kept[recent:]} { // regions that are in touch still ask for the recent ones
 			for step := stitch.NoSpares; step <= stitch.Thinnest; step++ {
 				if i := slices.IndexFunc(some, short(step)); i >= 0 {
-					return true, a.thin(a.term, some[i], step)
+					return true, a.thin(a.term, some[i], step, kept)
 				}
 			}
 		}
@@ -38,16 +39,41 @@ func short(step stitch.Thinning) func(spool.SpanIndex) bool {
 	return func(r spool.SpanIndex) bool { return r.Thinning < step }
 }
 
-func (a *answerer) thin(ctx context.Context, r spool.SpanIndex, step stitch.Thinning) error {
+// thin has one of the kept span indexes take a step.
+func (a *answerer) thin(ctx context.Context, r spool.SpanIndex, step stitch.Thinning, kept []spool.SpanIndex) error {
 	var file []byte
 	if r.Yielding > 0 {
-		reserve, err := a.spool.OpenSpanIndex(ctx, r)
+		asks, err := a.ownAsks(ctx, r.Start, kept)
+		if err != nil {
+			return err
+		}
+		spanIndex, err := a.spool.OpenSpanIndex(ctx, r)
 		if err == nil {
-			background.Do(func() { file, err = reserve.Thin(step) })
+			background.Do(func() { file, err = spanIndex.Thin(step, asks...) })
 		}
 		if err != nil && !Useless(err) {
 			return err
 		}
 	}
 	return a.spool.Thinned(ctx, r, step, file)
+}
+
+// ownAsks returns those of the region's own models in reach of a window. The center may not have had the chance to send them.
+func (a *answerer) ownAsks(ctx context.Context, window time.Time, kept []spool.SpanIndex) (asks []stitch.Ask, _ error) {
+	for _, r := range kept {
+		if r.Start.Sub(window).Abs() > stitch.Reach+a.spool.Window() {
+			continue
+		}
+		var ask stitch.Ask
+		spanIndex, err := a.spool.OpenSpanIndex(ctx, r)
+		if err == nil {
+			ask, err = spanIndex.OwnAsk()
+		}
+		if err == nil {
+			asks = append(asks, ask)
+		} else if !Useless(err) {
+			return nil, err
+		}
+	}
+	return asks, nil
 }

@@ -65,7 +65,7 @@ func AssembleHeads(cfg Config, reports [][]byte) (Heads, error) {
 	if err := a.read(reports); err != nil {
 		return Heads{}, fmt.Errorf("assemble a model: %w", err)
 	}
-	heads := Heads{Model: a.encode(), SpanIndex: a.spanIndex.head(), Samples: a.samples}
+	heads := Heads{Model: a.encode(), SpanIndex: a.spanIndex.head(askOf(&a.links)), Samples: a.samples}
 	for _, spans := range a.spans {
 		heads.Spans += spans
 	}

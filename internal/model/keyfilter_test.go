@@ -14,7 +14,7 @@ func TestAKeyThatAFileLacksSeldomCostsARead(t *testing.T) {
 	for i := range anchors {
 		anchors[i] = stitch.End{Key: key(i), Piece: uint32(i)}
 	}
-	file, reads := model.EncodeAnswered(anchors), 0
+	file, reads := model.EncodeAnswered(anchors, nil), 0
 	answered, err := model.OpenAnswered(int64(len(file)), func(offset, n int64) ([]byte, error) { reads++; return file[offset : offset+n], nil })
 	if err != nil {
 		t.Fatal(err)

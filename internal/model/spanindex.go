@@ -80,10 +80,12 @@ func (w *spanIndexWriter) add(r *codec.Reader, slot int, first uint32) {
 	}
 }
 
-func (w *spanIndexWriter) head() Head {
+// head has the ask of the span index's own model.
+func (w *spanIndexWriter) head(ask stitch.Ask) Head {
 	if w.index != nil || w.lacking {
-		index := append(append(binary.AppendUvarint(nil, w.firm), bit(w.lacking)), w.index...)
-		w.Bytes = append(header(spanIndexFormat, index), index...)
+		var packed []byte
+		index := append(put(append(binary.AppendUvarint(nil, w.firm), bit(w.lacking)), &packed, ask.Pack()), w.index...)
+		w.Bytes = slices.Concat(header(spanIndexFormat, index), index, packed)
 	}
 	return w.Head
 }
@@ -91,6 +93,7 @@ func (w *spanIndexWriter) head() Head {
 // SpanIndex is an open span index. It holds only the places of its pages.
 type SpanIndex struct {
 	file
+	ownAsk  blob
 	columns []blob
 	pages   []keyPage
 	entries int   // in all columns
@@ -117,7 +120,8 @@ func OpenSpanIndex(size int64, read func(offset, n int64) ([]byte, error)) (*Spa
 		r.readOldIndex(in)
 		return r, in.Err()
 	}
-	r.firm, r.lacking = min(at+int64(min(in.Uvarint(), uint64(size))), size), in.Byte() != 0
+	r.firm, r.lacking, r.ownAsk = int64(min(in.Uvarint(), uint64(size))), in.Byte() != 0, in.blob()
+	r.firm = min(at+r.ownAsk.size+r.firm, size)
 	for in.Len() > 0 && in.Err() == nil {
 		piece, column := uint32(in.Uvarint()), in.blob()
 		r.columns = append(r.columns, column)
@@ -310,11 +314,20 @@ func (m *Model) Ask() (stitch.Ask, error) {
 	if err != nil {
 		return stitch.Ask{}, err
 	}
-	seekers := slices.DeleteFunc(links.Anchors, func(a stitch.End) bool { return !a.Seeks() })
-	for _, u := range links.Unplaced {
-		seekers = append(seekers, stitch.End{Key: u.Key, Check: u.Check})
+	return askOf(links), nil
+}
+
+func askOf(links *stitch.Links) stitch.Ask {
+	ends := slices.Clone(links.Fragments)
+	for _, a := range links.Anchors {
+		if a.Seeks() {
+			ends = append(ends, a)
+		}
 	}
-	return stitch.AskFor(append(links.Fragments, seekers...), true), nil
+	for _, u := range links.Unplaced {
+		ends = append(ends, stitch.End{Key: u.Key, Check: u.Check})
+	}
+	return stitch.AskFor(ends, true)
 }
 
 // Exchange does in one process what a region and the center do with a span index's file and some

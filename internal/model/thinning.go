@@ -10,6 +10,13 @@ import (
 // Lacking reports whether thinning has taken keys out of the span index.
 func (r *SpanIndex) Lacking() bool { return r.lacking }
 
+// OwnAsk returns the Ask of the span index's model. A region that cannot reach the center learns from it which keys its own fragments want.
+// It is empty in a file that an earlier release wrote, whose model needs no key that thinning takes.
+func (r *SpanIndex) OwnAsk() (stitch.Ask, error) {
+	b, err := r.load(r.ownAsk)
+	return stitch.UnpackAsk(b), err
+}
+
 // Thin returns the span index's file without the keys that go at a step or before it, or nil if it has none of those.
 // It keeps those that some asks mean. A file that an earlier release wrote is left as it is.
 func (r *SpanIndex) Thin(step stitch.Thinning, asks ...stitch.Ask) ([]byte, error) {
@@ -21,6 +28,10 @@ func (r *SpanIndex) Thin(step stitch.Thinning, asks ...stitch.Ask) ([]byte, erro
 		return nil, err
 	}
 	column, err := r.column()
+	if err != nil {
+		return nil, err
+	}
+	own, err := r.OwnAsk()
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +54,7 @@ func (r *SpanIndex) Thin(step stitch.Thinning, asks ...stitch.Ask) ([]byte, erro
 	}
 	var body Body
 	file.add(codec.NewReader(part.finish(nil, &body)), 0, 0)
-	return file.head().join([]Body{body}), nil
+	return file.head(own).join([]Body{body}), nil
 }
 
 // ThinnestBytes estimates what is left of a span index of some size after all thinning, given the start of its file.

@@ -229,7 +229,9 @@ func (s *Spool) unlessReplaced(ctx context.Context, r SpanIndex, failure error) 
 
 // Thinned records that a span index has taken a step. file replaces its own, unless it is nil.
 func (s *Spool) Thinned(ctx context.Context, r SpanIndex, step stitch.Thinning, file []byte) (err error) {
-	r.Thinning = step
+	if r.Thinning = step; step == stitch.Thinnest && file == nil { // as for a file that an earlier release wrote
+		r.Yielding = 0
+	}
 	ops := []coord.Op{coord.Put(r.key(), format.WrapJSON(r))}
 	if file != nil {
 		if ops, err = s.stageKeys(ctx, r, file, nil); err != nil {

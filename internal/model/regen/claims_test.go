@@ -51,7 +51,7 @@ func TestLateChildrenOfPiecesThatLookAlikeKeepTheirOwnParents(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			var sources []regen.Source
-			f := model.NewFitter(model.Config{})
+			f := model.NewFitter(model.Config{CrossRegion: true})
 			for late := range 3 {
 				spans := make([][]span.Span, c.traces)
 				for i := range requests {

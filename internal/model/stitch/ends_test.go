@@ -52,6 +52,7 @@ func TestEveryFieldOfAnEndComesBack(t *testing.T) {
 		twin, fallback, answer := end(ids[1]), end(ids[2]), end(ids[3])
 		twin.Node, fallback.Piece, fallback.Key, fallback.Check = Twin, twin.Piece, fallback.Key.Fallback(), trace.Check(ids[2])|Fallbacks
 		answer.Node, answer.Top, answer.Unshared = rng.Uint32N(1<<16), TopEnd(1+rng.IntN(1<<16-1)), rng.IntN(2) == 0
+		twin.Stamp, answer.Stamp = twin.Stamp.Detailed(at, rng.Uint64N(3)), answer.Stamp.Lasting(uint16(rng.IntN(5000))).Detailed(at, rng.Uint64())
 		l.Fragments, l.Anchors = append(l.Fragments, end(ids[0]), twin, end(ids[2])), append(l.Anchors, fallback, answer)
 	}
 	got, err := Decode(l.Encode(nil), false, nil)
@@ -70,6 +71,9 @@ func TestReorderedKeysAreThoseThatWerePackedInThatOrder(t *testing.T) {
 		var places []uint32
 		for i, place := range rng.Perm(n) {
 			sent.Spans[i] = trace.SpanKey(rng.Uint64(), AnchorStamp(span.Kind(rng.IntN(6)), 1e18-rng.Int64N(1<<(20+rng.IntN(20)))), i%2 == 0)
+			if sent.Spans[i].Stays = rng.IntN(4) == 0; i%3 == 0 {
+				sent.Spans[i].stamp = sent.Spans[i].stamp.Lasting(uint16(i%2)).Detailed(1e18, uint64(i))
+			}
 			want.Spans[place], places = sent.Spans[i], append(places, uint32(place))
 		}
 		withTop, packed := n%3 > 0, sent.AppendWhole(nil)
