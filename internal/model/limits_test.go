@@ -370,7 +370,7 @@ func addPiece(f *model.Fitter, spans []span.Span) {
 // The plan for a smaller budget may fold one service less than the plan before it did.
 func TestAMergerFollowsAPlanThatFoldsLessThanItsLast(t *testing.T) {
 	parts, sent := shards(model.Config{}, small(workload.Messy), 2)
-	mergers, offers, bodies := make([]*model.Merger, model.Ranges), make([][]byte, model.Ranges), make([][]byte, model.Ranges)
+	mergers, offers, bodies := make([]*model.Merger, model.Ranges), make([][]byte, model.Ranges), make([]model.Body, model.Ranges)
 	for r := range mergers {
 		mergers[r] = model.NewMerger(model.Config{})
 		for _, p := range parts {

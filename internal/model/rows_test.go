@@ -177,7 +177,7 @@ func TestAWideDimensionFoldsFirstAndAlone(t *testing.T) {
 		}
 		flags := flagged(m)
 		if test.hard > 0 && timedTrees(t, m) < timedTrees(t, roomy) { // even with the dimension folded, the link has no room for its caller's times
-			if !slices.Equal(flags["front"], []string{model.GaveUpTraits}) {
+			if !slices.Equal(flags["front"], []string{model.GaveUpShared}) {
 				t.Errorf("by %s, the caller lost its times, and the flags are %v", name, flags)
 			}
 			delete(flags, "front")
