@@ -52,9 +52,6 @@ func fitTimed(t *testing.T, minutes int, spans ...timed) (windows [3][]spool.Win
 			}
 			for id, own := range traces {
 				if len(own) > 0 {
-					if lost {
-						f.Doubt(span.TraceID{1, byte(id)})
-					}
 					f.AddTrace(span.TraceID{1, byte(id)}, own)
 				}
 			}

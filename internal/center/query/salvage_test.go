@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
+	"tracefold/internal/model/stitch"
 )
 
 // answerRounds does what r0's shipper does, until the center asks no more. It empties the reserves that are released.
@@ -27,9 +28,9 @@ func answerRounds(t *testing.T, c *querytest.Center, windows []spool.Window) {
 		must(err)
 		reply := &link.Reply{From: round.From, To: round.To}
 		for i, w := range windows {
-			var asks [][]byte
+			var asks []stitch.Ask
 			for region, start := range round.Asked(w.Start, time.Minute) {
-				ask, err := c.Ledger.Ask(t.Context(), region, start)
+				ask, err := c.Ledger.Ask(t.Context(), region, start, true)
 				must(err)
 				asks = append(asks, ask)
 			}

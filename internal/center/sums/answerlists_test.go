@@ -53,7 +53,7 @@ func TestAnswersKeepTheirDurationsHoweverTheyAreStored(t *testing.T) {
 	must(json.NewDecoder(text).Decode(&stored))
 	open := func(b []byte, err error) *Ends {
 		must(err)
-		l, _, err := OpenAnswers(int64(len(b)), InMemory(b))
+		l, err := OpenAnswers(int64(len(b)), InMemory(b))
 		must(err)
 		return l
 	}
@@ -61,14 +61,14 @@ func TestAnswersKeepTheirDurationsHoweverTheyAreStored(t *testing.T) {
 	must(err)
 	answered, err := model.ReadAnswered(stored.Anchors)
 	must(err)
-	anchors, err := answered.All()
+	anchors, _, err := answered.Numbered()
 	must(err)
 	old := Answers{open(stored.Answers, nil)}
 	callers, err := m.Callers(anchors)
 	must(err)
 	renewed, err := old[0].Renew(callers, stored.Pools)
 	must(err)
-	if before, after := openCalls(t, old...), openCalls(t, renewed); len(before) < 5 || !slices.Equal(before, after) || renewed.size(assignedSection) == 0 {
+	if before, after := openCalls(t, old...), openCalls(t, renewed); len(before) < 5 || !slices.Equal(before, after) || renewed.size(usedSection) == 0 {
 		t.Errorf("the old list has\n%v, and the new one\n%v", before, after)
 	}
 

@@ -85,7 +85,7 @@ func BenchmarkMinute(b *testing.B) {
 			return err
 		}
 		callers, err := m.Callers(anchors)
-		answers, encodeErr := sums.EncodeAnswers(callers, open[int64(len(open))-made.Pools:], nil)
+		answers, encodeErr := sums.Answers{}.With(callers, 1, 0, open[int64(len(open))-made.Pools:])
 		b.ReportMetric(float64(len(answers)+len(model.EncodeAnswered(anchors, nil)))/1e6, "MB")
 		b.ReportMetric(float64(made.Pools)/1e6, "MB-of-decks")
 		b.ReportMetric(float64(len(anchors)), "anchors")

@@ -62,8 +62,9 @@ func TestVersion3RollsUpAsRowsWithUnknownDimensionsBesideNewOnes(t *testing.T) {
 func TestCutCallsOfVersion1AreJoined(t *testing.T) {
 	var parties []*Party
 	for _, f := range oldFiles(t) {
-		parties = append(parties, &Party{Keep: func(time.Time) bool { return true }, Read: func() (Boundaries, error) {
-			return ReadEnds(f.Data[int64(len(f.Data))-f.Callees-f.Callers:], int(f.Callees), start)
+		parties = append(parties, &Party{Keep: func(time.Time) bool { return true }, Open: func() (Boundaries, error) {
+			lists := f.Data[int64(len(f.Data))-f.Callees-f.Callers:]
+			return cutsOf(lists[:f.Callees], lists[f.Callees:])
 		}})
 	}
 	joins, err := Join(parties)

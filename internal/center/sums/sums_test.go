@@ -72,18 +72,18 @@ func FuzzEnds(f *testing.F) {
 	a, b := span.NewRow(span.NewOp("a", "call", span.KindClient), nil), span.NewRow(span.NewOp("b", "get", span.KindServer), nil)
 	caller, top := model.Boundary{Key: 7, End: model.End{Row: a, Window: start}}, model.Facts{Role: model.Top}
 	callee := model.End{Row: b, Window: start}
-	callees, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Boundary{{Key: 7, End: callee, Facts: top, Group: 1 << 32}, {Claim: &stitch.Claim{}, End: callee, Facts: top}}, nil))
-	callers, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Boundary{caller}, nil))
+	callees := newGraph().encodeEnds([]model.Boundary{{Key: 7, End: callee, Facts: top, Group: 1 << 32}, {Claim: &stitch.Claim{}, End: callee, Facts: top}}, nil)
 	for age := range endsFormat.Version {
-		f.Add(callees, callers, age)
+		f.Add(callees, newGraph().encodeEnds([]model.Boundary{caller}, nil), age)
 	}
-	f.Fuzz(func(t *testing.T, calleeBody, callerBody []byte, age byte) {
-		version := endsFormat
-		version.Version -= age % version.Version
-		first := version.Wrap(nil, calleeBody)
+	f.Fuzz(func(t *testing.T, callees, callers []byte, age byte) {
+		if old := endsFormat; age%old.Version > 0 {
+			old.Version -= age % old.Version
+			callees, callers = old.Wrap(nil, callees), old.Wrap(nil, callers)
+		}
 		joins, err := Join([]*Party{{
 			Keep:    start.Equal,
-			Read:    func() (Boundaries, error) { return ReadEnds(version.Wrap(first, callerBody), len(first), start) },
+			Open:    func() (Boundaries, error) { return cutsOf(callees, callers) },
 			Claimed: func(cs *Claims) error { return cs.Found(slices.Repeat([]model.Boundary{caller}, len(cs.List)), nil) },
 		}})
 		if err != nil {

@@ -1,0 +1,32 @@
+package query_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"tracefold/internal/center/query"
+	"tracefold/internal/span"
+)
+
+// Only a join can tell that a late server span is nested in an earlier one, and that needs the region's span index.
+func TestRequestsAreMarkedIfTheKeysThatWouldNestThemAreGone(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		windows := fitTimed(t, 3, timed{0, 0, 1, ending(0, 1, 0, "front", span.KindServer)}, timed{0, 1, 1, ending(0, 2, 1, "front", span.KindServer)},
+			timed{0, 1, 2, ending(1, 1, 0, "front", span.KindServer)})
+		if gone {
+			windows[0][0].SpanIndex = []byte("damaged")
+		}
+		synctest.Test(t, func(t *testing.T) {
+			c := newAsking(t).play(windows, 0, 3)
+			for minute := range 2 {
+				got, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{From: at(minute), To: at(minute + 1), Kind: query.Served}})
+				if err != nil {
+					t.Fatal(err)
+				}
+				if n, marked := got.Series[0].Points[0].Count, len(got.Incomplete) > 0; marked != (gone && minute == 0) || n != 1 && !marked {
+					t.Errorf("with the keys gone (%v), minute %d has %d requests, and the marks %v", gone, minute, n, got.Incomplete)
+				}
+			}
+		})
+	}
+}
