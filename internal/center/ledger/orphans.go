@@ -91,6 +91,23 @@ func (r *Region) Misnested(from, to time.Time) (windows []time.Time) {
 	return windows
 }
 
+// Unnested returns the windows in a range that may count a request twice. They have a request that may be nested in a
+// span which could not be looked up, because its span index or its model was gone.
+func (r *Region) Unnested(from, to time.Time) (windows []time.Time) {
+	if len(r.asked.Missed) == 0 {
+		return nil
+	}
+	for window, o := range r.orphans(from, to) {
+		covers := func(m Range) bool {
+			return m.Region == r.Name && !window.Before(m.Start) && window.Before(m.End) && (o.Trailing > 0 || !onlyTrailing(m))
+		}
+		if o.Exposed > 0 && slices.ContainsFunc(r.asked.Missed, covers) {
+			windows = append(windows, window)
+		}
+	}
+	return windows
+}
+
 // orphaned returns the runs of r's windows in an aligned range with fragments that may lack a parent from one of some regions.
 func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range) {
 	var all, trailing []time.Time

@@ -125,6 +125,7 @@ const (
 	TornForNow     Code = "trace-keys-pending"
 	Torn           Code = "trace-keys-gone"
 	NestingHidden  Code = "nesting-hidden"
+	NestingUnknown Code = "nesting-unknown"
 	NestedLater    Code = "nested-later"
 	FoldedAway     Code = "folded"
 	Unjudged       Code = "filter-unknown"

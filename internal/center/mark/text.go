@@ -74,6 +74,7 @@ var sentences = map[Code]string{
 	TornForNow:     inPieces + "have not come yet",
 	Torn:           inPieces + "are gone",
 	NestingHidden:  "a nested span may be counted as a request" + fittedApart,
+	NestingUnknown: "a nested span may be counted as a request, as the keys or the model of its parent were gone",
 	NestedLater:    "some of these spans are nested in a span of another model, and the timeline counts each of those as a request",
 	FoldedAway:     "some of these spans may be counted under a folded name",
 	Unjudged:       "the filter cannot be applied to spans whose dimensions were folded, or did not yet include its key",

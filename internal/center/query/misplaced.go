@@ -11,15 +11,18 @@ import (
 
 // Where a client and a server with one id were fitted apart, a span may be under the wrong one. The ledger marks the edges. These mark the rest.
 
-// misnested returns a series that Lacks exact counts of requests for each region where that may hide a span's nesting.
+// misnested returns a series that Lacks exact counts of requests for each region where that, or a parent that could not be looked up, may hide a span's nesting.
 func misnested(scopes []scope, q SumsQuery) []*Series {
-	steps, a := map[stepOf]bool{}, &adder{SumsQuery: q}
+	steps, unjoined, a := map[stepOf]bool{}, map[stepOf]bool{}, &adder{SumsQuery: q}
 	for _, sc := range scopes {
 		for _, w := range sc.Misnested(sc.from, sc.to) {
 			steps[stepOf{sc.Name, "", a.startOf(w)}] = true
 		}
+		for _, w := range sc.Unnested(sc.from, sc.to) {
+			unjoined[stepOf{sc.Name, "", a.startOf(w)}] = true
+		}
 	}
-	return a.lacking(steps, mark.NestingHidden.Reason())
+	return append(a.lacking(steps, mark.NestingHidden.Reason()), a.lacking(unjoined, mark.NestingUnknown.Reason())...)
 }
 
 // treeCoverage is the coverage of an answer that shows which span is under which.

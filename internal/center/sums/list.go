@@ -6,12 +6,11 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 )
 
 // A list of ends is a head, and then columns in order of key. A step of the joins looks for its keys in hundreds of lists, and
-// finds few in most. So it reads the first column, which is about a tenth of the list, and of the rest only the pages that it needs.
+// finds few in most. So it reads the first column, which is about a seventh of the list, and of the rest only the pages that it needs.
 
 var endsFormat = codec.Format{Name: "list of cut calls", Magic: "TFCE", Version: 5, Oldest: 1}
 
@@ -19,7 +18,7 @@ var endsFormat = codec.Format{Name: "list of cut calls", Magic: "TFCE", Version:
 const (
 	prefixSection = iota // the prefix of its key
 	groupSection         // its groupHash
-	restSection          // the rest of its key, its check, duration, group and stamp, where its side is, and the number of its answer
+	restSection          // its entry; see layout
 	sideSection
 	claimSection
 	usedSection   // see usedPools
@@ -30,25 +29,12 @@ const (
 const (
 	groupBytes  = 4
 	sampleBytes = 8 + 4 + stitch.PrefixBytes
-	restBytes   = 3 + 6 + 2 + 8 + 8 + 4 + 4
-	// The head has the length of each section, how many ends have keys, and how many of them are Loose.
-	headBytes = 4*(sections+2) + codec.Overhead
+	// The head has the length of each section, how many ends have keys, how many of their sides are Loose, and the layout.
+	headBytes = 4*(sections+2) + entryFields + codec.Overhead
 	pageBytes = 16 << 10
 	// manyEnds is the share of a list's ends from which it is read whole.
 	manyEnds = 1.0 / 256
 )
-
-// entry is an end on its way into a list.
-type entry struct {
-	key          stitch.Key
-	check        stitch.Check
-	stamp        stitch.Stamp // plus one, or 0 if it has none
-	group        uint64
-	side, number uint32
-	bucket       uint16
-}
-
-func groupHash(group uint64) uint32 { return uint32(stitch.Mix(group)) }
 
 // listWriter makes a list.
 type listWriter struct {
@@ -121,24 +107,28 @@ func (w *listWriter) finish() []byte {
 		}
 		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.side, b.side), cmp.Compare(a.bucket, b.bucket))
 	})
-	n := len(w.keyed) + len(w.claimed)
-	if n == 0 {
+	all := append(w.keyed, w.claimed...)
+	if len(all) == 0 {
 		return nil
 	}
-	prefixes, groups, rest := make([]byte, 0, n*stitch.PrefixBytes), make([]byte, 0, n*groupBytes), make([]byte, 0, n*restBytes)
-	for _, e := range append(w.keyed, w.claimed...) {
-		prefixes, groups = stitch.AppendPrefix(prefixes, e.key.Prefix()), binary.LittleEndian.AppendUint32(groups, groupHash(e.group))
-		rest = binary.LittleEndian.AppendUint64(append(rest, byte(e.key), byte(e.key>>8), byte(e.key>>16)), uint64(e.check)<<16|uint64(hist.Code(e.bucket)))
-		rest = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(rest, e.group), uint64(e.stamp))
-		rest = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(rest, e.side), e.number)
-	}
+	lay, n := layoutFor(all), int64(len(all))
 	var head []byte
-	parts := [][]byte{nil, prefixes, groups, rest, w.sides, w.claims, w.used, w.samples}
-	for _, part := range parts[1:] {
-		head = binary.LittleEndian.AppendUint32(head, uint32(len(part)))
+	size := int64(headBytes)
+	for _, bytes := range [sections]int64{n * stitch.PrefixBytes, n * groupBytes, n * lay.bytes(), int64(len(w.sides)), int64(len(w.claims)), int64(len(w.used)), int64(len(w.samples))} {
+		head, size = binary.LittleEndian.AppendUint32(head, uint32(bytes)), size+bytes
 	}
-	parts[0] = endsFormat.Wrap(nil, binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(head, uint32(len(w.keyed))), w.loose))
-	return slices.Concat(parts...)
+	head = append(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(head, uint32(len(w.keyed))), w.loose), lay[:]...)
+	b := endsFormat.Wrap(make([]byte, 0, size+8), head)
+	for i := range all {
+		b = stitch.AppendPrefix(b, all[i].key.Prefix())
+	}
+	for i := range all {
+		b = binary.LittleEndian.AppendUint32(b, groupHash(all[i].group))
+	}
+	for i := range all {
+		b = lay.append(b, &all[i])
+	}
+	return append(append(append(append(b, w.sides...), w.claims...), w.used...), w.samples...)
 }
 
 // ReadFunc reads part of a file, which has checksums of its own.
@@ -157,6 +147,7 @@ type Ends struct {
 	// convert, if it is set, makes the whole list again from the file of an earlier release. It then takes the place of read.
 	convert      func() ([]byte, error)
 	keyed, loose int
+	layout       layout
 	starts       [sections + 1]int64
 	loaded       [sections][]byte // those that were read whole
 	pages        map[int64][]byte // of the others
@@ -182,14 +173,15 @@ func openList(size int64, read ReadFunc) (*Ends, error) {
 	for s := range sections {
 		l.starts[s+1] = l.starts[s] + int64(in.Uint32())
 	}
-	if l.keyed, l.loose = int(in.Uint32()), int(in.Uint32()); l.starts[sections] != size || in.Err() != nil {
+	l.keyed, l.loose = int(in.Uint32()), int(in.Uint32())
+	if l.layout = readLayout(in); l.starts[sections] != size || in.Err() != nil {
 		return nil, codec.ErrCorrupt
 	}
 	claims, err := l.section(claimSection)
 	for in = codec.NewReader(claims); in.Len() > 0 && in.Err() == nil; {
 		l.Claims = append(l.Claims, stitch.ReadClaim(in))
 	}
-	if n := int64(l.keyed + len(l.Claims)); l.size(prefixSection) != n*stitch.PrefixBytes || l.size(groupSection) != n*groupBytes || l.size(restSection) != n*restBytes {
+	if n := int64(l.keyed + len(l.Claims)); l.size(prefixSection) != n*stitch.PrefixBytes || l.size(groupSection) != n*groupBytes || l.size(restSection) != n*l.layout.bytes() {
 		in.Fail("columns of different lengths")
 	}
 	return l, cmp.Or(err, in.Err())
@@ -256,21 +248,13 @@ func (l *Ends) at(s int, offset, n int64) (b []byte, err error) {
 	return b, nil
 }
 
-func (l *Ends) entry(i int) (e entry, err error) {
-	b, err := l.at(restSection, int64(i)*restBytes, restBytes)
+func (l *Ends) entry(i int) (entry, error) {
+	size := l.layout.bytes()
+	b, err := l.at(restSection, int64(i)*size, size)
 	if err != nil {
-		return e, err
+		return entry{}, err
 	}
-	checked := binary.LittleEndian.Uint64(b[3:])
-	if uint16(checked) >= hist.FineBuckets {
-		return e, codec.ErrCorrupt
-	}
-	return entry{
-		key:   stitch.Key(stitch.PrefixAt(l.loaded[prefixSection], i)<<(stitch.KeyBits-stitch.PrefixBits)) | stitch.Key(binary.LittleEndian.Uint32(b)%(1<<24)),
-		check: stitch.Check(checked >> 16), bucket: hist.FromCode(uint16(checked)),
-		group: binary.LittleEndian.Uint64(b[11:]), stamp: stitch.Stamp(binary.LittleEndian.Uint64(b[19:])),
-		side: binary.LittleEndian.Uint32(b[27:]), number: binary.LittleEndian.Uint32(b[31:]),
-	}, nil
+	return l.layout.read(b, stitch.PrefixAt(l.loaded[prefixSection], i))
 }
 
 func (l *Ends) side(place uint32) (*side, error) {
@@ -333,7 +317,7 @@ func (l *Ends) prefixesFrom(prefixes []uint64, answer uint32) ([]uint64, error) 
 		rest, err = l.section(restSection)
 	}
 	for i := 0; i < l.keyed && err == nil; i++ {
-		if answer == 0 || binary.LittleEndian.Uint32(rest[(i+1)*restBytes-4:]) >= answer {
+		if answer == 0 || l.layout.number(rest[int64(i)*l.layout.bytes():]) >= answer {
 			prefixes = append(prefixes, stitch.PrefixAt(column, i))
 		}
 	}
