@@ -106,7 +106,7 @@ func cpuSeconds() float64 {
 }
 
 // BenchmarkJoins reports what the last minute costs the center for each region. It needs -models, and takes -rate.
-// It leaves each minute's sums there, for BenchmarkReplayedSums, and its ends for BenchmarkStepAmongTwelveRegions in package sums.
+// Applying a model and taking its answers each include the steps of joins that follow.
 func BenchmarkJoins(b *testing.B) {
 	if *modelDir == "" {
 		b.Skip("give -models")
@@ -129,10 +129,10 @@ func BenchmarkJoins(b *testing.B) {
 	measure := func(what string, fn func()) {
 		cpu, read, n := cpuSeconds(), disk.read.Load(), float64(*joinRegions)
 		pprof.Do(b.Context(), pprof.Labels("stage", what), func(context.Context) { fn() })
+		check(c.Ledger.AwaitJoins(b.Context()))
 		b.ReportMetric((cpuSeconds()-cpu)/n, what+"-CPU-s")
 		b.ReportMetric(float64(disk.read.Load()-read)/1e6/n, what+"-MB-read")
 	}
-	c.Ledger.HoldTurns()
 	for minute := range *joinMinutes {
 		replies := make([]*link.Reply, *joinRegions)
 		measure("apply", func() {
@@ -156,29 +156,13 @@ func BenchmarkJoins(b *testing.B) {
 				check(c.Ledger.Reply(b.Context(), fmt.Sprint("r", region), reply))
 			}
 		})
-		measure("steps", func() { check(c.Ledger.JoinAll(b.Context())) })
 	}
-	measure("details", func() {
-		for _, r := range c.Ledger.Cached().Regions {
-			check(c.Ledger.ReadDetails(b.Context(), r.Records[0]))
-		}
-	})
 	rec := c.Ledger.Cached().Region("r0").Records[0]
 	for name, bytes := range map[string]int64{
-		"model": rec.LinkBytes, "guide": rec.Model.Bytes - rec.LinkBytes, "sums": rec.Sums.Bytes + rec.Joins.Sums.Bytes,
-		"ends": rec.Ends.Bytes + rec.Answers.Bytes, "anchors": rec.Anchors.Bytes,
+		"model": rec.LinkBytes, "guide": rec.Model.Bytes - rec.LinkBytes, "sums": rec.Sums.Bytes - rec.Sums.Callees - rec.Sums.Callers,
+		"ends": rec.Sums.Callees + rec.Sums.Callers + rec.Answers.Bytes, "anchors": rec.Anchors.Bytes,
 	} {
 		b.ReportMetric(float64(bytes)/1e6, name+"-MB")
-	}
-	for minute := range *joinMinutes {
-		for region, r := range c.Ledger.Cached().Regions {
-			m, err := c.Ledger.MinuteOf(b.Context(), r.Records[minute])
-			check(err)
-			check(writeJSON(joinsFile(region, minute, "sums"), m))
-			lists, err := c.Ledger.ListsOf(b.Context(), r.Records[minute])
-			check(err)
-			check(writeJSON(joinsFile(region, minute, "ends"), lists))
-		}
 	}
 	pprof.Do(b.Context(), pprof.Labels("stage", "traces"), func(context.Context) { timeSearches(b, c) })
 }

@@ -3,7 +3,6 @@ package sums
 import (
 	"time"
 
-	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
