@@ -109,7 +109,7 @@ func (p *path) run(requests [][]byte) {
 	for i := range requests {
 		request = append(request[:0], requests[i]...) // in the cache, as after decompression
 		t0 := int64(testenv.ThreadTime())
-		batch := must(p.parser.traces(request, screenLater, func(int) error { return nil }))
+		batch := must(p.parser.traces(request, screenLater, &budget{charge: anyMemory}))
 		t1, start := int64(testenv.ThreadTime()), len(segment)
 		segment = p.encoder.Append(segment, batch, i == 0)
 		p.parse, p.encode = p.parse+t1-t0, p.encode+int64(testenv.ThreadTime())-t1

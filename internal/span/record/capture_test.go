@@ -16,7 +16,7 @@ func TestBlankingLeavesTheCapturesAlone(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			w := NewParser(nil).walk(marshal(td), screenEach, false)
+			w := NewParser(nil).walk(marshal(td), screenEach, false, &budget{charge: anyMemory})
 			for _, e := range w.edits {
 				changed[string(w.buf[max(e.from, 30)-30:e.to])] = true
 			}

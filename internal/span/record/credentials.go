@@ -249,15 +249,15 @@ func (w *walk) screenString(from, to int, kind redact.Kind, list *siblings) {
 }
 
 // rewrite walks a copy of the request that has its edits made. The copy's memory is charged first.
-func (w *walk) rewrite(charge func(int) error) walk {
+func (w *walk) rewrite() walk {
 	size := len(w.buf) + w.growth
 	size += size / 16 // for lengths that take another byte
-	if err := charge(size + sizeOf(w.edits)); err != nil {
+	if err := w.budget.charge(size + sizeOf(w.edits)); err != nil {
 		return walk{Batch: &Batch{err: err}}
 	}
 	slices.SortFunc(w.edits, func(a, b edit) int { return cmp.Compare(a.from, b.from) })
 	w.edits = slices.Compact(w.edits) // a text may have been screened twice
-	again := w.walk(w.appendEdited(make([]byte, 0, size), msgRequest, 0, len(w.buf)), screenNone, false)
+	again := w.walk(w.appendEdited(make([]byte, 0, size), msgRequest, 0, len(w.buf)), screenNone, false, w.budget)
 	again.rewritten = true
 	return again
 }

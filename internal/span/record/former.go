@@ -36,12 +36,12 @@ func (w *walk) dependsOnBlanking() bool {
 }
 
 // findFormer gives a batch the digest, and its spans the fingerprints, that they had in earlier releases. sent may be b itself.
-func (p *Parser) findFormer(b, sent *Batch, charge func(int) error) error {
-	old := p.walk(sent.buf, screenEach, true)
+func (p *Parser) findFormer(b, sent *Batch, memory *budget) error {
+	old := p.walk(sent.buf, screenEach, true, memory)
 	defer func() { old.Release() }()
 	if old.err == nil && len(old.edits) > 0 {
 		first := old
-		old = first.rewrite(charge)
+		old = first.rewrite()
 		first.Release()
 	}
 	if old.err != nil {

@@ -51,10 +51,11 @@ const keyServiceName = "service.name"
 //
 // The batch has no credentials that package redact knows. It leaves the request as it is: see Batch.Request.
 func (p *Parser) Traces(request []byte) (*Batch, error) {
-	return p.TracesCharged(request, func(int) error { return nil })
+	return p.TracesCharged(request, anyMemory)
 }
 
 // TracesCharged is Traces that calls charge with the size of each copy of the request before making it, and fails if that does.
+// It charges for large tables too, but gives that back with a negative size before it returns.
 func (p *Parser) TracesCharged(request []byte, charge func(bytes int) error) (*Batch, error) {
 	return p.encoded(request, screenDistinct, charge, func(*Batch) error { return nil })
 }
@@ -77,8 +78,10 @@ const (
 
 // encoded tries a quick screening first, since few requests have a credential.
 func (p *Parser) encoded(request []byte, quick screening, charge func(int) error, encode func(*Batch) error) (b *Batch, err error) {
+	memory := &budget{charge: charge}
+	defer memory.refund()
 	for _, how := range [...]screening{quick, screenEach} {
-		if b, err = p.traces(request, how, charge); err == nil {
+		if b, err = p.traces(request, how, memory); err == nil {
 			if err = encode(b); err == nil && !b.unscreened {
 				return b, nil
 			}
@@ -91,8 +94,8 @@ func (p *Parser) encoded(request []byte, quick screening, charge func(int) error
 	return nil, err
 }
 
-func (p *Parser) traces(request []byte, how screening, charge func(int) error) (*Batch, error) {
-	sent := p.walk(request, how, false)
+func (p *Parser) traces(request []byte, how screening, memory *budget) (*Batch, error) {
+	sent := p.walk(request, how, false, memory)
 	if how != screenEach && sent.err == nil && (len(sent.edits) > 0 || sent.dependsOnBlanking()) { // former fingerprints need every edit
 		sent.fail("%w", errNeedsCare)
 	}
@@ -104,14 +107,14 @@ func (p *Parser) traces(request []byte, how screening, charge func(int) error) (
 	b, hasFormer := sent.Batch, sent.dependsOnBlanking()
 	if len(sent.edits) > 0 {
 		defer sent.Release()
-		b = sent.rewrite(charge).Batch
+		b = sent.rewrite().Batch
 		b.digest = sent.digest
 		for i := range min(len(b.spans), len(sent.spans)) { // they differ only after an error
 			b.spans[i].content = sent.spans[i].content
 		}
 	}
 	if b.err == nil && hasFormer {
-		b.err = p.findFormer(b, sent.Batch, charge)
+		b.err = p.findFormer(b, sent.Batch, memory)
 	}
 	if err := b.err; err != nil {
 		b.Release()
@@ -123,8 +126,8 @@ func (p *Parser) traces(request []byte, how screening, charge func(int) error) (
 }
 
 // walk reads a request into a new batch.
-func (p *Parser) walk(request []byte, how screening, byFormer bool) walk {
-	w := walk{Batch: batches.Get(), Parser: p, quick: how < screenEach, byFormer: byFormer}
+func (p *Parser) walk(request []byte, how screening, byFormer bool, memory *budget) walk {
+	w := walk{Batch: batches.Get(), Parser: p, budget: memory, quick: how < screenEach, byFormer: byFormer}
 	if how != screenNone {
 		pool := &cleanTextsPool
 		if byFormer {
@@ -160,6 +163,8 @@ func (p *Parser) walk(request []byte, how screening, byFormer bool) walk {
 type walk struct {
 	*Batch
 	*Parser
+	budget       *budget
+	paid         int    // of its tables
 	scoped       []text // the present scope's attributes and name
 	scopeBytes   int    // so far, for MaxScopeBytes
 	madeAttrs    int    // how many of attrs stand for other parts of spans, and so count for no limit
@@ -305,6 +310,9 @@ func (w *walk) scopeSpans(start, end int) (lacks lack) {
 			if w.scopeBytes+size > wholeScopeBytes && size > MaxResourceBytes {
 				size, lacks = w.shortenScope()
 			}
+			if len(w.spans) == min(cap(w.spans), cap(w.names)) && !w.growSpans(pos, end) {
+				break
+			}
 			w.span(from, pos)
 			if w.scopeBytes += size; w.scopeBytes > MaxScopeBytes {
 				w.fail("%w: the scopes' names and attributes, counted once for each span, are over %d MiB; send smaller batches", ErrLimit, MaxScopeBytes>>20)
@@ -369,7 +377,7 @@ func (w *walk) span(pos, end int) {
 		w.fail("%w: the request has over %d spans; send smaller batches", ErrLimit, MaxSpans)
 		return
 	}
-	w.spans, w.owner = reuse.Reserve(w.spans, 1)[:len(w.spans)+1], uint32(len(w.spans))
+	w.spans, w.owner = w.spans[:len(w.spans)+1], uint32(len(w.spans))
 	s, first := &w.spans[w.owner], w.count()
 	*s = parsedSpan{} // in place, as a copy of a new value would wait for its stores
 	s.raw = between(pos, end)
@@ -437,6 +445,7 @@ func (w *walk) span(pos, end int) {
 		if w.dedupe(); w.unscreened { // the encoder will need them, and their bytes are now in the nearest cache
 			w.describe()
 		}
+		w.pay(0)
 	}
 }
 
