@@ -15,7 +15,6 @@ import (
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
-	"tracefold/internal/testenv"
 )
 
 // site is a simulated group whose etcd can lose its data, as it does when its only voter is replaced.
@@ -286,11 +285,27 @@ func TestANodeThatHasLeftIsRemovedThoughItsHeirHasGoneToo(t *testing.T) {
 
 // A machine that has just been taken away keeps its lease for some seconds.
 func TestADrainCountsNoCopyOnANodeThatHasJustStopped(t *testing.T) {
-	testenv.KnownRace(t, "L184", "the node may go, and leave one copy")
 	withHistory(t, []string{"a", "b", "c"}, func(s *site) {
-		s.check(s.mayGo("a", "c"))
 		if s.kill("b"); s.mayGo("a", "c") == nil {
 			t.Error("the node may go, and leave one copy")
+		}
+		if live := s.machines["a"].Cluster.Live(); len(live) != 3 {
+			t.Errorf("the stopped node's lease has ended: %v", live)
+		}
+		s.start("b")
+		s.await(func() error { return s.mayGo("a", "c") })
+	})
+}
+
+// A draining node gives up its copy as soon as two others have theirs, which races with the stop of one of those.
+func TestADrainThatWasOverBeginsAgainIfItsCopyIsNeeded(t *testing.T) {
+	withHistory(t, []string{"a", "b", "c"}, func(s *site) {
+		s.check(s.mayGo("a", "c"))
+		s.kill("b")
+		refusal := s.mayGo("a", "c")
+		files, err := s.machines["a"].custody.holdings(s.t.Context())
+		if s.check(err); len(files) != 1 || refusal == nil && slices.Contains(files[0].Holders, s.machines["c"].id) {
+			t.Errorf("the node may go, and leave one copy of %+v", files)
 		}
 	})
 }
