@@ -40,7 +40,7 @@ type Role interface {
 	Unlisted(ctx context.Context) ([]coord.Holding, error)
 	// Vouch has a member read its copy of one of the role's files.
 	Vouch(ctx context.Context, m coord.Member, file string) error
-	// FormerSize returns how many members the group has, or had before it lost etcd's data.
+	// FormerSize returns how many members the group has, or had before it lost etcd's data, without those that were draining.
 	FormerSize() int
 }
 
@@ -105,10 +105,11 @@ func (c *custody) run(ctx context.Context) {
 			continue
 		}
 		u := &unreadiness{}
-		if len(c.Cluster.Live()) >= s.size {
+		size := c.awaited(ctx, s)
+		if len(c.Cluster.Live()) >= size {
 			complete = time.Now()
 		} else if time.Since(complete) > absentFor {
-			u.size = s.size
+			u.size = size
 		}
 		if files := c.dependents(ctx, s, s.anyLoss()) + own.Unreadable; files > 0 {
 			u.reason = fmt.Errorf("this node is catching up: %d files would be lost with one node", files)
@@ -117,6 +118,17 @@ func (c *custody) run(ctx context.Context) {
 			c.unready.Store(nil)
 		}
 	}
+}
+
+// awaited returns how many members an operator waits for. Nobody waits for one that was drained and stopped.
+func (c *custody) awaited(ctx context.Context, s survey) int {
+	size := s.size
+	for _, m := range s.members {
+		if m.Draining && m.Session == "" && c.dependents(ctx, s, departure{leaver: m.ID, staying: s.staying(), copies: 1}) == 0 {
+			size--
+		}
+	}
+	return size
 }
 
 // departure is one way for a member to go.

@@ -67,6 +67,23 @@ func TestANewDiskCountsNoCopyOnANodeThatWasToldToGo(t *testing.T) {
 	}
 }
 
+// L183: nobody waits for a node that was drained and stopped, so its absence does not make the others ready.
+func TestANewDiskCatchesUpThoughADrainedNodeIsStillAMember(t *testing.T) {
+	withHistory(t, []string{"a", "b", "c"}, func(s *site) {
+		s.await(func() error { return s.mayGo("a", "c") })
+		time.Sleep(time.Minute)
+		s.kill("c")
+		disk := fullDisk()
+		s.install("b", disk)
+		s.start("b")
+		if time.Sleep(time.Minute); s.machines["b"].custody.Ready() == nil {
+			t.Error("b is ready, though it lacks the file")
+		}
+		disk.SetFault(nil)
+		s.await(s.unready)
+	})
+}
+
 // Scripts stop a node and call forget once.
 func TestForgetWaitsForOpenSegmentsToClose(t *testing.T) {
 	withHistory(t, []string{"a", "b", "c"}, func(s *site) {

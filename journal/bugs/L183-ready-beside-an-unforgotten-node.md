@@ -1,13 +1,13 @@
-# L183: a new disk can be ready too soon while a drained node is stopped but not forgotten
+# L183: a new disk could be ready too soon while a drained node was stopped but not forgotten
 
-**Status:** open.
+**Status:** fixed.
 
-**Found by** a model's reading of [the rule for when a node may go](../when-a-node-may-go.md). It has not been reproduced.
+**Found by** a model's reading of [the rule for when a node may go](../when-a-node-may-go.md), and then reproduced in virtual time. It needed no loss of etcd's data, as the reading had supposed.
 
-**How it would show.** An operator drains a node and stops it, but does not forget it. Then the group loses etcd's data, and a machine is replaced. After 10 s the new disk passes `/readyz`, whether or not files that lost their names have two copies. If the next machine is replaced at once, those files can be lost, in marked windows.
+**How it showed.** An operator drained a node and stopped it, but did not forget it. Then a machine was replaced. After 10 s the new disk passed `/readyz`, whether or not all files had two copies. If the next machine was replaced at once, those files could be lost.
 
 **Cause.** `custody.Ready` lets a new disk serve while any member is absent, because the operator is then waiting for that member anyway. But nobody waits for a node that was drained on purpose.
 
-**What a fix needs.** An absent member that is draining should not count as awaited. If its drain was unfinished, though, the new disk would then never be ready. That was not tried.
+**Fix.** An absent member that is draining is not awaited, unless some file is only on it. An edge remembers how many members its region had before a loss of etcd's data, and now also how many of those were draining.
 
-**Tests.** None yet. `TestANewDiskCountsNoCopyOnANodeThatWasToldToGo` in `internal/node` has the set-up, with the drained node still running.
+**Tests.** `TestANewDiskCatchesUpThoughADrainedNodeIsStillAMember` in `internal/node`, and `TestTheRememberedSizeLeavesOutDrainingNodes` in `internal/edge/segment`.

@@ -8,23 +8,26 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/node/coord"
 )
 
 // Frames and stored files are on at least two nodes. So while two are absent after a loss of etcd's data, they may have the only
 // record of a model that holds part of a recovered segment. To read the segment then would make a second model with those spans,
 // and the center cannot take them out. So it stays unread until all nodes but one answer, or an operator gives up on them.
 
-// sizeFile names an empty file, by which a node remembers how many members its region had. The number does not outlive etcd's data.
-const sizeFile = "members-%d"
+// sizeFile names an empty file, by which a node remembers how many members its region had, and how many of those were draining.
+// Neither number outlives etcd's data. Releases up to 1672ed94 left out the second.
+const sizeFile = "members-%d-draining-%d"
 
 // recallSize reads the remembered size, and returns the files that give one.
 func (n *Node) recallSize() (names []string, _ error) {
 	files, err := n.holder.fs.List(".")
 	for _, f := range files {
-		var size int64
-		if _, err := fmt.Sscanf(f.Name, sizeFile, &size); err == nil {
+		var size, draining int64
+		if numbers, _ := fmt.Sscanf(f.Name, sizeFile, &size, &draining); numbers > 0 {
 			names = append(names, f.Name)
 			n.size.Store(max(n.size.Load(), size))
+			n.draining.Store(max(n.draining.Load(), draining))
 		}
 	}
 	return names, err
@@ -37,8 +40,10 @@ func (n *Node) rememberSize(ctx context.Context, old []string) {
 		if following = following || size >= n.size.Load() || !n.holder.hasDoubted(); !following {
 			continue
 		}
+		draining := int64(len(slices.DeleteFunc(n.cluster.Known(), func(m coord.Member) bool { return !m.Draining })))
 		n.size.Store(size)
-		name := fmt.Sprintf(sizeFile, size)
+		n.draining.Store(draining)
+		name := fmt.Sprintf(sizeFile, size, draining)
 		if slices.Equal(old, []string{name}) || vfs.WriteAtomic(n.holder.fs, name, nil) != nil {
 			continue
 		}

@@ -90,5 +90,5 @@ func (n *Node) Vouch(ctx context.Context, m coord.Member, file string) error {
 	return err
 }
 
-// FormerSize returns how many members the region has, or had before it lost etcd's data.
-func (n *Node) FormerSize() int { return int(n.size.Load()) - n.cluster.WrittenOff() }
+// FormerSize returns how many members the region has, or had before it lost etcd's data, without those that were draining.
+func (n *Node) FormerSize() int { return int(n.size.Load()-n.draining.Load()) - n.cluster.WrittenOff() }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 )
@@ -61,6 +62,28 @@ func TestADamagedCopyOfASegmentIsNotVouchedFor(t *testing.T) {
 		for i, sound := range []bool{true, false} {
 			if err := holders[2].running().Vouch(r.Context(), holders[i].running().cluster.Self(), pathOf(s.ID)); (err == nil) != sound {
 				r.Errorf("a copy that is sound (%v): %v", sound, err)
+			}
+		}
+	})
+}
+
+// L183
+func TestTheRememberedSizeLeavesOutDrainingNodes(t *testing.T) {
+	simulate(t, 4, Options{}, func(r *region) {
+		m := r.machines[0]
+		if err := m.running().cluster.SetDraining(r.Context(), "n3", true); err != nil {
+			r.Fatal(err)
+		}
+		r.await(time.Minute, "the node remembers the drain", func() bool { return slices.Contains(m.disk.Files(), "members-4-draining-1") })
+		m.kill()
+		ofARelease := vfs.NewMem()
+		if err := vfs.WriteAtomic(ofARelease, "members-4", nil); err != nil {
+			r.Fatal(err)
+		}
+		for disk, want := range map[*vfs.Mem]int{m.disk: 3, ofARelease: 4} {
+			n := New(disk, coord.NewMem(1).Join(r.Context(), coord.Member{Name: "later"}), peer.New(peer.NewMem().Host("later"), nil), Options{})
+			if _, err := n.recallSize(); err != nil || n.FormerSize() != want {
+				r.Errorf("it remembers %d members, and not %d: %v", n.FormerSize(), want, err)
 			}
 		}
 	})

@@ -70,10 +70,10 @@ type env struct {
 // for concurrent use.
 type Node struct {
 	*env
-	writer *writer
-	holder *holder
-	short  atomic.Int64 // see Filled; -1 until it is known
-	size   atomic.Int64 // see sizeFile
+	writer         *writer
+	holder         *holder
+	short          atomic.Int64 // see Filled; -1 until it is known
+	size, draining atomic.Int64 // see sizeFile
 }
 
 // New returns a Node that keeps its copies in the directory "segments" of fs,
