@@ -9,7 +9,7 @@ The public Kafka profiles in our own tests had such a name, with 3.3% of their t
 
 **Cause.** Six patterns were known, all of the JVM.
 
-**Fix.** There are about 30 more, for the JVM's frameworks, .NET, Ruby, Python, Lua, Perl, Julia and perf. Most are from memory of those runtimes, which were not run.
+**Fix.** There are about 30 more, for the JVM's frameworks, .NET, Ruby, Python, Perl, Julia and perf. Most are from memory of those runtimes, which were not run.
 
 | Where to apply them | Outcome |
 |---|---|

@@ -41,7 +41,8 @@ var inClasses = []variant{
 // inNumbers are the variants that have a digit.
 var inNumbers = []variant{
 	varies("0x", `\w`, `[./]`+address+`|\+`+address+`[./]\d+`, `\.|::|;`),  // the JVM's hidden classes
-	varies("0x", `#<[\w:]+:| at |function: `, address, `\b`),               // objects of Ruby, Python and Lua
+	varies("0x", `#<[\w:]+:`, address, `\b`),                               // objects of Ruby,
+	varies("0x", `<\S+ [^>]*\S at `, address, `>`),                         // and those of Python that have a name too
 	varies("-", `\b|_`, `[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}`, ``), // a UUID, as in unpacked libraries
 	varies("Serializer_", `ASMSerializer_`, `\d+`, `_`),                    // Fastjson
 	varies("lambda_method", `\blambda_method`, `\d+`, `\b`),                // .NET's compiled expressions

@@ -58,6 +58,7 @@ func TestFunctionsThatDifferInANumberStayApart(t *testing.T) {
 		"a/Pool$$Lambda$lambda$submit$«3|4»$1900000000.0x0000000000010000.run", "a/Pool$$Lambda$lambda$submit$«3|4»/0x0000000000010000.run",
 		"a/B.lambda$run$«0|1»", "a/B$«1|2».run", "main.handler.func«1|2»", "sha«256|512»_block", "libc.so.6+0x«10420000|20420000»", "0x«7f1c00a01000|7f1c00a02000»",
 		"sub_0x«00401000|00402000».cold", "a/B$ByteBuddy$«Advice|Listener2».get", "Shop.<Pay>d__«12|13».MoveNext", "user$fn__«1234|1236».invoke",
+		"sub at 0x«00401000|00402000»", "function: 0x«55d0c8e1f2a0|55d0c8e1f3c0»", "<function at 0x«7f8b1c0a3b28|7f8b1c0a4000»>",
 	} {
 		if a, b := inTwoProcesses(marked); CountedAs(a) == CountedAs(b) {
 			t.Errorf("both of %s count as %s", marked, CountedAs(a))
