@@ -194,6 +194,7 @@ var arrangers reuse.Pool[arranger]
 type arranger struct {
 	treeReader
 	aimer
+	balancer
 	subsetOf [1 << maxCauses]uint16
 
 	// Of the class at hand.
@@ -207,7 +208,6 @@ type arranger struct {
 	wished, shown []uint64 // by place and by tuple: a bit for each of the factor's columns in which it has a value
 	left          []uint32 // by tuple
 	subsets       []int32  // by tuple; all 0 without quotas
-	byQuota       bool     // a place that is sure of its band takes only a tuple that is due there
 	byPeriod      bool     // a place takes only a tuple of its period
 	quotas, inAll []uint32 // what is left of each subset in each band, and in all
 
@@ -262,10 +262,10 @@ func (a *arranger) arrange(t *Table, c *Class, f *factor) (led uint64, ok bool) 
 		a.round(f, rest&-rest, func(wished uint64) bool { return wished&rest&-rest != 0 }, all)
 	}
 	a.round(f, 0, all, all)
-	a.byQuota = false
-	a.round(f, 0, all, all)
 	a.byPeriod = false
-	a.round(f, 0, all, all)
+	if a.round(f, 0, all, all); f.quotas != nil {
+		a.keepQuotas(f, led)
+	}
 	return led, true
 }
 
@@ -294,7 +294,7 @@ func kindsOf(sets []uint64) (kinds []uint64) {
 }
 
 func (a *arranger) beginFactor(t *Table, f *factor, led uint64) {
-	a.byPeriod, a.byQuota = f.periods != 0, f.quotas != nil
+	a.byPeriod = f.periods != 0
 	a.assigned, a.open = reuse.Resize(a.assigned, len(a.places)), a.open[:0]
 	for _, sure := range [...]bool{true, false} {
 		for i := range a.places {
@@ -336,13 +336,14 @@ func (a *arranger) round(f *factor, columns uint64, places, tuples func(uint64) 
 		return
 	}
 	a.stack(f, columns, tuples)
-	for _, choosy := range [...]bool{false, true} { // those that only one subset can serve go first
+	// Those that only one subset can serve go first. A place that is then left takes its wish though no such tuple is due; see keepQuotas.
+	for pass := range 2 + bit(f.quotas != nil) {
 		a.open = slices.DeleteFunc(a.open, func(place int32) bool {
 			if !places(a.wished[place]) || a.byPeriod && a.places[place].moment == NoMoment {
 				return false
 			}
 			first := a.faces.Find(face(f.periods.of(a.places[place].moment)*bit(a.byPeriod), columns, func(j int) uint32 { return a.values[f.columns[j]][place] }))
-			return first != 0 && choosy == (a.heaps[first].next != 0) && a.serve(place, first)
+			return first != 0 && (pass > 0 || a.heaps[first].next == 0) && a.serve(place, first, f.quotas != nil && pass < 2)
 		})
 	}
 }
@@ -377,14 +378,15 @@ func (a *arranger) stack(f *factor, columns uint64, test func(uint64) bool) {
 	}
 }
 
-// serve draws a tuple for a place from the likeliest of a face's heaps, and reports whether any had one for its band.
-func (a *arranger) serve(place int32, first uint32) bool {
+// serve draws a tuple for a place from the likeliest of a face's heaps, and reports whether any had one.
+// With byQuota, a place that is sure of its band takes only a tuple that is due there.
+func (a *arranger) serve(place int32, first uint32, byQuota bool) bool {
 	var quotas []uint32
 	slack := 0.0
 	if !a.places[place].sure { // its aim may yet take it to a band where its tuple is due
 		slack = 1e-6
 	}
-	if a.byQuota {
+	if byQuota {
 		quotas = a.quotas[int(a.places[place].band)*len(a.inAll):]
 	}
 	var best *heap
