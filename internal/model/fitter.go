@@ -125,7 +125,7 @@ func NewFitter(cfg Config) *Fitter {
 }
 
 func newFitter(cfg Config, table *names.Table, log *values.Log, finder *shared.Finder) *Fitter {
-	log.Shared = finder.Shares
+	log.Shared, log.Doubtful = finder.Shares, finder.AppendDoubtful
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
 	return &Fitter{cfg: cfg, direct: directPaths{}, layers: layers{consumers: consumers{}}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.LogBytes * 7 / 16}, sharedRoom: room{limit: cfg.LogBytes / 4},
 		names: table, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),

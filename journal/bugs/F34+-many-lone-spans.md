@@ -1,23 +1,25 @@
-# F34+: past a budget, spans that are alone in their region get other tenants
+# F34+: past a budget, spans that are alone in their region got other tenants
 
-**Status:** partly fixed. It is what the fix of [F34](F34-lone-spans-lose-their-tenant.md) left. One busy service no longer harms quiet ones, but it still loses its own tenants.
+**Status:** fixed. It is what the fix of [F34](F34-lone-spans-lose-their-tenant.md) left.
 
 **Found by** a model, while it made that fix.
 
-**How it showed.** It takes a key that no trace has twice in one region, and over 65,536 values of such keys on one shard in a window. There was no flag, and 287 of a quiet service's 300 traces mixed their tenants because of a busy one.
+**How it showed.** It took a key that no trace has twice in one region, and over 65,536 values of such keys on one shard in a window. The later spans then got another tenant than their caller or callee, with no flag.
 
-**Cause.** The shard cannot know which of those keys go with the trace, and to keep them all would [cost every service its traits](../late-children.md#traits-across-a-cut). Only the center sees both ends.
+**Cause.** A shard cannot know which of those keys go with the trace, so it keeps their values as guesses wherever a trace may be cut. All guesses had one small allowance, and nothing noticed when a guess was missing.
 
-**What is fixed.** Services that have had under an eighth of the allowance share a second one.
+**Fix.** It has three parts.
 
-**Cost.** A shard may keep twice as many guessed traits.
+- The top of a fragment and an unanswered call have an allowance of 524,288 guesses for each shard and window, and lone roots have their own of 65,536. Quiet services get as much again of each.
+- A key whose row decides its value, whose values never recur, or that measures something takes no guess.
+- A table says which of its keys a shard could not test. When regeneration joins two pieces that both have such a key, and one of them got its value by chance and the two differ, it marks the child with `tracefold.coarsened`.
 
-**What is left.** A service that finds no room mixes its tenants, with no flag. Eight or more busy services can also use up the second allowance.
+**Why a mark remains.** A lone root is nearly always a health check or a cached answer. Nothing in it says that it has a child in another region, and a region may have nothing but lone roots, so their values cannot all be kept.
+Only the center sees both ends. The mark is therefore on the joined span alone, and not on its window or service.
 
-**What failed.** We flagged a service when the top of a fragment or an unanswered call found no room for a key that had had two values in one row (7801546b). That was a regression, found by an independent test of the fix, run by a model.
-A service that made 200,000 calls a minute to a third party with four addresses was flagged in every window, as were 100 of 100 of its traces, though it had lost nothing. So was one whose callers send no spans.
-A shard cannot tell those from calls that another region answers, so the flag was undone. A right flag would have to come from the center, which knows whether a cut was joined and whether both ends have the key.
-To flag lone roots was worse still: health checks, with their `user_agent.original`, flagged 5 of the reference workload's 400 services, and 92 of the messy one's.
+**What failed.** We flagged a service when a guess found no room (7801546b). An independent test, run by a model, then found a service flagged in every window for 200,000 calls a minute to a third party, though it had lost nothing.
+To flag lone roots was worse still: health checks flagged 5 of the reference workload's 400 services, and 92 of the messy one's.
+b28d206d took up to 32 keys of lone spans for shared, with no allowance. That left out lone roots, and the calls of larger trees.
 
-**Tests.** In `internal/model/regen`, `TestManySpansThatAreAloneInTheirRegionCostOthersNothing` shows the fix. `TestManyCallsToAThirdPartyAreNotFlagged` and `TestManyCallsFromAThirdPartyAreNotFlagged` failed with the regression.
-Expected to fail: `TestManySpansThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged` and `TestManyRootsThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged`.
+**Tests.** In `internal/model/regen`, `TestManySpansThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged` and `TestManyRootsThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged` failed before.
+`TestManySpansThatAreAloneInTheirRegionCostOthersNothing`, `TestManyCallsToAThirdPartyAreNotFlagged`, `TestManyCallsFromAThirdPartyAreNotFlagged` and `TestAMissingGuessIsNotMarkedIfOnlyOneEndHasItsKey` bound the mark.

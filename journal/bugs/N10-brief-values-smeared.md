@@ -1,29 +1,27 @@
-# N10: a brief value is spread over its window
+# N10: a brief value was spread over its window
 
-**Status:** partly fixed. It is left for a value that only a few of a row's requests have, and for a service that uses up its allowance.
+**Status:** fixed.
 
 **Found by** a model, while it tried the neighbours of [H9](H9-burst-smeared.md).
 
-**How it shows.** An attribute had a value for 20 s. 1,185 of the 1,997 regenerated spans with that value were over 5 s outside that time. For one request in a hundred, 13 of 20 still are.
+**How it showed.** An attribute had a value for 20 s. 1,185 of the 1,997 regenerated spans with that value were over 5 s outside that time, with no flag.
+After a first fix that was still so for a value that one request in a hundred had (13 of 20), and for a busy service whose value changed over (3,823 of 6,800 were over 10 s late).
 
-**Cause.** A span's values are counted for the whole window, and dealt to any span of their row. Only a trait is tied to a tree, and so to a time.
+**Cause.** Each tree keeps its time, and so did the values that it shares among its spans. But a span's own values were counted for the whole window, and dealt to any span of their row.
 
-**What is fixed.** A shard notices when a row goes from one steady value of a key to another, or between one value and a mix, and keeps that key as a trait of the service for the rest of the window.
-It remembers each service in which a key did so. These traits have an allowance of their own, with a reserve for quiet services. A key in which no value of the row held for over 12 s takes from another one, so that pods' batches leave room for real changes.
+**Fix.** A shard logs with each span the step in which its tree ended, which the center knows too. The slot's owner tests whether each value's rate changes, against the traffic of its own rows.
+It does so for each row, and for all of a service's rows together. Where a rate changes, the window is cut into periods, and the value's factor is counted for each period. The center gives a span a tuple of its tree's period.
 
-**Cost.** At 100,000 spans/s on one shard, the models of the reference and fleet workloads stayed within 0.01% of their size, those of the messy one grew by 0.2%, and none gained a flag. That was measured before batches had their own allowance, with which a shard may keep up to 131,072 more guessed traits.
+| Option | Result |
+|---|---|
+| A shard notices runs of one value, and keeps such a key with its trees | Release 1672ed94 did this. It took 16 runs to see a mix, a shard looked at one trace in 32, and the values had a bounded allowance. Runs go by the order of arrival, so each batch of a pod looked like a change. A flag for a full allowance (7801546b) therefore flagged steady traffic, and was undone |
+| Each value's first and last time | Not built. It misses two bursts, and a rate that rises from 20% to 100% |
+| The period as part of a class, as the window is since [N3](N3-values-cross-windows.md) | Not built. Every other key of the row would be counted for each period too, and a cell's durations could not be divided among its classes |
+| Counts for every step | Not built. That is 4.6 bits for each value of each span |
+| Periods for one factor, where a test finds a change | Chosen. It goes by the spans' own times and sees all of them. At b28d206d, a steady reference minute at 100,000 spans/s took 13.66 MB, against 13.68 before |
 
-**What is left.** It takes 16 runs of values to see a mix, and a rare value has fewer. A busy shard also looks at one trace in 32, so it is late to notice a change in a quiet row.
-To keep every rare value as a trait would cost bytes for each key that is skewed.
-A service that finds no room has its earlier value spread over the rest of the window, with no flag: 3,823 of the test's 6,800 spans with it are over 10 s late. A change between values that each held for under 12 s shares its room with batches.
-A pod that sends nearly all of a row's spans for 12 s looks like a real change.
+**What cannot be known.** A change needs 14 nats of evidence, which a value that lasts 20 s has from about 13 traces. A rarer value of a span's own cannot be told from a steady one, and can be anywhere in its window.
+A window has at most 64 moments, so one of over 160 s keeps these times less finely.
 
-**What failed.** The first rule for a mix was undone. A busy service's mix used up the one allowance for all guessed traits, so 330 of another service's 600 tasks got the wrong tenant, and a key remembered only one service.
-
-**A regression.** We then flagged a service that found no room (7801546b). An independent test of the fix, run by a model, sent 200,000 lone roots a minute from 8 pods, each with its own `net.host.ip` on its spans.
-Runs go by the order of arrival, so each batch of 500 was a change-over. The window and 100 of 100 traces were flagged, though no value changed in time. The batches also used up the room of other services' real changes, which the rule of 12 s fixed.
-The flag was undone. That rule is too weak to bring it back: a shard looks at only some traces, so a busy pod beside a quiet one would pass it in every window.
-
-**Tests.** In `internal/model/regen`, `TestABriefValueOfSomeRequestsRegeneratesWhenItOccurred`, `TestABriefValueOfTwoServicesRegeneratesWhenItOccurred` and `TestABusyServiceWhoseValuesChangeOverCostsOthersNothing` show the fix.
-`TestBatchesOfPodsWithTheirOwnValuesAreNotFlagged` and `TestBatchesOfPodsLeaveRoomForAnotherServicesChange` failed with the regression. The second also fails without the rule of 12 s.
-Expected to fail: `TestABriefValueOfFewRequestsRegeneratesWhenItOccurred` and `TestABusyServicesChangeRegeneratesWhenItOccurred`.
+**Tests.** In `internal/model/regen`, `TestABriefValueOfFewRequestsRegeneratesWhenItOccurred` and `TestABusyServicesChangeRegeneratesWhenItOccurred` failed before, and `TestAValueRegeneratesWhenItOccurred` has 14 more cases.
+`TestBatchesOfPodsWithTheirOwnValuesAreNotFlagged` and `TestBatchesOfPodsLeaveRoomForAnotherServicesChange` guard against the flag that was undone.

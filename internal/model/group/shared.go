@@ -78,7 +78,7 @@ func (b *Builder) finishMembers(g *Group, o *Options) {
 			}
 			if b.link(m, o.FirstPiece+uint32(next), o); o.Shared && m.HasChanges() {
 				from := len(b.changes)
-				b.changes = m.Changes().Decode(b.changes, b.placesOf(m))
+				b.changes = m.Changes().Decode(b.changes, b.placesOf(m), !o.NoExtras)
 				for i := range b.changes[from:] {
 					b.changes[from+i].Place += top
 				}

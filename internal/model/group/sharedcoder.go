@@ -38,6 +38,7 @@ type sharedCoder struct {
 	numbers  reuse.Numbers // when writing: those of the values in long lists, plus one
 	recent   [256]uint8    // likewise: the number of the last key with each low byte
 	dropped  bool
+	known    uint64                // when writing: a bit for each key that has had a change which is no guess
 	services reuse.Numbers         // in order of first use
 	tree     uint32                // counts those of the chunk
 	inner    uint64                // a bit for each key that has changed under a top
@@ -79,7 +80,7 @@ func (s *sharedCoder) reset() {
 	s.Dictionary, s.lineages, s.lastNew = shared.NewDictionary(), s.lineages[:0], [3]uint64{}
 	s.numbers.Reset(s.numbers.Len())
 	s.services.Reset(s.services.Len())
-	s.tree, s.inner, s.visits = 0, 0, [len(s.visits)]visit{}
+	s.tree, s.inner, s.known, s.visits = 0, 0, 0, [len(s.visits)]visit{}
 }
 
 // EncodeShared writes the Changes of the group that was encoded last. It reports whether the chunk had room for all their keys.
@@ -123,6 +124,7 @@ func (c *Coder) shared() {
 }
 
 // numberKeys replaces the key of each change by its number, and finds those that each path changes. A change without room loses its value.
+// Guesses leave half of the numbers to the keys that are known to be shared.
 func (c *Coder) numberKeys() {
 	g, s := c.g, &c.shares
 	for i := 0; len(s.Keys) <= len(s.hints); i++ {
@@ -136,14 +138,17 @@ func (c *Coder) numberKeys() {
 			change := &changes[j]
 			at := &s.recent[uint8(change.Key)]
 			if int(*at) >= len(s.Keys) || s.Keys[*at] != change.Key {
-				number := s.Number(change.Key)
+				number := slices.Index(s.Keys, change.Key)
+				if !change.Guessed || len(s.Keys) < shared.MaxKeys/2 {
+					number = s.Number(change.Key)
+				}
 				if number < 0 {
-					change.Value, s.dropped = 0, true
+					change.Value, s.dropped = 0, s.dropped || !change.Guessed
 					continue
 				}
 				*at = uint8(number)
 			}
-			change.Key = shared.Key(*at)
+			change.Key, s.known = shared.Key(*at), s.known|uint64(boolInt(!change.Guessed))<<*at
 			s.changed[s.sites[from+int(change.Place)].Path] |= 1 << *at
 		}
 	}
@@ -203,9 +208,10 @@ func (c *Coder) changes(sites []Site, rest []shared.Change) {
 	var values [shared.MaxKeys]shared.Value // all zero between sites
 	var numbers [shared.MaxKeys]uint32
 	for place, site := range sites {
+		extras := ^s.known * uint64(boolInt(!c.Reading())) // the keys whose bytes are spent on guesses
 		for ; len(rest) > 0 && rest[0].Place == uint32(place); rest = rest[1:] {
-			if rest[0].Value != 0 {
-				values[rest[0].Key%shared.MaxKeys] = rest[0].Value
+			if k := rest[0].Key % shared.MaxKeys; rest[0].Value != 0 {
+				values[k], extras = rest[0].Value, extras|uint64(boolInt(rest[0].Guessed))<<k
 			}
 		}
 		l, changed := s.paths[site.Path], uint64(0)
@@ -228,7 +234,13 @@ func (c *Coder) changes(sites []Site, rest []shared.Change) {
 					key.guesses = reuse.Extend(key.guesses, int(numbers[key.given])+1)
 					guess = &key.guesses[numbers[key.given]]
 				}
+				if extras>>k&1 == 1 {
+					c.ExtraBytes -= c.W.Len()
+				}
 				has, numbers[k] = c.keyAt(k, site, int32(place), idle, uint32(changed&1)*(l.number<<12+numbers[0]), values[k], guess)
+				if extras>>k&1 == 1 {
+					c.ExtraBytes += c.W.Len()
+				}
 			}
 			changed, values[k] = changed|uint64(boolInt(has))<<k, 0
 		}

@@ -3,6 +3,7 @@ package regen_test
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"tracefold/internal/testenv"
 )
 
-// busyShard fits a minute of traffic that has more guessed traits than a shard keeps.
+// busyShard fits a minute of traffic that has many spans at cuts, or many values that change over.
 type busyShard struct {
 	*model.Fitter
 	*rand.Rand
@@ -128,10 +129,39 @@ func TestBatchesOfPodsLeaveRoomForAnotherServicesChange(t *testing.T) {
 }
 
 func TestABusyServicesChangeRegeneratesWhenItOccurred(t *testing.T) {
-	testenv.KnownBug(t, "N10", `are over 10 s from when it occurred`)
 	b := newBusyShard(t)
 	for from := 0; from < 60; from += 5 {
 		b.changeOver(from, 17, 200)
 	}
 	requireChangeAt(t, b.unflagged(t, regen.Query{}), 17)
+}
+
+// Only the callers and the other region's servers have the tenant, and most calls stay in their region.
+func TestAFewCallsToAnotherRegionKeepTheirTenants(t *testing.T) {
+	const n, oneIn = 4000, 20
+	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
+	for i := range n {
+		spans := c.chain(tenantOf(c.IntN(20)), link{"web", span.KindClient}, link{"back", span.KindServer})
+		if i%oneIn != 0 {
+			spans[1].Attrs = nil
+		}
+		c.add(spans, func(j int) (region, model int) { return len(spans[j].Attrs) * j, 0 })
+	}
+	got := slices.DeleteFunc(traces(t, c.sources(t), regen.Query{}), func(tr *regen.Trace) bool {
+		return anyFlagged(tr) || len(tr.Spans[len(tr.Spans)-1].Attrs) == 0
+	})
+	requireWhole(t, got, n/oneIn, 2)
+}
+
+// The roots have more values than their shard has room for, but the spans under them have none of those keys.
+func TestAMissingGuessIsNotMarkedIfOnlyOneEndHasItsKey(t *testing.T) {
+	testenv.Long(t)
+	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
+	c.manyLoneSpans(busyLone, 0, link{"web", span.KindServer}, link{"back", span.KindServer})
+	for _, spans := range c.parts[1][0] {
+		spans[0].Attrs = []span.Attr{attrOf("aisle", c.IntN(5))}
+	}
+	if got := traces(t, c.sources(t), regen.Query{}); len(got) > busyLone*101/100 || slices.ContainsFunc(got, anyFlagged) {
+		t.Errorf("%d traces regenerate as %d, or some are flagged", busyLone, len(got))
+	}
 }

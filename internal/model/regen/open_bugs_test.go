@@ -24,7 +24,6 @@ func TestABriefValueOfTwoServicesRegeneratesWhenItOccurred(t *testing.T) {
 }
 
 func TestABriefValueOfFewRequestsRegeneratesWhenItOccurred(t *testing.T) {
-	testenv.KnownBug(t, "N10", `are over 5 s from when it occurred`)
 	checkBriefValue(t, 100, "back")
 }
 
@@ -82,7 +81,7 @@ func TestASpanWithValuesThatNeverMetIsFlagged(t *testing.T) {
 	}
 }
 
-// manyLoneSpans gives so many values to one end of some traces, whose two spans are in different regions, that its shard cannot keep them all.
+// manyLoneSpans gives so many values to one end of some traces, whose two spans are in different regions, that a shard cannot keep all those of lone roots.
 func (c *cutter) manyLoneSpans(n, end int, links ...link) {
 	for range n {
 		spans := c.chain(tenantOf(c.IntN(20)), links...)
@@ -93,10 +92,12 @@ func (c *cutter) manyLoneSpans(n, end int, links ...link) {
 	}
 }
 
+const busyLone, quietLone = 4000, 300
+
 // checkManyLoneSpans lets no trace of a quiet service mix its tenants or be flagged because of a busy one. It returns all traces without a flag.
 func checkManyLoneSpans(t *testing.T, end int, links ...link) []*regen.Trace {
 	testenv.Long(t)
-	const busy, quiet = 4000, 300
+	const busy, quiet = busyLone, quietLone
 	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
 	c.manyLoneSpans(busy, end, links...)
 	for range quiet {
@@ -125,15 +126,13 @@ func TestManySpansThatAreAloneInTheirRegionCostOthersNothing(t *testing.T) {
 }
 
 func TestManySpansThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged(t *testing.T) {
-	testenv.KnownBug(t, "F34+", `have another tenant than their parent`)
 	for end := range 2 {
 		got := checkManyLoneSpans(t, end, link{"web", span.KindClient}, link{"back", span.KindServer})
-		requireWhole(t, got, len(got), 2)
+		requireWhole(t, got, busyLone+quietLone, 2) // a client or a fragment has room for so many, so none is flagged
 	}
 }
 
 func TestManyRootsThatAreAloneInTheirRegionKeepTheirTenantsOrAreFlagged(t *testing.T) {
-	testenv.KnownBug(t, "F34+", `have another tenant than their parent`)
 	got := checkManyLoneSpans(t, 0, link{"web", span.KindServer}, link{"back", span.KindServer})
 	requireWhole(t, got, len(got), 2)
 }

@@ -307,6 +307,7 @@ func (e *engine) assignValues() {
 			e.facts[i].op.showRow(&spans[i].Span)
 		}
 	}
+	e.markDisagreements()
 	if e.trace.Unpaired = e.pairing.mixed; e.trace.Unpaired {
 		e.markCrossings()
 	}

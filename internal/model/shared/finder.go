@@ -11,10 +11,14 @@ import (
 type Finder struct {
 	keys       []key // from 1. Key 0 stands for those that found no room
 	numbers    reuse.Numbers
-	sharing    int    // how many are shared
-	generation uint32 // it rises whenever those change
+	sharing    int      // how many are shared
+	generation uint32   // it rises whenever those change, or a key is first tested
+	cutKeys    []uint16 // those that were untested at some cut
 	learner
-	glossary []byte // of the window; see appendChange
+
+	// Of the window.
+	glossary   []byte // see appendChange
+	allowances [cuts]allowance
 
 	// Of the catalog at hand.
 	epoch uint64
@@ -24,10 +28,10 @@ type Finder struct {
 	known []known       // by a value's number
 
 	// Of the piece at hand.
-	resource holding
-	undo     []former
-	onTop    []*holding // what holds for all of it
-	logged   []byte
+	resource        holding
+	undo            []former
+	onTop           []*holding // what holds for all of it
+	logged, guesses []byte
 }
 
 const mostLearnt = 1 << 13
@@ -37,13 +41,19 @@ type key struct {
 	held holding // by the span at hand, or by the nearest above it that has the key
 	// Once Shares has said that a key is shared, it stays so until the window ends.
 	shared, seems, relied bool
+	measures              bool  // its values are sizes or times
+	cut                   bool  // it is in Finder.cutKeys
+	digests               int32 // in this window's changes
 	evidence
 }
 
-// form says where in Finder.attrs the shared attributes of a span.Form are.
-type form struct{ from, to, generation uint32 }
+// form says where in Finder.attrs the shared attributes of a span.Form are. Its untested ones follow them.
+type form struct {
+	from, generation uint32
+	shared, untested uint16
+}
 
-// attr is a shared attribute of a form.
+// attr is an attribute of a form.
 type attr struct {
 	value    span.Value // an opaque one for a variable
 	variable uint16     // its place among a span's, after the resource
@@ -72,11 +82,11 @@ type former struct {
 
 // Next readies the Finder for another window.
 func (f *Finder) Next() {
-	if f.examined, f.glossary, f.known = 0, nil, f.known[:0]; len(f.keys) == mostLearnt {
+	if f.examined, f.glossary, f.known, f.allowances = 0, nil, f.known[:0], [cuts]allowance{}; len(f.keys) == mostLearnt {
 		*f = Finder{}
 	}
 	for i := range f.keys {
-		f.keys[i].relied = false
+		f.keys[i].relied, f.keys[i].digests = false, 0
 		f.share(&f.keys[i], f.keys[i].seems)
 	}
 }
@@ -89,7 +99,7 @@ func (f *Finder) Begin(b *span.Batch) {
 	}
 	if f.epoch != b.Epoch {
 		f.epoch, f.forms, f.attrs, f.known = b.Epoch, f.forms[:0], f.attrs[:0], f.known[:0]
-		clear(f.lastOf[:])
+		clear(f.lastOf[:]) // it goes by the catalog's numbers of rows
 	}
 	f.known = reuse.Extend(f.known, b.Values())
 	f.forms = reuse.Extend(f.forms, b.Forms())
@@ -105,73 +115,119 @@ func (f *Finder) Prefetch(b *span.Batch, s *span.Skeleton) {
 func (f *Finder) keyOf(b *span.Batch, v span.Value) uint16 {
 	k := &f.known[v.Number()]
 	if k.key == 0 {
-		hash := KeyOf(b.Pair(v).KeyHash)
+		p := b.Pair(v)
+		hash := KeyOf(p.KeyHash)
 		n := f.numbers.Find(uint64(hash))
 		if n == 0 && len(f.keys) < mostLearnt {
-			n, f.keys = f.numbers.Add(uint64(hash), uint32(len(f.keys))), append(f.keys, key{Key: hash})
+			n, f.keys = f.numbers.Add(uint64(hash), uint32(len(f.keys))), append(f.keys, key{Key: hash, measures: (p.Type == span.TypeInt || p.Type == span.TypeDouble) && span.Measures(p.Key)})
 		}
 		k.key = uint16(n) + 1
 	}
 	return k.key - 1
 }
 
-// describe lists the shared attributes of a form. Most forms have the same as many others, and so share a list that stays in the cache.
-func (f *Finder) describe(b *span.Batch, number uint32) {
+// redescribe has every form described again, as some key's state has changed.
+func (f *Finder) redescribe() { f.generation, f.attrs = f.generation+1, f.attrs[:0] }
+
+// describe lists the shared and the untested attributes of a span's form. Most forms have the same as many others, and so share a list that stays in the cache.
+func (f *Finder) describe(b *span.Batch, s *span.Skeleton) {
 	if len(f.attrs) == 0 {
 		f.lists.Reset(0)
 	}
-	from, variable, hash := uint32(len(f.attrs)), uint16(0), uint64(0)
-	for _, v := range b.Form(number) {
-		a := attr{value: v, key: f.keyOf(b, v)}
-		if v.Opaque() {
-			variable++
-			a.variable = variable
+	from, untested, hash := len(f.attrs), make([]attr, 0, MaxKeys), uint64(0)
+	f.each(b, s, func(a attr, _ span.Variable) {
+		switch k := &f.keys[a.key]; {
+		case k.shared:
+			f.attrs = append(f.attrs, a)
+		case !k.tested && len(untested) < MaxKeys:
+			untested = append(untested, a)
 		}
-		if f.keys[a.key].shared {
-			f.attrs, hash = append(f.attrs, a), stitch.Mix(hash+uint64(a.value)<<32+uint64(a.variable)<<16+uint64(a.key))
-		}
+	})
+	described := form{generation: f.generation, shared: uint16(len(f.attrs) - from), untested: uint16(len(untested))}
+	f.attrs = append(f.attrs, untested...)
+	for _, a := range f.attrs[from:] {
+		hash = stitch.Mix(hash + uint64(a.value)<<32 + uint64(a.variable)<<16 + uint64(a.key))
 	}
-	n := uint32(len(f.attrs)) - from
-	f.attrs, from = reuse.ShareTail(f.attrs, int(from), hash, &f.lists)
-	f.forms[number] = form{from, from + n, f.generation}
+	f.attrs, described.from = reuse.ShareTail(f.attrs, from, hash, &f.lists)
+	f.forms[s.Form] = described
 }
 
-// Find returns a piece's changes, which are valid until the next call. piece has the places
-// of its spans in preorder, and size gives that of a span's subtree.
-func (f *Finder) Find(b *span.Batch, spans []span.Skeleton, piece []int32, size func(int32) uint32) Logged {
-	f.logged = f.logged[:0]
-	end := uint32(len(piece))
-	for at, i := range piece {
-		s, place := &spans[i], uint32(at)
+// Piece is a tree of spans that are fitted together.
+type Piece struct {
+	Spans []span.Skeleton // of its whole trace
+	Order []int32         // the places of its own, in preorder
+	// Size returns that of a span's subtree, and Awaits whether it makes a call whose callee may be in another piece.
+	Size   func(int32) uint32
+	Awaits func(int32) bool
+	// MayGuess says that the log has room for guesses.
+	MayGuess bool
+}
+
+// Find returns a piece's changes, which are valid until the next call.
+func (f *Finder) Find(b *span.Batch, p *Piece) Logged {
+	f.logged, f.guesses = f.logged[:0], f.guesses[:0]
+	end := uint32(len(p.Order))
+	for at, i := range p.Order {
+		s, place := &p.Spans[i], uint32(at)
 		variables, form := b.Variables[s.First:], &f.forms[s.Form]
 		if f.restore(place); form.generation != f.generation {
-			f.describe(b, s.Form)
+			f.describe(b, s)
 		}
 		if v := variables[0].Value(); v != f.resource.value {
-			f.change(&f.resource, Resources, v, f.know(b, Resources, 0, v), place, place+size(i))
+			f.change(&f.resource, Resources, v, f.know(b, Resources, 0, v), place, place+p.Size(i))
 		}
-		for _, a := range f.attrs[form.from:form.to] {
+		for _, a := range f.attrs[form.from:][:form.shared] {
 			k, v := &f.keys[a.key], a.value
-			if v.Opaque() {
-				if v = variables[a.variable].Value(); variables[a.variable].Opaque() {
+			var value known
+			switch variable := variables[a.variable]; {
+			case v.Opaque() && variable.Opaque():
+				if value = k.digest(b, variable); value.hash == 0 {
 					continue
 				}
-			}
-			switch k.held.value {
-			case v:
-			case 0: // it goes on the top, so that the span's siblings need none
-				f.change(&k.held, k.Key, v, f.know(b, k.Key, a.value, v), 0, end)
+			case v.Opaque():
+				v = variable.Value()
+				fallthrough
 			default:
-				f.change(&k.held, k.Key, v, f.know(b, k.Key, a.value, v), place, place+size(i))
+				if v == k.held.value {
+					continue
+				}
+				value = f.know(b, k.Key, a.value, v)
+			}
+			if k.held.value == 0 { // it goes on the top, so that the span's siblings need none
+				f.change(&k.held, k.Key, v, value, 0, end)
+			} else {
+				f.change(&k.held, k.Key, v, value, place, place+p.Size(i))
 			}
 		}
+		if form.untested > 0 {
+			f.guessAt(b, p, place, f.attrs[form.from+uint32(form.shared):][:form.untested])
+		}
+	}
+	if top := &p.Spans[p.Order[0]]; end == 1 && top.Parent != 0 && !top.Kind.Serves() && p.MayGuess {
+		f.guessCaller(b, top)
 	}
 	f.restore(end)
 	for _, held := range f.onTop {
 		*held = holding{}
 	}
-	f.onTop = f.onTop[:0]
+	if f.onTop = f.onTop[:0]; len(f.guesses) > 0 {
+		f.logged = append(append(f.logged, 0, codeGuesses), f.guesses...)
+	}
 	return Logged{f.logged, f.glossary}
+}
+
+// digest returns what is known of a value whose text intake left out, which is nothing unless the key's values recur.
+// If they do, the model may have that text from another span.
+func (k *key) digest(b *span.Batch, v span.Variable) known {
+	const most = 1 << 16 // in a window, since the model keeps few such values and each takes four bytes
+	if !k.recurs() || k.digests == most {
+		return known{}
+	}
+	hash := Value(b.Digest(v))
+	if hash != k.held.hash {
+		k.digests++
+	}
+	return known{hash: hash, code: codeSpelled}
 }
 
 // change gives a value to the spans from one place up to another.

@@ -9,62 +9,104 @@ import (
 // learner tells keys that go with the trace from those that go with the row, or with nothing.
 type learner struct {
 	traces   uint32
-	examined int               // spans, in this window
-	lastOf   [1 << 14]lastSeen // by a hash of a row and a key, which any other may push out
+	examined int // spans, in this window
+	// In these, any entry may push out another.
+	lastOf  [1 << 14]lastSeen // by a row and a key
+	inTrace [1 << 16]lastSeen // by a trace and a key that has never come twice at once
+	usedBy  [1 << 13]lastSeen // by value, with some of a trace's hash for it
 }
 
 type lastSeen struct {
 	check uint32
-	value span.Value
+	value Value
+}
+
+// swap puts a value into a table, and returns the one that it had for the same hash.
+func swap(table []lastSeen, hash uint64, v Value) (last Value, known bool) {
+	entry := &table[hash&uint64(len(table)-1)]
+	last, known, *entry = entry.value, entry.check == uint32(hash>>32), lastSeen{uint32(hash >> 32), v}
+	return last, known
 }
 
 // evidence compares two guesses at a key's value: that of the span before it in its trace, and the last that its row had.
 type evidence struct {
 	trace  uint32
-	before span.Value // in that trace
+	before Value // in that trace
 	// How often only the first was right, only the second, and neither.
 	byTrace, byRow, neither uint16
 	// Until there is any of that: how often both were, and by how much the first was mostly right where a row had no last value.
 	both  uint16
 	hunch int16
-	// inTree is whether it has been seen in a trace that has several spans here.
-	inTree bool
+	// Of how many traces its value had come in another.
+	recurred, of uint16
+
+	varies bool // some row has had two of its values
+	tested bool // it has come twice in a trace
+	atOnce bool // and not only in pieces that were fitted apart
 }
 
-// Learn must see each trace before Find sees its pieces. order has the places of its spans in preorder.
-func (f *Finder) Learn(b *span.Batch, spans []span.Skeleton, order []int32) {
-	const first, thenOneIn, mostSpans = 1 << 13, 32, 256
-	if f.traces++; f.examined > first && f.traces%thenOneIn != 0 {
+// Learn must see each trace before Find sees its pieces. trace is a hash of its id, and order has the places of its spans in preorder.
+func (f *Finder) Learn(b *span.Batch, trace uint64, spans []span.Skeleton, order []int32) {
+	const first, thenOneIn, mostSpans = 1 << 13, 64, 256
+	// Only a choice by the hash takes all pieces of a trace, and only one by turns takes a share of traces that have the same id.
+	if f.traces++; f.examined > first && f.traces%thenOneIn != 0 && stitch.Mix(trace)%thenOneIn != 0 {
 		return
 	}
 	order = order[:min(len(order), mostSpans)]
 	// A row's keys lie side by side in lastOf, so that they take few cache lines.
-	rowHash := func(i int32) uint64 { return stitch.Mix(uint64(spans[i].Row)) }
+	rowHash := func(i int32) uint64 { return stitch.Mix(uint64(spans[i].Row) + 1) }
 	for _, i := range order {
 		prefetch.At(b.Form(spans[i].Form), 0)
 		for k := 0; k < min(len(f.keys), 64); k += 8 {
 			prefetch.At(f.lastOf[:], int(rowHash(i)%uint64(len(f.lastOf)))+k)
 		}
 	}
-	// A span whose parent or callee is elsewhere cannot show what it has in common with that.
-	alone := len(spans) == 1 && (spans[0].Parent != 0 || spans[0].Kind.Calls())
 	for _, i := range order {
 		f.examined++
 		row := rowHash(i)
-		f.each(b, &spans[i], func(number uint16, v span.Value) {
-			k, hash := &f.keys[number], row+uint64(number)
-			last := &f.lastOf[hash%uint64(len(f.lastOf))]
-			if known := last.check == uint32(hash>>32); k.trace == f.traces {
-				k.seems = k.add(v == k.before, known, v == last.value)
-				f.share(k, k.seems || k.relied)
-			} else if !k.inTree && (alone || len(spans) > 1) { // so its keys are shared until a tree shows more, and leave room for others
-				k.inTree, k.seems = !alone, alone && (k.shared || f.sharing < MaxKeys/2)
-				f.share(k, k.seems || k.relied)
+		f.each(b, &spans[i], func(a attr, variable span.Variable) {
+			if v := hashOf(b, a, variable); v != 0 {
+				f.observe(&f.keys[a.key], v, trace, row+uint64(a.key))
 			}
-			k.trace, k.before, *last = f.traces, v, lastSeen{uint32(hash >> 32), v}
 		})
 	}
 }
+
+// observe takes one use of a key. ofRow is a hash of the key and the span's row.
+func (f *Finder) observe(k *key, v Value, trace, ofRow uint64) {
+	last, rowKnown := swap(f.lastOf[:], ofRow, v)
+	before, again := k.before, k.trace == f.traces
+	if k.atOnce = k.atOnce || again; !again {
+		by, known := swap(f.usedBy[:], stitch.Mix(uint64(v)), Value(trace))
+		k.count(known && by != Value(trace))
+	}
+	if !k.atOnce {
+		before, again = swap(f.inTrace[:], stitch.Mix(trace+uint64(k.Key)), v)
+	}
+	if again {
+		if !k.tested {
+			k.tested = true
+			f.redescribe()
+		}
+		k.seems = k.add(v == before, rowKnown, v == last)
+		f.share(k, k.seems || k.relied)
+	}
+	k.varies, k.trace, k.before = k.varies || rowKnown && v != last, f.traces, v
+}
+
+// count takes whether a trace's value had come in another.
+func (e *evidence) count(recurred bool) {
+	const memory = 1 << 12
+	if e.of++; recurred {
+		e.recurred++
+	}
+	if e.of == memory {
+		e.recurred, e.of = e.recurred/2, e.of/2
+	}
+}
+
+// recurs reports whether the key's values come again, as tenants do and the ids of requests do not.
+func (e *evidence) recurs() bool { return e.recurred > e.of/32 }
 
 // add takes whether each guess was right, and reports whether the key now seems to go with the trace.
 func (e *evidence) add(byTrace, rowKnown, byRow bool) bool {
@@ -92,18 +134,30 @@ func (e *evidence) add(byTrace, rowKnown, byRow bool) bool {
 	return e.byTrace > 2*e.byRow && 2*e.byTrace > e.neither
 }
 
-// each calls fn with a span's values that are not opaque.
-func (f *Finder) each(b *span.Batch, s *span.Skeleton, fn func(key uint16, v span.Value)) {
-	variable := s.First
+// each calls fn with a span's attributes, but for those whose keys found no room. The Variable is that of an attribute that has one.
+func (f *Finder) each(b *span.Batch, s *span.Skeleton, fn func(attr, span.Variable)) {
+	variables, variable := b.Variables[s.First:], uint16(0)
 	for _, v := range b.Form(s.Form) {
-		switch k := f.keyOf(b, v); {
-		case !v.Opaque() && k != 0:
-			fn(k, v)
-		case v.Opaque():
-			if variable++; k != 0 && !b.Variables[variable].Opaque() {
-				fn(k, b.Variables[variable].Value())
-			}
+		if v.Opaque() {
+			variable++
 		}
+		if k := f.keyOf(b, v); k != 0 {
+			fn(attr{v, variable, k}, variables[variable])
+		}
+	}
+}
+
+// hashOf returns the Value of an attribute, or 0 if intake kept neither its text nor a digest.
+func hashOf(b *span.Batch, a attr, variable span.Variable) Value {
+	switch v := variable.Value(); {
+	case !a.value.Opaque():
+		return ValueOf(b.Pair(a.value).Hash)
+	case variable.Opaque():
+		return Value(b.Digest(variable))
+	case v.Spelled():
+		return spelledValue(b, a.value, v)
+	default:
+		return ValueOf(b.Pair(v).Hash)
 	}
 }
 
@@ -117,7 +171,7 @@ func (f *Finder) share(k *key, shared bool) {
 	default:
 		return
 	}
-	f.generation, f.attrs = f.generation+1, f.attrs[:0]
+	f.redescribe()
 }
 
 // Shares reports whether a key is sure to be shared for the rest of the window, given the low bits of its hash.

@@ -20,6 +20,7 @@ const (
 	codeResource = iota // its Value follows, in 3 bytes
 	codeSpelled         // an entry follows, as the glossary is full
 	codeNone            // of a resource without attributes, which is never logged
+	codeGuesses         // the changes that follow are guesses
 	firstCode
 )
 
@@ -32,14 +33,18 @@ func appendEntry(dst []byte, key Key, v Value) []byte {
 // know returns a value's hash and its code. A spelled value needs the opaque pair of its key.
 func (f *Finder) know(b *span.Batch, key Key, opaque, v span.Value) known {
 	if v.Spelled() {
-		p, room := b.Pair(opaque), make([]byte, 0, span.MaxSpelledBytes)
-		return known{hash: ValueOf(span.PairHash(p.KeyHash, p.Type, b.AppendSpelled(room, v))), code: codeSpelled}
+		return known{hash: spelledValue(b, opaque, v), code: codeSpelled}
 	}
 	k := &f.known[v.Number()]
 	if k.hash == 0 {
 		f.define(b, k, key, v)
 	}
 	return *k
+}
+
+func spelledValue(b *span.Batch, opaque, v span.Value) Value {
+	p, room := b.Pair(opaque), make([]byte, 0, span.MaxSpelledBytes)
+	return ValueOf(span.PairHash(p.KeyHash, p.Type, b.AppendSpelled(room, v)))
 }
 
 // define gives a value its hash and its code.
@@ -71,8 +76,8 @@ func appendChange(dst []byte, place uint32, key Key, k known) []byte {
 
 // Decode appends the changes in order of place, each at the place that places has for its own. It stops at one that is damaged.
 // If a key changes twice at one place, the later change holds.
-func (l Logged) Decode(dst []Change, places []uint32) []Change {
-	first := len(dst)
+func (l Logged) Decode(dst []Change, places []uint32, withGuesses bool) []Change {
+	first, guessed := len(dst), false
 	for in := l.Changes; len(in) > 1; {
 		place, code, size := uint64(in[0]), uint64(in[1]), 2
 		if place|code >= 0x80 {
@@ -86,6 +91,9 @@ func (l Logged) Decode(dst []Change, places []uint32) []Change {
 		switch in = in[size:]; {
 		case code-firstCode < uint64(len(l.Glossary)/entryBytes):
 			entry = binary.LittleEndian.Uint64(l.Glossary[(code-firstCode)*entryBytes:])
+		case code == codeGuesses && withGuesses:
+			guessed = true
+			continue
 		case code == codeResource && len(in) >= 3:
 			entry, in = (uint64(in[0])|uint64(in[1])<<8|uint64(in[2])<<16)<<32, in[3:]
 		case code == codeSpelled && len(in) >= entryBytes:
@@ -94,7 +102,7 @@ func (l Logged) Decode(dst []Change, places []uint32) []Change {
 		if entry == 0 || place >= uint64(len(places)) {
 			break
 		}
-		dst = append(dst, Change{places[place], Key(entry), Value(entry >> 32)})
+		dst = append(dst, Change{places[place], Key(entry), Value(entry >> 32), guessed})
 	}
 	sortByPlace(dst[first:])
 	return dst

@@ -6,6 +6,7 @@
 // In the order of a value's way, the files are:
 //
 //	learner, finder  a shard finds the changes of each piece
+//	guesses          and guesses more of them where a trace is cut
 //	log              it sends them to the slot's owner
 //	survey           the owner finds which keys decide others, for package group to code
 //	scope            the center and regeneration find what holds for each span
@@ -42,4 +43,6 @@ type Change struct {
 	Place uint32 // in preorder
 	Key   Key
 	Value Value
+	// Guessed means that the key is not known to go with the trace. A model does not store that.
+	Guessed bool
 }

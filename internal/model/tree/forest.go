@@ -136,7 +136,7 @@ func (f *Forest) Hints() []shared.Hint {
 		for len(places) < len(p.Nodes) {
 			places = append(places, uint32(len(places)))
 		}
-		sample = append(sample, p.Changes().Decode(nil, places))
+		sample = append(sample, p.Changes().Decode(nil, places, false))
 	}
 	return shared.Survey(sample)
 }

@@ -270,7 +270,7 @@ func (a *arranger) arrange(t *Table, c *Class, f *factor) (led uint64, ok bool) 
 }
 
 // leads reports whether trees have one of a factor's columns for more than a few of the spans that have its key.
-// A shard may take any key for a shared one for a while.
+// A shard may take any key for a shared one for a while. But a few guesses count, as only spans at a cut have any.
 func (a *arranger) leads(f *factor, j int) bool {
 	var given, had uint64
 	for _, v := range a.column(f.columns[j]) {
@@ -279,7 +279,7 @@ func (a *arranger) leads(f *factor, j int) bool {
 	for tuple, n := range f.counts {
 		had += uint64(n * min(f.tuple(tuple)[j], 1))
 	}
-	return 8*given > had
+	return 8*given > had || given > 0 && (a.table.columns[f.columns[j]].doubtful || a.table.plain)
 }
 
 // kindsOf returns the first few distinct sets of columns.

@@ -30,6 +30,7 @@ type ValueSet struct {
 	table      *Table
 	class      *Class
 	tuples     [][]int32 // by factor and recipient
+	byChance   []uint64  // by recipient, or nil; see noteChances
 	columnBits uint64    // a bit for the hash of each of its columns, once a value set below has asked
 }
 
@@ -75,6 +76,7 @@ func (t *Table) Assign(class int, recipients []Recipient, homes []Home, above *V
 			s.follow(h, f, tuples, recipients, above)
 		}
 	}
+	h.noteChances(homes)
 	return h
 }
 

@@ -10,6 +10,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -197,6 +198,11 @@ func (r *shardReader) define(tag byte, body []byte) bool {
 	case tag == tagUnshared && len(body) == 8:
 		r.service(body).unshared = true
 		return true
+	case tag == tagDoubtful && len(body)%4 == 0:
+		for key := range slices.Chunk(body, 4) {
+			r.doubtful[shared.Key(binary.LittleEndian.Uint32(key))] = true
+		}
+		return true
 	case tag == tagCounts:
 		defer r.renew()
 		return r.readSpans(codec.NewReader(body))
@@ -236,7 +242,7 @@ func (r *shardReader) addForm(f formOwner, codes []byte) bool {
 		if size <= 0 || len(attrs) == span.MaxAttrs {
 			return false
 		}
-		shared := code&1 == 1
+		inTrees := code&1 == 1
 		code >>= 1
 		codes, variables = codes[size:], variables+uint32(bit(span.Value(code).Opaque()))
 		if !wanted || s.shed {
@@ -247,8 +253,8 @@ func (r *shardReader) addForm(f formOwner, codes []byte) bool {
 		if v.key == nil || v.opaque != span.Value(code).Opaque() {
 			return false
 		}
-		a := attr{id: id, key: v.key.number, shared: shared}
-		if v.key.shared = v.key.shared || shared; v.opaque {
+		a := attr{id: id, key: v.key.number, shared: inTrees}
+		if v.key.shared = v.key.shared || inTrees; v.opaque {
 			a.cell, f.width = uint16(f.width), f.width+1
 			r.variables, hash = append(r.variables, variable{id, a.key, uint16(v.keyNumber) << 8}), stitch.Mix(hash+uint64(id))
 		}

@@ -359,6 +359,7 @@ func (c *coder) keys() {
 	for i := range t.columns {
 		col := &t.columns[i]
 		col.specific = c.flag(colKeys.In(4), col.specific)
+		col.doubtful = !t.plain && c.flag(colKeys.In(6), col.doubtful)
 		col.given = i - c.below(colKeys.In(5), i-col.given, i+1)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tracefold/internal/model/shared"
 	"tracefold/internal/span"
 )
 
@@ -130,7 +131,7 @@ func (b *builder) number(c *Counted) {
 		key := tableKey{first, uint32(len(t.pairs)), k.column, k.lumped < k.remaining}
 		if k.column == bundles {
 			k.column = t.addColumn(&key)
-			t.columns[k.column].specific = k.specific()
+			t.columns[k.column].specific, t.columns[k.column].doubtful = k.specific(), b.doubtful[shared.KeyOf(k.hash)]
 		}
 		t.keys = append(t.keys, key)
 		first *= uint32(bit(k.column >= bundles))

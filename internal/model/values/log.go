@@ -10,6 +10,7 @@ import (
 	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -34,6 +35,7 @@ const (
 	tagStop            // a service whose further spans are left out
 	tagCounts          // each form's spans. Then codes, aliases and forms start anew
 	tagUnshared        // a service with spans whose shared values no tree keeps
+	tagDoubtful        // keys that may go with the trace, though the shard cannot tell
 )
 
 // A span's head is its duration's bucket, these bits, and in its third byte its Moment.
@@ -62,6 +64,8 @@ const remembered, digestBytes = 4, 8
 type Log struct {
 	// Shared, if set, reports whether trees keep the values of a key, given the low bits of its hash.
 	Shared func(key uint32) bool
+	// Doubtful, if set, appends the keys of which trees keep only guesses.
+	Doubtful func([]shared.Key) []shared.Key
 
 	id           uint64 // the hash of the trace at hand
 	limit, bytes int64
@@ -216,8 +220,17 @@ func (l *Log) Flush() {
 	for _, f := range l.parked {
 		l.slots[l.services[f.service].slot].counts[f.number] = f.spans
 	}
+	var doubtful []byte
+	if l.Doubtful != nil {
+		for _, key := range l.Doubtful(nil) {
+			doubtful = binary.LittleEndian.AppendUint32(doubtful, uint32(key))
+		}
+	}
 	for i := range l.slots {
 		if s := &l.slots[i]; len(s.counts) > 0 {
+			if len(doubtful) > 0 {
+				l.bytes += int64(s.end(append(s.begin(tagDoubtful), doubtful...)))
+			}
 			body := s.begin(tagCounts)
 			for _, n := range s.counts {
 				body = binary.AppendUvarint(body, uint64(n))

@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/text"
 	"tracefold/internal/span"
 )
@@ -24,8 +25,9 @@ type Owner struct {
 
 	services map[uint64]*logged
 	*memory
-	byName     [2]map[string]*key // of spans, and of resources
-	lastMoment Moment             // that any span has
+	byName     [2]map[string]*key  // of spans, and of resources
+	doubtful   map[shared.Key]bool // see Log.Doubtful
+	lastMoment Moment              // that any span has
 	keys       []*key
 	page       *strings.Builder // see keepWord
 	maybe      []uint64         // a bit for each value's digest, by some of its bits, which spares most looks at byDigest
@@ -51,7 +53,7 @@ var memories reuse.Pool[memory]
 
 func (o *Owner) begin() {
 	o.services, o.memory, o.byName = map[uint64]*logged{}, memories.Get(), [2]map[string]*key{{}, {}}
-	o.values = reuse.Zeroed(o.values, 1)
+	o.values, o.doubtful = reuse.Zeroed(o.values, 1), map[shared.Key]bool{}
 	o.formList.Reset()
 	o.attrs.Reset()
 	o.cells.Reset()

@@ -115,6 +115,8 @@ type column struct {
 	// is the earlier column that mostly decides its value, or itself.
 	specific bool
 	given    int
+	// doubtful means that the key may go with the trace, though some shard could not tell. Its trees then have guesses at their cuts.
+	doubtful bool
 
 	key    shared.Key
 	hash   uint64       // the same in every service
