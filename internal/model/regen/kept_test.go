@@ -1,6 +1,7 @@
 package regen_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -20,7 +21,7 @@ func TestAWaitStaysWithItsTree(t *testing.T) {
 		wait := waits[3+i%2]
 		spans := []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1005), sp("send", span.KindProducer, 2, 1, 1001, 1002),
 			sp("process", span.KindConsumer, 3, 2, 1002+wait, 1003+wait), sp("audit", span.KindInternal, 4, 1, 1003, 1004)}
-		f.AddTrace(span.TraceID{byte(i)}, spans[:3+i%2])
+		f.AddTrace(span.TraceID{1, byte(i)}, spans[:3+i%2])
 	}
 	for _, tr := range traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{}) {
 		got, want := float64(tr.Spans[2].Start-tr.Spans[1].End)/1e6, float64(waits[len(tr.Spans)])
@@ -34,7 +35,7 @@ func TestAWaitStaysWithItsTree(t *testing.T) {
 func TestEqualDurationsStayEqualInTimedAndDealtTrees(t *testing.T) {
 	f := model.NewFitter(model.Config{})
 	for i := range int64(200) {
-		f.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1010+i), sp("call", span.KindInternal, 2, 1, 1001, 1002)})
+		f.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1010+i), sp("call", span.KindInternal, 2, 1, 1001, 1002)})
 	}
 	durations := map[int64]int{}
 	for _, tr := range traces(t, []regen.Source{sealWith(t, "r1", f, model.Config{TimedSpans: 200}, model.Budget{})}, regen.Query{}) {
@@ -50,8 +51,8 @@ func TestACallAcrossACutEndsWhereItDid(t *testing.T) {
 		near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
 		for i := range int64(20) {
 			at := 10_000 + 371*i
-			near.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, at, at+52), sp("client", span.KindClient, 2, 1, at+1, at+51)})
-			far.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("server", span.KindServer, 3, 2, at+10+skew, at+50+skew)})
+			near.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, at, at+52), sp("client", span.KindClient, 2, 1, at+1, at+51)})
+			far.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("server", span.KindServer, 3, 2, at+10+skew, at+50+skew)})
 		}
 		for _, tr := range traces(t, []regen.Source{seal(t, "r1", near, model.Budget{}), seal(t, "r2", far, model.Budget{})}, regen.Query{}) {
 			if off := time.Duration(tr.Spans[2].End - tr.Spans[1].End - (skew-1)*1e6); off.Abs() > 300*time.Microsecond {
@@ -66,7 +67,7 @@ func TestAQuickTreeKeepsAFarSkew(t *testing.T) {
 	f := model.NewFitter(model.Config{})
 	for i := range int64(100) {
 		at := 11_200 + 9*i
-		f.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("root", span.KindClient, 1, 0, 10_000, 10_030),
+		f.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("root", span.KindClient, 1, 0, 10_000, 10_030),
 			sp("skewed", span.KindServer, 2, 1, at+5, at+25), sp("callee", span.KindServer, 3, 2, 10_010, 10_020)})
 	}
 	for _, tr := range traces(t, []regen.Source{sealWith(t, "r1", f, model.Config{TimedSpans: 1}, model.Budget{})}, regen.Query{}) {
@@ -80,9 +81,9 @@ func TestAQuickTreeKeepsAFarSkew(t *testing.T) {
 func TestAQuickTreeOfACutTraceKeepsItsDurations(t *testing.T) {
 	near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
 	for i := range int64(80) {
-		near.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1100),
+		near.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1100),
 			sp("client", span.KindClient, 2, 1, 1001, 1011+i), sp("orphan", span.KindInternal, 5, 4, 1004, 1005)})
-		far.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("server", span.KindServer, 3, 2, 1003, 1009+i)})
+		far.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("server", span.KindServer, 3, 2, 1003, 1009+i)})
 	}
 	few := model.Config{TimedSpans: 1}
 	for _, tr := range traces(t, []regen.Source{sealWith(t, "r1", near, few, model.Budget{}), sealWith(t, "r2", far, few, model.Budget{})}, regen.Query{}) {
@@ -125,7 +126,7 @@ func TestADeepTimedSpanKeepsItsSideOfTheRootsEnd(t *testing.T) {
 		last := sp([]string{"before", "after"}[i%2], span.KindServer, 16, 15, 0, 0)
 		last.End = spans[0].End + int64(2*(i%2)-1)*(1+r.Int64N(2e6))
 		last.Start = last.End - 1e6
-		f.AddTrace(span.TraceID{byte(i)}, append(spans, last))
+		f.AddTrace(span.TraceID{1, byte(i)}, append(spans, last))
 	}
 	wrong := 0
 	for _, tr := range traces(t, []regen.Source{sealWith(t, "r1", f, model.Config{TimedSpans: 1 << 20}, model.Budget{})}, regen.Query{}) {
@@ -142,7 +143,7 @@ func TestADeepTimedSpanKeepsItsSideOfTheRootsEnd(t *testing.T) {
 func TestEqualParentsStayEqualInTimedAndDealtTrees(t *testing.T) {
 	f := model.NewFitter(model.Config{})
 	for i := range int64(200) {
-		f.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1010+i),
+		f.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1010+i),
 			sp("handle", span.KindInternal, 2, 1, 1001, 1002), sp("call", span.KindInternal, 3, 2, 1001, 1002)})
 	}
 	durations := map[int64]int{}
@@ -151,5 +152,25 @@ func TestEqualParentsStayEqualInTimedAndDealtTrees(t *testing.T) {
 	}
 	if len(durations) != 1 {
 		t.Errorf("200 parents of 1 ms have the durations %v", durations)
+	}
+}
+
+// The ends include the first instant of a step. The lone servers are fragments, whose stamps say when they ended.
+func TestATreeThatKeptItsEndRegeneratesThere(t *testing.T) {
+	if timedSpans < 0 {
+		t.Skip("no tree is timed")
+	}
+	f := model.NewFitter(model.Config{CrossRegion: true})
+	for i := range int64(100) {
+		end := 1000 + 250*i
+		name := fmt.Sprint(end)
+		f.AddTrace(span.TraceID{1, byte(i)}, []span.Span{sp(name, span.KindServer, 1, 0, end-30, end), sp("child", span.KindClient, 2, 1, end-20, end-10)})
+		f.AddTrace(span.TraceID{2, byte(i)}, []span.Span{sp(name, span.KindServer, 1, 9, end-30, end)})
+	}
+	for _, tr := range traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{}) {
+		top := tr.Spans[0]
+		if end := time.Unix(0, top.End).Sub(epoch).Round(time.Millisecond); fmt.Sprint(end.Milliseconds()) != top.Op.Name {
+			t.Fatalf("a tree that ended at %s ms ends at %v", top.Op.Name, end)
+		}
 	}
 }

@@ -25,6 +25,10 @@ type target struct {
 // services' timelines. In a model without those, the period is the top span's whole window.
 func (e *engine) target(top piece) target {
 	if step, known := e.ended(top); known {
+		if at, exact := e.exactEnd(top); exact {
+			at = min(max(at, step.from), step.to-1)
+			step = period{at, at + 1}
+		}
 		return target{period: step}
 	}
 	if !top.source.Model.HasTimelines() {
@@ -57,13 +61,17 @@ func (e *engine) exactEnd(p piece) (at int64, known bool) {
 	if fractions == nil {
 		return 0, false
 	}
-	if fraction := fractions[p.number-g.first[b]]; fraction != 0 || !g.Fragment || g.ops[0].Kind != span.KindServer {
-		return step.from + (step.to-step.from)>>group.FractionBits*int64(fraction), true
+	fraction := fractions[p.number-g.first[b]]
+	if fraction == 0 && g.Fragment { // see group.Block.Fractions
+		ends := g.links.Within(p.number, p.number+1).Fragments
+		if len(ends) == 0 {
+			return 0, false
+		}
+		if g.ops[0].Kind == span.KindServer {
+			return ends[0].Stamp.Near(step.from), true
+		}
 	}
-	if ends := g.links.Within(p.number, p.number+1).Fragments; len(ends) > 0 {
-		return ends[0].Stamp.Near(step.from), true
-	}
-	return 0, false
+	return step.from + (step.to-step.from)>>group.FractionBits*int64(fraction), true
 }
 
 // between returns the time from the end of one piece's top span to that of another's, if both have kept theirs.
