@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 )
 
@@ -71,10 +72,17 @@ type chain struct{ head, tail, size int32 }
 
 func (a *arena) at(i int32) *cell { return &a.slabs[uint32(i)/slabCells][uint32(i)%slabCells] }
 
-// warm loads the rest of a chain's last cell into the CPU's cache. The caller must keep the result.
-func (a *arena) warm(c chain) byte {
-	at := uint8(c.size)
-	return a.at(c.tail)[at] + a.at(c.tail)[at|128] + a.at(c.tail)[at|192]
+// prefetchEnd begins to load what appending so many bytes to a chain will write.
+func (a *arena) prefetchEnd(c chain, bytes int) {
+	at := int(uint8(c.size))
+	if at == 0 || at+bytes > cellBytes {
+		prefetch.At(a.next, int(c.tail))
+	}
+	if at > 0 {
+		prefetch.At(a.at(c.tail)[:], at)
+		prefetch.At(a.at(c.tail)[:], min(at+prefetch.LineBytes, cellBytes-1))
+		prefetch.At(a.at(c.tail)[:], min(at+bytes, cellBytes-1))
+	}
 }
 
 // bytes returns the memory that is in use by chains.
@@ -102,6 +110,10 @@ func (a *arena) grow(c *chain) {
 	} else if slabs < len(a.slabs) {
 		a.slabs = slices.Delete(a.slabs, slabs, len(a.slabs))
 	}
+	const ahead = 8
+	if soon := int(i) + ahead; soon < a.cells.limit() && a.cells.free[soon/64]>>(soon%64)&1 != 0 {
+		prefetch.All(a.at(int32(soon)))
+	}
 	if c.size == 0 {
 		c.head = i
 	} else {
@@ -123,9 +135,8 @@ func (a *arena) appendCells(cells []int32, c chain) []int32 {
 // read returns the content of some cells, in buf if that is large enough.
 func (a *arena) read(buf []byte, cells []int32) []byte {
 	buf = reuse.Resize(buf, len(cells)*cellBytes)
-	for n, i := range cells { // a byte of each cache line first, so that their misses overlap
-		c := a.at(i)
-		buf[n] = c[0] + c[64] + c[128] + c[192]
+	for _, i := range cells {
+		prefetch.All(a.at(i))
 	}
 	for n, i := range cells {
 		*(*cell)(buf[n*cellBytes:]) = *a.at(i)

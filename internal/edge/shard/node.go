@@ -27,6 +27,7 @@ import (
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span"
+	"tracefold/internal/span/record"
 )
 
 var duplicateSpans = promauto.NewCounter(prometheus.CounterOpts{
@@ -61,7 +62,7 @@ type Node struct {
 	peer    *peer.Node
 	store   *store.Store
 	view    *position.View
-	slicer  slicer
+	slicer  *slicer
 	finder  *dedup.Finder
 	resends *lru.Cache[resendsKey, []byte] // never changed
 
@@ -75,7 +76,7 @@ type Node struct {
 // New returns a node that serves its peers at once, and works once it is Run.
 func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *position.View) *Node {
 	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, staged: map[Ref]*stagedResult{}, threads: 1, control: controller{at: time.Now(), updated: time.Now()}}
-	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
+	n.slicer = newSlicer(segments, cfg.Model.MemoryBytes/4)
 	n.finder = dedup.NewFinder()
 	n.resends, _ = lru.New[resendsKey, []byte](keptResends) // fails only for a size of zero
 	peer.HandleBytes(p, slicePath, n.serveSlice)
@@ -91,6 +92,7 @@ func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segme
 func (n *Node) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	var known []position.Assignment
 	for ctx.Err() == nil {
 		snap := n.view.Current()
 		if st := snap.State; st != nil {
@@ -113,11 +115,12 @@ func (n *Node) Run(ctx context.Context) {
 				if n.workers[t.ID] == nil && t.Session == n.cluster.Self().Session {
 					ctx, stop := context.WithCancel(ctx)
 					w := newWorker(ctx, n, t, snap)
-					n.workers[t.ID], w.stop = w, stop
+					n.workers[t.ID], w.stop, w.puller.ahead = w, stop, keptPartitions(known, st.Assignments)
 					running.Go(func() { background.Do(func() { w.run(ctx, firstState(st)) }) })
 					running.Go(func() { w.keepCheckpoints(ctx) })
 				}
 			}
+			known = st.Assignments
 			n.mu.Unlock()
 		}
 		select {
@@ -125,6 +128,17 @@ func (n *Node) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// keptPartitions returns those whose assignment is the same in both lists.
+func keptPartitions(before, after []position.Assignment) record.PartitionSet {
+	moved := record.AllPartitions()
+	for _, t := range after {
+		if slices.Contains(before, t) {
+			moved = moved.Without(t.Partitions)
+		}
+	}
+	return record.AllPartitions().Without(moved)
 }
 
 // sealed waits for one of the node's tenures to seal a window.

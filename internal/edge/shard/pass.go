@@ -22,6 +22,7 @@ type passing struct {
 	keys     []dedup.Key     // by span
 	verdicts []dedup.Verdict // by span
 	linker   tree.Linker
+	hasher   span.Fingerprinter
 }
 
 // waits takes the place of a verdict for the spans of a trace that stays pending.
@@ -113,8 +114,8 @@ func (a *assembler) unpack() {
 	for _, t := range b.Traces {
 		a.hashes = append(a.hashes, xxh3.Hash(t.ID[:]))
 		a.index.Prefetch(a.hashes[len(a.hashes)-1])
-		for i := t.From; i < t.To; i++ {
-			a.keys[i] = dedup.SpanKey(b.Spans[i].End, b.Spans[i].Fingerprint(t.ID, b.Content(i)))
+		for i, fingerprint := range a.hasher.Each(b, &t) {
+			a.keys[i] = dedup.SpanKey(b.Spans[i].End, fingerprint)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -22,12 +23,12 @@ const (
 type pendingTrace struct {
 	id       span.TraceID
 	first    int64 // the earliest that a span can have arrived
-	last     int64 // the cut of the latest span; 0 in a free slot
+	last     int64 // the log position of the latest span; 0 in a free slot
 	firstEnd int64 // the earliest end of a span
 	runs     chain // each after its source's number and its length
 	hash     uint32
+	loads    uint32 // pending's, when it was last loaded
 	badClock bool   // a run counts at its arrival
-	loads    uint64 // pending's, when it was last loaded
 }
 
 // pending holds traces packed, as they came, until they are fitted. It has no pointers
@@ -43,13 +44,12 @@ type pending struct {
 	freeSources []int
 	recent      int // source
 
-	loads   uint64
+	loads   uint32
 	loaded  []loadedTrace
 	cells   []int32 // of those
 	content []byte  // of those
 	hashes  []uint32
 	warming []int32
-	touched uint64 // keeps loads from being optimized away
 }
 
 // source is what some runs have in common.
@@ -82,8 +82,9 @@ func (p *pending) bytes() int { return p.arena.bytes() + p.slots.used*traceOverh
 // held returns the memory in use, plus that of the arena's free cells.
 func (p *pending) held() int { return p.bytes() + p.arena.held() - p.arena.bytes() }
 
-// shrink moves all traces to a new arena if most of the old one is free, and that is over so many bytes. After a
-// peak, the traces that are left lie all over it, and a worker that waits for a commit replaces none of them.
+// shrink moves all traces to a new arena if most of the old one, and more than spare bytes, is free. After a peak the
+// remaining traces are scattered over the arena, so none of it can be released. While a worker waits for a commit, that
+// does not mend itself.
 func (p *pending) shrink(spare int) {
 	old := p.arena
 	if free := old.held() - old.bytes(); free <= max(spare, old.bytes()) {
@@ -134,32 +135,22 @@ func (p *pending) slot(id span.TraceID, hash uint32) int32 {
 	return slot
 }
 
-// warm returns the hashes of some runs' traces, and loads what adding to those will need. In each of
-// its short loops the cache misses overlap; in add each would wait for the last.
+// warm returns the hashes of some runs' traces, and prefetches what adding to those will need.
 func (p *pending) warm(runs []record.Run) (hashes []uint32) {
 	p.hashes, p.warming = reuse.Resize(p.hashes, len(runs)), reuse.Resize(p.warming, len(runs))
-	var sum uint64
 	for i := range runs {
 		p.hashes[i] = uint32(maphash.Comparable(p.seed, runs[i].Trace))
-	}
-	if len(p.traces) == 0 {
-		return p.hashes
-	}
-	for _, hash := range p.hashes {
-		sum += p.index[p.home(hash)]
+		prefetch.At(p.index, p.home(p.hashes[i]))
 	}
 	for i, hash := range p.hashes {
-		p.warming[i] = max(int32(p.index[p.find(hash, p.home(hash))])-1, 0)
+		p.warming[i] = int32(p.index[p.find(hash, p.home(hash))]) - 1
+		prefetch.At(p.traces, int(p.warming[i]))
 	}
-	for _, slot := range p.warming {
-		sum += p.traces[slot].loads
-	}
-	for _, slot := range p.warming {
-		if c := p.traces[slot].runs; c.size > 0 {
-			sum += uint64(p.arena.warm(c)) + uint64(p.arena.next[c.tail])
+	for i, slot := range p.warming {
+		if slot >= 0 {
+			p.arena.prefetchEnd(p.traces[slot].runs, runHeader+len(runs[i].Data))
 		}
 	}
-	p.touched = sum
 	return p.hashes
 }
 
@@ -196,21 +187,24 @@ func (p *pending) unuse(s *source) {
 
 // load copies the first few of some traces, which are valid until the next call, and returns the others. A slot may be listed twice, or be free.
 func (p *pending) load(slots []int32) (loaded []loadedTrace, rest []int32) {
-	const ahead = 16
-	var sum uint64
+	const ahead = 24
 	for _, slot := range slots[:min(len(slots), ahead)] {
-		sum += p.traces[slot].loads
+		prefetch.At(p.traces, int(slot))
 	}
-	p.loads++
+	p.loads = max(p.loads+1, 1) // a new trace has 0
 	p.loaded, p.cells = p.loaded[:0], p.cells[:0]
 	for rest = slots; len(rest) > 0 && len(p.cells) < loadBytes/cellBytes; rest = rest[1:] {
 		if t := &p.traces[rest[0]]; t.last != 0 && t.loads != p.loads {
 			from := len(p.cells)
 			t.loads, p.cells = p.loads, p.arena.appendCells(p.cells, t.runs)
-			p.loaded, sum = append(p.loaded, loadedTrace{slot: rest[0], cells: p.cells[from:]}), sum+p.index[p.home(t.hash)]
+			p.loaded = append(p.loaded, loadedTrace{slot: rest[0], cells: p.cells[from:]})
+			prefetch.At(p.index, p.home(t.hash))
 		}
 	}
-	if p.touched = sum; cap(p.content) > 4*loadBytes {
+	for _, slot := range rest[:min(len(rest), ahead/3)] { // for the next call
+		prefetch.At(p.arena.next, int(p.traces[slot].runs.head))
+	}
+	if cap(p.content) > 4*loadBytes {
 		p.content = nil // of a giant trace
 	}
 	p.content = p.arena.read(p.content, p.cells)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -17,10 +18,11 @@ import (
 )
 
 const (
-	retryEvery  = 200 * time.Millisecond
-	keepDecoder = 120 // cuts in which its writer has nothing
-	keepBuffer  = 16 << 20
-	mostPulls   = 16
+	retryEvery     = 200 * time.Millisecond
+	keepDecoder    = 120 // log positions in which its writer has nothing
+	keepBuffer     = 16 << 20
+	mostPulls      = 16
+	freshPositions = 2 // before the last, whose frames the holders still have in memory
 )
 
 // Skip is a stretch of a segment that a worker left out.
@@ -30,12 +32,15 @@ type Skip struct {
 	Since   int64      `json:"since"` // the earliest that it can have been acknowledged
 }
 
-// puller reads one tenure's slices of cuts.
+// puller reads one assignment's slices of log positions.
 type puller struct {
 	*worker
 	writers map[string]*writer
-	asked   uint64    // a cut
-	rounds  [][]*pull // of that cut
+	asked   uint64    // a log position
+	rounds  [][]*pull // of that log position
+	// ahead has the partitions that needed no replay when this assignment began.
+	ahead    record.PartitionSet
+	caughtUp atomic.Bool
 
 	silencesMu sync.Mutex
 	silences   silences
@@ -60,12 +65,14 @@ type pull struct {
 	fetched  chan struct{}
 	omit     func(int, record.Label) bool // what commits have taken of it
 
-	// pick has the owner's records picked out of the range, from its own copy if
-	// it has one. Otherwise all owners ask the first holder, which splits it once.
+	// pick asks for only this shard's records to be picked out of the range, from its own replica if it has one.
+	// Otherwise all shards ask the first holder, which splits the range once for all of them.
 	pick bool
+	// behind means that the range is no longer in memory. It then pays to read it from disk once for all shards.
+	behind bool
 }
 
-// ask begins to fetch the cut that is to be read next. Asking twice is harmless.
+// ask begins to fetch the log position that is to be read next. Asking twice is harmless.
 func (p *puller) ask(ctx context.Context, c pacedPosition) {
 	if p.asked == c.Seq {
 		return
@@ -81,7 +88,7 @@ func (p *puller) ask(ctx context.Context, c pacedPosition) {
 	}
 }
 
-// read feeds the cut that was asked for to the assembler. It returns what it
+// read feeds the log position that was asked for to the assembler. It returns what it
 // had to leave out.
 func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (skips []Skip) {
 	for i, round := range p.rounds {
@@ -117,7 +124,8 @@ func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread ti
 	turns := make(chan struct{}, mostPulls)
 	for i, r := range round {
 		w := p.writerOf(r.Range, seq)
-		r.pick = p.assignment.Partitions.Len() >= record.Partitions/4
+		r.behind = p.node.view.Current().Last().Seq > seq+freshPositions
+		r.pick = p.assignment.Share() > 0.5 || p.assignment.Share() >= 0.25 && !r.behind
 		r.position, r.writer, r.slice, r.fetched = seq, w, w.buf, make(chan struct{})
 		w.buf = nil // a read that hangs may yet write to it
 		go func() {
@@ -196,6 +204,12 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 		Definitions: definitions,
 		Pick:        r.pick || r.Holed,
 		Holed:       r.Holed,
+		Behind:      r.behind,
+	}
+	if !req.Behind {
+		p.caughtUp.Store(true)
+	} else if !p.caughtUp.Load() {
+		req.Ahead = p.ahead
 	}
 	r.err = errors.New("no holder is up")
 	holders := slices.Clone(r.Holders)
@@ -205,10 +219,10 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 	if p.fetchFromAny(ctx, r, req, holders) {
 		return
 	}
-	// Repair may have made other copies since the cut.
+	// Repair may have made other copies since the log position.
 	lookup, cancel := context.WithTimeout(ctx, firstTimeout)
 	defer cancel()
-	holders, _ = p.node.slicer.segments.Holders(lookup, r.Segment) // without etcd, the range is cut again later
+	holders, _ = p.node.slicer.segments.Holders(lookup, r.Segment) // without etcd, the range is published again later
 	p.fetchFromAny(ctx, r, req, slices.DeleteFunc(holders, func(id string) bool { return slices.Contains(r.Holders, id) }))
 }
 

@@ -13,9 +13,9 @@ import (
 
 const (
 	slicePath = "/shard/slice"
-	// keepSplit covers how far owners drift apart at a seal, or in a replay.
-	keepSplit      = 15 * time.Second
-	mostSplitBytes = 32 << 20 // of segments; in memory a range is about twice as large
+	diskReads = 4 // at a time
+	// keepSplit is how long a split range is kept. It covers how far shards drift apart at a seal, or in a replay.
+	keepSplit = 30 * time.Second
 )
 
 type rangeKey struct {
@@ -37,13 +37,34 @@ type sliceRequest struct {
 	Holed bool `json:"holed,omitempty"`
 	// CountedBy, if set, asks for no slice, but for the range's resends: see findResends.
 	CountedBy int64 `json:"counted_by,omitempty"`
+	// Behind says that the log position is too old for its ranges to be in memory.
+	Behind bool `json:"behind,omitempty"`
+	// Ahead has the partitions whose owners have read the range already. It is empty, except in a replay.
+	Ahead record.PartitionSet `json:"ahead,omitzero"`
+}
+
+// unread returns the partitions for which the range may still be asked.
+func (r sliceRequest) unread() record.PartitionSet {
+	return record.AllPartitions().Without(r.Ahead.Without(r.Partitions))
 }
 
 // slicer serves slices of this node's copies of segments.
 type slicer struct {
 	segments *segment.Node
-	queue    background.Queue
-	splits   splits
+	// Shards that are behind have a wider queue of their own. Their ranges come from the disk, so their requests mostly
+	// wait.
+	queue, behind background.Queue
+	// Shards that replay share a separate cache of splits, from which newer log positions push nothing out.
+	splits, replays splits
+}
+
+// newSlicer returns one that keeps at most so many bytes of split ranges.
+func newSlicer(segments *segment.Node, bytes int64) *slicer {
+	return &slicer{
+		segments: segments, queue: background.NewQueue(background.Cores() / 2), behind: background.NewQueue(diskReads),
+		splits:  splits{kept: map[rangeKey]*split{}, most: bytes - bytes/6},
+		replays: splits{kept: map[rangeKey]*split{}, most: bytes / 6},
+	}
 }
 
 // appendSlice appends the answer to req.
@@ -58,8 +79,12 @@ func (s *slicer) appendSlice(ctx context.Context, dst []byte, req sliceRequest) 
 			return nil, err
 		}
 	}
+	queue := s.queue
+	if req.Behind {
+		queue = s.behind
+	}
 	if req.Definitions {
-		dst, err = background.Compute(ctx, s.queue, func() ([]byte, error) {
+		dst, err = background.Compute(ctx, queue, func() ([]byte, error) {
 			return record.AppendDefinitions(dst, read(key.Segment, 0, key.From), req.Have)
 		})
 		if err != nil {
@@ -69,19 +94,30 @@ func (s *slicer) appendSlice(ctx context.Context, dst []byte, req sliceRequest) 
 	frames := read(key.Segment, key.From, key.To)
 	var sp *split
 	if !req.Pick {
-		sp = s.splits.take(req, func() (*record.Range, error) { // for all owners, so it outlasts this one's patience
+		shared := &s.splits
+		if !req.Ahead.Empty() {
+			shared = &s.replays
+		}
+		sp = shared.take(req, func() (*record.Range, error) { // for all owners, so it outlasts this one's patience
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 			defer cancel()
-			return background.Compute(ctx, s.queue, func() (*record.Range, error) { return record.Split(frames) })
+			return background.Compute(ctx, queue, func() (*record.Range, error) {
+				r, err := record.Split(frames)
+				if err == nil {
+					r.Keep(req.unread())
+				}
+				return r, err
+			})
 		})
 	}
 	if sp == nil {
 		dst = slices.Grow(dst, int(min(max(key.To-key.From, 0), 64<<20))*min(req.Partitions.Len()*9/8+4, record.Partitions)/record.Partitions) // about its share
-		return background.Compute(ctx, s.queue, func() ([]byte, error) { return record.AppendSlice(dst, frames, req.Partitions, req.Have) })
+		return background.Compute(ctx, queue, func() ([]byte, error) { return record.AppendSlice(dst, frames, req.Partitions, req.Have) })
 	}
 	r, err := sp.get()
 	if err != nil {
 		s.splits.forget(key) // the copy may catch up
+		s.replays.forget(key)
 		return nil, err
 	}
 	return r.Append(dst, req.Partitions, req.Have), nil
@@ -99,34 +135,42 @@ func (n *Node) serveSlice(ctx context.Context, req sliceRequest) ([]byte, error)
 	return n.answer(ctx, nil, req)
 }
 
-// splits keeps split ranges for the owners that have yet to ask for them.
+// splits caches ranges that have been split by partition, for the shards that have yet to ask for them.
 type splits struct {
 	mu    sync.Mutex
 	kept  map[rangeKey]*split
 	bytes int64
+	most  int64 // of segments, like bytes
 }
 
 type split struct {
 	get      func() (*record.Range, error)
 	position uint64
+	bytes    int64
+	has      record.PartitionSet
 	wanted   record.PartitionSet // not asked for yet
 	expiry   *time.Timer
 }
 
 // take returns the split of req's range, which build makes if it is new. It returns
-// nil if there is no room for one: later cuts come first, as most owners are up to date.
+// nil if there is no room for one: later log positions come first, as most owners are up to date.
 func (s *splits) take(req sliceRequest, build func() (*record.Range, error)) *split {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key := req.Range
 	sp := s.kept[key]
 	if sp == nil {
-		if !s.makeRoom(key.To-key.From, req.Position) {
+		has := req.unread()
+		bytes := (key.To - key.From) * int64(has.Len()) / record.Partitions
+		if !s.makeRoom(bytes, req.Position) {
 			return nil
 		}
-		sp = &split{once(build), req.Position, record.AllPartitions(), time.AfterFunc(keepSplit, func() { s.forget(key) })}
+		sp = &split{once(build), req.Position, bytes, has, has, time.AfterFunc(keepSplit, func() { s.forget(key) })}
 		s.kept[key] = sp
-		s.bytes += key.To - key.From
+		s.bytes += bytes
+	}
+	if !req.Partitions.Without(sp.has).Empty() { // it was split for the replay after another death
+		return nil
 	}
 	if sp.wanted = sp.wanted.Without(req.Partitions); sp.wanted.Empty() {
 		s.remove(key)
@@ -144,16 +188,16 @@ func once(build func() (*record.Range, error)) func() (*record.Range, error) {
 	}
 }
 
-func (s *splits) makeRoom(size int64, cut uint64) bool {
-	for s.bytes+size > mostSplitBytes {
+func (s *splits) makeRoom(size int64, position uint64) bool {
+	for s.bytes+size > s.most {
 		var oldest rangeKey
-		least := cut
+		least := position
 		for key, sp := range s.kept {
 			if sp.position < least {
 				oldest, least = key, sp.position
 			}
 		}
-		if least == cut || size > mostSplitBytes {
+		if least == position || size > s.most {
 			return false
 		}
 		s.remove(oldest)
@@ -171,6 +215,6 @@ func (s *splits) remove(key rangeKey) {
 	if sp := s.kept[key]; sp != nil {
 		sp.expiry.Stop()
 		delete(s.kept, key)
-		s.bytes -= key.To - key.From
+		s.bytes -= sp.bytes
 	}
 }
