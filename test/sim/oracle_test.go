@@ -226,9 +226,9 @@ type window struct {
 	Services []model.Coarsened `json:"coarsened_services"`
 }
 
-// lostOnlyTraits reports whether all that the window gave up, if anything, has no bearing on its percentiles.
-func (w window) lostOnlyTraits() bool {
-	return !slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyTraits() })
+// lostOnlyShared reports whether all that the window gave up, if anything, has no bearing on its percentiles.
+func (w window) lostOnlyShared() bool {
+	return !slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyShared() })
 }
 
 func (w window) marked(reason string) bool {
@@ -406,7 +406,7 @@ func (o *oracle) checkFinal(w window) int {
 		if _, sent := most[op.Operation]; !sent {
 			t.Errorf("%+v: %s was never sent", w, op.Operation)
 		}
-		if !admits && w.lostOnlyTraits() && !o.mayCountTwice(w) {
+		if !admits && w.lostOnlyShared() && !o.mayCountTwice(w) {
 			o.checkPercentiles(w, op.Operation, op.Count, map[float64]float64{0.5: op.P50, 0.99: op.P99})
 		}
 	}

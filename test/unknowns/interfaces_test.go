@@ -173,7 +173,7 @@ func (a *asking) windows() {
 		a.want.add(1, regionName(s.region), at(s.window()))
 	}
 	for _, w := range answer.Windows {
-		coarsened := slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyTraits() })
+		coarsened := slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyShared() })
 		if a.got.add(w.Spans, w.Region, w.Start); w.State != "applied" || coarsened || len(w.Incomplete) > 0 {
 			a.flagged.add(1, w.Region, w.Start)
 		}
