@@ -121,7 +121,7 @@ func OpenSpanIndex(size int64, read func(offset, n int64) ([]byte, error)) (*Spa
 		return r, in.Err()
 	}
 	r.firm, r.lacking, r.ownAsk = int64(min(in.Uvarint(), uint64(size))), in.Byte() != 0, in.blob()
-	r.firm = min(at+r.ownAsk.size+r.firm, size)
+	r.firm = min(int64(headerBytes)+r.ownAsk.size+r.firm, size)
 	for in.Len() > 0 && in.Err() == nil {
 		piece, column := uint32(in.Uvarint()), in.blob()
 		r.columns = append(r.columns, column)

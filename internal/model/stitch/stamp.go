@@ -93,8 +93,13 @@ func (s Stamp) Detailed(end int64, sign uint64) Stamp {
 	return s
 }
 
-// Plain returns a stamp without what Detailed added.
-func (s Stamp) Plain() Stamp { return s &^ (oldStamp - 1<<partAt) }
+// Plain returns a stamp without what Detailed added. If it has a bucket, it keeps only its tick too, so it fits in four bytes.
+func (s Stamp) Plain() Stamp {
+	if bucket, ok := s.Bucket(); ok {
+		return (s % dial).Lasting(bucket)
+	}
+	return s.time()
+}
 
 func (s Stamp) part() uint64 { return uint64(s>>partAt) % steps }
 func (s Stamp) sign() uint64 { return uint64(s>>signAt) % (1 << signBits) }

@@ -52,8 +52,8 @@ func (k *Keys) Thin(step Thinning, wanted func(i int) bool) (lacking bool) {
 }
 
 // ThinnestBytes is about what a piece takes in a span index after all thinning.
-func (p Packed) ThinnestBytes() (bytes int) {
-	const ofPiece, ofSpan = PrefixBytes + 6, 9
+func (p Packed) ThinnestBytes() int {
+	const ofPiece, ofSpan = PrefixBytes + 6, 12
 	r := codec.NewReader(p[min(PrefixBytes, len(p)):])
 	n := r.Uvarint()
 	spans := int(min(n>>pieceFlags, uint64(len(p))))
@@ -61,9 +61,9 @@ func (p Packed) ThinnestBytes() (bytes int) {
 	for i := 0; n&placesFlag != 0 && i < spans; i++ {
 		r.Uvarint()
 	}
-	words, stamps, end := r.Take(8*spans), r.Peek(), 0
-	for ; len(words) >= 8; words = words[8:] {
-		form := words[0] % stampForms
+	words, stamps, end, staying, hasPlaces := r.Take(8*spans), r.Peek(), 0, 0, false
+	for i := range len(words) / 8 {
+		form := words[8*i] % stampForms
 		if end += int(stampBytes[form]); form < signedStamp || end > len(stamps) {
 			continue
 		}
@@ -72,8 +72,8 @@ func (p Packed) ThinnestBytes() (bytes int) {
 			stays = Stamp(binary.LittleEndian.Uint64(stamps[end-8:]))&wholeStays != 0
 		}
 		if stays {
-			bytes += ofSpan + int(stampBytes[form])
+			staying, hasPlaces = staying+1, staying < i && n&flatFlag == 0
 		}
 	}
-	return bytes + ofPiece*min(bytes, 1)
+	return ofPiece*min(staying, 1) + staying*(ofSpan+int(bit(hasPlaces)))
 }
