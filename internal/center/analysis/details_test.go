@@ -66,12 +66,15 @@ func TestNoRouteOfThePagesIgnoresAParameter(t *testing.T) {
 	}
 }
 
+// withKeys makes models that hold the keys of all their spans, so they are joined without a region to ask.
+var withKeys = model.Config{CrossRegion: true}
+
 // seal delivers a window of r1, and returns the fitter of the next.
 func (s *site) seal(f *model.Fitter, minute int, traces []querytest.Trace) *model.Fitter {
 	for _, trace := range traces {
 		f.AddTrace(trace.ID, trace.Spans)
 	}
-	file, err := model.Finish(model.Config{}, model.Budget{}, f.Seal())
+	file, err := model.Finish(withKeys, model.Budget{}, f.Seal())
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -81,7 +84,7 @@ func (s *site) seal(f *model.Fitter, minute int, traces []querytest.Trace) *mode
 
 func TestALateCalleeIsNotGone(t *testing.T) {
 	const requests = 300
-	s, f := newSite(t), model.NewFitter(model.Config{})
+	s, f := newSite(t), model.NewFitter(withKeys)
 	var windows [3][]querytest.Trace
 	for i := range uint64(requests) {
 		cut := querytest.Call(requests+i+1, "pay", at(1).Add(time.Second), ms, span.StatusOK)

@@ -56,7 +56,7 @@ func checkDroppedValue(t *testing.T, key string, tenant func(name string, reques
 // Each request's inner server span ends a window before it, and counts as a request until the two models are joined.
 func TestTheTableOfServicesFollowsAJoin(t *testing.T) {
 	const requests = 50
-	s, f := newSite(t), model.NewFitter(model.Config{})
+	s, f := newSite(t), model.NewFitter(withKeys)
 	for minute := 0; minute < 6; minute += 2 {
 		var inner, outer []querytest.Trace
 		for i := range requests {

@@ -111,7 +111,7 @@ func TestAnExportHoldsNoWholeFileOfAnchors(t *testing.T) {
 		c := querytest.OnDisk(t, disk, ledger.Config{})
 		for _, w := range windows {
 			c.Deliver("r0", w)
-			answerRounds(t, c, windows)
+			answerRounds(t, c, "r0", windows)
 		}
 		anchors, err := c.AnchorsForExport(t.Context(), "r0", c.Ledger.Cached().Region("r0").Records[0])
 		if err != nil {

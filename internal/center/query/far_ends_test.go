@@ -68,9 +68,9 @@ func TestCallsWhoseEndsAreFarApart(t *testing.T) {
 			spans: []timed{{0, 1, 1, database}, restarted(2), callee(1, 2, 1, server)},
 			calls: "front>back:1",
 		},
-		"a lost shard, and a caller that is not found": {
+		"a lost shard, and a caller that sent no span": {
 			spans: []timed{{0, 1, 2, database}, restarted(2), callee(1, 2, 1, server)},
-			calls: "?>back:1", marked: []int{1}, reason: "a shard that restarted",
+			calls: "?>back:1",
 		},
 		"old keys that had no room mark only the trailing": {
 			spans: []timed{caller(1, 1, 1, producer), callee(1, 13, 13, consumer), callee(2, 11, 11, server), caller(3, 9, 9, client)},

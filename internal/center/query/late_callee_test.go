@@ -95,7 +95,7 @@ func graphOf(t *testing.T, c *querytest.Center, minutes int, reason string) (cal
 	return strings.Join(all, " "), marked
 }
 
-// lateCallees has a caller in the first window. Of its callees, one has a key and one a claim. A third fragment has no parent.
+// lateCallees has a caller in the first window. Two of its callees come late. A third fragment has no parent.
 func lateCallees(t *testing.T, minutes int) [3][]spool.Window {
 	return fitTimed(t, minutes,
 		timed{0, 0, 1, ending(0, 1, 0, "front", span.KindServer)}, timed{0, 0, 1, ending(0, 2, 1, "front", span.KindClient)},

@@ -132,9 +132,12 @@ func (a *adder) markCallees(steps map[stepOf]bool, callers map[time.Time]bool, s
 // markCallers adds the steps with open calls that a fragment of some windows may have answered. A caller's span often ends a window after its callee's.
 func (e *Engine) markCallers(ctx context.Context, a *adder, steps map[stepOf]bool, callees []time.Time, scopes []scope, u *usage) error {
 	slices.SortFunc(callees, time.Time.Compare)
-	calls := SumsQuery{Filter: Filter{Service: a.Service}, Table: a.Table, By: ByKind, Peers: a.Peers, CountsOnly: true}
+	calls := SumsQuery{Filter: Filter{Service: a.Service}, Table: a.Table, By: ByKind, Peers: a.Peers || a.CallerSide, AsPeer: a.AsPeer, CountsOnly: true}
+	if a.CallerSide && a.Table == sums.Callers { // the caller's span counts for the wrong callee
+		calls.Service, calls.Table = "", sums.Calls
+	}
 	answered := calls
-	answered.CalleeSide = true
+	answered.CalleeSide, answered.Peers, answered.AsPeer = true, false, false
 	for _, w := range slices.CompactFunc(callees, time.Time.Equal) {
 		for _, sc := range scopes {
 			next := w.Add(sc.Length)

@@ -5,54 +5,124 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/node/coord"
 	"tracefold/internal/testenv"
 )
 
-// The fixture is this drawing as the edges of release 732badbd sealed it, with claims and with span indexes that are searched by key.
+// The fixtures are this drawing as the edges of earlier releases sealed it, with claims and with span indexes that are searched by key.
 var oldDrawing = drawing{seed: 3, traces: 120, cut: true}
 
-// Regions are upgraded one by one, so each kind of model must find its parents in each kind of span index.
-func TestTheCutsOfRelease732badbdAreJoinedWithTodays(t *testing.T) {
-	testenv.Long(t)
-	var old struct {
-		Windows [3][]struct {
-			Model     []byte
-			SpanIndex []byte `json:"Reserve"`
-		}
+type oldCuts struct {
+	Windows [3][]struct {
+		Model     []byte
+		SpanIndex []byte `json:"Reserve"`
 	}
-	file, err := os.Open("testdata/cuts-732badbd.json.gz")
-	if err != nil {
+	// Files and Keys are the disk and the etcd data of a center of that release.
+	Files, Keys map[string][]byte
+}
+
+func succeed(t *testing.T, err error) {
+	if t.Helper(); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func readOldCuts(t *testing.T, name string) (old oldCuts) {
+	file, err := os.Open("testdata/" + name + ".json.gz")
+	succeed(t, err)
 	defer file.Close()
 	text, err := gzip.NewReader(file)
-	if err == nil {
-		err = json.NewDecoder(text).Decode(&old)
+	succeed(t, err)
+	succeed(t, json.NewDecoder(text).Decode(&old))
+	return old
+}
+
+// mixedWith returns the fixture's windows, but today's for those that are upgraded.
+func (old *oldCuts) mixedWith(todays [3][]spool.Window, upgraded func(region, minute int) bool) (windows [3][]spool.Window) {
+	for region := range windows {
+		windows[region] = slices.Clone(todays[region])
+		for minute, was := range old.Windows[region] {
+			if !upgraded(region, minute) {
+				windows[region][minute] = spool.Window{Start: at(minute), Model: was.Model, SpanIndex: was.SpanIndex}
+			}
+		}
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	windows, truth := oldDrawing.draw(t)
-	for upgraded := range 3 {
-		t.Run(fmt.Sprint("upgraded=", upgraded), func(t *testing.T) {
+	return windows
+}
+
+// Regions are upgraded one by one, so each kind of model must find its parents in each kind of span index.
+func TestTheCutsOfEarlierReleasesAreJoinedWithTodays(t *testing.T) {
+	testenv.Long(t)
+	todays, truth := oldDrawing.draw(t)
+	for _, c := range []struct {
+		fixture  string
+		upgraded int // regions. The first fixture lacks a history that the drawing's truth needs, so one region must have today's.
+	}{{"cuts-732badbd", 1}, {"joining-1672ed94", 0}, {"joining-1672ed94", 2}} {
+		t.Run(fmt.Sprint(c.fixture, ",upgraded=", c.upgraded), func(t *testing.T) {
+			old := readOldCuts(t, c.fixture)
 			synctest.Test(t, func(t *testing.T) {
-				a := newAsking(t)
+				a, windows := newAsking(t), old.mixedWith(todays, func(region, _ int) bool { return region < c.upgraded })
 				for minute := range windows[0] {
-					for region := range windows {
-						w := windows[region][minute]
-						if was := old.Windows[region][minute]; region >= upgraded {
-							w = spool.Window{Start: w.Start, Model: was.Model, SpanIndex: was.SpanIndex}
-						}
-						a.seal(region, w)
-					}
-					a.settled()
+					a.play(windows, minute, minute+1)
 				}
 				compareTallies(t, "the center against the spans", told(t, a.settled()), truth)
 			})
 		})
 	}
+}
+
+// The fixture's center has joined the first two windows. Of the third, r0 has delivered and answered, r1 has only delivered, and r2 has done neither.
+// So there are ends that wait for answers, and lists of answers that must grow.
+func TestJoinsThatAnEarlierReleaseBeganAreFinished(t *testing.T) {
+	testenv.Long(t)
+	todays, truth := oldDrawing.draw(t)
+	old := readOldCuts(t, "joining-1672ed94")
+	delivered := [3]int{3, 3, 2}
+	for name, upgraded := range map[string]bool{"the regions are upgraded too": true, "only the center is upgraded": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(at(10)))
+				disk, etcd := vfs.NewMem(), coord.NewMem(1)
+				for name, data := range old.Files {
+					succeed(t, disk.MkdirAll(path.Dir(name)))
+					succeed(t, vfs.WriteAtomic(disk, name, data))
+				}
+				for key, value := range old.Keys {
+					etcd.Preload(coord.Put(key, value))
+				}
+				c := querytest.OnEtcd(t, disk, etcd, ledger.Config{})
+				windows := old.mixedWith(todays, func(region, minute int) bool { return upgraded && minute >= delivered[region] })
+				for region := range windows {
+					for _, w := range windows[region][delivered[region]:] {
+						deliverNext(t, c, fmt.Sprint("r", region), w)
+					}
+				}
+				for region := range windows {
+					answerRounds(t, c, fmt.Sprint("r", region), windows[region])
+				}
+				time.Sleep(time.Minute)
+				compareTallies(t, "the center against the spans", told(t, c), truth)
+			})
+		})
+	}
+}
+
+// deliverNext adds a window to a chain that another center began.
+func deliverNext(t *testing.T, c *querytest.Center, region string, w spool.Window) {
+	v, err := c.Ledger.View(t.Context())
+	succeed(t, err)
+	e, err := spool.Describe(w, time.Minute, v.Region(region).First, v.Region(region).Hash)
+	succeed(t, err)
+	succeed(t, c.Ledger.Deliver(t.Context(), region, []link.SentWindow{{Entry: e, Model: w.Model}}))
 }

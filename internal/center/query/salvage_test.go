@@ -10,36 +10,40 @@ import (
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
 )
 
-// answerRounds does what r0's shipper does, until the center asks no more. It empties the reserves that are released.
-func answerRounds(t *testing.T, c *querytest.Center, windows []spool.Window) {
+// answerRounds does what a region's shipper does, until the center asks no more. It empties the reserves that are released.
+func answerRounds(t *testing.T, c *querytest.Center, own string, windows []spool.Window) {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	for range 100 {
-		round, err := c.Ledger.Round(t.Context(), "r0")
+		round, err := c.Ledger.Round(t.Context(), own)
 		must(err)
 		reply := &link.Reply{From: round.From, To: round.To}
 		for i, w := range windows {
+			var index *model.SpanIndex
+			if w.SpanIndex != nil {
+				index, err = model.OpenSpanIndex(int64(len(w.SpanIndex)), sums.InMemory(w.SpanIndex))
+				must(err)
+			}
 			var asks []stitch.Ask
 			for region, start := range round.Asked(w.Start, time.Minute) {
-				ask, err := c.Ledger.Ask(t.Context(), region, start, true)
+				ask, err := c.Ledger.Ask(t.Context(), region, start, index != nil && index.ByTrace())
 				must(err)
 				asks = append(asks, ask)
 			}
 			if a := (link.Answer{Window: w.Start}); len(asks) > 0 && slices.ContainsFunc(round.SpanIndexes, w.Start.Equal) {
-				if w.SpanIndex != nil {
-					reserve, err := model.OpenSpanIndex(int64(len(w.SpanIndex)), func(offset, n int64) ([]byte, error) { return w.SpanIndex[offset : offset+n], nil })
-					must(err)
+				if index != nil {
 					a.ModelHash = spool.Hash(w.Model)
-					a.Anchors, err = reserve.Answer(asks...)
+					a.Anchors, err = index.Answer(asks...)
 					must(err)
 				}
 				reply.Answers = append(reply.Answers, a)
@@ -51,7 +55,7 @@ func answerRounds(t *testing.T, c *querytest.Center, windows []spool.Window) {
 		if round.To == nil {
 			return
 		}
-		must(c.Ledger.Reply(t.Context(), "r0", reply))
+		must(c.Ledger.Reply(t.Context(), own, reply))
 	}
 	t.Fatal("the rounds do not end")
 }
@@ -67,7 +71,7 @@ func TestJoinedCallsAreRecoveredWithTheLedger(t *testing.T) {
 			c := querytest.OnDisk(t, disk, cfg)
 			for _, w := range windows {
 				c.Deliver("r0", w)
-				answerRounds(t, c, windows)
+				answerRounds(t, c, "r0", windows)
 			}
 			time.Sleep(time.Hour)
 			first := c.Ledger.Cached().Region("r0").Records[0]
@@ -82,9 +86,9 @@ func TestJoinedCallsAreRecoveredWithTheLedger(t *testing.T) {
 			}
 			c = querytest.OnDisk(t, disk, cfg)
 			time.Sleep(time.Hour)
-			answerRounds(t, c, windows)
+			answerRounds(t, c, "r0", windows)
 			calls, marked := graphOf(t, c, minutes-2, "the center lost their keys")
-			if damaged && (calls != "?>back:1 ?>web:1 front>worker:1" || !slices.Contains(marked, 1)) || !damaged && (calls != "?>web:1 front>back:1 front>worker:1" || marked != nil) {
+			if damaged && (calls != "?>back:1 ?>web:1 ?>worker:1" || !slices.Contains(marked, 1)) || !damaged && (calls != "?>web:1 front>back:1 front>worker:1" || marked != nil) {
 				t.Errorf("with the answers lost (%v): %q, marked in %v", damaged, calls, marked)
 			}
 		})

@@ -4,6 +4,7 @@ package querytest
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -144,10 +145,19 @@ type Trace struct {
 	Spans []span.Span
 }
 
-// Fit returns the model of some traces.
+// looksCut reports whether a trace has a caller's span, or one whose parent it lacks.
+func (t Trace) looksCut() bool {
+	ids := map[uint64]bool{0: true}
+	for _, s := range t.Spans {
+		ids[s.ID] = true
+	}
+	return slices.ContainsFunc(t.Spans, func(s span.Span) bool { return s.Op.Kind.Calls() || !ids[s.Parent] })
+}
+
+// Fit returns the model of some traces. It has no span index, so it holds all their keys itself, if any of them looks cut.
 func Fit(t testing.TB, window time.Duration, traces ...Trace) []byte {
 	t.Helper()
-	cfg := model.Config{Window: window, CrossRegion: true}
+	cfg := model.Config{Window: window, CrossRegion: slices.ContainsFunc(traces, Trace.looksCut)}
 	f := model.NewFitter(cfg)
 	for _, trace := range traces {
 		f.AddTrace(trace.ID, trace.Spans)
