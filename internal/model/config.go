@@ -52,12 +52,9 @@ const MinError = 0.011
 type Config struct {
 	Window   time.Duration // 60 s
 	MaxError float64       // the declared error of percentiles; 0.05
-	// MemoryBytes sizes the tables of one Fitter; 384 MiB.
+	// MemoryBytes bounds one Fitter; 384 MiB, which holds 20 million spans.
 	// What is counted flat may take half as much again before the Fitter is Full.
 	MemoryBytes int64
-	// LogBytes bounds the values that a Fitter logs in a window, drained or not. Trees may take three eighths as much
-	// again. It is MemoryBytes if that is set, and else 1.5 GiB, which holds over 20 million spans.
-	LogBytes int64
 	// SlotBytes is a Fitter's part of the memory of each slot's owner; all of it. See Share.
 	SlotBytes int64
 	// Coarser is how often a Merger's bounds are divided by four.
@@ -82,7 +79,6 @@ const (
 func (c Config) withDefaults() Config {
 	c.Window = cmp.Or(c.Window, time.Minute)
 	c.MaxError = cmp.Or(c.MaxError, defaultMaxError)
-	c.LogBytes = cmp.Or(c.LogBytes, c.MemoryBytes, 4*defaultMemory)
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, defaultMemory)
 	c.SlotBytes = cmp.Or(c.SlotBytes, c.mergeBytes())
 	c.MaxOperations = cmp.Or(c.MaxOperations, defaultOperations)
@@ -91,7 +87,7 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
-// mergeBytes is the unit of a Merger's bounds. docs/reference/coarsening.md says what users see of them.
+// mergeBytes is the unit of a Merger's bounds. docs/internals/model.md lists them.
 func (c Config) mergeBytes() int64 {
 	const least = 128 << 20
 	return max(cmp.Or(c.MemoryBytes, defaultMemory), least) >> (2 * c.Coarser)
@@ -100,13 +96,6 @@ func (c Config) mergeBytes() int64 {
 // Share returns the Config of a Fitter that has a share of its region's traces, so that the chunks of all of them fit one owner.
 func (c Config) Share(share float64) Config {
 	c.SlotBytes = int64(float64(c.mergeBytes()) * max(share, 1.0/64)) // a small share still has to name its rows and values
-	return c
-}
-
-// Drained returns the Config of a Fitter whose chunks wait on a disk. Only what the owners of so many slots can merge bounds its logs.
-func (c Config) Drained(slots int) Config {
-	whole := c.withDefaults()
-	c.LogBytes = max(whole.LogBytes, whole.SlotBytes/3*int64(max(slots, Ranges)))
 	return c
 }
 
@@ -135,7 +124,7 @@ type Budget struct {
 	NoShared bool
 
 	cached float64 // the share of names and symbols that Soft and Hard do not count; see Link
-	// measured is what the attributes of some services took in an earlier build, by their hash. No rung that keeps any is priced lower.
+	// measured is what the attributes of some services took in an earlier build, by their hash. No level that keeps any is priced lower.
 	measured map[uint64]uint64
 }
 

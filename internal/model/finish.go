@@ -20,7 +20,7 @@ func Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) 
 	}
 }
 
-// mergeAll merges every range, and returns what makes a model of them. That sets span index too.
+// mergeAll merges every range, and returns what makes a model of them. That sets spanIndex too.
 func mergeAll(cfg Config, parts [][Ranges][]byte, spanIndex *[]byte) (build func(Budget) ([]byte, error), _ error) {
 	mergers, offers := make([]*Merger, Ranges), make([][]byte, Ranges)
 	err := background.Each(Ranges, func(_, r int) error {

@@ -121,13 +121,13 @@ type rowState struct {
 func NewFitter(cfg Config) *Fitter {
 	cfg = cfg.withDefaults()
 	table := names.NewTable(names.Limits{Services: cfg.MaxServices, Operations: cfg.MaxOperations, Bytes: cfg.MemoryBytes / 3})
-	return newFitter(cfg, table, values.NewLog(Ranges, cfg.LogBytes), new(shared.Finder))
+	return newFitter(cfg, table, values.NewLog(Ranges, cfg.MemoryBytes), new(shared.Finder))
 }
 
 func newFitter(cfg Config, table *names.Table, log *values.Log, finder *shared.Finder) *Fitter {
 	log.Shared, log.Doubtful = finder.Shares, finder.AppendDoubtful
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
-	return &Fitter{cfg: cfg, direct: directPaths{}, layers: layers{consumers: consumers{}}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.LogBytes * 7 / 16}, sharedRoom: room{limit: cfg.LogBytes / 4},
+	return &Fitter{cfg: cfg, direct: directPaths{}, layers: layers{consumers: consumers{}}, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 7 / 16}, sharedRoom: room{limit: cfg.MemoryBytes / 4},
 		names: table, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
 		sharers: sharers{}, values: log, finder: finder, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
@@ -476,7 +476,7 @@ func (f *Fitter) Bytes() int64 {
 // gives way, and shared values before it: trees take less in their logs than they would if they were counted flat.
 func (f *Fitter) Allow(more int64) {
 	f.cramped = more < min(2*f.sharedRoom.used, f.cfg.MemoryBytes/16)
-	f.values.SetLimit(min(f.values.Bytes()+more, f.cfg.LogBytes))
+	f.values.SetLimit(min(f.values.Bytes()+more, f.cfg.MemoryBytes))
 }
 
 // Full reports whether even the flat table has used up its memory. Counts are never

@@ -26,9 +26,6 @@ func (m *Model) LeanSize() (int64, error) {
 	return x.groupsAt(), nil
 }
 
-// BareSize returns the length of the file without its query index.
-func (m *Model) BareSize() int64 { return m.bare }
-
 func (x *queryIndex) groupsAt() int64 { return x.catalogBlob.offset + x.catalogBlob.size }
 
 // storedGroup returns a group's bytes in the query index, and makes them again if they were cut off.

@@ -23,18 +23,6 @@ func (m *Model) ProfileTotals(service string, fn func(service string, window tim
 	}, fn)
 }
 
-// ProfiledServices returns the names of the services that have profiles. It reads none of those.
-func (m *Model) ProfiledServices() (names []string, _ error) {
-	for s, err := range m.services("") {
-		if err != nil {
-			return nil, err
-		} else if s.stackBlob.size > 0 {
-			names = append(names, s.Name)
-		}
-	}
-	return names, nil
-}
-
 func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series, error), fn func(string, time.Time, *stacks.Series)) error {
 	for s, err := range m.services(service) {
 		var series []*stacks.Series

@@ -41,7 +41,7 @@ func fitForJoins(g *workload.Generator, region int) error {
 	if _, err := os.Stat(joinsFile(region, *joinMinutes-1, "reserve")); err == nil {
 		return nil
 	}
-	cfg, late := model.Config{MemoryBytes: 1 << 30, LogBytes: 4 << 30, CrossRegion: true, Withhold: true}, map[int][]querytest.Trace{}
+	cfg, late := model.Config{MemoryBytes: 4 << 30, CrossRegion: true, Withhold: true}, map[int][]querytest.Trace{}
 	for minute, f := 0, model.NewFitter(cfg); minute < *joinMinutes; minute, f = minute+1, f.Next() {
 		for _, t := range late[minute] {
 			f.AddTrace(t.ID, t.Spans)
