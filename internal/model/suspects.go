@@ -15,7 +15,7 @@ func (s *Service) Suspects() ([]values.Suspect, error) {
 	if err != nil || s.model.old {
 		return nil, err
 	}
-	if arrange := s.model.arranging.Load(); arrange != nil && len(s.model.hidden.keys) == 0 {
+	if arrange := s.model.arranging.Load(); arrange != nil && !s.model.hidden.asked {
 		all, _ := (*arrange)()
 		if at, ok := slices.BinarySearchFunc(all, s.FirstRow, func(a arrangement, row uint32) int { return cmp.Compare(a.service.FirstRow, row) }); ok && all[at].service == s {
 			return all[at].suspects, nil
