@@ -14,7 +14,7 @@ func TestLayersReadSpelledValues(t *testing.T) {
 		Attrs: []span.Attr{{Pair: span.NewPair("url.path", span.TypeString, path)}}}})
 	s := &b.Spans[0]
 	b.Variables[s.First+1] = b.TextVariable([]byte(path))
-	if got := (&layers{batch: b}).path(s); got != path {
+	if got := (&layers{batch: b}).text(s, "url.path"); got != path {
 		t.Errorf("the path is %q", got)
 	}
 }
