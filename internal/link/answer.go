@@ -129,7 +129,7 @@ func (a *answerer) search(lane *Lane, stored spool.SpanIndex, names []askName, f
 		if fetchErr != nil {
 			return fetchErr
 		}
-		answer.Lacking = spanIndex.Lacking()
+		answer.Lacking, answer.LacksRoots = spanIndex.Lacking(), spanIndex.LacksRoots()
 		background.Do(func() { answer.Anchors, err = spanIndex.Answer(asks...) })
 	}
 	if Useless(err) {

@@ -59,10 +59,11 @@ type Reply struct {
 
 // Answer is the anchors that one span index had for a Round.
 type Answer struct {
-	Window    time.Time
-	ModelHash string       // of the span index's model; empty if the span index is gone
-	Lacking   bool         `json:",omitempty"` // the span index was thinned, and may have had more
-	Anchors   []stitch.End `json:"-"`
+	Window     time.Time
+	ModelHash  string       // of the span index's model; empty if the span index is gone
+	Lacking    bool         `json:",omitempty"` // the span index was thinned, and may have had more
+	LacksRoots bool         `json:",omitempty"` // see model.SpanIndex.LacksRoots
+	Anchors    []stitch.End `json:"-"`
 }
 
 // Asker is the center's side of the exchange. Any node can serve any call, and a repeat does no harm.

@@ -51,8 +51,8 @@ func (a *answerer) passOn(lane *Lane, room func() int64) {
 		if needed == nil {
 			return false, nil
 		}
-		if i := slices.IndexFunc(kept, short(stitch.Thinnest)); i >= 0 && kept[i].Start.Before(*needed) {
-			return true, a.thin(ctx, kept[i], stitch.Thinnest, kept)
+		if i := slices.IndexFunc(kept, short(stitch.NoAnswered)); i >= 0 && kept[i].Start.Before(*needed) {
+			return true, a.thin(ctx, kept[i], stitch.NoAnswered, kept)
 		}
 		oldest := kept[0]
 		// The center keeps a span index with its model, so that goes first.

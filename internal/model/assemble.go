@@ -65,7 +65,10 @@ func AssembleHeads(cfg Config, reports [][]byte) (Heads, error) {
 	if err := a.read(reports); err != nil {
 		return Heads{}, fmt.Errorf("assemble a model: %w", err)
 	}
-	heads := Heads{Model: a.encode(), SpanIndex: a.spanIndex.head(askOf(&a.links)), Samples: a.samples}
+	heads := Heads{Model: a.encode(), Samples: a.samples}
+	if cfg.Withhold {
+		heads.SpanIndex = a.spanIndex.head(stitch.AskFor(orphansOf(&a.links), true))
+	}
 	for _, spans := range a.spans {
 		heads.Spans += spans
 	}

@@ -68,6 +68,7 @@ func (f *Fitter) ship(s *span.Skeleton, at int, stamp stitch.Stamp) {
 // could be a parent get one.
 func (f *Fitter) findKeys(spans []span.Skeleton, piece []int32) {
 	f.keys.Reset(f.trace, len(piece), spans[piece[0]].End)
+	f.keys.SharingRoot = f.isSharingRoot(&spans[piece[0]])
 	for at, i := range piece {
 		s, role := &spans[i], f.roleOf(spans, i)
 		f.roles[i], f.keys.Spans[at] = role, stitch.SpanKey{}
@@ -132,14 +133,13 @@ func (f *Fitter) roleOf(spans []span.Skeleton, i int32) (role spanRole) {
 func (f *Fitter) queries(s *span.Skeleton) bool { return f.layers.span(s).Target == call.Database }
 
 // mayBeAskedFor reports whether a span that looks complete shows a reason for another region to want its key.
-// A call whose callee failed may have been tried again there, and a server that no span called may share the id of a client there.
-// A root needs a sign of Zipkin for that, or all roots of SDKs that set no span flags would keep theirs.
+// A call whose callee failed may have been tried again there, and a server that no call of its piece reached may share the id of a client there.
 func (f *Fitter) mayBeAskedFor(spans []span.Skeleton, i int32) bool {
 	s, p := &spans[i], f.linker.Parent[i]
 	if f.roles[i]&calling != 0 {
 		return slices.ContainsFunc(f.linker.Children(i), func(c int32) bool { return spans[c].Status == span.StatusError })
 	}
-	return s.Kind == span.KindServer && mayShare(s) && (p < 0 || f.roles[p]&calling == 0 && f.roles[p]&shielded == shielded) && (s.Parent != 0 || s.ID == f.trace.Low || !f.hasScope(s))
+	return s.Kind == span.KindServer && mayShare(s) && p >= 0 && f.roles[p]&(calling|shielded) == shielded
 }
 
 // unanswered reports whether no child took a span's call. Those of a connection's set-up do not.

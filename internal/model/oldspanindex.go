@@ -28,7 +28,7 @@ func (r *SpanIndex) readOldIndex(in *cursor) {
 	r.columns, r.firm = []blob{in.blob()}, r.size
 	if r.version >= 3 {
 		in.Uvarint() // how many anchors no thinning takes
-		r.lacking = in.Byte() != 0
+		r.thinned = stitch.NoAnswered * stitch.Thinning(bit(in.Byte() != 0))
 	}
 	for in.Len() > 0 && in.Err() == nil {
 		first := uint32(in.Uvarint())

@@ -75,6 +75,11 @@ func (f *Fitter) seeksTwin(spans []span.Skeleton, top int32) bool {
 	return false
 }
 
+// isSharingRoot reports whether a span is a stitch.Keys.SharingRoot. That takes a sign of Zipkin, or all roots of SDKs that set no span flags would be.
+func (f *Fitter) isSharingRoot(s *span.Skeleton) bool {
+	return s.Parent == 0 && s.Kind == span.KindServer && mayShare(s) && (s.ID == f.trace.Low || !f.hasScope(s))
+}
+
 // seeksClient reports whether the top of a piece is a server that seeksTwin, given the piece's own anchors.
 func seeksClient(top span.Kind, anchors []stitch.End) bool {
 	return top == span.KindServer && slices.ContainsFunc(anchors, stitch.End.Seeks)

@@ -38,6 +38,9 @@ func (w *slotKeys) reset() {
 
 // add adds the keys of a piece that is not before the last one, or of some spans that are counted flat.
 func (w *slotKeys) add(piece uint32, k stitch.Packed) {
+	if k.Empty() {
+		return
+	}
 	w.firm += k.ThinnestBytes()
 	step := (piece - w.piece) * uint32(bit(piece != stitch.Flat))
 	w.traces, w.pages = append(w.traces, k[:stitch.PrefixBytes]...), append(binary.AppendUvarint(w.pages, uint64(step)), k[stitch.PrefixBytes:]...)
@@ -66,7 +69,7 @@ type spanIndexWriter struct {
 	Head
 	index   []byte
 	firm    uint64
-	lacking bool // see SpanIndex
+	thinned stitch.Thinning // see SpanIndex
 }
 
 // add reads the report of a slot whose pieces are numbered from first.
@@ -80,11 +83,11 @@ func (w *spanIndexWriter) add(r *codec.Reader, slot int, first uint32) {
 	}
 }
 
-// head has the ask of the span index's own model.
+// head takes the SpanIndex.OwnAsk.
 func (w *spanIndexWriter) head(ask stitch.Ask) Head {
-	if w.index != nil || w.lacking {
+	if w.index != nil || w.thinned > 0 || len(ask.Steps) > 0 {
 		var packed []byte
-		index := append(put(append(binary.AppendUvarint(nil, w.firm), bit(w.lacking)), &packed, ask.Pack()), w.index...)
+		index := append(put(append(binary.AppendUvarint(nil, w.firm), byte(w.thinned)), &packed, ask.Pack()), w.index...)
 		w.Bytes = slices.Concat(header(spanIndexFormat, index), index, packed)
 	}
 	return w.Head
@@ -96,10 +99,10 @@ type SpanIndex struct {
 	ownAsk  blob
 	columns []blob
 	pages   []keyPage
-	entries int   // in all columns
-	version byte  // for those before 4, see oldspanindex.go
-	firm    int64 // about how many bytes no thinning frees
-	lacking bool  // thinning has taken keys out
+	entries int             // in all columns
+	version byte            // for those before 4, see oldspanindex.go
+	firm    int64           // about how many bytes no thinning frees
+	thinned stitch.Thinning // the last step that has taken keys out
 }
 
 type keyPage struct {
@@ -120,7 +123,7 @@ func OpenSpanIndex(size int64, read func(offset, n int64) ([]byte, error)) (*Spa
 		r.readOldIndex(in)
 		return r, in.Err()
 	}
-	r.firm, r.lacking, r.ownAsk = int64(min(in.Uvarint(), uint64(size))), in.Byte() != 0, in.blob()
+	r.firm, r.thinned, r.ownAsk = int64(min(in.Uvarint(), uint64(size))), stitch.Thinning(in.Byte()), in.blob()
 	r.firm = min(int64(headerBytes)+r.ownAsk.size+r.firm, size)
 	for in.Len() > 0 && in.Err() == nil {
 		piece, column := uint32(in.Uvarint()), in.blob()
@@ -314,20 +317,17 @@ func (m *Model) Ask() (stitch.Ask, error) {
 	if err != nil {
 		return stitch.Ask{}, err
 	}
-	return askOf(links), nil
+	seekers := slices.DeleteFunc(links.Anchors, func(a stitch.End) bool { return !a.Seeks() })
+	return stitch.AskFor(append(seekers, orphansOf(links)...), true), nil
 }
 
-func askOf(links *stitch.Links) stitch.Ask {
+// orphansOf returns an end for each parent that some links lack.
+func orphansOf(links *stitch.Links) []stitch.End {
 	ends := slices.Clone(links.Fragments)
-	for _, a := range links.Anchors {
-		if a.Seeks() {
-			ends = append(ends, a)
-		}
-	}
 	for _, u := range links.Unplaced {
 		ends = append(ends, stitch.End{Key: u.Key, Check: u.Check})
 	}
-	return stitch.AskFor(ends, true)
+	return ends
 }
 
 // Exchange does in one process what a region and the center do with a span index's file and some

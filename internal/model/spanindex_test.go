@@ -33,6 +33,7 @@ func randomSpanIndex(seed uint64, pieces, nth int) (file []byte, spans []indexed
 			trace, end := stitch.TraceOf(id), random.Int64N(1<<60)
 			keys.Reset(trace, 1+random.IntN(39), end)
 			keys.Flat, keys.Service = random.IntN(50) == 0, 77
+			keys.SharingRoot = !keys.Flat && random.IntN(4) == 0
 			for place := range keys.Spans {
 				if keys.Spans[place] = (stitch.SpanKey{}); random.IntN(100) == 0 {
 					continue
@@ -50,7 +51,7 @@ func randomSpanIndex(seed uint64, pieces, nth int) (file []byte, spans []indexed
 				}
 				keys.Spans[place].MayShare, keys.Spans[place].Stays = !a.Unshared, random.IntN(5) == 0
 				if random.IntN(nth) == 0 {
-					spans = append(spans, indexed{a, stitch.End{Key: a.Key, Check: trace.AskingCheck(id)}, keys.Spans[place].GoneAt()})
+					spans = append(spans, indexed{a, stitch.End{Key: a.Key, Check: trace.AskingCheck(id)}, keys.GoneAt(place)})
 				}
 			}
 			w.add(piece-first, keys.AppendWhole(nil))

@@ -8,9 +8,12 @@ import (
 )
 
 // Lacking reports whether thinning has taken keys out of the span index.
-func (r *SpanIndex) Lacking() bool { return r.lacking }
+func (r *SpanIndex) Lacking() bool { return r.thinned > stitch.Unthinned }
 
-// OwnAsk returns the Ask of the span index's model. A region that cannot reach the center learns from it which keys its own fragments want.
+// LacksRoots reports whether any of those was of a stitch.Keys.SharingRoot.
+func (r *SpanIndex) LacksRoots() bool { return r.thinned == stitch.Thinnest }
+
+// OwnAsk returns the ask for the parents of the fragments in the span index's model. From it, a region that cannot reach the center learns which keys it needs itself.
 // It is empty in a file that an earlier release wrote, whose model needs no key that thinning takes.
 func (r *SpanIndex) OwnAsk() (stitch.Ask, error) {
 	b, err := r.load(r.ownAsk)
@@ -40,19 +43,20 @@ func (r *SpanIndex) Thin(step stitch.Thinning, asks ...stitch.Ask) ([]byte, erro
 	var packed []byte
 	filter := stitch.FilterOf(wanted)
 	err = r.eachEntry(column, r.allEntries(), func(piece uint32, keys *stitch.Keys) {
-		lacking := keys.Thin(step, func(i int) bool {
+		took := keys.Thin(step, func(i int) bool {
 			a, _ := keys.Anchor(piece, i)
 			return filter.Has(uint64(a.Key)) && len(equalRun(wanted, func(e stitch.End) int { return cmp.Compare(e.Key, a.Key) })) > 0
 		})
-		if file.lacking = file.lacking || lacking; len(keys.Spans) > 0 {
+		if file.thinned = max(file.thinned, took); len(keys.Spans) > 0 {
 			packed = keys.AppendWhole(packed[:0])
 			part.add(piece, packed)
 		}
 	})
-	if err != nil || !file.lacking {
+	if err != nil || file.thinned == stitch.Unthinned {
 		return nil, err
 	}
 	var body Body
+	file.thinned = max(file.thinned, r.thinned)
 	file.add(codec.NewReader(part.finish(nil, &body)), 0, 0)
 	return file.head(own).join([]Body{body}), nil
 }

@@ -79,7 +79,16 @@ func TestServersOfOlderSDKsDoNotShortenTheSpool(t *testing.T) {
 	})
 }
 
-// These have no scope, as Zipkin's have none.
+// Zipkin's tracers give a root the low half of its trace's id.
+func TestZipkinsRootsDoNotShortenTheSpool(t *testing.T) {
+	outlastACut(t, func(s ptrace.Span) {
+		trace := s.TraceID()
+		s.SetKind(ptrace.SpanKindServer)
+		s.SetSpanID([8]byte(trace[8:]))
+	})
+}
+
+// These have no scope, as Zipkin's have none, and another id than their trace. So their keys are in the models.
 func TestServersWithoutSpanFlagsDoNotShortenTheSpool(t *testing.T) {
 	testenv.KnownBug(t, "W134", `the region pushes back: the keys that join calls`)
 	outlastACut(t, func(s ptrace.Span) { s.SetKind(ptrace.SpanKindServer) })

@@ -274,9 +274,9 @@ func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Repl
 				return nil, err
 			}
 		}
-		var thinned missed
-		if a.Lacking {
-			thinned = r.missedKeys(askers, a.Window, mark.SomeKeysGone)
+		thinned, err := l.missedByThinning(ctx, r, askers, a)
+		if err != nil {
+			return nil, err
 		}
 		switch {
 		case a.ModelHash == "" || rec != nil && (!rec.Withheld || rec.ModelHash != a.ModelHash):

@@ -112,7 +112,7 @@ func (l *Ledger) answerFor(ctx context.Context, rec *Record, askers []asker, a *
 				return err
 			}
 		}
-		a.Lacking = index.Lacking()
+		a.Lacking, a.LacksRoots = index.Lacking(), index.LacksRoots()
 		background.Do(func() { a.Anchors, err = index.Answer(asks...) })
 	}
 	if link.Useless(err) {

@@ -82,3 +82,68 @@ func TestKeysGiveWayWhileAnotherRegionIsCutOff(t *testing.T) {
 		})
 	}
 }
+
+// r0 is cut off with no room for keys. Its calls have no client span, and their two spans are in different models, in either order.
+func TestARegionsOwnLateCallsOutlastThinning(t *testing.T) {
+	const minutes = 4
+	server := span.KindServer
+	spans := []timed{
+		{0, 1, 1, ending(1, 1, 0, "front", server)}, {0, 2, 1, ending(1, 2, 1, "late", server)},
+		{0, 2, 2, ending(2, 1, 0, "front", server)}, {0, 1, 2, ending(1, 2, 1, "early", server)},
+		{0, 1, 3, ending(1, 1, 0, "idle", server)}, {0, 2, 4, ending(2, 1, 0, "idle", server)},
+	}
+	for i := range spans {
+		spans[i].Flags |= span.RemoteParent
+	}
+	windows := fitTimed(t, minutes, spans...)
+	synctest.Test(t, func(t *testing.T) {
+		var limit atomic.Int64
+		limit.Store(math.MaxInt64)
+		a := newAskingWith(t, ledger.Limits{}, link.Config{ReserveLimit: limit.Load})
+		a.wans[0].Cut()
+		for minute := range minutes {
+			for region := range windows {
+				a.seal(region, windows[region][minute])
+			}
+		}
+		time.Sleep(time.Minute)
+		whole := a.spanIndexBytes(0)
+		limit.Store(1)
+		if time.Sleep(time.Minute); a.spanIndexBytes(0) >= whole {
+			t.Fatal("no key went")
+		}
+		a.wans[0].Heal()
+		if calls, marked := graphOf(t, a.settled(), minutes, ""); calls != "front>early:1 front>late:1" || marked != nil {
+			t.Errorf("%q, marked in %v", calls, marked)
+		}
+	})
+}
+
+// W134. A root client in r1, which is cut off, shares its id with a root server in r0.
+func TestACallBetweenRootsIsJoinedOrMarkedWhenKeysAreThinned(t *testing.T) {
+	const minutes = 10
+	spans := []timed{{1, 1, 1, ending(1, 1, 0, "front", span.KindClient)}, {0, 1, 1, ending(1, 1, 0, "back", span.KindServer)}}
+	for id := range uint64(100) {
+		spans = append(spans, timed{0, 1, 2, ending(1, 1+id, min(id, 1), "busy", span.KindInternal)})
+	}
+	windows := fitTimed(t, minutes, spans...)
+	for limit, want := range map[int64]struct {
+		calls  string
+		marked []int
+	}{200: {"front>back:1", nil}, 1: {"", []int{1}}} {
+		synctest.Test(t, func(t *testing.T) {
+			a := newAskingWith(t, ledger.Limits{}, link.Config{ReserveLimit: func() int64 { return limit }})
+			a.wans[1].Cut()
+			for minute := range 3 {
+				for region := range windows {
+					a.seal(region, windows[region][minute])
+				}
+			}
+			time.Sleep(time.Minute)
+			a.wans[1].Heal()
+			if calls, marked := graphOf(t, a.play(windows, 3, minutes), minutes, "no longer had their keys"); calls != want.calls || !slices.Equal(marked, want.marked) {
+				t.Errorf("with room for %d bytes: %q, marked in %v", limit, calls, marked)
+			}
+		})
+	}
+}

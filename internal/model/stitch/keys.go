@@ -15,6 +15,9 @@ type Keys struct {
 	Spans []SpanKey
 	// Places has the place of each of the Spans, once Thin has left some out. Until then it is empty, and they are in the order of their places.
 	Places []uint32
+	// SharingRoot means that the top is a root server which may have the id of a client in another region.
+	// No fragment would show the loss of its key, so that goes last.
+	SharingRoot bool
 	// Flat means that the spans were counted flat, so they have no place in a model. They are then all of one Service.
 	Flat    bool
 	Service uint16 // the low bits of its hash
@@ -64,6 +67,7 @@ const (
 	flatFlag = 1 << iota
 	sharingFlag
 	placesFlag
+	rootFlag
 	pieceFlags = iota
 )
 
@@ -104,7 +108,7 @@ func (k *Keys) place(i int) uint32 {
 // Append appends all of k but its Trace, for Read.
 func (k *Keys) Append(dst []byte) []byte {
 	first := len(dst)
-	dst = binary.AppendUvarint(dst, uint64(len(k.Spans))<<pieceFlags|uint64(flatFlag*bit(k.Flat)|placesFlag*bit(len(k.Places) > 0)))
+	dst = binary.AppendUvarint(dst, uint64(len(k.Spans))<<pieceFlags|uint64(flatFlag*bit(k.Flat)|placesFlag*bit(len(k.Places) > 0)|rootFlag*bit(k.SharingRoot)))
 	if dst = binary.LittleEndian.AppendUint32(dst, uint32(k.Base)); k.Flat {
 		dst = binary.LittleEndian.AppendUint16(dst, k.Service)
 	}
@@ -158,7 +162,7 @@ func unpackSigned(stored, base Stamp) Stamp {
 func (k *Keys) Read(r *codec.Reader, trace TracePrefix) {
 	n := r.Uvarint()
 	k.Trace, k.Base, k.Flat, k.Service, k.Places = trace, Stamp(r.Uint32()), n&flatFlag != 0, 0, k.Places[:0]
-	if k.Flat {
+	if k.SharingRoot = n&rootFlag != 0; k.Flat {
 		k.Service = uint16(r.Byte()) | uint16(r.Byte())<<8
 	}
 	spans := int(min(n>>pieceFlags, uint64(r.Len())))
@@ -216,6 +220,7 @@ func (k *Keys) Flatten(service func(place int) (hash uint64, keep bool), fn func
 			fn(&run)
 			run.Spans = run.Spans[:0]
 		}
+		s.Stays = s.Stays || k.SharingRoot && place == 0
 		run.Spans, run.Service = append(run.Spans, s), uint16(hash)
 	}
 	if len(run.Spans) > 0 {

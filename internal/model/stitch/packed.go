@@ -16,6 +16,12 @@ func (p Packed) Unpack(k *Keys) *Keys {
 	return k
 }
 
+// Empty reports whether the piece is one span, which has no key.
+func (p Packed) Empty() bool {
+	const word = PrefixBytes + 1 + 4
+	return len(p) == word+8 && p[PrefixBytes]>>pieceFlags == 1 && binary.LittleEndian.Uint64(p[word:]) == 0
+}
+
 // Reorderer puts the keys of pieces in another order, without unpacking them. The zero value is ready.
 type Reorderer struct {
 	stamps []uint64
@@ -28,7 +34,7 @@ func (o *Reorderer) Reorder(p Packed, places []uint32, withTop bool) Packed {
 	n, size := binary.Uvarint(p[min(PrefixBytes, len(p)):])
 	first := PrefixBytes + size + 4
 	end := first + 8*len(places)
-	if n&^sharingFlag != uint64(len(places))<<pieceFlags || end > len(p) {
+	if n&^(sharingFlag|rootFlag) != uint64(len(places))<<pieceFlags || end > len(p) {
 		return nil
 	}
 	// Every stamp is read and written as eight bytes, so the copy has room for that past its end.

@@ -11,25 +11,28 @@ type Thinning uint8
 
 // The steps of thinning.
 const (
-	Unthinned Thinning = iota
-	NoSpares           // those of spans that are not known to call anything
-	Thinnest           // those of calls that were answered in their own piece too
+	Unthinned  Thinning = iota
+	NoSpares            // those of spans that are not known to call anything
+	NoAnswered          // those of calls that were answered in their own piece too
+	Thinnest            // and those of the tops that are a SharingRoot
 )
 
-// GoneAt returns the step that takes the key out of its span index, or Unthinned if none does.
-func (s SpanKey) GoneAt() Thinning {
-	switch {
+// GoneAt returns the step that takes one of the Spans out of its span index, or Unthinned if none does.
+func (k *Keys) GoneAt(i int) Thinning {
+	switch s := k.Spans[i]; {
 	case s.Stays:
 		return Unthinned
-	case s.Caller():
+	case k.SharingRoot && k.place(i) == 0:
 		return Thinnest
+	case s.Caller():
+		return NoAnswered
 	}
 	return NoSpares
 }
 
 // Thin leaves out the keys that go at a step or before it, but for those of the Spans that are wanted, which stay for good.
-// The keys that are left and not wanted lose their stamps' details. It reports whether any key went.
-func (k *Keys) Thin(step Thinning, wanted func(i int) bool) (lacking bool) {
+// The keys that are left and not wanted lose their stamps' details. It returns the last step that took any.
+func (k *Keys) Thin(step Thinning, wanted func(i int) bool) (took Thinning) {
 	n, places := 0, k.Places[:0]
 	for i, s := range k.Spans {
 		switch {
@@ -37,10 +40,10 @@ func (k *Keys) Thin(step Thinning, wanted func(i int) bool) (lacking bool) {
 			continue
 		case wanted(i):
 			s.Stays = true
-		case s.Stays || s.GoneAt() > step:
+		case s.Stays || k.GoneAt(i) > step:
 			s.stamp = s.stamp.Plain()
 		default:
-			lacking = true
+			took = max(took, k.GoneAt(i))
 			continue
 		}
 		k.Spans[n], places, n = s, append(places, k.place(i)), n+1
@@ -48,7 +51,7 @@ func (k *Keys) Thin(step Thinning, wanted func(i int) bool) (lacking bool) {
 	if k.Spans, k.Places = k.Spans[:n], places; k.Flat || n > 0 && places[n-1] == uint32(n-1) {
 		k.Places = places[:0]
 	}
-	return lacking
+	return took
 }
 
 // ThinnestBytes is about what a piece takes in a span index after all thinning.
