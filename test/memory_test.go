@@ -14,6 +14,8 @@ import (
 	"tracefold/internal/node/config"
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
+	"tracefold/internal/tools/workload"
 )
 
 // longStatements returns a request in which one service runs each of 400 long statements twice.
@@ -36,7 +38,6 @@ func longStatements(service int) []byte {
 
 func TestASmallEdgeKeepsItsDictionariesWithinItsMemory(t *testing.T) {
 	t.Parallel()
-	testenv.KnownRace(t, "D19", `with all counted, the edge holds`)
 	const memory = 256 << 20
 	s := start(t, cluster.Local{Regions: 1, Edges: 1, Centers: 1, Settings: config.Node{MemoryBytes: memory, Window: window, Grace: grace}})
 	edge := s.edges()[0]
@@ -49,5 +50,19 @@ func TestASmallEdgeKeepsItsDictionariesWithinItsMemory(t *testing.T) {
 	s.awaitSpans(80 * 800)
 	if live := s.metric(edge, "go_memstats_heap_alloc_bytes"); live > memory {
 		t.Errorf("with all counted, the edge holds %.0f MiB, and may use %d", live/(1<<20), memory>>20)
+	}
+}
+
+func TestASmallEdgeStaysWithinItsMemoryAmongManyOperations(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	testenv.KnownRace(t, "D19", `the edge had \d+ MiB resident`)
+	const memory = 256 << 20
+	s := start(t, cluster.Local{Regions: 1, Edges: 1, Centers: 1, Settings: config.Node{MemoryBytes: memory, Window: window, Grace: grace}})
+	var most float64
+	s.send(load.Config{Duration: 5 * window, RetryFor: window, Workload: workload.Config{Seed: 1, SpansPerSecond: 10_000, Variant: workload.Cardinality},
+		OnSecond: func(load.Second) { most = max(most, s.metric(s.edges()[0], "process_resident_memory_bytes")) }})
+	if most > memory {
+		t.Errorf("the edge had %.0f MiB resident, and may use %d", most/(1<<20), memory>>20)
 	}
 }

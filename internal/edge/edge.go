@@ -62,6 +62,7 @@ type Edge struct {
 // New returns a node that answers its peers, and does the rest once it is Run.
 func New(env node.Env) *Edge {
 	cfg := env.Config
+	record.FitMemory(int64(cfg.MemoryBytes))
 	e := &Edge{
 		env: env, budget: newBudget(cfg), schedule: position.Schedule{Window: cfg.Window, Grace: cfg.Grace},
 		started: time.Now(), encoder: record.NewEncoder(), view: position.NewView(), availability: leader.NewAvailabilityLog(env.Now),
