@@ -16,10 +16,14 @@
 //	unnamed, survey,    it learns which values are causes, and which to keep,
 //	causes, keep
 //	build, join,        and counts a Table
-//	counter, bands
-//	coder, split, words a Table as bytes
-//	arrange             the center matches cards with the trees' shared values
-//	deal, follow, agree values for regenerated spans
+//	counter, bands,
+//	periods
+//	coder, split,       a Table as bytes, less the counts that follow from the trees
+//	words, derive
+//	trees, arrange,     the center matches tuples with the trees' shared values,
+//	quotas, aims, mend  and durations with the tuples
+//	assign, follow,     values for regenerated spans
+//	agree, chances
 //	search, compare     what queries read
 //
 // docs/internals/formats/attributes.md describes the bytes.
