@@ -3,10 +3,12 @@ package model
 import (
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
@@ -34,13 +36,13 @@ func (f *Fitter) anchorStamp(spans []span.Skeleton, i int32, open bool) stitch.S
 	switch {
 	case s.Kind == span.KindConsumer:
 		if f.batch.Row(s.Row).Value(span.DimMessaging) == "receive" {
-			return stamp.Detailed(s.End, f.layers.sign(s))
+			return stamp.Detailed(s.End, f.sign(s))
 		}
 	case unfinished:
 	case s.Kind == span.KindServer:
-		return stamp.Detailed(s.End, f.layers.sign(s))
+		return stamp.Detailed(s.End, f.sign(s))
 	case client >= 0 && (inQuery || client == i && f.layers.span(s).Target == call.Request):
-		return stamp.Detailed(s.End, f.layers.sign(&spans[client]))
+		return stamp.Detailed(s.End, f.sign(&spans[client]))
 	}
 	return stamp
 }
@@ -61,11 +63,46 @@ func (f *Fitter) fragmentStamp(s *span.Skeleton) stitch.Stamp {
 	switch {
 	case s.Flags&span.RemoteParent != 0:
 	case s.Kind == span.KindClient || s.Kind == span.KindServer:
-		return stamp.Lasting(hist.Fine(s.Duration())).Detailed(s.End, f.layers.sign(s))
+		return stamp.Lasting(hist.Fine(s.Duration())).Detailed(s.End, f.sign(s))
 	case s.Kind == span.KindConsumer:
-		return stamp.Detailed(s.End, f.layers.sign(s))
+		return stamp.Detailed(s.End, f.sign(s))
 	}
 	return stamp
+}
+
+// signs has those of servers by their resource, and of queries by their form, as a large share of all spans need one.
+// Each is one more than its stitch.ShortSign, or 0 until it is known.
+type signs struct {
+	epoch            uint64 // of the catalog
+	servers, queries []uint16
+}
+
+// sign is layers.sign, as far as a stamp keeps it.
+func (f *Fitter) sign(s *span.Skeleton) uint64 {
+	b, c := f.batch, &f.signs
+	if c.epoch != b.Epoch {
+		*c = signs{b.Epoch, c.servers[:0], c.queries[:0]}
+	}
+	var known *uint16
+	switch {
+	case s.Kind == span.KindServer:
+		resource := b.Variables[s.First].Value().Number()
+		c.servers = reuse.Extend(c.servers, int(resource)+1)
+		known = &c.servers[resource]
+	case s.Kind == span.KindClient && f.queries(s):
+		c.queries = reuse.Extend(c.queries, int(s.Form)+1)
+		known = &c.queries[s.Form]
+	default:
+		return f.layers.sign(s)
+	}
+	if *known > 0 {
+		return uint64(*known - 1)
+	}
+	sign := stitch.ShortSign(f.layers.sign(s))
+	if s.Kind == span.KindServer || !slices.ContainsFunc(b.Form(s.Form), func(v span.Value) bool { return v.Opaque() && b.Pair(v).Key == span.KeyScopeName }) {
+		*known = sign + 1
+	}
+	return uint64(sign)
 }
 
 // sign returns a hash of what a span's row lacks to tell it from a second layer, or 0: a server's process, a consumer's messaging system,

@@ -70,6 +70,7 @@ type Fitter struct {
 	timelines *timelines
 	timer     timer
 	layers    layers
+	signs     signs
 
 	treeRoom   room  // in the logs
 	sharedRoom room  // there too, for shared values and exact times

@@ -93,6 +93,12 @@ func (s Stamp) Detailed(end int64, sign uint64) Stamp {
 	return s
 }
 
+// ShortSign returns a small number that Detailed takes for the same sign.
+func ShortSign(sign uint64) uint16 {
+	const signs = 1<<signBits - 1
+	return uint16(sign%signs + signs*min(sign, 1))
+}
+
 // Plain returns a stamp without what Detailed added. If it has a bucket, it keeps only its tick too, so it fits in four bytes.
 func (s Stamp) Plain() Stamp {
 	if bucket, ok := s.Bucket(); ok {
