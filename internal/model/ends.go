@@ -13,7 +13,17 @@ import (
 )
 
 // Ends is the two sides of the calls that a seal or a region's border cut.
-type Ends struct{ Callers, Callees []Boundary }
+type Ends struct {
+	Callers, Callees []Boundary
+	packed           *PackedEnds // if it is set, it takes them batch by batch
+}
+
+// spill is called between the ends that come together.
+func (e *Ends) spill() {
+	if e.packed != nil && len(e.Callers)+len(e.Callees) >= batchEnds {
+		e.packed.take(e)
+	}
+}
 
 // Boundary is a span that a join bears on. The join is that of its Key, or for a fragment, of its Claim if that is set.
 type Boundary struct {
@@ -105,18 +115,10 @@ func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
 	return append(ends.Callers, ends.Callees...), nil
 }
 
-func joinEnds(all []Ends) Ends {
-	callers, callees := make([][]Boundary, len(all)), make([][]Boundary, len(all))
-	for i, e := range all {
-		callers[i], callees[i] = e.Callers, e.Callees
-	}
-	return Ends{slices.Concat(callers...), slices.Concat(callees...)}
-}
-
 // addFlat adds those of some anchors whose spans were counted flat.
 func (e *Ends) addFlat(anchors []stitch.End) {
 	for _, a := range anchors {
-		if a.Piece == stitch.Flat {
+		if e.spill(); a.Piece == stitch.Flat {
 			e.Callers = append(e.Callers, Boundary{Key: a.Key, Check: a.Check, Facts: Facts{Role: Flat, Place: a.Node}, Group: flatGroup(a.Key)})
 		}
 	}
@@ -136,12 +138,14 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 			own := links.Within(first, first+run.Count)
 			first, f.anchors = first+run.Count, own.Anchors
 			for _, a := range own.Anchors {
+				e.spill()
 				f.addAnchor(a, run.Shape)
 			}
 			if f.cells == nil {
 				continue
 			}
 			for _, end := range own.Fragments {
+				e.spill()
 				c := Boundary{Key: end.Key, Check: end.Check, Stamp: end.Stamp + 1, Facts: Facts{Role: Top, Longest: f.longestTop()}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
 				if end.Node == stitch.Twin {
 					c.Role = Twin

@@ -48,14 +48,14 @@ type unpacker struct {
 // can have millions. One that has more adds them to the query index as it goes, so it is decoded only once those before it are in.
 const mostPacked = 1 << 14
 
-// unpack decodes chunks on all cores, calls visit with each, and returns what finishes the query index.
+// unpack decodes chunks on all cores, and calls visit with each. It returns what finishes the query index, and the links.
 // visit must range over all of the groups, each of which is valid until the next.
-func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (queryIndex func() ([]byte, error), _ error) {
+func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (queryIndex func() ([]byte, error), _ *stitch.Links, _ error) {
 	var u *unpacker
 	var places *placer
 	err := background.All(func() (err error) { u, err = g.newUnpacker(); return err }, func() (err error) { places, err = newPlacer(g); return err })
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	w := queryIndexWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
 	pack := func(number int) (*packedChunk, error) {
@@ -94,7 +94,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		}
 		packed, err := ahead[0]()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		w.add(packed)
 		packedChunks.Put(packed)
@@ -117,7 +117,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 			return w.finish(links, profiles), err
 		}
 		return w.finish(links, profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
-	}, nil
+	}, links, nil
 }
 
 func (m *Model) newUnpacker() (*unpacker, error) {

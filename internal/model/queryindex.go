@@ -290,7 +290,7 @@ func (m *Model) makeQueryIndex(compress bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	finish, err := g.unpack(cells, compress, func(_ int, groups iter.Seq[*unpacked]) { groups(func(*unpacked) bool { return true }) })
+	finish, _, err := g.unpack(cells, compress, func(_ int, groups iter.Seq[*unpacked]) { groups(func(*unpacked) bool { return true }) })
 	if err != nil {
 		return nil, err
 	}

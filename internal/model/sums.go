@@ -9,6 +9,7 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -31,7 +32,7 @@ type Sum struct {
 
 // Tally is what one pass over a model's groups gives.
 type Tally struct {
-	Ends     Ends
+	Ends     PackedEnds
 	Services []*Service // those that have rows
 	// QueryIndex finishes the query index, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
 	QueryIndex func() ([]byte, error)
@@ -61,18 +62,21 @@ func (m *Model) Tally() (*Tally, error) {
 	if err != nil {
 		return nil, err
 	}
-	logs, ends := make([]noteLog, len(m.chunks)+1), make([]Ends, len(m.chunks))
+	logs, ends := make([]noteLog, len(m.chunks)+1), make([]PackedEnds, len(m.chunks))
 	t := &Tally{graph: g, Services: slices.Compact(slices.Clone(g.owners))}
 	var noters reuse.Pool[noter]
-	t.QueryIndex, err = g.unpack(cells, true, func(chunk int, groups iter.Seq[*unpacked]) {
+	var links *stitch.Links
+	t.QueryIndex, links, err = g.unpack(cells, true, func(chunk int, groups iter.Seq[*unpacked]) {
 		w := noters.Get()
 		defer noters.Put(w)
 		w.graph, w.notes, w.bins = g, w.notes[:0], w.bins[:0]
+		found := Ends{packed: &ends[chunk]}
 		for u := range groups {
 			v := g.judge(u.Group.Group)
 			w.add(u, v)
-			ends[chunk].add(g, u, v)
+			found.add(g, u, v)
 		}
+		ends[chunk].take(&found)
 		logs[chunk] = noteLog{slices.Clone(w.notes), slices.Clone(w.bins)}
 	})
 	if err != nil {
@@ -86,13 +90,13 @@ func (m *Model) Tally() (*Tally, error) {
 		t.edges = indexNotes(logs, len(g.rows), func(n *note) (uint32, bool) { return n.edgeRow(), n.inEdge })
 		return nil
 	}, func() error {
-		t.Ends = joinEnds(ends)
-		links, err := m.links()
-		if err == nil {
-			t.Ends.addFlat(links.Anchors)
-			err = t.Ends.addUnplaced(g, links.Unplaced)
+		for _, e := range ends {
+			t.Ends = PackedEnds{append(t.Ends.Callers, e.Callers...), append(t.Ends.Callees, e.Callees...)}
 		}
-		return err
+		rest := Ends{packed: &t.Ends}
+		defer t.Ends.take(&rest)
+		rest.addFlat(links.Anchors)
+		return rest.addUnplaced(g, links.Unplaced)
 	})
 }
 

@@ -44,7 +44,7 @@ func (e *Ends) addUnplaced(g graph, list []stitch.Unplaced) error {
 		}
 	}
 	for _, u := range list {
-		if rows[u.Service] == nil {
+		if e.spill(); rows[u.Service] == nil {
 			return fmt.Errorf("%w: a fragment of no service", codec.ErrCorrupt)
 		}
 		e.Callees = append(e.Callees, Boundary{Key: u.Key, Check: u.Check, End: End{Row: rows[u.Service], Window: g.Start(u.Window)},

@@ -160,7 +160,7 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		to.taken[other.Name] = other.asked.Answers
 	}
 	found := &findings{parents: map[string]stagedFile{}, missed: v.missedWindows(r)}
-	joins, err := sums.Join(l.parties(ctx, v, r, to, found))
+	joins, err := sums.Join(l.parties(ctx, v, r, to, found), l.workspace.most)
 	if err != nil {
 		return ignoreReplaced(err)
 	}

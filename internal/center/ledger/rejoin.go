@@ -129,7 +129,7 @@ func (l *Ledger) replay(ctx context.Context, v *View, r Region, host *Record, fr
 				next.joined[other.Name] = batch[len(batch)-1].End
 			}
 		}
-		joins, err := sums.Join(l.parties(ctx, v, &r, next, nil))
+		joins, err := sums.Join(l.parties(ctx, v, &r, next, nil), l.workspace.most)
 		if err == nil && !joins.Empty() {
 			file, windows, err = joins.Finish(host.Start, file)
 		}

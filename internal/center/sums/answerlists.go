@@ -96,7 +96,7 @@ func (a Answers) with(answers map[uint32][]model.Boundary, from int, encodedPool
 	for _, number := range slices.Sorted(maps.Keys(answers)) {
 		brought := answers[number]
 		slices.SortStableFunc(brought, func(a, b model.Boundary) int { return cmp.Compare(a.Key, b.Key) })
-		new(graph).addEnds(w, brought, ds, assigned, number)
+		new(graph).addEnds(w, slices.Values(brought), ds, assigned, number)
 	}
 	for id, d := range own {
 		kept[id] = d.use()

@@ -2,6 +2,7 @@ package sums
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -21,7 +22,7 @@ type assignedCall struct {
 }
 
 // addEnds adds some boundaries that came with an answer. Open calls that are not in assigned get their durations in the order in which they come.
-func (g *graph) addEnds(w *listWriter, cuts []model.Boundary, ds pools, assigned map[assignedCall]uint16, answer uint32) {
+func (g *graph) addEnds(w *listWriter, cuts iter.Seq[model.Boundary], ds pools, assigned map[assignedCall]uint16, answer uint32) {
 	type like struct {
 		row, caller *span.Row
 		window      int64
@@ -33,13 +34,12 @@ func (g *graph) addEnds(w *listWriter, cuts []model.Boundary, ds pools, assigned
 		pool      *pool
 		sampledAs uint64
 	}
-	kinds := make(map[like]kind, len(cuts)/4)
-	for i := range cuts {
-		c := &cuts[i]
+	kinds := map[like]kind{}
+	for c := range cuts {
 		id := like{c.Row, c.Caller, c.Window.UnixMilli(), c.Status, c.Facts}
 		k, ok := kinds[id]
 		if !ok {
-			s := g.sideOf(*c, ds)
+			s := g.sideOf(c, ds)
 			if s.Open {
 				k.pool = ds.get(poolOf(c.End))
 			}
@@ -48,7 +48,7 @@ func (g *graph) addEnds(w *listWriter, cuts []model.Boundary, ds pools, assigned
 		}
 		if call := (assignedCall{c.Group, c.Place}); k.pool != nil {
 			if c.Bucket, ok = assigned[call]; !ok {
-				c.Bucket = k.pool.assign(c)
+				c.Bucket = k.pool.assign(&c)
 				assigned[call] = c.Bucket
 			}
 		}
@@ -60,9 +60,9 @@ func (g *graph) addEnds(w *listWriter, cuts []model.Boundary, ds pools, assigned
 }
 
 // encodeEnds returns a list of some cuts that came with their model.
-func (g *graph) encodeEnds(cuts []model.Boundary, ds pools) []byte {
-	w := new(listWriter)
-	g.addEnds(w, cuts, ds, map[assignedCall]uint16{}, 0)
+func (g *graph) encodeEnds(cuts model.Boundaries, ds pools) []byte {
+	w := &listWriter{keyed: make([]entry, 0, cuts.Len())}
+	g.addEnds(w, g.weighPairs(cuts), ds, map[assignedCall]uint16{}, 0)
 	return w.finish()
 }
 

@@ -124,7 +124,7 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		w.pack(Calls, Callers)
 		return nil
 	}, func() error {
-		callees, callers = g.encodeEnds(tally.Ends.Callees, open), g.encodeEnds(g.weighPairs(tally.Ends.Callers), open)
+		callees, callers = g.encodeEnds(tally.Ends.Callees, open), g.encodeEnds(tally.Ends.Callers, open)
 		encodedDecks = open.encode()
 		return nil
 	})

@@ -43,7 +43,7 @@ type Party struct {
 	wanted   bool            // it is in reach of a model that has a gathered end
 	found    bool            // it has one itself
 	led      bool            // new ends of its region lead to a Loose anchor of it
-	searched int             // how many of the batches it has been searched for
+	searched int             // how many of the rounds it has been searched for
 	groups   *groupSet       // those that have been gathered
 	sampled  map[uint64]bool // see sample
 }
@@ -157,35 +157,88 @@ func (e *end) isNew() bool { return e.number >= e.party.FirstNew }
 // Loose anchors, which lead to the spans that lead their calls. It goes by the prefixes of keys, so it may find a few ends more.
 type gathering struct {
 	parties []*Party
-	batches []*keySet       // no prefix is in two
-	seen    reuse.Numbers   // the prefixes of the region's own batches
-	relayed map[uint64]bool // those of the batches that only the region at hand is searched for
+	seeds   []uint64 // the prefixes that it starts from
+
+	// Of the batch at hand.
+	rounds  []*keySet       // no prefix is in two
+	seen    reuse.Numbers   // the prefixes of the region's own rounds
+	relayed map[uint64]bool // those of the rounds that only the region at hand is searched for
 	next    []uint64
 	ends    []*end
 }
 
-func gather(parties []*Party) ([]*end, error) {
+// gather calls fn with the ends that so many new keys lead to at a time. An end of the region's own comes once, with all that it bears on.
+func gather(parties []*Party, batchKeys int, fn func([]*end)) error {
 	g := &gathering{parties: parties}
 	var regions []string
 	for i, p := range parties {
-		if p.order, p.groups, p.sampled = i, new(groupSet), map[uint64]bool{}; !p.own() && (i == 0 || parties[i-1].Region != p.Region) {
+		if p.order, p.sampled = i, map[uint64]bool{}; !p.own() && (i == 0 || parties[i-1].Region != p.Region) {
 			regions = append(regions, p.Region)
 		}
 	}
 	if err := g.begin(regions); err != nil {
-		return nil, err
+		return err
 	}
-	if err := g.searchAll(""); err != nil {
-		return nil, err
-	}
-	own := len(g.batches)
-	for _, region := range regions {
-		g.batches, g.relayed = g.batches[:own], map[uint64]bool{} // what is found in one region, no other needs
-		if err := g.searchAll(region); err != nil {
-			return nil, err
+	seeds := slices.Compact(stitch.SortPrefixes(g.seeds))
+	if g.seeds = nil; len(seeds) > batchKeys {
+		if claims, err := g.hasClaims(); err != nil {
+			return err
+		} else if claims {
+			batchKeys = len(seeds)
 		}
 	}
-	return g.ends, nil
+	for from := 0; from == 0 || from < len(seeds); from += batchKeys {
+		if err := g.gatherBatch(seeds[from:min(from+batchKeys, len(seeds))], regions, from == 0); err != nil {
+			return err
+		}
+		fn(g.ends)
+	}
+	return nil
+}
+
+// hasClaims reports whether one of the region's own models has any. A claim leads to its parent, but a parent does not lead
+// to its claims, so batches could overlap.
+func (g *gathering) hasClaims() (bool, error) {
+	for _, p := range g.parties {
+		if !p.own() {
+			continue
+		}
+		err := p.open()
+		if p.shrink(); err != nil || len(p.cuts.Callees.Claims) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// gatherBatch sets g.ends to those that some prefixes lead to, and the claims if it is the first batch.
+func (g *gathering) gatherBatch(prefixes []uint64, others []string, first bool) error {
+	g.rounds, g.relayed, g.ends = nil, nil, nil
+	g.seen.Reset(len(prefixes))
+	for _, prefix := range prefixes {
+		g.want(prefix)
+	}
+	for _, p := range g.parties {
+		p.searched, p.groups = 0, new(groupSet)
+	}
+	for _, p := range g.parties {
+		if first && p.own() && p.FirstNew == 0 {
+			if err := g.followClaims(p); err != nil {
+				return err
+			}
+		}
+	}
+	if err := g.searchAll(""); err != nil {
+		return err
+	}
+	own := len(g.rounds)
+	for _, region := range others {
+		g.rounds, g.relayed = g.rounds[:own], map[uint64]bool{} // what is found in one region, no other needs
+		if err := g.searchAll(region); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // searchAll searches a region's models until no key is wanted.
@@ -193,9 +246,9 @@ func (g *gathering) searchAll(region string) error {
 	defer g.release(region)
 	for more := true; more; {
 		if more = false; len(g.next) > 0 {
-			g.batches, g.next = append(g.batches, newKeySet(g.next)), nil
+			g.rounds, g.next = append(g.rounds, newKeySet(g.next)), nil
 		}
-		due := func(p *Party) bool { return p.Region == region && p.wanted && p.searched < len(g.batches) }
+		due := func(p *Party) bool { return p.Region == region && p.wanted && p.searched < len(g.rounds) }
 		g.preload(due, (*Party).allLists)
 		for _, p := range g.parties {
 			if due(p) {
@@ -227,24 +280,14 @@ func (g *gathering) newKeys(region string) (prefixes []uint64, err error) {
 	return prefixes, err
 }
 
-// begin wants the region's new keys, and those of its keys that are new in the other regions.
-func (g *gathering) begin(others []string) error {
-	own, err := g.newKeys("")
-	if err != nil {
+// begin finds the seeds: the region's new keys, and those of its keys that are new in the other regions.
+func (g *gathering) begin(others []string) (err error) {
+	if g.seeds, err = g.newKeys(""); err != nil {
 		return err
-	}
-	g.seen.Reset(len(own))
-	for _, prefix := range own {
-		g.want(prefix)
 	}
 	for _, p := range g.parties {
 		if p.own() && p.FirstNew <= p.LastAnswer {
 			g.spread(p)
-		}
-		if p.own() && p.FirstNew == 0 {
-			if err := g.followClaims(p); err != nil {
-				return err
-			}
 		}
 	}
 	var theirs []uint64
@@ -319,7 +362,7 @@ func (p *Party) looseUnder(tops *keySet) (anchors []end, _ error) {
 	return anchors, nil
 }
 
-// probe wants those of some keys that the region's own models have.
+// probe adds to the seeds those of some keys that the region's own models have.
 func (g *gathering) probe(theirs *keySet) error {
 	due := func(p *Party) bool { return p.own() && len(theirs.sorted) > 0 && g.nearNews(p) }
 	g.preload(due, (*Party).allLists)
@@ -336,7 +379,7 @@ func (g *gathering) probe(theirs *keySet) error {
 				return err
 			}
 			for _, i := range places {
-				g.want(stitch.PrefixAt(l.loaded[prefixSection], i))
+				g.seeds = append(g.seeds, stitch.PrefixAt(l.loaded[prefixSection], i))
 				g.spread(p)
 			}
 		}
@@ -385,10 +428,13 @@ func (g *gathering) search(p *Party) error {
 	defer p.shrink()
 	groups, pools := new(groupSet), map[uint64]int{}
 	for _, l := range p.lists {
-		for _, keys := range g.batches[p.searched:] {
+		for _, keys := range g.rounds[p.searched:] {
 			places, err := l.with(keys)
 			if err != nil {
 				return err
+			}
+			if p.own() {
+				places = l.takeOnce(places)
 			}
 			ends, err := l.ends(places)
 			if err != nil {
@@ -409,7 +455,7 @@ func (g *gathering) search(p *Party) error {
 			}
 		}
 	}
-	p.searched = len(g.batches)
+	p.searched = len(g.rounds)
 	return cmp.Or(g.sample(p, pools), g.follow(p, groups))
 }
 

@@ -17,7 +17,7 @@ import (
 
 // Joins is what one step changes in a region's sums.
 type Joins struct {
-	outcome
+	changes changes
 	calls   calls
 	spans   map[spanRow]*accumulator
 	callees map[likeCalls]map[string]bool // of the open calls that the step has seen answered
@@ -45,48 +45,39 @@ func (s *side) like() likeCalls {
 	return likeCalls{s.node, s.operation, s.Span.To, s.window, s.Failed}
 }
 
-// Join takes a step. The parties are in order of region and start.
-func Join(parties []*Party) (*Joins, error) {
-	ends, err := gather(parties)
+// Join takes a step, in about so much memory. The parties are in order of region and start.
+func Join(parties []*Party, memoryBytes int64) (*Joins, error) {
+	const keyBytes = 2 << 10 // for its few ends, while they are settled
+	counter := changeCounter{changes{}, map[likeCalls]map[string]bool{}, map[side]*side{}}
+	err := gather(parties, int(max(memoryBytes/keyBytes, 1)), func(ends []*end) {
+		slices.SortFunc(ends, compareEnds)
+		counter.settle(slices.DeleteFunc(slices.Clone(ends), (*end).isNew), ends)
+	})
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(ends, compareEnds)
-	before, after := settle(slices.DeleteFunc(slices.Clone(ends), (*end).isNew)), settle(ends)
-	j := newJoins(outcome{ends, before, after}, map[likeCalls]map[string]bool{})
-	for c := range after {
-		if c.what == closed && c.other != nil && c.span.varied {
-			if j.callees[c.span.like()] == nil {
-				j.callees[c.span.like()] = map[string]bool{}
-			}
-			j.callees[c.span.like()][c.other.name] = true
-		}
-	}
-	j.file()
-	return j, nil
+	return counter.finish(), nil
 }
 
-func newJoins(of outcome, callees map[likeCalls]map[string]bool) *Joins {
+func newJoins(of changes, callees map[likeCalls]map[string]bool) *Joins {
 	return &Joins{of, calls{}, map[spanRow]*accumulator{}, callees, map[int64]Orphans{}, answers{}}
 }
 
 // file adds up what the new ends change.
 func (j *Joins) file() {
-	for c := range j.changes {
-		switch e := c.span; {
-		case !j.after[c]:
-			j.add(c, Withdrawn)
-		case !j.before[c]:
-			j.add(c, 0)
-		case e.party.Keep(time.UnixMilli(e.window)):
-			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide}, e.doubt())
+	for like, n := range j.changes {
+		c := like.whole()
+		for range n {
+			switch e := c.span; {
+			case !like.after:
+				j.add(c, Withdrawn)
+			case !like.before:
+				j.add(c, 0)
+			case e.party.Keep(time.UnixMilli(e.window)): // its step knew of no other callee
+				j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide}, e.doubt())
+			}
 		}
 	}
-}
-
-// nowShared reports whether a correction that stands needs a flag, since its step knew of no other callee.
-func (j *Joins) nowShared(c correction) bool {
-	return c.what == closed && c.other != nil && j.shared(c.span)
 }
 
 // add files a correction, or if undo is Withdrawn, takes it back.

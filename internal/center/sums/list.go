@@ -152,6 +152,7 @@ type Ends struct {
 	loaded       [sections][]byte // those that were read whole
 	pages        map[int64][]byte // of the others
 	sides        map[uint32]*side // those that have been decoded
+	taken        []uint64         // a bit for each place that takeOnce has returned
 }
 
 // openList reads the head of a list. It returns nil if the list is of an earlier version.
@@ -296,6 +297,19 @@ func (l *Ends) with(keys *keySet) (places []int, _ error) {
 		return nil, err
 	}
 	return keys.in(column[:l.keyed*stitch.PrefixBytes]), nil
+}
+
+// takeOnce returns those of some places that no earlier call has.
+func (l *Ends) takeOnce(places []int) []int {
+	if l.taken == nil && len(places) > 0 {
+		l.taken = make([]uint64, l.keyed/64+1)
+	}
+	return slices.DeleteFunc(places, func(i int) bool {
+		word, bit := &l.taken[i/64], uint64(1)<<(i%64)
+		taken := *word&bit != 0
+		*word |= bit
+		return taken
+	})
 }
 
 // inGroups returns the places of the ends of some groups, by their groupHash. A few others may be among them.

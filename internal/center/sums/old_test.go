@@ -67,7 +67,7 @@ func TestCutCallsOfVersion1AreJoined(t *testing.T) {
 			return cutsOf(lists[:f.Callees], lists[f.Callees:])
 		}})
 	}
-	joins, err := Join(parties)
+	joins, err := Join(parties, 1<<30)
 	if err != nil {
 		t.Fatal(err)
 	}

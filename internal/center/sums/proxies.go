@@ -1,7 +1,7 @@
 package sums
 
 import (
-	"slices"
+	"iter"
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
@@ -20,21 +20,24 @@ type pairs struct {
 	recur  bool // as a shard has seen over several windows
 }
 
-func pairsOf(ends model.Ends) map[route]pairs {
-	all, fosters := map[route]pairs{}, map[stitch.Key]*model.Boundary{}
-	for i := range ends.Callers {
-		if c := &ends.Callers[i]; c.Role == model.Foster {
-			fosters[c.Key] = c
+func pairsOf(ends model.PackedEnds) map[route]pairs {
+	type foster struct {
+		*span.Row
+		timed bool
+	}
+	all, fosters := map[route]pairs{}, map[stitch.Key]foster{}
+	for c := range ends.Callers.All() {
+		if c.Role == model.Foster {
+			fosters[c.Key] = foster{c.Row, c.Timed}
 		}
 	}
-	for i := range ends.Callees {
-		top := &ends.Callees[i]
-		if c := fosters[top.Key]; c != nil && top.Role == model.Top && new(call.Of(c.Row)).MayName(new(call.Of(top.Row))) {
+	for top := range ends.Callees.All() {
+		if c, ok := fosters[top.Key]; ok && top.Role == model.Top && new(call.Of(c.Row)).MayName(new(call.Of(top.Row))) {
 			p := all[routeOf(c.Row)]
 			if p.traces == nil {
 				p.traces = map[stitch.Tag]bool{}
 			}
-			p.traces[c.Key.Tag()], p.recur = true, p.recur || c.Timed
+			p.traces[top.Key.Tag()], p.recur = true, p.recur || c.timed
 			all[routeOf(c.Row)] = p
 		}
 	}
@@ -54,11 +57,15 @@ func ByChance(pairs, direct uint64) bool {
 }
 
 // weighPairs drops the pairs that came by chance. Where no direct call shows that, it keeps them as doubts.
-func (g *graph) weighPairs(callers []model.Boundary) []model.Boundary {
-	for i := range callers {
-		if c := &callers[i]; c.Role == model.Foster && g.byChance(routeOf(c.Row)) {
-			c.Role = model.Doubtful
+func (g *graph) weighPairs(cuts model.Boundaries) iter.Seq[model.Boundary] {
+	return func(yield func(model.Boundary) bool) {
+		for c := range cuts.All() {
+			if c.Role == model.Foster && g.byChance(routeOf(c.Row)) {
+				c.Role = model.Doubtful
+			}
+			if (c.Role != model.Doubtful || g.routes[routeOf(c.Row)] == 0) && !yield(c) {
+				return
+			}
 		}
 	}
-	return slices.DeleteFunc(callers, func(c model.Boundary) bool { return c.Role == model.Doubtful && g.routes[routeOf(c.Row)] > 0 })
 }

@@ -72,9 +72,9 @@ func FuzzEnds(f *testing.F) {
 	a, b := span.NewRow(span.NewOp("a", "call", span.KindClient), nil), span.NewRow(span.NewOp("b", "get", span.KindServer), nil)
 	caller, top := model.Boundary{Key: 7, End: model.End{Row: a, Window: start}}, model.Facts{Role: model.Top}
 	callee := model.End{Row: b, Window: start}
-	callees := newGraph().encodeEnds([]model.Boundary{{Key: 7, End: callee, Facts: top, Group: 1 << 32}, {Claim: &stitch.Claim{}, End: callee, Facts: top}}, nil)
+	callees := newGraph().encodeEnds(model.PackBoundaries([]model.Boundary{{Key: 7, End: callee, Facts: top, Group: 1 << 32}, {Claim: &stitch.Claim{}, End: callee, Facts: top}}), nil)
 	for age := range endsFormat.Version {
-		f.Add(callees, newGraph().encodeEnds([]model.Boundary{caller}, nil), age)
+		f.Add(callees, newGraph().encodeEnds(model.PackBoundaries([]model.Boundary{caller}), nil), age)
 	}
 	f.Fuzz(func(t *testing.T, callees, callers []byte, age byte) {
 		if old := endsFormat; age%old.Version > 0 {
@@ -85,7 +85,7 @@ func FuzzEnds(f *testing.F) {
 			Keep:    start.Equal,
 			Open:    func() (Boundaries, error) { return cutsOf(callees, callers) },
 			Claimed: func(cs *Claims) error { return cs.Found(slices.Repeat([]model.Boundary{caller}, len(cs.List)), nil) },
-		}})
+		}}, 0)
 		if err != nil {
 			return
 		}

@@ -23,12 +23,6 @@ type Portion struct {
 	*Joins
 }
 
-// outcome is some ends, and what they amount to without the new ones and with them.
-type outcome struct {
-	ends          []*end
-	before, after map[correction]bool
-}
-
 // coming is when the last of some ends came, in Unix milliseconds, and whether any of them is new.
 type coming struct {
 	turn  int64
@@ -74,50 +68,28 @@ type dating struct{ window, turn int64 }
 
 func (d dating) late() int64 { return d.turn - d.window }
 
-// changes yields each correction that the step files, or files a flag for.
-func (j *Joins) changes(yield func(correction) bool) {
-	for c := range j.before {
-		if (!j.after[c] || j.nowShared(c)) && !yield(c) {
-			return
-		}
-	}
-	for c := range j.after {
-		if !j.before[c] && !yield(c) {
-			return
-		}
-	}
-}
-
 // Portions splits the changes by their turns. A change whose own ends are all old is due to one further away, so its turn is no earlier than since.
 func (j *Joins) Portions(since time.Time) (all []Portion) {
-	cause := causes(j.ends)
-	date := func(c correction) dating {
-		came := cause(c)
-		if !came.isNew {
-			came.turn = max(came.turn, since.UnixMilli())
+	date := func(c likeChanges) dating {
+		if !c.came.isNew {
+			c.came.turn = max(c.came.turn, since.UnixMilli())
 		}
-		return dating{c.span.window, came.turn}
+		return dating{c.own.window, c.came.turn}
 	}
 	counts := map[dating]int{}
-	for c := range j.changes {
-		counts[date(c)]++
+	for c, n := range j.changes {
+		counts[date(c)] += n
 	}
 	portions := portionsFor(counts)
 	for _, p := range portions {
 		if p.Joins == nil {
-			p.Joins = newJoins(outcome{before: map[correction]bool{}, after: map[correction]bool{}}, j.callees)
+			p.Joins = newJoins(changes{}, j.callees)
 			all = append(all, *p)
 		}
 	}
 	if len(all) > 1 {
-		for c := range j.changes {
-			if p := portions[date(c)]; j.before[c] {
-				if p.before[c] = true; j.after[c] {
-					p.after[c] = true
-				}
-			} else {
-				p.after[c] = true
-			}
+		for c, n := range j.changes {
+			portions[date(c)].changes[c] = n
 		}
 		all = slices.DeleteFunc(all, func(p Portion) bool { p.file(); return p.Empty() })
 	}
