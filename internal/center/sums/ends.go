@@ -47,10 +47,10 @@ func (g *graph) addEnds(w *listWriter, cuts iter.Seq[model.Boundary], ds pools, 
 			kinds[id] = k
 		}
 		if call := (assignedCall{c.Group, c.Place}); k.pool != nil {
-			if c.Bucket, ok = assigned[call]; !ok {
-				c.Bucket = k.pool.assign(&c)
-				assigned[call] = c.Bucket
+			if _, ok = assigned[call]; !ok {
+				assigned[call] = k.pool.assign(&c)
 			}
+			c.Bucket = assigned[call]
 		}
 		if k.sampledAs != 0 {
 			w.sample(k.sampledAs, answer, c.Key.Prefix())
