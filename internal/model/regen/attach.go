@@ -131,7 +131,8 @@ func (e *engine) displace(a attachment) {
 	}
 	if a.lag.Exact && s.Op.Kind == span.KindServer {
 		offset := p.Duration() + lag - s.Duration()
-		if !e.timed(a.parent) && -lag < p.Duration() { // it may stick out only because its parent was assigned too short a duration
+		// It may stick out only because its parent's duration was assigned too short, or rounded down.
+		if lag <= 0 && offset+e.roundedBy(a.parent) >= 0 || !e.timed(a.parent) && -lag < p.Duration() {
 			offset = max(offset, min(p.Duration()-s.Duration(), 0))
 		}
 		e.moveTo(a.top, offset)
@@ -148,6 +149,13 @@ func (e *engine) displace(a attachment) {
 		byStamp := min(max(s.Start, slack+lag-stitch.Tick), slack+lag+stitch.Tick) // a long parent has many places for it
 		e.moveTo(a.top, min(max(byStamp, 0), slack))
 	}
+}
+
+// roundedBy returns how much longer than it is a span may be, within its bucket.
+func (e *engine) roundedBy(i int32) int64 {
+	grid, duration := e.facts[i].grid(), e.trace.Spans[i].Duration()
+	_, hi := grid.Bounds(grid.Of(duration))
+	return hi - duration
 }
 
 // remote reports whether a span may have another clock than its parent.

@@ -1,6 +1,7 @@
 package regen_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"tracefold/internal/model"
@@ -46,4 +47,19 @@ func TestAFragmentsConsumerKeepsItsOwnWait(t *testing.T) {
 	if n := afterRoot(t, sealWith(t, "r1", near, few, model.Budget{}), sealWith(t, "r2", far, few, model.Budget{})); n > 0 {
 		t.Errorf("%d consumers end after their roots, and none did", n)
 	}
+}
+
+// W23. Each server begins and ends half a millisecond inside its client, which is less than durations are rounded by.
+func TestALateServerThatFillsItsClientStaysInsideIt(t *testing.T) {
+	if timedSpans < 0 {
+		t.Skip("no tree is timed")
+	}
+	const n = 1000
+	c := cutter{Rand: rand.New(rand.NewPCG(1, 2))}
+	for range n {
+		spans := c.chain(tenantOf(0), link{"web", span.KindServer}, link{"web", span.KindClient}, link{"back", span.KindServer})
+		spans[2].Start, spans[2].End = spans[1].Start+500_000, spans[1].End-500_000
+		c.add(spans, func(i int) (region, model int) { return 0, i / 2 })
+	}
+	requireWhole(t, traces(t, c.sources(t), regen.Query{}), n, 3)
 }
