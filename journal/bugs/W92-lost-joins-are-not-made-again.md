@@ -11,7 +11,7 @@
 **Fix.** Each record says how far its region's joins had come while it was the newest. The steps between that and the record before it are taken again, with only the answers that had come by then (`ledger/rejoin.go`).
 A repair now runs once for all who need it, and outlasts the query that began it.
 
-The windows are still marked where the ends are gone too: if a model within about an hour is lost, expired or merged. So are those whose joins an earlier release stored, as nothing says which ends those had. That is [W92+](W92+-old-joins-not-made-again.md).
+The windows are still marked where the ends are gone too: if a model within about an hour is lost, expired or merged. Joins that an earlier release stored do not say which ends they had, and are made again in another way: see [W92+](W92+-old-joins-not-made-again.md).
 
 **Considered.** Joining the file's windows from nothing needs no such field. But late spans would make it read up to a day of models, and every other file of joins would have to give those windows up.
 

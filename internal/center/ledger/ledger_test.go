@@ -22,7 +22,6 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
-	"tracefold/internal/testenv"
 )
 
 func TestMain(m *testing.M) {
@@ -470,12 +469,10 @@ func TestDamagedFilesOfASingleCenter(t *testing.T) {
 
 func TestLostJoinsOfAnEarlierReleaseMarkTheirWindows(t *testing.T) { loseEarlierJoins(t, 1) }
 
-func TestLostJoinsOfAnEarlierReleaseAreMadeAgain(t *testing.T) {
-	testenv.KnownBug(t, "W92+", `the center lost some calls`)
-	loseEarlierJoins(t, 0)
-}
+// W92+.
+func TestLostJoinsOfAnEarlierReleaseAreMadeAgain(t *testing.T) { loseEarlierJoins(t, 0) }
 
-// loseEarlierJoins requires either a mark or the call.
+// loseEarlierJoins requires either the call, or a mark. For the latter it loses the caller's model too.
 func loseEarlierJoins(t *testing.T, marks int) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		call := querytest.Call(1, "op", at(0).Add(time.Second), time.Millisecond, span.StatusOK)
@@ -498,6 +495,9 @@ func loseEarlierJoins(t *testing.T, marks int) {
 			t.Fatal("the call was not joined")
 		}
 		must(t, c.Ledger.DateJoins(t.Context(), "r1"))
+		if marks > 0 {
+			must(t, c.Ledger.Repair(t.Context(), "r2", c.Ledger.Cached().Region("r2").Records[0].Model.Name))
+		}
 		c.damage(slices.DeleteFunc(c.Disk.Files(), func(f string) bool { return slices.Contains(before, f) }), "TFSM")
 		expect(1-marks, marks)
 		if w := c.windows(0, 1)[0]; w.Spans != 1 || len(w.Incomplete) != marks {

@@ -61,28 +61,43 @@ func (r *Region) progressBefore(host *Record) (_ progress, known bool) {
 // rejoined is the joins of a record, made again. It outlasts a try of a repair, which any other change to the region can undo.
 type rejoined struct {
 	progress []byte // the record's
-	staged   change
-	joins    *Record
-	exact    bool
+	// For the file of an earlier release: its name, and the region's Horizon.Repairs.
+	lost    string
+	repairs int
+
+	staged change
+	joins  *Record
+	exact  bool
 }
 
 // mendJoins deals with the loss of a file of rec's Joins or Ahead.
 func (l *Ledger) mendJoins(ctx context.Context, r *Region, c *change, rec *Record, file string, again *rejoined) error {
+	both := map[string]**Record{"joins-": &rec.Joins, "ahead-": &rec.Ahead}
+	note := func(name string) {
+		c.put(kindNotes, name+rec.Hash, slices.Concat(r.notes[name+rec.Hash], lostJoins(*both[name])))
+	}
 	from, known := r.progressBefore(rec)
-	if known && !bytes.Equal(again.progress, rec.Progress) {
-		if err := l.rejoin(ctx, r.Name, rec, from, again); err != nil {
+	if !known {
+		name := "ahead-"
+		if rec.Joins.joinsFile().Name == file {
+			name = "joins-"
+		}
+		mended, err := l.mendOldJoins(ctx, r, c, rec, both[name], again)
+		if err == nil && !mended {
+			note(name)
+			*both[name] = nil
+		}
+		return err
+	}
+	if !bytes.Equal(again.progress, rec.Progress) {
+		if err := l.repairingFirst(ctx, func(v *View) error { return l.rejoin(ctx, v, v.Region(r.Name), rec, from, again) }); err != nil {
 			return err
 		}
 	}
-	for name, joins := range map[string]**Record{"joins-": &rec.Joins, "ahead-": &rec.Ahead} {
-		if *joins != nil && (known && !again.exact || !known && (*joins).Sums.Name == file) {
-			if c.put(kindNotes, name+rec.Hash, slices.Concat(r.notes[name+rec.Hash], lostJoins(*joins))); !known {
-				*joins = nil
-			}
+	for name, joins := range both {
+		if *joins != nil && !again.exact {
+			note(name)
 		}
-	}
-	if !known {
-		return nil
 	}
 	if c.ops = append(c.ops, again.staged.ops...); rec.Joins == nil {
 		rec.Ahead = again.joins
@@ -92,36 +107,49 @@ func (l *Ledger) mendJoins(ctx context.Context, r *Region, c *change, rec *Recor
 	return nil
 }
 
-// rejoin makes one file for host's Joins and Ahead. It first repairs any other file that it needs and finds lost.
-func (l *Ledger) rejoin(ctx context.Context, region string, host *Record, from progress, again *rejoined) error {
+// repairingFirst calls try with the latest view. If that finds a file lost, it repairs the file and tries again.
+func (l *Ledger) repairingFirst(ctx context.Context, try func(*View) error) error {
 	for repaired := ""; ; {
 		v, err := l.View(ctx)
 		if err != nil {
 			return err
 		}
-		file, windows, err := l.replay(ctx, v, *v.Region(region), host, from)
-		if lost, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(lost, store.ErrLost) && lost.Path != repaired {
-			repaired = lost.Path
-			for _, other := range v.Regions {
-				if err := l.Repair(ctx, other.Name, repaired); err != nil {
-					return err
-				}
-			}
-			continue
-		}
-		*again = rejoined{host.Progress, change{region: region}, nil, v.hasEndsFor(v.Region(region), host)}
-		if err != nil || len(windows) == 0 {
+		err = try(v)
+		lost, ok := errors.AsType[*fs.PathError](err)
+		if !ok || !errors.Is(lost, store.ErrLost) || lost.Path == repaired {
 			return err
 		}
-		again.joins, err = l.stageJoinsFile(ctx, &again.staged, host, file, windows)
-		again.joins.AppliedAt = cmp.Or(host.Joins, host.Ahead).AppliedAt
-		return err
+		repaired = lost.Path
+		for _, other := range v.Regions {
+			if err := l.Repair(ctx, other.Name, repaired); err != nil {
+				return err
+			}
+		}
 	}
 }
 
-// replay takes the steps of r's joins again, from some progress to that of host. It returns their sums, and the windows of those.
-func (l *Ledger) replay(ctx context.Context, v *View, r Region, host *Record, from progress) (file sums.File, windows []time.Time, _ error) {
-	to := host.progress()
+// rejoin makes one file for host's Joins and Ahead.
+func (l *Ledger) rejoin(ctx context.Context, v *View, r *Region, host *Record, from progress, again *rejoined) error {
+	file, windows, err := l.replay(ctx, v, *r, host.Start, from, host.progress(), func(*sums.Party) {})
+	if err != nil {
+		return err
+	}
+	first := host.Start
+	for _, joins := range allJoins([]*Record{host}) {
+		first = clock.Earlier(first, joins.Oldest)
+	}
+	*again = rejoined{progress: host.Progress, staged: change{region: r.Name}, exact: v.hasEnds(r, first, host.progress().joined)}
+	if len(windows) == 0 {
+		return nil
+	}
+	again.joins, err = l.stageJoinsFile(ctx, &again.staged, host, file, windows)
+	again.joins.AppliedAt = cmp.Or(host.Joins, host.Ahead).AppliedAt
+	return err
+}
+
+// replay takes the steps of r's joins again, from one progress to another. adjust may change each party to them.
+// It returns their sums, as a file for the record that begins at start, and the windows of those.
+func (l *Ledger) replay(ctx context.Context, v *View, r Region, start time.Time, from, to progress, adjust func(*sums.Party)) (file sums.File, windows []time.Time, _ error) {
 	for r.joined, r.taken = from.joined, from.taken; ; {
 		next := progress{maps.Clone(to.joined), to.taken}
 		for _, other := range v.Regions {
@@ -129,9 +157,13 @@ func (l *Ledger) replay(ctx context.Context, v *View, r Region, host *Record, fr
 				next.joined[other.Name] = batch[len(batch)-1].End
 			}
 		}
-		joins, err := sums.Join(l.parties(ctx, v, &r, next, nil), l.workspace.most)
+		parties := l.parties(ctx, v, &r, next, nil)
+		for _, p := range parties {
+			adjust(p)
+		}
+		joins, err := sums.Join(parties, l.workspace.most)
 		if err == nil && !joins.Empty() {
-			file, windows, err = joins.Finish(host.Start, file)
+			file, windows, err = joins.Finish(start, file)
 		}
 		if err != nil || maps.EqualFunc(next.joined, to.joined, time.Time.Equal) {
 			return file, windows, err
@@ -140,12 +172,8 @@ func (l *Ledger) replay(ctx context.Context, v *View, r Region, host *Record, fr
 	}
 }
 
-// hasEndsFor reports whether the ledger still has every end that can bear on the joins of one of r's records.
-func (v *View) hasEndsFor(r *Region, host *Record) bool {
-	first, to := host.Start, host.progress().joined
-	for _, joins := range allJoins([]*Record{host}) {
-		first = clock.Earlier(first, joins.Oldest)
-	}
+// hasEnds reports whether the ledger still has every end that can bear on the joins of r's windows from first on, up to some progress.
+func (v *View) hasEnds(r *Region, first time.Time, to joinedUpTo) bool {
 	first = first.Add(-span.MaxEarly - joinHops*r.reach())
 	return !slices.ContainsFunc(v.Regions, func(other *Region) bool {
 		gone := clock.Later(other.Horizon.Sums, other.mergedTo())

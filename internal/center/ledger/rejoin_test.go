@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -46,8 +47,32 @@ func TestLostJoinsAreMadeAgain(t *testing.T) {
 	})
 }
 
+// W92+: no record says which ends its joins had taken in. Some windows have changes in several files, of which some or all are lost.
+func TestLostJoinsWithoutProgressAddUpAsBefore(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.tell(c.story()[:60])
+		want := c.history(60)
+		must(t, c.Ledger.DateJoins(t.Context(), "r1"))
+		for _, every := range []int{2, 3, 1} {
+			if c.loseJoins(every, 0) == 0 {
+				t.Fatal("nothing was joined")
+			}
+			c.Center = c.Restart()
+			time.Sleep(10 * time.Minute)
+			c.expectHistory(60, want)
+		}
+	})
+}
+
 // One model of r1 has three callers, whose callees come in three of r2. So its answers come in three steps.
-func TestLostJoinsTakeInOnlyTheirOwnAnswers(t *testing.T) {
+func TestLostJoinsTakeInOnlyTheirOwnAnswers(t *testing.T) { loseJoinsOfAnswers(t, false) }
+
+// W92+: all three files change one window, so what is made again must leave out what the other two have.
+func TestLostJoinsWithoutProgressLeaveOutWhatOtherFilesHave(t *testing.T) {
+	loseJoinsOfAnswers(t, true)
+}
+
+func loseJoinsOfAnswers(t *testing.T, withoutProgress bool) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		callers := half(span.KindClient)
 		callers.Spans = slices.Repeat(callers.Spans, 3)
@@ -67,6 +92,9 @@ func TestLostJoinsTakeInOnlyTheirOwnAnswers(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		want := c.history(60)
+		if withoutProgress {
+			must(t, errors.Join(c.Ledger.DateJoins(t.Context(), "r1"), c.Ledger.DateJoins(t.Context(), "r2")))
+		}
 		for first := range 3 {
 			if c.loseJoins(3, first) < 2 {
 				t.Fatal("a region has joined nothing")
