@@ -674,6 +674,7 @@ components:
         spans: {type: integer, format: int64, description: Those that ended in the window. Late spans make it grow.}
         model_bytes: {type: integer, format: int64, description: What its model took on the link.}
         applied_at: {type: string, format: date-time, nullable: true}
+        model_version: {type: integer, description: "The version of its model's format, which tells which release of the edges made it: 2 is 2a0b32d, 3 is 2416ff7, 4 is 732badbd, 5 is c298602d, 6 is 1672ed94, and later releases have higher ones. For old windows that were merged, it is the lowest among them. It is absent if a center of 1672ed94 or earlier applied the window."}
         epoch: {type: integer}
         sums_only: {type: boolean, description: "Its traces and profiles have expired, or were lost."}
         bad_clocks: {type: array, items: {type: string}, description: Services whose data was counted at its arrival.}

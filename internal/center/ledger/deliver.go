@@ -210,7 +210,9 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	if errors.Is(err, codec.ErrVersion) {
 		return fmt.Errorf("upgrade the center: %w", err)
 	}
-	rec.ModelHash, rec.Withheld = a.ModelHash, a.Withheld
+	if rec.ModelHash, rec.Withheld = a.ModelHash, a.Withheld; err == nil {
+		rec.ModelVersion = int(codec.VersionOf(a.Model))
+	}
 	var file sums.File
 	var guide []byte
 	var summary model.Summary

@@ -151,13 +151,13 @@ func (v *View) mergedRecord(r *Region, run []*Record) *Record {
 	first, last := run[0], run[len(run)-1]
 	rec := &Record{
 		name: first.name, Start: first.Start, End: last.End, Length: first.Length, Epoch: first.Epoch, Hash: last.Hash, AppliedAt: last.AppliedAt,
-		Fresh: first.Fresh, ReplaysFrom: first.ReplaysFrom, Resumed: first.Resumed, Knew: knewAll(run), Merged: new(Merged),
+		Fresh: first.Fresh, ReplaysFrom: first.ReplaysFrom, Resumed: first.Resumed, Knew: knewAll(run), ModelVersion: first.ModelVersion, Merged: new(Merged),
 	}
 	var members []byte
 	var shares, joins, ends, late []Share
 	orphans, hasData := map[int64]sums.Orphans{}, false
 	for _, old := range run {
-		members = old.appendMembers(members)
+		members, rec.ModelVersion = old.appendMembers(members), min(rec.ModelVersion, old.ModelVersion)
 		unpackOrphans(orphans, old.Orphans)
 		if old.Progress != nil {
 			rec.Progress = old.progress().pack(rec.Start)

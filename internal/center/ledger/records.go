@@ -131,11 +131,13 @@ type Record struct {
 	LinkBytes  int64     `json:",omitempty"`
 
 	// A model that holds nothing has no sums.
-	ModelHash string   `json:",omitempty"`
-	Model     File     `json:",omitzero"`
-	ModelLost bool     `json:",omitempty"` // the center lost the model but has its sums
-	Sums      File     `json:",omitzero"`
-	BadClocks []string `json:",omitempty"`
+	ModelHash string `json:",omitempty"`
+	Model     File   `json:",omitzero"`
+	// ModelVersion is that of the model's format, or the lowest of a merged record's. Releases up to 1672ed94 did not keep it.
+	ModelVersion int      `json:",omitempty"`
+	ModelLost    bool     `json:",omitempty"` // the center lost the model but has its sums
+	Sums         File     `json:",omitzero"`
+	BadClocks    []string `json:",omitempty"`
 	// BadWindows is the entry's.
 	BadWindows spool.Times `json:",omitempty"`
 

@@ -39,6 +39,8 @@ type Window struct {
 	Reason     string     `json:"reason,omitempty"`     // why it is lost
 	SumsOnly   bool       `json:"sums_only,omitempty"`  // its traces and profiles are gone
 	BadClocks  []string   `json:"bad_clocks,omitempty"` // services
+	// ModelVersion tells which release of the edges made the window's model. It is 0 if a center of release 1672ed94 or earlier applied that.
+	ModelVersion int `json:"model_version,omitempty"`
 }
 
 // Range is a run of windows of one region that need a warning.
@@ -176,7 +178,7 @@ func (r *Region) window(start, next time.Time) Window {
 		r.lostWindow(&w, rec)
 	default:
 		w.Start, w.End = rec.windowAt(start)
-		w.State, w.Epoch = Applied, rec.Epoch
+		w.State, w.Epoch, w.ModelVersion = Applied, rec.Epoch, rec.ModelVersion
 		w.ModelBytes, w.AppliedAt = rec.LinkBytes, &rec.AppliedAt
 		w.SumsOnly = rec.ModelLost || rec.Merged != nil || start.Before(r.Horizon.Models)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
@@ -113,6 +114,11 @@ func TestJoinsThatAnEarlierReleaseBeganAreFinished(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				compareTallies(t, "the center against the spans", told(t, c), truth)
+				listed, err := c.Windows(t.Context(), query.Filter{Regions: []string{"r2"}, From: at(1), To: at(3)})
+				succeed(t, err)
+				if before, after := listed[0].ModelVersion, listed[1].ModelVersion; before != 0 || after < 6 || after > 6 != upgraded {
+					t.Errorf("the windows around the upgrade have the model versions %d and %d", before, after)
+				}
 			})
 		})
 	}
