@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -55,6 +56,9 @@ func onlyTrailing(m Range) bool {
 // onlyOrphans reports whether a missed run matters only where there are orphans of any kind.
 func onlyOrphans(m Range) bool { return m.Reason.Code == mark.SomeKeysGone }
 
+// onlyNesting reports whether a missed run is about requests served, and not about calls.
+func onlyNesting(m Range) bool { return m.Reason.Code == mark.NestingUnknown }
+
 // missedKeys returns the windows of some askers, whose asks have not met all keys of r's window. near is the reason for those that are near it.
 func (r *Region) missedKeys(askers []asker, window time.Time, near mark.Code) (ms missed) {
 	for _, by := range askers {
@@ -93,9 +97,11 @@ func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, aske
 			return nil, err
 		}
 	}
-	keys := make([]stitch.Key, len(anchors))
-	for i, a := range anchors {
-		keys[i] = a.Key
+	var keys, nesting []stitch.Key
+	for _, a := range anchors {
+		if keys = append(keys, a.Key); !a.Stamp.Since(a.Stamp).Exact { // it is no client or producer, so a request under it may be nested
+			nesting = append(nesting, a.Key)
+		}
 	}
 	var ms missed
 	for ; len(keys) > 0 && len(askers) > 0; askers = askers[1:] {
@@ -104,11 +110,15 @@ func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, aske
 			return nil, err
 		}
 		windows, err := ends.Callees.WindowsOfKeys(keys)
-		if err != nil {
+		exposed, exposedErr := ends.Callees.WindowsExposedTo(nesting)
+		if err = cmp.Or(err, exposedErr); err != nil {
 			return nil, err
 		}
 		for _, w := range windows {
 			ms = ms.add(r, askers[0].region, w, mark.ModelGone)
+		}
+		for _, w := range exposed {
+			ms = ms.add(r, askers[0].region, w, mark.NestingUnknown)
 		}
 	}
 	if len(ms) == 0 || rec == nil || rec.Sums.Name == "" {

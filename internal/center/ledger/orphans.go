@@ -99,6 +99,9 @@ func (r *Region) Unnested(from, to time.Time) (windows []time.Time) {
 	}
 	for window, o := range r.orphans(from, to) {
 		covers := func(m Range) bool {
+			if m.Reason.Code == mark.ModelGone { // the anchors have come, and a run that is onlyNesting has those that matter here
+				return false
+			}
 			return m.Region == r.Name && !window.Before(m.Start) && window.Before(m.End) && (o.Trailing > 0 || !onlyTrailing(m))
 		}
 		if o.Exposed > 0 && slices.ContainsFunc(r.asked.Missed, covers) {

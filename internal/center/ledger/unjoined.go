@@ -123,7 +123,7 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 	causes := slices.Concat(v.withoutKeys(r, from, to), v.lateUnjoined(from, joined), v.lateDoubled(r, from, joined))
 	for _, other := range v.Regions {
 		for _, m := range other.asked.Missed {
-			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) || onlyTrailing(m) || onlyOrphans(m) {
+			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) || onlyTrailing(m) || onlyOrphans(m) || onlyNesting(m) {
 				continue
 			}
 			if m.Region == r.Name {

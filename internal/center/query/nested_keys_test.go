@@ -30,3 +30,21 @@ func TestRequestsAreMarkedIfTheKeysThatWouldNestThemAreGone(t *testing.T) {
 		})
 	}
 }
+
+// The parents' keys are there, but not their model. Their stamps still show which are clients, under which no request is nested.
+func TestRequestsAreMarkedIfTheModelThatWouldNestThemIsGone(t *testing.T) {
+	windows := fitTimed(t, 4, timed{0, 0, 1, ending(0, 1, 0, "front", span.KindServer)}, timed{0, 0, 1, ending(0, 2, 1, "front", span.KindClient)},
+		timed{0, 3, 1, ending(1, 3, 1, "front", span.KindServer)}, timed{0, 3, 1, ending(2, 4, 2, "back", span.KindServer)})
+	synctest.Test(t, func(t *testing.T) {
+		a := newAsking(t)
+		c := a.play(windows, 0, 3)
+		succeed(t, c.Ledger.Repair(t.Context(), "r0", c.Ledger.Cached().Region("r0").Records[0].Model.Name))
+		c = a.play(windows, 3, 4)
+		for minute, want := range []bool{false, true, false} {
+			got, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{From: at(minute), To: at(minute + 1), Kind: query.Served}})
+			if succeed(t, err); len(got.Incomplete) > 0 != want {
+				t.Errorf("minute %d has the marks %v", minute, got.Incomplete)
+			}
+		}
+	})
+}

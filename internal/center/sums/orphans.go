@@ -1,8 +1,10 @@
 package sums
 
 import (
+	"slices"
 	"time"
 
+	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -56,4 +58,10 @@ func (j *Joins) addOrphan(c correction, undo Marks) {
 	default:
 	}
 	j.orphans[top.window] = j.orphans[top.window].Plus(o)
+}
+
+// WindowsExposedTo returns, in order, the windows of the spans under some parents that may be, or lead to, a request that is nested in them.
+func (l *Ends) WindowsExposedTo(parents []stitch.Key) ([]time.Time, error) {
+	ends, err := l.withKeys(parents)
+	return windowsOf(slices.DeleteFunc(ends, func(e end) bool { return e.Role != model.Top && e.Role != model.Inner || e.Span.Kind.Calls() }), err)
 }
