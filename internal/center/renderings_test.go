@@ -548,7 +548,7 @@ var renderings = map[string]rendering{
 			last = e.span(last, 400*i, 400*i+e.took, e.failed && i == 3, "bank serve server")
 		}
 	}},
-	"a context that leaks between quick requests": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a context that leaks between quick requests": {draw: func(e *event) {
 		e.served("bank", false)
 		e.served("bank", e.failed)
 		e.span(e.span(nil, 0, 5, false, "bank serve server"), 6, 9, e.failed, "bank serve server")
@@ -611,7 +611,7 @@ var renderings = map[string]rendering{
 	"a query over HTTP to a database that sends spans": {draw: func(e *event) {
 		e.call(e.span(e.request(), 10, 20+e.took, e.failed, "shop SELECT client"+postgres), 10, e.failed, "POST client"+httpTo+"pg", "vtgate")
 	}},
-	"a mapper over its driver": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a mapper over its driver": {draw: func(e *event) {
 		e.called("shop>app@pg", e.failed)
 		mapper := e.span(e.request(), 10, 90, e.failed, "shop find client"+postgres+scope+"orm")
 		e.span(e.span(mapper, 11, 89, e.failed, "shop execute internal"), 12, 88, e.failed, "shop SELECT client"+postgres+scope+"driver")
@@ -642,7 +642,7 @@ var renderings = map[string]rendering{
 	}},
 	"a token for a query":          underAQuery(11, 300),
 	"a call in a query's callback": underAQuery(25, 20),
-	"a query in another's callback": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a query in another's callback": {draw: func(e *event) {
 		e.called("shop>app@pg", false)
 		e.called("shop>app@pg", e.failed)
 		e.span(e.span(e.request(), 10, 20, false, "shop SELECT client"+postgres), 22, 30, e.failed, "shop UPDATE client"+postgres)

@@ -2,12 +2,15 @@ package center_test
 
 import (
 	"encoding/binary"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -211,7 +214,7 @@ func TestFirstPollsAreWithdrawnOnceForTheirLateMessages(t *testing.T) {
 	})
 }
 
-// These still miscount if their spans come in any order, but not in the order in which senders have them.
+// The spans come in the order in which senders have them.
 func TestLayersAreToldApartAcrossASeal(t *testing.T) {
 	for _, name := range []string{"a context that leaks between quick requests", "a mapper over its driver", "a query in another's callback",
 		"a retry in its request's callback", "a traced retry in its request's callback"} {
@@ -241,8 +244,8 @@ func TestALateChildAnswersAQueryThatLostADroppedKey(t *testing.T) {
 	playBySpan(t, "a database that sends spans", hardship{drops: true})
 }
 
-// Pieces that query two databases look alike without their version, and only one of those sends spans.
-func TestAQueryThatALateChildMayAnswerIsFlagged(t *testing.T) {
+// Pieces that query two databases look alike without their version, and only one of those sends spans. A key tells them apart.
+func TestALateChildAnswersItsOwnQueryAmongLikeOnes(t *testing.T) {
 	r := rendering{draw: func(e *event) {
 		if e.failed {
 			e.called("shop>redis", false)
@@ -254,18 +257,39 @@ func TestAQueryThatALateChildMayAnswerIsFlagged(t *testing.T) {
 	}}
 	withSite(t, func(s *site) {
 		window := s.window.Add(time.Minute)
-		want := s.play(r, func(_, own place) place { return place{late: own.late} }, hardship{drops: true})
+		s.requireTruth(window, s.play(r, func(_, own place) place { return place{late: own.late} }, hardship{drops: true}))
+	})
+}
+
+// The fixture is that traffic as release 1672ed94 fitted it, in four windows of two regions. Its late children have claims, which fit either query.
+func TestAQueryThatALateChildMayAnswerIsFlagged(t *testing.T) {
+	var stored []struct{ Model, SpanIndex []byte }
+	text, err := os.ReadFile("testdata/claims-1672ed94.json")
+	if err = errors.Join(err, json.Unmarshal(text, &stored)); err != nil {
+		t.Fatal(err)
+	}
+	want := map[string]uint64{"shop>redis": 20, "shop>vtgate": 40}
+	withSite(t, func(s *site) {
+		window := s.window.Add(time.Minute)
+		for regions := range slices.Chunk(stored, 2) {
+			time.Sleep(time.Until(s.window.Add(85 * time.Second)))
+			for i, w := range regions {
+				s.deliverFiles(fmt.Sprint("r", 1+i), w.Model, w.SpanIndex)
+			}
+			s.window = s.window.Add(time.Minute)
+		}
+		s.settle()
 		check := func() {
 			var answer api.Edges
 			s.get(fmt.Sprintf("/tracefold/v1/edges?peers=true&from=%d&to=%d", window.Unix(), window.Unix()+60), http.StatusOK, &answer)
 			wrong := 0
 			for _, e := range answer.Edges {
 				edge := e.Caller + ">" + e.Callee
-				if e.Calls == want.calls[edge].n {
+				if e.Calls == want[edge] {
 					continue
 				}
 				if wrong++; !e.Coarsened {
-					t.Errorf("%s has %d calls with no flag, not %d", edge, e.Calls, want.calls[edge].n)
+					t.Errorf("%s has %d calls with no flag, not %d", edge, e.Calls, want[edge])
 				}
 			}
 			if wrong != 1 {
@@ -439,6 +463,10 @@ func (s *site) deliverThinned(region string, cfg model.Config, f *model.Fitter, 
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	s.deliverFiles(region, file, reserve)
+}
+
+func (s *site) deliverFiles(region string, file, reserve []byte) {
 	if s.Deliver(region, spool.Window{Start: s.window, Model: file, SpanIndex: reserve}); len(reserve) == 0 {
 		return
 	}

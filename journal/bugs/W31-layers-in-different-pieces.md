@@ -24,11 +24,9 @@
 
 **Fix.** A join applies the shard's own rules for a transport, with the caller's duration from its anchor and the longest of the fragment's kind. A `receive` span is withdrawn as a request when its message is joined.
 
-The stamps' details of [W126](W126-side-call-apart.md) also tell a callback's query, a mapper with a span between, and quick leaked requests. Queries have them at a known cut, and servers also where no client called them.
-That covers a seal between spans that come in the order of their ends, as senders have them.
+The stamps' details of [W126](W126-side-call-apart.md) also tell a callback's query, a mapper with a span between, and quick leaked requests. Every query and server has them, so the order in which the spans come does not matter.
 
-**What is left.** Those three, if the parent was fitted in a whole request before its child came. Details for every query and server would mend that, for an estimated quarter more bytes in each reserve.
-A mapper directly above several queries needs to know which of them have statements. An SDK beside its request, sibling servers and equal ids need a key between siblings.
+**What is left.** A mapper directly above several queries needs to know which of them have statements. An SDK beside its request, sibling servers and equal ids need a key between siblings.
 Without details, as from a thinned reserve, a side call that takes over half of its call's time, comes to the same and ends within 268 ms of it is taken for its transport.
 
 **Tests.** In `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, "an alias below", "an RPC with no peer that fails", "a query over HTTP to a database that sends spans" and "an old receive under its producer" have the fix. The others are expected to fail when they are cut by span. `TestLayersAreToldApartAcrossASeal` there has the details.
