@@ -47,6 +47,7 @@ type truth struct {
 	server, client  map[string][]int // the durations of calls between services
 	guess           string           // see rendering
 	mayBeProxied    bool             // likewise
+	traces          [][]*span.Span   // that were sent
 }
 
 type outcomes struct{ n, failed uint64 }
@@ -148,7 +149,9 @@ type hardship struct {
 	thins bool // the regions have no room for spare keys
 	seals bool // a seal falls between the ends of two of a trace's spans
 	drops bool // spans have one of two versions, which the regions take out of their models as they ship them
-	after func(window int, happened *truth)
+	// thresholds is how the service of each trace's first span samples, and how all others do.
+	thresholds [2]string
+	after      func(window int, happened *truth)
 }
 
 // eachRendering runs a test for those that have no open bug under a cutting.
@@ -329,7 +332,7 @@ func TestEachCallOfFoldedRowsCountsOnceOrIsFlagged(t *testing.T) {
 // play delivers four windows from two regions. The events are in the second.
 func (s *site) play(r rendering, cut func(process, own place) place, h hardship) *truth {
 	newTruth := func() *truth {
-		return &truth{map[string]outcomes{}, map[string]outcomes{}, map[string][]int{}, map[string][]int{}, r.guess, r.mayBeProxied}
+		return &truth{map[string]outcomes{}, map[string]outcomes{}, map[string][]int{}, map[string][]int{}, r.guess, r.mayBeProxied, nil}
 	}
 	random, happened, cfg := rand.New(rand.NewPCG(1, 2)), newTruth(), model.Config{CrossRegion: true, Withhold: true}
 	if h.folds {
@@ -345,7 +348,9 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 			binary.BigEndian.PutUint64(id[:], s.traces)
 		}
 		processes, parts := map[string]place{}, map[place][]span.Span{}
-		for _, sp := range e.spans {
+		kept := sampled(e.spans, s.traces, h.thresholds)
+		tr.traces = append(tr.traces, kept)
+		for _, sp := range kept {
 			if h.folds {
 				sp.Attrs = append(sp.Attrs, span.Attr{Pair: span.NewPair(span.DimRoute, span.TypeString, fmt.Sprintf("/%c%c", 'a'+s.traces%26, 'a'+s.traces/26))})
 				sp.Derive()

@@ -106,6 +106,7 @@ type verdict struct {
 	making  call.Making[int32]
 	entered call.Serving
 	loose   bool // it and all above it may be part of a call above their fragment
+	above   call.Above
 }
 
 func (g graph) judge(trees *group.Group) Verdicts {
@@ -116,15 +117,16 @@ func (g graph) judge(trees *group.Group) Verdicts {
 func Judge(trees *group.Group, spanOf func(path int32) *call.Span) Verdicts {
 	v := Verdicts{trees, spanOf, make([]bool, len(trees.Shapes)), make([]verdict, len(trees.Paths))}
 	for i, p := range trees.Paths {
-		own, is := spanOf(int32(i)), verdict{loose: trees.Fragment}
+		own, is := spanOf(int32(i)), verdict{loose: trees.Fragment, above: call.Above{Missing: trees.Fragment}}
 		if p.Parent >= 0 {
 			parent := spanOf(p.Parent)
 			is = v.paths[p.Parent]
 			is.entered, is.loose = is.entered.With(parent).Enter(parent, own), is.loose && !call.Crosses(parent, own)
+			is.above = is.above.Enter(parent, own)
 		} else if trees.Fragment {
 			is.entered = call.Exposed
 		}
-		v.paths[i] = verdict{is.making.With(int32(i), own, p.Status == span.StatusError), is.entered, is.loose && own.MayBePart()}
+		v.paths[i] = verdict{is.making.With(int32(i), own, p.Status == span.StatusError), is.entered, is.loose && own.MayBePart(), is.above}
 	}
 	answered := make([]bool, len(trees.Shapes))
 	for i, s := range trees.Shapes {
@@ -159,6 +161,7 @@ func (v Verdicts) Anchor(root, node uint32, cut func(path int32) Boundary) Bound
 	}
 	is, anchor := &v.paths[path], cut(path)
 	anchor.Failed, anchor.Serving = is.making.Failed, is.entered.With(v.spanOf(path))
+	anchor.Above = is.above.With(v.spanOf(path).Own)
 	switch anchor.Loose = is.loose; {
 	case is.loose:
 		anchor.Under = under

@@ -57,7 +57,7 @@ const (
 	Foster               // a client that is the parent while no Anchor is; see proxies.go
 	Wrapper              // an open call under which the anchor's is made; it is the same call if it names the service that answers
 	Doubtful             // a Foster that the center does not take, as two lost spans are as likely
-
+	Exposed              // a span that has only internal ones above it, up to the top; see call.Above
 )
 
 // Facts is what a piece says of a Cut's span, beyond its row.
@@ -76,6 +76,8 @@ type Facts struct {
 	Under uint32
 	// Longest is the bucket of the most that a Top can have taken, as its Bucket is dealt.
 	Longest uint16
+	// Above is what the children of an anchor have above them, as far as its piece shows.
+	Above call.Above
 }
 
 // Callers returns the cuts that some anchors of the model's Reserve stand for. Those that name no span are left out.
@@ -117,7 +119,7 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 	for b := range g.Blocks {
 		block := &g.Blocks[b]
 		links := g.Links.Within(first, first+block.Pieces)
-		f.block, f.base, f.tops, f.cells = block, first, nil, nil
+		f.block, f.base, f.tops, f.cells, f.exposed = block, first, nil, nil, nil
 		if len(links.Fragments)+len(links.Claims) > 0 && g.Fragment {
 			f.cells = innerCells(block)
 		}
@@ -156,10 +158,11 @@ type endFinder struct {
 	Verdicts
 
 	// Of the block at hand.
-	block *group.Block
-	base  uint32             // its first piece
-	tops  []uint16           // see topBuckets
-	cells map[int32]*dealing // by path
+	block   *group.Block
+	base    uint32             // its first piece
+	tops    []uint16           // see topBuckets
+	cells   map[int32]*dealing // by path
+	exposed map[int32]*dealing // likewise, for addExposed
 
 	anchors []stitch.End // of the run at hand, by piece and node
 }
@@ -281,6 +284,7 @@ func (f *endFinder) addFragment(c Boundary, root uint32) {
 	if f.Callees = append(f.Callees, top); c.Role == Twin {
 		return
 	}
+	f.addExposed(c, root)
 	if f.paths[0].loose {
 		f.addBelow(c, root)
 	}

@@ -48,6 +48,7 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 			settled[pair.Child] += n
 		}
 	})
+	g.labelFlat(cells, pairs, add)
 	nested, unsure := g.nestFlat(cells, pairs)
 	for i := range cells.Cells {
 		c := &cells.Cells[i]

@@ -19,6 +19,8 @@ type note struct {
 	count       uint64
 	from, to    uint32 // in its noteLog's bins
 	outcome     outcome
+	parent      uint32 // see graph.label
+	label       call.Label
 	scale       uint8
 	inSum       bool
 	nested      bool
@@ -79,6 +81,7 @@ func (w *noter) add(u *unpacked, v Verdicts) {
 			n.orphan = v.paths[i].entered.Orphans(own)
 			n.inEdge = n.orphan || own.Kind == span.KindConsumer && !n.nested
 		}
+		n.label, n.parent = w.labelPath(v, i)
 		w.notes, w.byNote[i] = append(w.notes, n), w.byNote[i][:0]
 	}
 	w.judgeOutcomes(u, v)

@@ -37,7 +37,7 @@ type Tally struct {
 	QueryIndex func() ([]byte, error)
 
 	graph
-	sums, edges noteIndex
+	sums, edges, labelled noteIndex
 }
 
 // TallyBytes estimates the memory that it takes to make the model's Tally and guide, and to add them up. It reads only the index.
@@ -84,6 +84,9 @@ func (m *Model) Tally() (*Tally, error) {
 		return nil
 	}, func() error {
 		t.edges = indexNotes(logs, len(g.rows), func(n *note) (uint32, bool) { return n.edgeRow(), n.inEdge })
+		return nil
+	}, func() error {
+		t.labelled = indexNotes(logs, len(g.rows), func(n *note) (uint32, bool) { return n.own.Row, n.label != 0 })
 		return nil
 	}, func() error {
 		t.Ends = joinEnds(ends)

@@ -755,6 +755,8 @@ components:
       required: [edges]
       properties:
         edges: {type: array, items: {$ref: "#/components/schemas/Edge"}}
+        edges_without_calls: {type: array, items: {$ref: "#/components/schemas/Edge"}, description: "Rows that have spans at an end, though their calls count for another edge, another region or none."}
+        without_exact_counts: {type: array, items: {$ref: "#/components/schemas/Mark"}, description: "The regions whose rows lack `sent` and `received`, as an earlier release summed some of the range."}
 
     Edge:
       description: The calls from one service to another. The spans are the callee's, or if it sends none, the caller's.
@@ -770,6 +772,25 @@ components:
         calls: {type: integer, format: int64, description: "All calls, also those that never arrived."}
         failed: {type: integer, format: int64, description: The calls that failed on either side.}
         caller_regions: {type: object, additionalProperties: {$ref: "#/components/schemas/Origin"}}
+        sent: {allOf: [{$ref: "#/components/schemas/End"}], description: The caller's client and producer spans in this region that name the callee.}
+        received: {allOf: [{$ref: "#/components/schemas/End"}], description: The callee's spans in this region that the caller called.}
+        polls: {allOf: [{$ref: "#/components/schemas/End"}], description: "The callee's `receive` spans for this topic, if it has any."}
+        doubts: {type: array, items: {$ref: "#/components/schemas/Doubt"}, description: "Why `calls` or `failed` may be wrong, judged over all regions."}
+
+    End:
+      description: The spans at one end of an edge, counted exactly.
+      type: object
+      allOf: [{$ref: "#/components/schemas/Spans"}]
+      properties:
+        nested: {allOf: [{$ref: "#/components/schemas/Spans"}], description: The spans under another of this end. The other figures leave them out.}
+
+    Doubt:
+      description: A way in which an edge's exact counts do not bear out its number of calls.
+      type: object
+      required: [code, reason]
+      properties:
+        code: {type: string, description: One of those in docs/reference/marks.md.}
+        reason: {type: string}
 
     Origin:
       description: An edge's calls from one region.

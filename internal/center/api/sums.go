@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
@@ -154,6 +155,10 @@ type Edge struct {
 	Calls         uint64            `json:"calls"`
 	Failed        uint64            `json:"failed"`
 	CallerRegions map[string]Origin `json:"caller_regions"`
+	Exact
+	Doubts []Doubt `json:"doubts,omitempty"` // about Calls and Failed, in all regions together
+
+	id edgeRow
 }
 
 // Origin is an edge's calls from one region.
@@ -166,6 +171,10 @@ type Origin struct {
 // Edges is the answer of /edges.
 type Edges struct {
 	Edges []Edge `json:"edges"`
+	// WithoutCalls is the rows that have spans at an end, though their calls count for another edge, another region or none.
+	WithoutCalls []Edge `json:"edges_without_calls,omitempty"`
+	// WithoutExact is the windows for which some rows have no Exact.
+	WithoutExact []ledger.Range `json:"without_exact_counts,omitempty"`
 	query.Coverage
 }
 
@@ -185,12 +194,12 @@ func (s server) edges(r *http.Request, f query.Filter) (any, error) {
 	if callers {
 		q.Table = sums.Callers
 	}
-	byOrigin, sentBy := q, q
+	byOrigin, sentBy, answeredBy := q, q, q
 	byOrigin.ByDimensions = append(slices.Clone(q.ByDimensions), sums.CallerRegion)
-	sentBy.ByDimensions, sentBy.Regions, sentBy.CallerSide, q.CalleeSide = byOrigin.ByDimensions, nil, true, true
+	sentBy.ByDimensions, sentBy.Regions, sentBy.CallerSide, answeredBy.CalleeSide = byOrigin.ByDimensions, nil, true, true
 	calls, coverage, callsErr := s.totals(r.Context(), byOrigin)
 	sent, _, sentErr := s.totals(r.Context(), sentBy)
-	answered, _, answeredErr := s.totals(r.Context(), q)
+	answered, _, answeredErr := s.totals(r.Context(), answeredBy)
 	clients, servers := map[query.Labels]*Spans{}, map[query.Labels]Spans{}
 	for i, t := range sent {
 		t.Region = ""
@@ -207,19 +216,24 @@ func (s server) edges(r *http.Request, f query.Filter) (any, error) {
 			row.Dimensions = row.Dimensions.With(key, t.Dimensions.Value(key))
 		}
 		if _, ok := places[row]; !ok {
-			places[row], rows = len(rows), append(rows, newEdge(row, servers[row], callers))
+			places[row], rows = len(rows), append(rows, newEdge(q.Table, row, servers[row]))
 		}
 		e := &rows[places[row]]
 		e.Calls, e.Failed, e.Coarsened = e.Calls+t.Count, e.Failed+t.Errors, e.Coarsened || t.Coarsened
 		e.CallerRegions[t.Dimensions.Value(sums.CallerRegion)] = Origin{t.Spans, clients[t.Labels]}
 	}
-	return Edges{rows, coverage}, cmp.Or(callsErr, sentErr, answeredErr)
+	if err := cmp.Or(callsErr, sentErr, answeredErr); err != nil {
+		return nil, err
+	}
+	answer := Edges{Edges: rows, Coverage: coverage}
+	err := s.addExact(r.Context(), q, &answer)
+	return answer, err
 }
 
-func newEdge(l query.Labels, spans Spans, callers bool) Edge {
-	e := Edge{Region: l.Region, Caller: l.Service, Callee: l.Name, CallerType: callerTypes[l.Kind], CalleeType: calleeTypes[l.Kind], Group: groupOf(l), Spans: spans, CallerRegions: map[string]Origin{}}
-	if callers {
-		e.Caller, e.Callee = e.Callee, e.Caller
+func newEdge(table sums.Table, l query.Labels, spans Spans) Edge {
+	id := rowOf(table, l)
+	return Edge{
+		Region: l.Region, Caller: id.Caller, Callee: id.Callee, CallerType: callerTypes[l.Kind], CalleeType: calleeTypes[l.Kind],
+		Group: groupOf(l), Spans: spans, CallerRegions: map[string]Origin{}, id: id,
 	}
-	return e
 }

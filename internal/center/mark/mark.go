@@ -119,6 +119,20 @@ const (
 	ReceivesLeftOut Code = "receives-left-out"
 )
 
+// The reasons for which one edge's number of calls may be wrong, as its exact counts show.
+const (
+	SentDiffers     Code = "sent-differs"
+	SentFailedMore  Code = "sent-failed-more"
+	ReceivedDiffers Code = "received-differs"
+	ReceivedMore    Code = "received-more-than-sent"
+	PolledMore      Code = "polled-more"
+	FailedAtAddress Code = "failed-at-address"
+	SampledApart    Code = "sampled-apart"
+)
+
+// OfEdges lists those reasons.
+var OfEdges = []Code{SentDiffers, SentFailedMore, ReceivedDiffers, ReceivedMore, PolledMore, FailedAtAddress, SampledApart}
+
 // The reasons that touch only some kinds of answer.
 const (
 	SpansMisplaced Code = "spans-misplaced"
@@ -131,6 +145,7 @@ const (
 	Filling        Code = "filling"
 	PartOfWindow   Code = "part-of-window"
 	CoarseStacks   Code = "stacks-coarsened"
+	NoExactCounts  Code = "no-exact-counts"
 )
 
 // TurnedAway reports whether c marks a time in which a region did not take what senders had for it.

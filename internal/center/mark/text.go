@@ -70,6 +70,14 @@ var sentences = map[Code]string{
 	ReceivesCounted: "receive spans count as messages, but their service had consumer spans later, so they may have been empty polls, or count twice",
 	ReceivesLeftOut: "messages may be missing, as receive spans state them, and the consumer spans by which their service's messages count have not followed",
 
+	SentDiffers:     "the number of calls may be wrong, as the caller sent more or fewer, and its spans may be layers of one call or calls of their own",
+	SentFailedMore:  "failed calls may be missing, as more of the spans that the caller sent have failed",
+	ReceivedDiffers: "the number of calls may be wrong, as the callee received more or fewer, and its spans may be polls, layers of one request or requests of their own",
+	ReceivedMore:    "calls may count twice, as the callee received more than the caller has spans for",
+	PolledMore:      "messages may be missing, as more polls say that they brought one",
+	FailedAtAddress: "these failed calls may belong to a service that answered other calls to this address",
+	SampledApart:    "the estimated number of calls may be wrong, as the two ends are sampled differently; each end's own estimate is right",
+
 	SpansMisplaced: "spans may be under the wrong parent" + fittedApart,
 	TornForNow:     inPieces + "have not come yet",
 	Torn:           inPieces + "are gone",
@@ -80,6 +88,7 @@ var sentences = map[Code]string{
 	Filling:        "the service's spans usually come late, so more are to come",
 	PartOfWindow:   "the range cuts a window, in which regenerated times are not exact, so some traces may be from outside the range",
 	CoarseStacks:   "stacks were coarsened, so light functions may be missing",
+	NoExactCounts:  "an earlier release summed some of these windows, so what was sent and received in those is not known",
 }
 
 // String returns the reason as a sentence for a person.

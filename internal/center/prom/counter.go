@@ -60,12 +60,17 @@ func (src *source) counter(ctx context.Context, s *selector, m *metric, g *grid,
 	// Regions are added in order, so that every node rounds alike.
 	turn := make(chan struct{})
 	close(turn)
-	for _, group := range src.groups(s, g, regions) {
+	groups := src.groups(s, g, regions)
+	if err := src.warnOfDoubts(ctx, m, rows, groups); err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
 		mine, next := turn, make(chan struct{})
 		turn = next
 		reading.Go(func() error {
 			defer close(next)
 			tracks, err := src.busiest(ctx, s, m, rows, group)
+			group.withoutExactCounts(tracks)
 			tracks, err = src.setAsideUnjudged(group, tracks), cmp.Or(err, src.warnOfBadClocks(ctx, rows.SumsQuery, group))
 			for <-mine; err == nil && len(tracks) > 0; tracks = tracks[1:] {
 				if err = ctx.Err(); err == nil {

@@ -149,6 +149,9 @@ func (s *selector) services(m *metric) *rows {
 	r := &rows{dialect: *m.dialect, kept: dimensions{}}
 	if m.edges {
 		r.Table, r.Peers, r.AsPeer = sums.Calls, true, true
+		if m.spansAtEnd != 0 {
+			r.Exact = []span.Status{m.spansAtEnd}
+		}
 		if s.matchers.test(r.service) == nil && s.matchers.test(r.name) != nil {
 			r.Table, r.service, r.name = sums.Callers, r.name, r.service
 		}
@@ -180,13 +183,13 @@ func (src *source) rows(ctx context.Context, s *selector, m *metric) (*rows, err
 	if r.CountsOnly = m.measure == calls || m.measure == failures; m.weighted {
 		r.By |= query.ByWeight
 	}
-	r.CallerSide, r.CalleeSide = m.callerSide, m.edges && m.kind == "histogram" && !m.callerSide
+	r.CallerSide, r.CalleeSide = m.callerSide, m.edges && m.kind == "histogram" && !m.callerSide && m.spansAtEnd == 0
 	if s.matchers.test(r.kind) != nil || s.matchers.test(labelStatus) != nil { // or a smaller table will do
 		r.MatchSpan = func(k span.Kind, status span.Status) bool {
 			return s.matchers.allow(r.kind, r.kindLabel(k)) && (m.edges || s.matchers.allow(labelStatus, statusLabel(status)))
 		}
 	}
-	if takes := s.matchers.test(labelNested); takes != nil && !m.edges {
+	if takes := s.matchers.test(labelNested); takes != nil && slices.Contains(names, labelNested) {
 		r.MatchNested = func(nested bool) bool { return takes(nestedLabel(nested)) }
 	}
 	for label, by := range map[string]query.By{

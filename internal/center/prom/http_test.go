@@ -111,7 +111,8 @@ func TestLabelsAndSeries(t *testing.T) {
 	}
 	all, _, _, _ := c.LabelValues(ctx, "__name__", nil, never, never)
 	for _, name := range all {
-		if len(c.vector(string(name), c.at(10))) == 0 && !strings.Contains(string(name), "client") { // there is no client span
+		ofClients := strings.Contains(string(name), "client") || strings.Contains(string(name), "_sent_") || strings.Contains(string(name), "_polls_")
+		if len(c.vector(string(name), c.at(10))) == 0 && !ofClients { // there is no client span
 			t.Errorf("%s is listed, but has no series", name)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/span"
 )
 
 // lookup is a request for series, or for their labels.
@@ -96,6 +97,7 @@ func (f *finder) region(ctx context.Context, s *selector, r *ledger.Region) erro
 	type reading struct {
 		*dialect
 		callerSide, calleeSide bool
+		spansAtEnd             span.Status
 	}
 	known := map[reading][]*query.Series{}
 	for _, m := range s.matchers.metrics() {
@@ -114,7 +116,7 @@ func (f *finder) region(ctx context.Context, s *selector, r *ledger.Region) erro
 		if rows == nil {
 			continue
 		}
-		read := reading{m.dialect, rows.CallerSide, rows.CalleeSide}
+		read := reading{m.dialect, rows.CallerSide, rows.CalleeSide, m.spansAtEnd}
 		if _, ok := known[read]; !ok && !f.full() {
 			rows.From, rows.To = r.Align(f.from.Add(-time.Millisecond), f.to)
 			rows.CountsOnly = true

@@ -74,7 +74,8 @@ type metric struct {
 	*dialect
 	measure
 	unit                 time.Duration
-	weighted, callerSide bool // see query.SumsQuery
+	weighted, callerSide bool        // see query.SumsQuery
+	spansAtEnd           span.Status // of an exact count: sums.Sent or the like
 
 	// A gauge has a value for a window, unless it returns false.
 	gauge  func(w *ledger.Window, state ledger.State) (float64, bool)
@@ -84,6 +85,8 @@ type metric struct {
 var catalog = slices.Concat(
 	counters,
 	estimates(counters),
+	exactCounts,
+	estimates(exactCounts),
 	[]*metric{
 		// Jaeger asks for these two unless it is told to normalize names.
 		{name: "traces_span_metrics_calls", dialect: collector, exact: true, alias: true},
@@ -144,6 +147,8 @@ func (m *metric) labelNames() []string {
 		names = append(names, m.service, m.dialect.name, m.dialect.kind)
 		if !m.edges {
 			names = append(names, labelStatus, labelNested)
+		} else if m.spansAtEnd != 0 {
+			names = append(names, labelNested)
 		}
 	}
 	if m.measure == classic {

@@ -10,6 +10,7 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/sums"
 )
 
 // The engine is given no samples to extrapolate from. A rate of a counter is
@@ -65,8 +66,11 @@ type selector struct {
 
 func (s *selector) keeps(label string) bool { return s.keep == nil || s.keep(label) }
 
+// readsEdges reports whether a selector waits for joins. What a service sent or polled is read as its spans are, since a join only finds some of that nested.
 func (s *selector) readsEdges() bool {
-	return slices.ContainsFunc(s.metrics, func(m *metric) bool { return m.dialect == graph })
+	return slices.ContainsFunc(s.metrics, func(m *metric) bool {
+		return m.dialect == graph && m.spansAtEnd != sums.Sent && m.spansAtEnd != sums.Polled
+	})
 }
 
 // windows returns the length of the whole windows that make up the selector's range.

@@ -95,7 +95,9 @@ func (a *adder) addAll(ctx context.Context, scopes []scope, pieces [][]ledger.Pi
 	} else if err := a.read(ctx, all, a.addBlock); err != nil {
 		return nil, err
 	}
-	return a.finish()
+	series, err := a.finish()
+	lacking, lackingErr := a.withoutExactCounts(ctx, all)
+	return append(series, lacking...), cmp.Or(err, lackingErr)
 }
 
 // block is one service's rows in a piece, or a part of them.
@@ -108,7 +110,7 @@ type block struct {
 
 func (a *adder) read(ctx context.Context, pieces []heldBy, fn func(block) error) (err error) {
 	for i := 0; i < len(pieces) && err == nil; i++ {
-		s := &scanner{Engine: a.engine, region: pieces[i].region, table: a.Table, service: a.Service, match: a.MatchService}
+		s := &scanner{Engine: a.engine, region: pieces[i].region, table: a.Table, exact: a.exact(), service: a.Service, match: a.MatchService}
 		err = s.blocks(ctx, pieces[i].piece, func(x *sums.Index, service string, rows []byte) error {
 			return fn(block{x, pieces[i], service, rows})
 		})
@@ -205,11 +207,18 @@ func (a *adder) takes(k sums.Key) bool {
 
 // takesSpans is takes whatever the name.
 func (a *adder) takesSpans(k sums.Key) bool {
+	return a.takesKind(k) && a.takesEnd(k.Status) && (a.MatchNested == nil || a.MatchNested(k.Marks&sums.Nested != 0))
+}
+
+// takesEnd reports whether a query of the exact counts takes what a row counts. Any other query does.
+func (a *adder) takesEnd(what span.Status) bool { return !a.exact() || slices.Contains(a.Exact, what) }
+
+func (a *adder) takesKind(k sums.Key) bool {
 	switch {
 	case a.MatchSpan != nil && !a.MatchSpan(k.Kind, k.Status):
 		return false
 	case !a.calls():
-		return a.TakesKind(k.Kind, k.Served()) && (a.MatchNested == nil || a.MatchNested(k.Marks&sums.Nested != 0))
+		return a.TakesKind(k.Kind, k.Served())
 	case k.Kind == sums.ToService:
 		return (!a.CalleeSide || k.Marks&sums.Open == 0) && (!a.Peers || k.Marks&sums.OfTopic == 0)
 	case a.CallerSide && (k.Kind == sums.FromTopic || k.Kind == sums.FromUnseen):

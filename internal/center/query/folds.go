@@ -109,13 +109,13 @@ func (a *adder) noteEnds(ctx context.Context, h heldBy) error {
 		switch topic := catch == sums.OtherTopics; {
 		case takesCatch(catch) && (topic || a.MatchSpan == nil || a.MatchSpan(sums.ToHost, 0)),
 			table == a.Table && x.HasShown(a.Service), // which is a service that is up, and no topic or host
-			topic && !a.takesSpans(sums.Key{Kind: sums.FromTopic}):
+			topic && !a.takesKind(sums.Key{Kind: sums.FromTopic}):
 			continue
 		}
-		s := &scanner{Engine: a.engine, region: h.region, table: table, service: catch}
+		s := &scanner{Engine: a.engine, region: h.region, table: table, exact: a.exact(), service: catch}
 		err := s.scan(ctx, h.piece, func(string) func(*sums.Row) {
 			return func(r *sums.Row) {
-				if takesService(string(r.Name)) {
+				if takesService(string(r.Name)) && a.takesEnd(r.Status) {
 					a.shortfall(stepOf{h.region, "", a.startOf(r.Window)}).refused = true
 				}
 			}

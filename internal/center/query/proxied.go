@@ -19,7 +19,7 @@ import (
 // proxied returns a series that Lacks certainty for each region in which q's answer may have such calls twice. The reason names the edge with the most.
 func (e *Engine) proxied(ctx context.Context, s *selection, q SumsQuery) ([]*Series, error) {
 	caller, callee := q.ends()
-	if q.CallerSide || q.CalleeSide || q.Withdrawals || !caller(sums.CallerNotSeen) {
+	if q.CallerSide || q.CalleeSide || q.exact() || q.Withdrawals || !caller(sums.CallerNotSeen) {
 		return nil, nil
 	}
 	var joined []scope // the later windows are marked anyway

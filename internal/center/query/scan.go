@@ -19,6 +19,7 @@ type scanner struct {
 	*Engine
 	region string
 	table  sums.Table
+	exact  bool // it reads the exact table in place of sums.Calls or sums.Callers
 	// Only service is read if it is set, and else those that match, if that is set.
 	service string
 	match   func(service string) bool
@@ -52,7 +53,7 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 		}
 	}
 	for _, i := range chosen {
-		parts, err := rowsOf(ctx, p.Sums, x, x.Offset(s.table, i), x.Offset(s.table, i+1))
+		parts, err := rowsOf(ctx, p.Sums, x, x.Offset(s.source(), i), x.Offset(s.source(), i+1))
 		if err != nil {
 			return err
 		}
@@ -124,11 +125,19 @@ func (s *scanner) choose(x *sums.Index) (chosen []int) {
 		if s.stored != "" && s.stored != x.Service(i) {
 			continue
 		}
-		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && (s.takes(x.Shown(i)) || s.takesOtherName(x.Service(i))) {
+		if x.Offset(s.source(), i) < x.Offset(s.source(), i+1) && (s.takes(x.Shown(i)) || s.takesOtherName(x.Service(i))) {
 			chosen = append(chosen, i)
 		}
 	}
 	return chosen
+}
+
+// source returns the table that has the blocks.
+func (s *scanner) source() sums.Table {
+	if s.exact {
+		return s.table.Exact()
+	}
+	return s.table
 }
 
 func (s *scanner) calls() bool { return s.table == sums.Calls || s.table == sums.Callers }
@@ -163,8 +172,8 @@ func (s *scanner) oneByOne(ctx context.Context, f ledger.File, x *sums.Index, fr
 // together reads the whole table. It is not cached, or one query over all
 // services would push out what every other query needs.
 func (s *scanner) together(ctx context.Context, f ledger.File, x *sums.Index) (rowsFunc, error) {
-	start := x.Offset(s.table, 0)
-	table, err := s.read(ctx, s.region, f, start, x.Offset(s.table, x.Len())-start)
+	start := x.Offset(s.source(), 0)
+	table, err := s.read(ctx, s.region, f, start, x.Offset(s.source(), x.Len())-start)
 	return func(_ context.Context, _ ledger.File, _ *sums.Index, from, to int64) (sums.Parts, error) {
 		return x.Parts(s.table, table[from-start:to-start]), nil
 	}, err

@@ -87,6 +87,9 @@ type SumsQuery struct {
 	CalleeSide bool
 	// CallerSide adds up the callers' spans in place of the calls. They are in the caller's region and window.
 	CallerSide bool
+	// Exact, if set, adds up the spans at the ends of calls in place of the calls. It has sums.Sent or the like, which ByStatus tells apart.
+	// Each span is in its own region. ByRefused tells those apart that are sums.Indirect.
+	Exact []span.Status
 	// Withdrawals counts by how much joins have withdrawn more than there is. They can, if ModelsFrom leaves out the model that had the calls.
 	Withdrawals bool
 	// ModelsFrom and ModelsTo, if set, narrow the answer to what the models of those windows brought.
@@ -228,13 +231,13 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	for i, scopes := range groups {
 		g.Go(func() (err error) {
 			own := q
-			own.withReceivers = q.calls() && !q.Withdrawals
+			own.withReceivers = q.calls() && !q.Withdrawals && !q.exact()
 			found[i], err = e.addUp(adding, own, scopes, &s.usage)
 			return err
 		})
 	}
 	var lost, proxied []*Series
-	if q.calls() {
+	if q.calls() && q.needsJoins() {
 		g.Go(func() (err error) { lost, err = e.lostKeys(adding, s, q); return err })
 		g.Go(func() (err error) { proxied, err = e.proxied(adding, s, q); return err })
 	}
@@ -291,7 +294,7 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 		names = e.ledger.Known().Version()
 	}
 	key := answerKey(fmt.Sprintf("sums %q %q %q %q %q %q %v", q.Service, q.Kind, q.Dimensions, q.ByDimensions, q.callerRegions, q.MatchKey,
-		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Withdrawals, q.withReceivers, names}), slices.Concat(pieces...))
+		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Exact, q.Withdrawals, q.withReceivers, names}), slices.Concat(pieces...))
 	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
 		if own, err = add(); err != nil {
 			return nil, 0, err

@@ -14,6 +14,7 @@ import (
 type Joined struct {
 	targets       map[likeCalls]node
 	withoutUnseen bool // they were from before version 6, and had no calls from CallerNotSeen
+	withoutExact  bool // they were from before version 8, or their model cannot give exact counts
 }
 
 // Again makes a model's sums anew.
@@ -26,7 +27,9 @@ func Again(m *model.Model, region string, start time.Time, known Memory, joined 
 }
 
 // AddLater takes in the index of a file that was written after the lost one.
-func (j *Joined) AddLater(x *Index) { j.withoutUnseen = j.withoutUnseen || x.stored <= Timeline }
+func (j *Joined) AddLater(x *Index) {
+	j.withoutUnseen, j.withoutExact = j.withoutUnseen || x.stored <= Timeline, j.withoutExact || !x.HasExactCounts()
+}
 
 // AddParents takes in what Claims.Encode wrote.
 func (j *Joined) AddParents(b []byte) error {

@@ -42,6 +42,11 @@ func begin(m *model.Model, region string, start time.Time, known Memory, joined 
 		return nil, nil, err
 	}
 	w := newWriter(start)
+	if joined.withoutExact = joined.withoutExact || !m.HasExactCounts(); joined.withoutExact {
+		for _, held := range m.Summary().Windows {
+			w.addLacking(held.Start)
+		}
+	}
 	places := map[string][]Dimensions{}
 	for _, s := range tally.Services {
 		rows, err := s.Rows()
@@ -119,9 +124,8 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		slices.SortStableFunc(all, func(a, b callRow) int { return a.window.Compare(b.window) })
 		for _, r := range all {
 			w.addCall(r)
-			w.spill(Calls, &w.rowsOf(r.caller)[Calls])
 		}
-		w.pack(Calls, Callers)
+		w.pack(Calls, Callers, ExactCalls, ExactCallers)
 		return nil
 	}, func() error {
 		callees, callers = g.encodeEnds(tally.Ends.Callees, open), g.encodeEnds(g.weighPairs(tally.Ends.Callers), open)
@@ -166,7 +170,11 @@ func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 	}
 	a.count(&a.adder, a.open)
 	blocks[Deployments] = a.appendDeployments(nil, s.Name, &a.scratch)
-	return a.calls.rows(&a.scratch)
+	if a.joined.withoutExact {
+		return a.calls.rows(&a.scratch)
+	}
+	a.adder.AddLabelled(s, a.addLabelled)
+	return append(a.calls.rows(&a.scratch), a.exact.rows(&a.scratch)...)
 }
 
 // addSpans gets all windows of a row together, so a name takes room once in a compressed block, however many windows it has.

@@ -116,7 +116,7 @@ func (cs calls) addOpen(c edge, v Value, callerSide, dealt bool) {
 	cs.add(c, &timed)
 }
 
-// callRow is a row of Calls and of Callers, with its value encoded.
+// callRow is a row of Calls and of Callers, or if it has a Status, of the exact tables, with its value encoded.
 type callRow struct {
 	caller string
 	window time.Time
@@ -157,10 +157,15 @@ func (s *scratch) callDimensions(c edge) Dimensions {
 }
 
 func (w *writer) addCall(r callRow) {
+	byCaller, byCallee := Calls, Callers
+	if r.Status != 0 {
+		byCaller, byCallee = ExactCalls, ExactCallers
+	}
 	rows, callee := w.rowsOf(r.caller), w.rowsOf(r.Name)
-	rows[Calls] = codec.AppendBytes(appendKey(rows[Calls], r.window.Sub(w.base), r.Key), r.value)
+	rows[byCaller] = codec.AppendBytes(appendKey(rows[byCaller], r.window.Sub(w.base), r.Key), r.value)
+	w.spill(byCaller, &rows[byCaller])
 	r.Name = r.caller
-	callee[Callers] = codec.AppendBytes(appendKey(callee[Callers], r.window.Sub(w.base), r.Key), r.value)
+	callee[byCallee] = codec.AppendBytes(appendKey(callee[byCallee], r.window.Sub(w.base), r.Key), r.value)
 }
 
 func (n node) compare(other node) int {
@@ -198,6 +203,7 @@ type graph struct {
 	senders   []sender
 	senderOf  map[model.End]int
 	calls     calls
+	exact     exactCalls
 	rows      map[*span.Row]*rowNode
 }
 
@@ -206,6 +212,8 @@ type rowNode struct {
 	node
 	sampling Dimensions
 	ofTopic  bool // see call.Span.OfTopic
+	sends    bool // see call.Own.Sends
+	named    node // see namedNode
 }
 
 // sender is the client or producer spans of one row, status and window.
@@ -225,7 +233,7 @@ type callee struct {
 func newGraph() *graph {
 	return &graph{
 		coarsened: map[*span.Row]float64{}, routes: map[route]uint64{}, consumes: map[string][]*span.Row{}, untied: map[string][]*span.Row{}, senderOf: map[model.End]int{},
-		answers: answers{}, succeeds: map[string]bool{}, untraced: map[string]bool{}, recalled: map[Key]bool{}, receipts: map[Key]bool{}, calls: calls{}, rows: map[*span.Row]*rowNode{},
+		answers: answers{}, succeeds: map[string]bool{}, untraced: map[string]bool{}, recalled: map[Key]bool{}, receipts: map[Key]bool{}, calls: calls{}, exact: exactCalls{}, rows: map[*span.Row]*rowNode{},
 	}
 }
 
@@ -243,6 +251,7 @@ func (g *graph) next(s *model.Service, rows []*span.Row) {
 	clear(g.untied)
 	clear(g.senderOf)
 	clear(g.calls)
+	clear(g.exact)
 	clear(g.rows)
 	for _, row := range rows {
 		if row.Value(span.DimMessaging) == "receive" {
@@ -325,7 +334,8 @@ func (g *graph) node(row *span.Row) *rowNode {
 	n := g.rows[row]
 	if n == nil {
 		if n = new(rowNode); row != nil {
-			*n = rowNode{nodeOf(row), dimensionsOf(row, span.DimSampling), new(call.Of(row)).OfTopic()}
+			s := call.Of(row)
+			*n = rowNode{nodeOf(row), dimensionsOf(row, span.DimSampling), s.OfTopic(), s.Own.Sends(), g.namedNode(row, s.Own)}
 		}
 		g.rows[row] = n
 	}

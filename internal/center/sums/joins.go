@@ -22,6 +22,8 @@ type Joins struct {
 	callees map[likeCalls]map[string]bool // of the open calls that the step has seen answered
 	orphans map[int64]Orphans
 	answers answers
+	exact   exactCalls
+	lacking map[int64]bool // the windows without exact counts that it would have changed
 }
 
 // spanRow is a row of one of the spanTables.
@@ -66,7 +68,7 @@ func Join(parties []*Party) (*Joins, error) {
 }
 
 func newJoins(of outcome, callees map[likeCalls]map[string]bool) *Joins {
-	return &Joins{of, calls{}, map[spanRow]*accumulator{}, callees, map[int64]Orphans{}, answers{}}
+	return &Joins{of, calls{}, map[spanRow]*accumulator{}, callees, map[int64]Orphans{}, answers{}, exactCalls{}, map[int64]bool{}}
 }
 
 // file adds up what the new ends change.
@@ -97,6 +99,9 @@ func (j *Joins) add(c correction, undo Marks) {
 	}
 	if c.what == orphan || c.what == misplaced || c.what == exposed {
 		j.addOrphan(c, undo)
+		return
+	}
+	if j.addExact(c, undo); c.what == relabelled || c.what == labelUnsure {
 		return
 	}
 	v, less := e.value(e.bucket), undo^Withdrawn
@@ -181,16 +186,20 @@ func (j *Joins) addRow(row spanRow, v *Value) {
 }
 
 // Empty reports whether no sum changes.
-func (j *Joins) Empty() bool { return len(j.calls)+len(j.spans) == 0 }
+func (j *Joins) Empty() bool { return len(j.calls)+len(j.spans)+len(j.exact)+len(j.lacking) == 0 }
 
 // Finish returns a sums file of the changes and of an earlier such file, if that has Data. It also returns their windows in order.
 func (j *Joins) Finish(start time.Time, earlier File) (File, []time.Time, error) {
 	w, scratch, windows := newWriter(start), new(scratch), map[int64]time.Time{}
 	note := func(window time.Time) bool { windows[window.UnixMilli()] = window.UTC(); return true }
 	rows := j.calls.rows(scratch) // each answer has one
-	for _, r := range rows {
+	for _, r := range append(rows, j.exact.rows(scratch)...) {
 		note(r.window)
 		w.addCall(r)
+	}
+	for _, window := range slices.Sorted(maps.Keys(j.lacking)) {
+		note(time.UnixMilli(window))
+		w.addLacking(time.UnixMilli(window))
 	}
 	for _, r := range slices.SortedFunc(maps.Keys(j.spans), func(a, b spanRow) int { return cmp.Or(cmp.Compare(a.window, b.window), compareKeys(a.Key, b.Key)) }) {
 		note(time.UnixMilli(r.window))

@@ -18,6 +18,11 @@ func Merge(files []File, start, end time.Time) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
+	for i, x := range indexes {
+		if err := sources[i].noteLacking(x, func(window time.Time) { w.addLacking(window); services[WithoutExactCounts] = true }); err != nil {
+			return File{}, err
+		}
+	}
 	row := new(Row)
 	for service := range services {
 		short, err := shortfallOf(sources, indexes, service)

@@ -35,7 +35,7 @@ func (s *settling) pairMessages(all []*fragment) {
 		case own == nil || own.top == nil || own.top.Span != receive.Span: // its model has judged it
 		case own.parent != nil && call.Counts(&own.parent.Span, &own.top.Span):
 			m := s.making(own.parent)
-			s.correct(correction{polled, own.top, m.Caller(own.parent), m.Failed})
+			s.correct(correction{what: polled, span: own.top, other: m.Caller(own.parent), failed: m.Failed})
 		case !failed:
 			s.correct(correction{what: nested, span: own.top})
 			s.correct(correction{what: adopted, span: own.top})

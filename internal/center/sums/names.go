@@ -56,8 +56,8 @@ func (k *Known) Named(x *Index, t Table, b Block) ([]Block, error) {
 		}
 		caller := node{name: name, where: key.Dimensions.under(AtCaller), unknown: key.Marks & Unknown}
 		service, namespace := call.ServiceAt(peer)
-		to := unlessOwn(nearest(service, namespace, append([]Dimensions(nil), hosts[peer].places...), caller), caller)
-		if to.name == "" {
+		to := nearest(service, namespace, append([]Dimensions(nil), hosts[peer].places...), caller)
+		if key.Status == 0 && unlessOwn(to, caller).name == "" { // the exact tables keep what a service sends to itself
 			return
 		}
 		if t == Calls {
@@ -70,13 +70,16 @@ func (k *Known) Named(x *Index, t Table, b Block) ([]Block, error) {
 	return []Block{kept, moved}, err
 }
 
-// appendOpen appends a row of calls to a host as the two rows that calls.addOpen makes for a service.
+// appendOpen appends a row of calls to a host as the two rows that calls.addOpen makes for a service. A row of the exact tables stays one.
 func (x *Index) appendOpen(dst []byte, r *Row, key Key, to node) []byte {
 	for dimension, value := range to.where.All() {
 		key.Dimensions = key.Dimensions.With(AtCallee+dimension, value)
 	}
 	marks := key.Marks | to.unknown
-	key.Kind, key.Marks = ToService, marks|CallerSide
+	if key.Kind, key.Marks = ToService, marks; key.Status != 0 {
+		return x.appendRow(dst, r, key)
+	}
+	key.Marks = marks | CallerSide
 	dst = x.appendRow(dst, r, key)
 	key.Marks = marks | Open
 	return appendRow(dst, r.Window.Sub(x.base), key, r.Value(false))

@@ -19,7 +19,7 @@ const partBytes = 8 << 20
 
 // compresses reports whether a table's rows have names, which makes them worth compressing.
 func compresses(t Table) bool {
-	return t == Operations || t == Rows || t == Calls || t == Callers || t == Deployments || t == Timeline
+	return t == Operations || t == Rows || t == Calls || t == Callers || t == Deployments || t == Timeline || t == ExactCalls || t == ExactCallers
 }
 
 // spill moves rows into their block, which may be nil at first, once they fill a part.

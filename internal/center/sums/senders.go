@@ -51,6 +51,9 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *pool) {
 	}
 	for _, to := range s.share(a, c.to) {
 		v := value(to.durations, to.assigned)
+		if to.name != "" || c.to.name != "" {
+			g.addCounted(s, v.Count)
+		}
 		switch {
 		case v.Count == 0:
 		case to.name != "":

@@ -14,26 +14,29 @@ import (
 type correction struct {
 	what        change
 	span, other *end
-	failed      bool // other's call did, which the span's piece does not say
+	failed      bool       // other's call did, which the span's piece does not say
+	label       call.Label // its new one
 }
 
 type change uint8
 
 const (
-	called    change = iota // by other, in another service
-	adopted                 // what is above it was found, so it is no call from CallerNotSeen
-	led                     // its piece has its call, but from an internal span under other
-	nested                  // it is no request of its own
-	closed                  // it is no open call. If other is set, that answered it from another service.
-	timed                   // other answered it, though it is part of another call
-	polled                  // it only received the message that other sent, or without that, its target
-	brought                 // it was taken for a poll that failed, but has a message
-	doubled                 // it stays an open call, and may also count from CallerNotSeen
-	unsure                  // it may be nested in a span that a claim did not find
-	mayClose                // it is an open call that a fragment may answer or be part of, as its claim fits several spans
-	orphan                  // it is the top of a fragment that has no parent
-	exposed                 // it may be nested in a span that a fragment above it lacks, or answer that span's call
-	misplaced               // it shares its id with a span of another piece, without which spans were linked wrongly
+	called      change = iota // by other, in another service
+	adopted                   // what is above it was found, so it is no call from CallerNotSeen
+	led                       // its piece has its call, but from an internal span under other
+	nested                    // it is no request of its own
+	closed                    // it is no open call. If other is set, that answered it from another service.
+	timed                     // other answered it, though it is part of another call
+	polled                    // it only received the message that other sent, or without that, its target
+	brought                   // it was taken for a poll that failed, but has a message
+	doubled                   // it stays an open call, and may also count from CallerNotSeen
+	unsure                    // it may be nested in a span that a claim did not find
+	mayClose                  // it is an open call that a fragment may answer or be part of, as its claim fits several spans
+	orphan                    // it is the top of a fragment that has no parent
+	exposed                   // it may be nested in a span that a fragment above it lacks, or answer that span's call
+	misplaced                 // it shares its id with a span of another piece, without which spans were linked wrongly
+	relabelled                // it has another label in the exact counts; see relabel.go
+	labelUnsure               // that label may be wrong
 )
 
 // groupID is a model.Boundary's Group in its model.
@@ -54,6 +57,7 @@ type making = call.Making[*end]
 type fragment struct {
 	top, twin    *end
 	inner, below []*end
+	exposed      []*end
 	parent       *end
 	named        *end              // the top or the twin, whichever has the parent's key
 	makings      map[uint32]making // by model.Facts.Under, once they are worked out
@@ -104,6 +108,8 @@ func settle(ends []*end) map[correction]bool {
 			f.twin = e
 		case model.Root:
 			f.top = e
+		case model.Exposed:
+			f.exposed = append(f.exposed, e)
 		case model.Below:
 			f.below = append(f.below, e)
 		default:
@@ -318,7 +324,7 @@ func (s *settling) place(f *fragment) {
 		s.close(m.Lead, nil)
 	}
 	if call.Counts(&f.parent.Span, &f.top.Span) {
-		s.correct(correction{called, f.top, m.Caller(f.parent), m.Failed})
+		s.correct(correction{what: called, span: f.top, other: m.Caller(f.parent), failed: m.Failed})
 		if s.lacksLead(f) {
 			s.correct(correction{what: exposed, span: f.top})
 		}
@@ -327,6 +333,7 @@ func (s *settling) place(f *fragment) {
 		s.placeBelow(f)
 	}
 	s.nest(f)
+	s.relabel(f)
 }
 
 // maxChain is the most pieces that are climbed, as they may form a cycle.
@@ -371,7 +378,7 @@ func (s *settling) placeBelow(f *fragment) {
 		} else if drives(e, m) {
 			s.close(m.Lead, nil)
 		} else if m.Nearest != before.Nearest && call.Counts(&f.top.Span, &e.Span) {
-			s.correct(correction{led, e, m.Nearest, m.Failed})
+			s.correct(correction{what: led, span: e, other: m.Nearest, failed: m.Failed})
 		}
 	}
 }

@@ -26,6 +26,7 @@ type side struct {
 	message       bool       // likewise: it did not fail, and has counted as one
 	row           Key        // of a Top, Inner or Placed that serves; see spanKeys
 	topicWhere    Dimensions // of a consumer: those of its topic's node
+	exact         exactSide
 }
 
 // The flags of a stored side.
@@ -47,6 +48,7 @@ func (g *graph) sideOf(c model.Boundary, ds pools) side {
 		node: nodeOf(c.Row), Facts: c.Facts, Span: call.Of(c.Row), window: c.Window.UnixMilli(), sampling: dimensionsOf(c.Row, span.DimSampling),
 		error: uint64(math.Round(v.Error * errorUnit)),
 	}
+	s.exact = exactSide{!g.joined.withoutExact, g.namedNode(c.Row, s.Span.Own)}
 	if s.Span.Kind == span.KindConsumer && g.topic(c.Row) == OtherTopics {
 		s.Span.Target, s.Span.To, s.Coarsened = call.Topic, OtherTopics, true
 	}
@@ -114,10 +116,7 @@ func (s *side) append(dst []byte) []byte {
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
 	dst = codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
 	dst = binary.AppendUvarint(append(dst, flagsOf(s.Span.Apart, s.Span.Around, s.Span.Carried, s.Span.Responded, s.Span.Aside, s.idle, s.message)), uint64(s.Longest))
-	if dst = codec.AppendBytes(dst, s.Span.At); s.topicWhere == "" {
-		return dst
-	}
-	return codec.AppendBytes(dst, string(s.topicWhere))
+	return s.appendExact(codec.AppendBytes(codec.AppendBytes(dst, s.Span.At), string(s.topicWhere)))
 }
 
 // readOldSide reads as much of a side as a list of version 2 has.
@@ -145,5 +144,6 @@ func readSide(in *codec.Reader) *side {
 	if in.Len() > 0 {
 		s.topicWhere = Dimensions(in.Bytes())
 	}
+	s.readExact(in)
 	return s
 }

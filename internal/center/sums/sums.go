@@ -17,24 +17,26 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 7, Oldest: 3}
+var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 8, Oldest: 3}
 
 // Table is one kind of row. Every table is indexed by service.
 type Table int
 
 // The tables, with what a row's Name is in each.
 const (
-	Totals      Table = iota // empty: all the service's operations
-	Operations               // the operation
-	Calls                    // a service that this one calls
-	Callers                  // a service that calls this one
-	GaveUp                   // something that the model gave up; the row has no spans
-	Brief                    // empty: as Totals, with the Kind of Key.Brief, no Status, and the service's version
-	Profiles                 // only in a roll-up of profiles, and not for Scan
-	Rows                     // the operation, with all its dimensions
-	Deployments              // the service itself, for each namespace and environment, a topic that it has consumer spans for, or a service that it calls; see Known
-	Timeline                 // counts by tick, for Row.Intervals; the Kind is that of Key.Brief. Only a model's own sums have it
-	Suspects                 // an attribute's value that went with failures; see SuspectOf. Only a model's own sums have it
+	Totals       Table = iota // empty: all the service's operations
+	Operations                // the operation
+	Calls                     // a service that this one calls
+	Callers                   // a service that calls this one
+	GaveUp                    // something that the model gave up; the row has no spans
+	Brief                     // empty: as Totals, with the Kind of Key.Brief, no Status, and the service's version
+	Profiles                  // only in a roll-up of profiles, and not for Scan
+	Rows                      // the operation, with all its dimensions
+	Deployments               // the service itself, for each namespace and environment, a topic that it has consumer spans for, or a service that it calls; see Known
+	Timeline                  // counts by tick, for Row.Intervals; the Kind is that of Key.Brief. Only a model's own sums have it
+	Suspects                  // an attribute's value that went with failures; see SuspectOf. Only a model's own sums have it
+	ExactCalls                // as Calls, but the spans at each end by themselves; see exact.go
+	ExactCallers              // as Callers, likewise
 	tables
 )
 
@@ -270,7 +272,7 @@ func ReadIndex(b []byte) (*Index, error) {
 	}
 	in := codec.NewReader(body)
 	x := &Index{base: time.UnixMilli(in.Varint()).UTC(), old: codec.VersionOf(b) == 3, earlier: codec.VersionOf(b) < 5}
-	x.stored = [...]Table{3: Rows, 4: Deployments, 5: Timeline, 6: tables, 7: tables}[codec.VersionOf(b)]
+	x.stored = [...]Table{3: Rows, 4: Deployments, 5: Timeline, 6: ExactCalls, 7: ExactCalls, 8: tables}[codec.VersionOf(b)]
 	x.unblanked = codec.VersionOf(b) < 7
 	if !x.old {
 		for range in.Count() {

@@ -10,8 +10,8 @@ import (
 
 // An open call has no callee's span to say whom it reached, so it counts for what its own span names. See answers.go for a name that is no service's.
 
-// target returns the node that a row of client or producer spans names. It is the zero node for the caller's own service.
-func (g *graph) target(row *span.Row, caller node, failed bool) node {
+// storeOf returns the database or topic that a row of client or producer spans names, if any.
+func (g *graph) storeOf(row *span.Row) (_ node, ok bool) {
 	database, topic, peer := g.peer(row, span.DimDatabase), g.peer(row, span.DimTopic), g.peer(row, span.DimPeer)
 	switch {
 	case database != "":
@@ -22,10 +22,20 @@ func (g *graph) target(row *span.Row, caller node, failed bool) node {
 		if peer != "" {
 			database += "@" + peer
 		}
-		return storeNode(database, ToDatabase, span.Family(system))
+		return storeNode(database, ToDatabase, span.Family(system)), true
 	case topic != "":
-		return storeNode(topic, ToTopic, row.Value(span.DimBroker))
-	case peer == "" && row.Unknown && g.oldPeers == nil:
+		return storeNode(topic, ToTopic, row.Value(span.DimBroker)), true
+	}
+	return node{}, false
+}
+
+// target returns the node that a row of client or producer spans names. It is the zero node for the caller's own service.
+func (g *graph) target(row *span.Row, caller node, failed bool) node {
+	if store, ok := g.storeOf(row); ok {
+		return store
+	}
+	peer := g.peer(row, span.DimPeer)
+	if peer == "" && row.Unknown && g.oldPeers == nil {
 		return node{name: OtherPeers, kind: ToHost}
 	}
 	name, namespace := call.ServiceAt(peer)

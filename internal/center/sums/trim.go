@@ -34,5 +34,5 @@ func (w *writer) copy(f File, x *Index, keep func(window time.Time) bool) error 
 			}
 		}
 	}
-	return nil
+	return Source{File: f, Keep: keep}.noteLacking(x, w.addLacking)
 }

@@ -56,7 +56,7 @@ func (s *settling) adopt(client, server *end) bool {
 	}
 	m := s.making(client)
 	if s.answer(m, server, !exact); exact {
-		s.correct(correction{led, server, client, m.Failed})
+		s.correct(correction{what: led, span: server, other: client, failed: m.Failed})
 	} else if !call.Crosses(&client.Span, &server.Span) {
 		s.correct(correction{what: unsure, span: server})
 	}

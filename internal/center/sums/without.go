@@ -48,7 +48,7 @@ func (d Drops) hideInCall(k Key, dimension string, window time.Time) bool {
 	if own, ok := strings.CutPrefix(dimension, AtCaller); ok {
 		return dimension != CallerRegion && hadIt(d.others[k.Dimensions.Value(CallerRegion)], own, at)
 	}
-	if own, ok := strings.CutPrefix(dimension, AtCallee); ok && k.Marks&(Open|CallerSide) != 0 && k.Dimensions.Value(dimension) != k.Dimensions.Value(AtCaller+own) {
+	if own, ok := strings.CutPrefix(dimension, AtCallee); ok && (k.Marks&(Open|CallerSide) != 0 || k.Status == Sent || k.Status == Counted) && k.Dimensions.Value(dimension) != k.Dimensions.Value(AtCaller+own) {
 		if hadIt(d.Own, own, at) {
 			return true
 		}

@@ -38,12 +38,13 @@ type writer struct {
 	services   map[string]*[tables][]byte
 	dimensions map[string]bool    // see Index
 	partial    map[string]bool    // the services that Index.Has does not vouch for
+	lacking    map[int64]bool     // see addLacking
 	packed     [tables]bool       // those that hold blocks already, in place of rows
 	spilled    map[*[]byte][]byte // the beginnings of large blocks, by their place in services
 }
 
 func newWriter(base time.Time) *writer {
-	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}, dimensions: map[string]bool{}, partial: map[string]bool{}, spilled: map[*[]byte][]byte{}, polls: map[serviceWindow]Value{}}
+	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}, dimensions: map[string]bool{}, partial: map[string]bool{}, lacking: map[int64]bool{}, spilled: map[*[]byte][]byte{}, polls: map[serviceWindow]Value{}}
 }
 
 func (w *writer) rowsOf(service string) *[tables][]byte {
@@ -144,13 +145,18 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
+	for i, x := range indexes {
+		if err := sources[i].noteLacking(x, func(time.Time) { w.addLacking(start) }); err != nil {
+			return File{}, err
+		}
+	}
 	adder := new(Adder)
 	for service := range services {
 		short, err := shortfallOf(sources, indexes, service)
 		if err != nil {
 			return File{}, err
 		}
-		for _, t := range []Table{Totals, Operations, Calls, Callers, GaveUp, Brief, Rows, Deployments} {
+		for _, t := range []Table{Totals, Operations, Calls, Callers, GaveUp, Brief, Rows, Deployments, ExactCalls, ExactCallers} {
 			g, err := addUp(sources, indexes, t, service, adder)
 			if err != nil {
 				return File{}, err

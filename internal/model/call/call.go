@@ -36,6 +36,7 @@ type Span struct {
 	At                            string // a database's server
 	Apart, Carried, Around, Aside bool   // see the findings of those names
 	Responded                     bool   // it has the error of a remote procedure that was reached
+	Own                           Own    // for the exact counts
 }
 
 // The findings of a shard, which are the values of span.DimNested. They are stored.
@@ -88,6 +89,7 @@ func Of(row *span.Row) Span {
 	if s.Target == Database {
 		s.At = row.Value(span.DimPeer)
 	}
+	s.Own = ownOf(row, &s)
 	switch finding := row.Value(span.DimNested); {
 	case finding == Empty:
 		s.Target = Handles
