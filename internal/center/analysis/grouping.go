@@ -14,6 +14,9 @@ func changesOf(who subject, tracks []*track, ofValues []finding, until time.Time
 	var found, sums []finding
 	for _, t := range tracks {
 		found = append(found, t.found...)
+		if f, ok := t.failsInNewRegion(tracks); ok {
+			found = append(found, f)
+		}
 	}
 	if len(tracks) > 1 {
 		sums = together(tracks).findings()

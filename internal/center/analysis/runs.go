@@ -298,38 +298,10 @@ func (t *track) findings() (found []finding) {
 	for i := range measures {
 		found = append(found, measures[i].findings(t)...)
 	}
-	if f, ok := t.failsFromBirth(); ok {
+	if f, ok := t.failsFromBirth(mostRequests); ok {
 		found = append(found, f)
 	}
 	return found
-}
-
-// failsFromBirth finds a subject that began within the track, and has failed most requests from its first.
-// It has no usual time to differ from, but it needs none.
-func (t *track) failsFromBirth() (f finding, ok bool) {
-	const most = 0.5
-	birth := slices.IndexFunc(t.readings, func(r reading) bool { return r.count > 0 })
-	if birth < leastBefore || t.readings[birth].errors == 0 {
-		return f, false
-	}
-	all := errorMeasure.samples(t)
-	from, to := above(all, most)
-	if from > 0 || to < leastBefore {
-		return f, false
-	}
-	run, later := all[:to], all[to:]
-	failing, _ := run.mean()
-	last := run[to-1].window
-	// A job that runs now and then is absent from some windows by chance.
-	if perWindow := run.bursts() / float64(last-birth); min(perWindow*float64(birth), failing*run.bursts()) < 2*leastEvidence {
-		return f, false
-	}
-	f = finding{track: t, measure: errorMeasure, shift: shift{errorShare, 0, failing}, harm: failing, rise: failing, t: clearT, newborn: true}
-	f.before, f.first, f.last = birth-1, birth, all[len(all)-1].window
-	if len(later) > 0 && rise(later, run) > failing/2 && (len(later) >= leastAfter || errorMeasure.t(run.jitter(), later, run) >= edgeT) {
-		f.last, f.over = last, later[0].window
-	}
-	return f, true
 }
 
 // findings returns a track's changes in one measure. Runs in a row are the levels of one incident, which lasts from
