@@ -101,6 +101,32 @@ export interface Rows extends Lacks {
   compared: boolean;
 }
 
+/** The spans at one end of an edge. */
+export interface End extends Pick<Stats, "count" | "errors" | "p99_ns" | "coarsened"> {
+  estimate?: End;
+  nested?: End;
+}
+
+/** An edge of the service graph, in one region. */
+export interface Edge {
+  caller: string;
+  callee: string;
+  caller_type?: string;
+  callee_type?: string;
+  calls: number;
+  failed: number;
+  sent?: End;
+  received?: End;
+  polls?: End;
+  doubts?: { code: string; reason: string }[];
+}
+
+export interface Edges {
+  edges: Edge[];
+  edges_without_calls?: Edge[];
+  without_exact_counts?: { region: string }[];
+}
+
 export interface TraceSummary {
   id: string;
   real: boolean;
@@ -382,6 +408,7 @@ export interface Answers {
   };
   series: Series;
   breakdown: Rows;
+  edges: Edges;
   values: Grid & Rows & { curves: Curve[]; dimension: boolean; inexact?: boolean; omitted?: number };
   trees: CallTrees;
   attributes: { failing: Finding[]; slow: Finding[]; read: number; models: number };

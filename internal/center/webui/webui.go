@@ -50,6 +50,7 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	s, figures := &server{e, a}, analysis.New(e)
 	routes := figures.PageRoutes()
 	routes["traces"], routes["real"], routes["trace"] = figures.PageRoute(s.traces), figures.PageRoute(s.realTraces), figures.PageRoute(s.trace)
+	routes["edges"] = figures.PageRoute(api.EdgesOf(e))
 	for name, route := range routes {
 		handle("ui/api/"+name, api.Answering(e, route.Taking(parametersOf(name)...)))
 	}

@@ -3,6 +3,7 @@ import { useApi } from "../api";
 import { age, duration, percent, period, plural, rate } from "../format";
 import { HeatMap, linesOf, palette, Plot, useTimeline, type Column, type Line } from "../parts/chart";
 import { Began, Diagnosis } from "../parts/diagnosis";
+import { Doubts, SentAndReceived, useEdges } from "../parts/edges";
 import { Await, Badge, Choice, Empty, Name, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { aboutEstimates, byHarm, Flags, lacking, statsColumns } from "../parts/stats";
@@ -37,6 +38,7 @@ function Summary({ c, series }: { c: Comparison; series: Series }) {
           </section>
         )}
         {callers}
+        <SentAndReceived c={c} />
       </>
     );
   }
@@ -67,6 +69,7 @@ function Summary({ c, series }: { c: Comparison; series: Series }) {
         {callers}
         <Breakdown c={c} id="callees" by="callee" title="Callees" href={(r) => (r.role ? "" : otherEnd(c, r, r.to))} />
       </div>
+      <SentAndReceived c={c} />
     </>
   );
 }
@@ -180,6 +183,7 @@ function Breakdown({ c, id, by, title, href, keep }: BreakdownProps) {
     ...(by === "operation" && { role: "all" }),
     ...(calls && { operation: "", role: "", where: params("where").filter(spansServices) }),
   });
+  const edges = useEdges(calls ? c : undefined, by === "caller").data?.edges;
   const filter = param(`${id}_find`);
   const setFilter = (text: string) => go(here({ [`${id}_find`]: text }), true);
   const rows = byHarm(answer.data?.rows.filter(keep ?? Boolean) ?? []);
@@ -208,6 +212,7 @@ function Breakdown({ c, id, by, title, href, keep }: BreakdownProps) {
       )}
       {r.role && r.role !== "served" && <Badge kind={r.role} title={r.role === "unseen" ? aboutUnseen : undefined} />}
       <Flags row={r} />
+      {calls && <Doubts of={edges?.filter((e) => e[by] === r.name) ?? []} />}
     </span>
   );
   return (
