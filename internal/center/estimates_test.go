@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/url"
+	"slices"
+	"strings"
 	"testing"
 
 	"tracefold/internal/center/api"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/testenv"
+	"tracefold/internal/span"
 )
 
 func TestEstimatesAreNotRoundedInEachWindow(t *testing.T) {
@@ -63,13 +67,28 @@ func (s *site) sendSampledCalls(client, server string, clientKeepsAll bool) {
 	}
 }
 
-func (s *site) estimatedCalls(metric string, want ...string) {
+// estimatedEnd checks the estimate of one of the exact counts, which no doubt may touch.
+func (s *site) estimatedEnd(metric string, want ...string) {
 	s.t.Helper()
-	s.promQL(`sum by (client, server) (increase(traces_estimated_service_graph_request_`+metric+`[5m]))`, want...)
+	if body := s.promQL(`sum by (client, server) (increase(traces_estimated_service_graph_`+metric+`[5m]))`, want...); strings.Contains(body, mark.SampledApart.Sentence()) {
+		s.t.Error(body)
+	}
 }
 
-func TestACallWhoseServerSamplesMoreIsEstimatedOnce(t *testing.T) {
-	testenv.KnownBug(t, "W200", `want \["cart bank 160"\]`)
+// requireEstimateDoubted wants a warning on the estimated number of an edge's calls, and none on the number of those that were received.
+func (s *site) requireEstimateDoubted(caller, callee string) {
+	s.t.Helper()
+	s.requireDoubt(caller+">"+callee, mark.SampledApart)
+	for prefix, warns := range map[string]bool{"traces_estimated": true, "traces": false} {
+		expr := fmt.Sprintf(`increase(%s_service_graph_request_total{server=~"%s|bank"}[5m])`, prefix, callee)
+		if body := s.get("/api/v1/query?query="+url.QueryEscape(expr), http.StatusOK, nil); strings.Contains(body, caller+" to "+callee) != warns {
+			s.t.Errorf("%s: %s", expr, body)
+		}
+	}
+}
+
+// W200.
+func TestACallWhoseServerSamplesMoreIsEstimatedOnceAtEachEnd(t *testing.T) {
 	for name, ends := range map[string][2]string{
 		"in one region":                  {"sampling.threshold=0", ""},
 		"across regions":                 {"sampling.threshold=0", "@r2"},
@@ -80,12 +99,14 @@ func TestACallWhoseServerSamplesMoreIsEstimatedOnce(t *testing.T) {
 				s.send(1, "bank warm internal 1ms "+ends[1])
 				s.deliver("r1", "r2")
 				s.sendSampledCalls("peer.service=bank "+ends[0], "sampling.threshold=f "+ends[1], true)
-				for _, metric := range []string{"total", "server_seconds_count", "client_seconds_count"} {
-					s.estimatedCalls(metric, "cart bank 160")
+				for _, metric := range []string{"sent_total", "sent_seconds_count", "received_total", "received_seconds_count"} {
+					s.estimatedEnd(metric, "cart bank 160")
 				}
-				s.estimatedCalls("failed_total", "cart bank 112")
+				s.estimatedEnd("sent_failed_total", "cart bank 80")
+				s.estimatedEnd("received_failed_total", "cart bank 112")
+				s.requireEstimateDoubted("cart", "bank")
 				s.promQL(`sum(increase(traces_service_graph_request_total[5m]))`, "160")
-				all, err := s.Estimates(s.t.Context(), query.SumsQuery{Filter: query.Filter{Service: "cart"}, Table: sums.Calls})
+				all, err := s.Estimates(s.t.Context(), query.SumsQuery{Filter: query.Filter{Service: "cart"}, Table: sums.Calls, Exact: []span.Status{sums.Received}})
 				if err != nil || len(all) != 1 || all[0].Spans != 160 || all[0].Failures != 112 || all[0].SpansIn(all[0].Durations) != 160 {
 					s.t.Errorf("the estimates are %+v; error: %v", all, err)
 				}
@@ -113,14 +134,23 @@ func TestAServerThatSamplesMoreAndIsNotNamedKeepsItsEstimate(t *testing.T) {
 	})
 }
 
-func TestCallsWithASpanThatWasSampledOutAreEstimatedOnTheirEdge(t *testing.T) {
-	testenv.KnownBug(t, "W201", "want \\[\"cart bank 160\"\\]")
+// W201.
+func TestCallsWithASpanThatWasSampledOutAreEstimatedByTheOther(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.sendSampledCalls("peer.service=bank sampling.threshold=f", "sampling.threshold=0", false)
-		s.estimatedCalls("total", "cart bank 160")
+		s.estimatedEnd("sent_total", "cart bank 160")
+		s.estimatedEnd("received_total", "(caller not seen) bank 150", "cart bank 10")
+		s.requireEstimateDoubted("cart", "bank")
+		s.requireEstimateDoubted("(caller not seen)", "bank")
 	})
 	withSite(t, func(s *site) {
 		s.sendSampledCalls("server.address=10.0.0.7", "sampling.threshold=f", true)
-		s.estimatedCalls("total", "cart bank 160")
+		s.estimatedEnd("sent_total", "cart 10.0.0.7 160")
+		s.estimatedEnd("received_total", "cart bank 160")
+		s.requireDoubt("cart>bank", mark.SampledApart)
+		var answer api.Edges
+		if s.get("/tracefold/v1/edges?peers=true&service=cart", http.StatusOK, &answer); !slices.Contains(doubtsOf(answer)["cart>10.0.0.7"], mark.SampledApart) {
+			t.Errorf("the address has the doubts %v", doubtsOf(answer))
+		}
 	})
 }

@@ -1,10 +1,12 @@
 package center_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -102,6 +104,7 @@ type trouble struct {
 	drain  time.Duration // each of those then takes
 	slower time.Duration // is r1's window 8
 	strict bool          // the calls to r2 must read as steady even in an answer with a warning
+	count  string        // "sent" or "received", to read that in place of the calls
 }
 
 const troubledMinutes = 24
@@ -129,13 +132,17 @@ func (c trouble) play(s *site) {
 			}
 		})
 	}
+	var homeAt string
+	if c.count == "sent" { // which needs a name
+		homeAt = " peer.service=home"
+	}
 	for i := range troubledMinutes {
 		to := func(region string, late int) string { return fmt.Sprint(" @", region, "/", i+late) }
 		for windows := 1; windows <= 2; windows++ {
 			late := map[string]int{c.late: windows}
 			s.send(10, "front call client 30ms peer.service=far"+to("r1", late["caller"]), "far serve server 20ms"+to("r2", late["callee"]))
 		}
-		s.send(20, "depot call client 30ms"+to("r2", 0), "home serve server 20ms"+to("r2", 0))
+		s.send(20, "depot call client 30ms"+homeAt+to("r2", 0), "home serve server 20ms"+to("r2", 0))
 		s.send(3, fmt.Sprint("w", i, " post client 30ms", to("r1", 0)), "pay charge server 20ms failed"+to("r1", 0))
 		s.send(3, fmt.Sprint("w", i, " put client 30ms", to("r1", 0)), "store save server 20ms failed"+to("r1", 2))
 		s.send(3, fmt.Sprint("batch w", i, " internal 30ms failed", to("r1", 3)))
@@ -192,6 +199,18 @@ func TestCallsToARegionReadAsSteadyWhileItIsBehind(t *testing.T) {
 	trouble{cut: 5, drain: 21 * time.Second, strict: true}.try(t, schedule{every: time.Minute, phase: 50 * time.Second, nodes: 1})
 }
 
+func TestWhatIsSentToARegionAndReceivedThereReadsAsSteadyWhileItIsBehind(t *testing.T) {
+	for _, c := range []trouble{{cut: 2, strict: true}, {cut: 5, drain: 21 * time.Second, strict: true}} {
+		for _, c.late = range []string{"", "caller", "callee"} {
+			for _, c.count = range []string{"sent", "received"} {
+				t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+					c.try(t, schedule{every: time.Minute, phase: 50 * time.Second, nodes: 1}, schedule{every: time.Minute, phase: 10 * time.Second, lag: 30 * time.Second, nodes: 3})
+				})
+			}
+		}
+	}
+}
+
 func (c trouble) try(t *testing.T, rulers ...schedule) {
 	withSite(t, func(s *site) {
 		var running sync.WaitGroup
@@ -212,7 +231,13 @@ func (c trouble) check(s *site, r schedule, began time.Time) {
 		`sum by (span_name) (increase(traces_span_metrics_calls_total{service_name="batch"}[1m])) > 0`,
 		fmt.Sprintf(calls, "increase", 1, 1), fmt.Sprintf(calls, "increase", 5, 0.2), fmt.Sprintf(calls, "rate", 1, 60), fmt.Sprintf(calls, "rate", 5, 60),
 	}
+	for i := range rules {
+		rules[i] = strings.Replace(rules[i], "graph_request", "graph_"+cmp.Or(c.count, "request"), 1)
+	}
 	for i, readings := range r.follow(s, began, troubledMinutes*time.Minute, rules...) {
+		if i < 2 && c.count == "sent" { // only the callees' spans fail
+			continue
+		}
 		var wrong []string
 		seen := map[string]float64{}
 		for j, got := range readings {

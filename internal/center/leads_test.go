@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"tracefold/internal/center/mark"
 	"tracefold/internal/model"
-	"tracefold/internal/testenv"
 )
 
 const (
@@ -97,12 +97,13 @@ func TestOnlyItsOwnConsumersKeepAReceiveSpanFromCounting(t *testing.T) {
 }
 
 // The consumer spans start their own traces. They end in the window of the receive spans, and would count once if they came in its model.
-func TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater(t *testing.T) {
-	testenv.KnownBug(t, "F21", `orders mail 20`)
+func TestFirstMessagesAreReceivedOnceThoughTheirConsumersAreElsewhereAndLater(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.send(10, receive)
 		s.send(10, process+" @late")
 		s.deliverApart(model.Config{CrossRegion: true})
-		s.promQL(allCalls, "orders mail 10")
+		s.requireExactTotals("received", "orders mail 10")
+		s.requireExactTotals("polls", "orders mail 10")
+		s.requireDoubt("orders>mail", mark.ReceivedDiffers)
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"tracefold/internal/testenv"
+	"tracefold/internal/center/mark"
 )
 
 func TestTheGraphDoesNotDependOnWhichRegionDeliversFirst(t *testing.T) {
@@ -31,13 +31,16 @@ func TestTheGraphDoesNotDependOnWhichRegionDeliversFirst(t *testing.T) {
 	}
 }
 
-func TestFailuresAtANewAddressCountForItsServiceInAnyRegion(t *testing.T) {
-	testenv.KnownBug(t, "W80", `got \["shop 10.0.0.7 5"\]`)
+// W80.
+func TestFailuresAtANewAddressAreSentToItAndMarked(t *testing.T) {
 	const pay = "shop pay client 30ms server.address=10.0.0.7"
 	withSite(t, func(s *site) {
 		s.send(10, pay, "bank charge server 20ms @r2")
 		s.send(5, pay+" failed")
 		s.deliver("r1", "r2")
-		s.promQL(callsFailed+" > 0", "shop bank 5")
+		s.requireExactTotals("sent", "shop 10.0.0.7 15")
+		s.requireExactTotals("sent_failed", "shop 10.0.0.7 5")
+		s.requireExactTotals("received", "shop bank 10")
+		s.requireDoubt("shop>10.0.0.7", mark.FailedAtAddress)
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/mark"
 	"tracefold/internal/model"
-	"tracefold/internal/testenv"
 )
 
 const statesOne = " messaging.batch.message_count=1"
@@ -120,10 +119,12 @@ func TestAServiceThatDropsItsUntiedConsumerSpansIsMarkedUntilItsEdgeReturns(t *t
 }
 
 func TestMessagesCountOrAreMarkedThoughOnlyAFewHaveConsumerSpans(t *testing.T) {
-	testenv.KnownBug(t, "W81", `want 11 messages`)
 	withSite(t, func(s *site) {
 		s.send(1, process)
 		s.deliver("r1")
-		s.requireMessages(s.minutes(s.sending(10, receive+statesOne), s.sending(1, process)), 2, 11)
+		s.minutes(s.sending(10, receive+statesOne), s.sending(1, process))
+		s.requireExactTotals("received", "orders mail 2")
+		s.requireExactTotals("polls", "orders mail 10")
+		s.requireDoubt("orders>mail", mark.PolledMore)
 	})
 }

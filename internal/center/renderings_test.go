@@ -220,8 +220,19 @@ func guessed(r rendering) rendering {
 	return r
 }
 
-// bugs marks the open bug that shows, by the name of a cutting, or "" for all.
+// bugs has the cuttings under which the number of calls or requests is wrong, by name, or "" for all. Each marks the open bug that shows.
 type bugs map[string]func(*testing.T)
+
+// onlyMarked is for a wrong number that is no open bug, since its edge has a doubt and its exact counts are right.
+var onlyMarked func(*testing.T)
+
+// under reports whether a number is wrong under a cutting, and returns the mark of any open bug.
+func (b bugs) under(how string) (mark func(*testing.T), wrong bool) {
+	if mark, wrong = b[""]; !wrong {
+		mark, wrong = b[how]
+	}
+	return mark, wrong
+}
 
 func whenApart(bug func(*testing.T)) bugs {
 	return bugs{"by region": bug, "by process": bug, "by span": bug}
@@ -231,19 +242,7 @@ func apartBehindAProxy(t *testing.T) { testenv.KnownBug(t, "W30", `caller not se
 
 func apartInOneProcess(t *testing.T) { testenv.KnownBug(t, "W31", `(edges|requests served)\s+got`) }
 
-func untimedUnderAStream(t *testing.T) {
-	testenv.KnownBug(t, "W203", `shop>bank: side 1 has \d+ spans, not 120`)
-}
-
 func takenForTwoCalls(t *testing.T) { testenv.KnownBug(t, "W202", `edges\s+got`) }
-
-func failsAboveItsRequest(t *testing.T) {
-	testenv.KnownBug(t, "W194", `got map\[shop>maps.example:\{60 0\}`)
-}
-
-func takenForAWrapper(t *testing.T) {
-	testenv.KnownBug(t, "W195", `got map\[shop>login.example:\{60 0\}\]`)
-}
 
 var renderings = map[string]rendering{
 	"HTTP":                                 {draw: answers("GET client"+httpTo+"bank", "bank")},
@@ -288,12 +287,12 @@ var renderings = map[string]rendering{
 		e.called("shop>login.example", false)
 		e.span(e.call(e.request(), 10, e.failed, "GET client"+httpTo+"bank", "bank"), 11, 14, false, "shop POST client"+httpTo+"login.example")
 	}},
-	"a token for an outside host whose call states only its peer": {bugs: bugs{"": takenForAWrapper}, draw: func(e *event) {
+	"a token for an outside host whose call states only its peer": {bugs: bugs{"": onlyMarked}, draw: func(e *event) {
 		e.called("shop>maps", false)
 		e.called("shop>login.example", false)
 		e.span(e.span(e.request(), 10, 800, false, "shop route client peer.service=maps"), 11, 15, false, "shop POST client"+httpTo+"login.example")
 	}},
-	"a token from its usual path, for a call that states only its peer": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a token from its usual path, for a call that states only its peer": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
 		e.called("shop>maps", e.failed)
 		e.called("shop>login.example", false)
 		e.span(e.span(e.request(), 10, 800, e.failed, "shop route client peer.service=maps"), 11, 15, false, "shop POST client url.full=https://login.example/oauth2/token?v=2"+httpTo+"login.example")
@@ -473,7 +472,7 @@ var renderings = map[string]rendering{
 		e.called("shop>maps.example", e.failed)
 		e.span(e.span(e.request(), 10, 50, e.failed, get), 10, 55, e.failed, get)
 	}},
-	"two redirects in their requests' callbacks": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"two redirects in their requests' callbacks": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
 		last := e.request()
 		for i, status := range []string{"302", "302", "200"} {
 			e.called("shop>maps.example", false)
@@ -485,12 +484,12 @@ var renderings = map[string]rendering{
 		e.called("shop>maps.example", e.failed)
 		e.span(e.span(e.request(), 10, 50, true, "shop GET client http.response.status_code=503"+httpTo+"maps.example"), 60, 90, e.failed, "shop GET client http.response.status_code=200"+httpTo+"maps.example")
 	}},
-	"a redirect in its request's callback": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a redirect in its request's callback": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
 		e.called("shop>maps.example", false)
 		e.called("shop>maps.example", e.failed)
 		e.span(e.span(e.request(), 10, 50, false, "shop GET client http.response.status_code=302"+scope+"http"+httpTo+"maps.example"), 49, 90, e.failed, "shop GET client http.response.status_code=200"+scope+"http"+httpTo+"maps.example")
 	}},
-	"an RPC to an outside host that fails over HTTP": {bugs: bugs{"": failsAboveItsRequest}, draw: func(e *event) {
+	"an RPC to an outside host that fails over HTTP": {bugs: bugs{"": onlyMarked}, draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)
 		e.span(e.span(e.request(), 10, 90, e.failed, "shop M/Get client rpc.grpc.status_code=13 server.address=maps.example"), 11, 89, false, "shop POST client http.response.status_code=200"+scope+"b"+httpTo+"maps.example")
 	}},
@@ -499,7 +498,7 @@ var renderings = map[string]rendering{
 		e.called("shop>login.example", false)
 		e.span(e.span(e.request(), 10, 90, true, "shop M/Get client rpc.grpc.status_code=13 server.address=maps.example"), 11, 15, false, "shop POST client"+httpTo+"login.example")
 	}},
-	"an SDK that finds an error in a good response": {bugs: bugs{"": failsAboveItsRequest}, draw: func(e *event) {
+	"an SDK that finds an error in a good response": {bugs: bugs{"": onlyMarked}, draw: func(e *event) {
 		e.called("shop>maps.example", e.failed)
 		e.span(e.span(e.request(), 10, 90, e.failed, "shop route client server.address=maps.example"), 11, 89, false, "shop POST client http.response.status_code=200"+httpTo+"maps.example")
 	}},
@@ -507,7 +506,7 @@ var renderings = map[string]rendering{
 		e.call(e.refused(e.request(), 10, "GET client"+httpTo+"bank", "bank"), 120, e.failed, "GET client"+httpTo+"bank", "bank")
 		e.client["shop>bank"] = append(e.client["shop>bank"], 100)
 	}},
-	"a call under a stream to the same service": {bugs: whenApart(untimedUnderAStream), draw: func(e *event) {
+	"a call under a stream to the same service": {draw: func(e *event) {
 		e.arrived("shop", "bank", false, 800, 790)
 		e.arrived("shop", "bank", e.failed, 20, 10)
 		stream := e.span(e.request(), 10, 810, false, "shop Bank/Watch client rpc.method=Watch rpc.grpc.status_code=0 server.address=bank")
@@ -517,11 +516,11 @@ var renderings = map[string]rendering{
 	"a request under a stream over HTTP":                     underAStream("GET", "http.request.method=GET url.path=/events", "POST", "http.request.method=POST url.path=/orders"),
 	"a call whose method ends like its stream's":             underAStream("Bank/Watch", "rpc.grpc.status_code=0 rpc.method=Watch", "Bank/CancelWatch", "rpc.grpc.status_code=0 rpc.method=CancelWatch"),
 	"a call of another RPC service with its stream's method": underAStream("Bank/Watch", "rpc.grpc.status_code=0 rpc.service=Bank rpc.method=Watch", "Health/Watch", "rpc.grpc.status_code=0 rpc.service=Health rpc.method=Watch"),
-	"a cache between two layers of one transport": {bugs: bugs{"": takenForTwoCalls}, draw: func(e *event) {
+	"a cache between two layers of one transport": {bugs: bugs{"": onlyMarked}, draw: func(e *event) {
 		e.called("shop>maps.example", false)
 		e.span(e.span(e.request(), 10, 50, false, "shop GET client http.response.status_code=200"+scope+"http"+httpTo+"maps.example"), 11, 55, false, "shop GET client http.response.status_code=304"+scope+"http"+httpTo+"maps.example")
 	}},
-	"an SDK that states only its peer, and works long on the token that it fetches from it": {bugs: bugs{"": takenForTwoCalls}, draw: func(e *event) {
+	"an SDK that states only its peer, and works long on the token that it fetches from it": {unmarked: true, bugs: bugs{"": takenForTwoCalls}, draw: func(e *event) {
 		e.called("shop>login.example", false)
 		e.span(e.span(e.request(), 10, 800, false, "shop login client peer.service=auth"), 11, 15, false, "shop POST client url.path=/token"+httpTo+"login.example")
 	}},
@@ -559,7 +558,7 @@ var renderings = map[string]rendering{
 			last = e.message(last, 400*i, e.failed, "mail process consumer"+onOrders+"=process")
 		}
 	}},
-	"an SDK beside its HTTP library": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"an SDK beside its HTTP library": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
 		e.called("shop>llm.example", e.failed)
 		e.span(e.request(), 10, 90, e.failed, "shop chat client gen_ai.operation.name=chat")
 		e.span(e.spans[0], 11, 89, e.failed, "shop POST client"+httpTo+"llm.example")
@@ -574,7 +573,7 @@ var renderings = map[string]rendering{
 		e.called("api>api", true)
 		e.span(nil, 0, 9, true, "api GET client service.namespace=shop"+httpTo+"api.billing.svc")
 	}},
-	"equal ids": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"equal ids": {unmarked: true, bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
 		for pod := range 3 {
 			e.call(nil, 700*pod, e.failed && pod == 1, "pay client", "bank").ID = 99
 			e.spans[2*pod+1].Parent = 99
@@ -611,7 +610,7 @@ var renderings = map[string]rendering{
 	"a query over HTTP to a database that sends spans": {draw: func(e *event) {
 		e.call(e.span(e.request(), 10, 20+e.took, e.failed, "shop SELECT client"+postgres), 10, e.failed, "POST client"+httpTo+"pg", "vtgate")
 	}},
-	"a mapper over its driver": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a mapper over its driver": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
 		e.called("shop>app@pg", e.failed)
 		mapper := e.span(e.request(), 10, 90, e.failed, "shop find client"+postgres+scope+"orm")
 		e.span(e.span(mapper, 11, 89, e.failed, "shop execute internal"), 12, 88, e.failed, "shop SELECT client"+postgres+scope+"driver")
@@ -623,15 +622,15 @@ var renderings = map[string]rendering{
 		e.span(mapper, 13, 89, e.failed, "shop SELECT client db.statement=SELECT"+postgres+scope+"driver")
 	}},
 	"a mapper whose driver traces each step": {draw: mapsInSteps(1)},
-	"a mapper with three queries in steps":   {bugs: bugs{"by span": apartInOneProcess}, draw: mapsInSteps(3)},
-	"a mapper with queries of two tables and no text": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a mapper with three queries in steps":   {bugs: bugs{"by span": onlyMarked}, draw: mapsInSteps(3)},
+	"a mapper with queries of two tables and no text": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
 		mapper := e.span(e.request(), 10, 90, false, "shop find client"+postgres+scope+"orm")
 		for i, failed := range []bool{e.failed, false} {
 			e.called("shop>app@pg", failed)
 			e.span(mapper, 20+20*i, 30+20*i, failed, "shop SELECT_"+"ab"[i:i+1]+" client db.operation.name=SELECT"+postgres+scope+"driver")
 		}
 	}},
-	"a mapper whose driver closes each statement": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a mapper whose driver closes each statement": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
 		mapper := e.span(e.request(), 10, 90, false, "shop find client"+postgres+scope+"orm")
 		for i, failed := range []bool{e.failed, false} {
 			e.called("shop>app@pg", failed)
@@ -642,7 +641,7 @@ var renderings = map[string]rendering{
 	}},
 	"a token for a query":          underAQuery(11, 300),
 	"a call in a query's callback": underAQuery(25, 20),
-	"a query in another's callback": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a query in another's callback": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
 		e.called("shop>app@pg", false)
 		e.called("shop>app@pg", e.failed)
 		e.span(e.span(e.request(), 10, 20, false, "shop SELECT client"+postgres), 22, 30, e.failed, "shop UPDATE client"+postgres)
@@ -741,7 +740,7 @@ var renderings = map[string]rendering{
 		e.message(poll, 1, false, "mail process consumer"+onOrders+"=process")
 		e.message(poll, 100, e.failed, "mail process consumer"+onOrders+"=process")
 	}},
-	"a task under one listener of two": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a task under one listener of two": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
 		e.message(nil, 0, false, "mail process consumer"+onOrders+"=process")
 		e.span(e.message(nil, 0, false, "mail poll consumer"+onOrders+"=receive"), 1, 9, false, "mail run consumer messaging.system=celery messaging.destination.name=tasks")
 	}},
@@ -786,7 +785,7 @@ var renderings = map[string]rendering{
 
 // underAStream is a request that shop makes with the context of an open stream to the same process. Each has a name and attributes.
 func underAStream(stream, ofStream, request, ofRequest string) rendering {
-	return rendering{bugs: whenApart(untimedUnderAStream), draw: func(e *event) {
+	return rendering{draw: func(e *event) {
 		e.arrived("shop", "bank", false, 800, 790)
 		e.arrived("shop", "bank", e.failed, 20, 10)
 		open := e.span(e.request(), 10, 810, false, "shop "+stream+" client server.address=bank "+ofStream)

@@ -108,6 +108,7 @@ type rendering struct {
 	guess   string // if the spans cannot tell the callee: the edge that may have the calls, in an answer that says so
 	// The counts are right, but are those of calls through a silent proxy whose ends were fitted apart, so the answer must say that.
 	mayBeProxied bool
+	unmarked     bool // where its number is wrong, the exact counts agree with it, so no doubt can say so
 }
 
 // place is where a span is fitted: in which of two regions, and how many windows late.
@@ -125,18 +126,29 @@ func TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut(t *testing.T) {
 	testenv.Long(t)
 	for name, r := range renderings {
 		for how, cut := range cuttings {
-			if r.bugs[""] != nil && how != "whole" {
+			markBug, wrong := r.bugs.under(how)
+			if wrong {
+				t.Run(name+", "+how+", is marked", func(t *testing.T) {
+					withSite(t, func(s *site) {
+						window := s.window.Add(time.Minute)
+						happened := s.play(r, cut, hardship{})
+						if s.requireExactCounts(window, happened.traces); !r.unmarked {
+							s.requireWrongEdgesMarked(window, happened)
+						}
+					})
+				})
+			}
+			if wrong && (markBug == nil || r.bugs[""] != nil && how != "whole") {
 				continue
 			}
 			t.Run(name+", "+how, func(t *testing.T) {
-				for when, mark := range r.bugs {
-					if when == how || when == "" {
-						mark(t)
-					}
+				if wrong {
+					markBug(t)
 				}
 				withSite(t, func(s *site) {
 					window := s.window.Add(time.Minute)
 					s.requireTruth(window, s.play(r, cut, hardship{}))
+					s.requireDoubts(window, rightButDoubted[name])
 				})
 			})
 		}
@@ -158,7 +170,7 @@ type hardship struct {
 func eachRendering(t *testing.T, how string, test func(s *site, r rendering, window time.Time)) {
 	testenv.Long(t)
 	for name, r := range renderings {
-		if r.bugs[how] == nil && r.bugs[""] == nil {
+		if _, wrong := r.bugs.under(how); !wrong {
 			t.Run(name, func(t *testing.T) { withSite(t, func(s *site) { test(s, r, s.window.Add(time.Minute)) }) })
 		}
 	}
@@ -473,8 +485,9 @@ func (s *site) answerAsks(region string) {
 	}
 }
 
-// requireTruth compares a window's edges, requests, PromQL graph and Jaeger dependencies with what happened. No count may be marked.
+// requireTruth compares a window's edges, requests, PromQL graph and Jaeger dependencies with what happened, and its exact counts with the spans. No window may be marked.
 func (s *site) requireTruth(window time.Time, want *truth) {
+	s.requireExactCounts(window, want.traces)
 	same, shown := s.requireSame, want.shown()
 	end := window.Unix() + 60
 	var edges api.Edges

@@ -2,7 +2,7 @@
 
 It was also reported as V4.
 
-**Status:** partly fixed: what still counts twice is marked.
+**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
 
 **Found by** an independent test of the fixes to calls, run by a model.
 
@@ -37,4 +37,6 @@ A consumer span that comes over a day later is taken for new instrumentation, as
 **Checked by another model,** which finds that the mark is not the whole fix. Consumer spans that end in the window of their `receive` spans count once if they come in its model, and twice if they come late, so the center has what it needs there.
 The last option above would also be right. Only a service that gains consumer spans with no new version, and whose spans have no links, truly cannot be told.
 
-**Tests.** `TestAServicesFirstMessagesCountOnce` and the tests of `receives_test.go` in `internal/center`, and `remainders/new_version_polls_count` in `test/cases`. `TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater` is expected to fail.
+**The end of it.** A `receive` span is a poll, and never received, so ten messages are ten polls and ten spans received, whenever they come. An edge whose number has polls in it has the doubt `received-differs`.
+
+**Tests.** `TestAServicesFirstMessagesCountOnce`, `TestFirstMessagesAreReceivedOnceThoughTheirConsumersAreElsewhereAndLater` and the tests of `receives_test.go` in `internal/center`, and `remainders/new_version_polls_count` in `test/cases`.

@@ -42,4 +42,6 @@ While the callee's region catches up, the caller's shows this minute's calls, an
 
 **What a fix needs.** A rule would have to read calls between two regions at the earlier of their times, and still show failed calls to a cut-off region at once. An open call does not say which region it went to, so the caller's region cannot hold back only those. That has not been tried.
 
+**What the [exact counts](../exact-counts.md) change.** A span that is sent stays in its caller's region, and one that is received in its callee's, so rules that read those are steady. `TestWhatIsSentToARegionAndReceivedThereReadsAsSteadyWhileItIsBehind` shows that. The shipped rules read them.
+
 **Tests.** Expected to fail: `TestCallsToARegionReadAsSteadyWhileItIsBehind` in `internal/center`.

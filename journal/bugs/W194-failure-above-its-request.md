@@ -1,6 +1,6 @@
 # W194: a call that fails above a request that succeeded counts as a success
 
-**Status:** open. Two fixes were tried and undone.
+**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
 
 **Found by** a model, while it fixed [W191](W191-request-in-a-callback.md).
 
@@ -16,4 +16,6 @@ An independent test of the fix, run by a model, refuted that with the real `otel
 
 **What a fix needs.** The request must also end with its wrapper, and have no status of its own as an RPC. A wrapper may make several requests, as for the pages of a list, and which is the last depends on siblings that may be in other pieces.
 
-**Tests.** In `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, "an RPC to an outside host that fails over HTTP" and "an SDK that finds an error in a good response" are expected to fail. "an RPC that fails after its token came" guards what a fix must keep.
+**Fix.** The outer span is sent with its own status, and the request under it is nested. The edge has the doubt `sent-failed-more` where more of the spans sent have failed than the number says.
+
+**Tests.** "an RPC to an outside host that fails over HTTP" and "an SDK that finds an error in a good response" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center` want both. "an RPC that fails after its token came" guards the number.

@@ -1,6 +1,6 @@
 # W195: a call that states only its peer is missing if it has a side call
 
-**Status:** partly fixed. It is what the fix of [W2](W2-call-with-side-call-vanishes.md) left.
+**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
 
 **Found by** a model's reading of that bug's file.
 
@@ -15,4 +15,6 @@
 **What is left.** With any other path, or none, the spans are those of "an SDK that states only its peer, and reads a long response", so no rule gets both right. The answer should then be marked.
 That needs a doubt on an edge that has no calls, which the sums cannot store, and it would mark every window of such an SDK. It was not built.
 
-**Tests.** "a token from its usual path, for a call that states only its peer" shows the fix. Expected to fail: "a token for an outside host whose call states only its peer" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.
+**The end of it.** Each span is sent to the peer that it names. An edge can now have a doubt though it has no calls, so the missing one is listed under `edges_without_calls` with `sent-differs`. An SDK that reads a long response from another name gets the same doubt, as its spans are the same.
+
+**Tests.** "a token from its usual path, for a call that states only its peer" and "a token for an outside host whose call states only its peer" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.

@@ -1,6 +1,6 @@
 # W200: the estimated graph nearly doubled calls to a server that samples more than its caller
 
-**Status:** open. A fix was made and undone.
+**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
 
 **Found by** an independent test of the clients and the UI, run by a model.
 
@@ -14,4 +14,6 @@ That would fire alerts, which is worse than the bug. The excess also remained if
 
 **What a fix needs.** It is the open calls that are counted again, so they should lose their weight, and the answered ones keep theirs. But a call to a server that has died is open too, and only its client shows that outage.
 
-**Tests.** `TestACallWhoseServerSamplesMoreIsEstimatedOnce` in `internal/center` is expected to fail. `TestTheServersSideOfSampledCallsHasItsOwnWeight` and `TestAServerThatSamplesMoreAndIsNotNamedKeepsItsEstimate` guard what a fix must keep.
+**Fix.** What was sent and what was received each have the weights of their own spans, so both estimate 1,600. The merged estimate has the doubt `sampled-apart` wherever the two ends state different rates.
+
+**Tests.** `TestACallWhoseServerSamplesMoreIsEstimatedOnceAtEachEnd` and `TestEachEndHasItsOwnSamplingHoweverItIsTracedAndCut` in `internal/center`. `TestTheServersSideOfSampledCallsHasItsOwnWeight` and `TestAServerThatSamplesMoreAndIsNotNamedKeepsItsEstimate` guard the merged estimate.

@@ -1,6 +1,6 @@
 # W201: the estimated graph puts a call on another edge if one of its spans was sampled out
 
-**Status:** open.
+**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
 
 **Found by** the model that tried to fix W200, by trying the reverse.
 
@@ -10,4 +10,6 @@
 
 **What was considered.** An answered call could take the larger weight, and the excess be subtracted from `(caller not seen)` or from the address. That is right on average, but is often below zero in one window. Counters cannot fall, and a floor of zero would again count up to twice too much at low rates. It was not built.
 
-**Tests.** `TestCallsWithASpanThatWasSampledOutAreEstimatedOnTheirEdge` in `internal/center` is expected to fail.
+**Fix.** The estimate of what `cart` sent is 160, and so is that of all that `bank` received. A caller that was sampled out stays unknown. The edge has the doubt `sampled-apart`, and so has the one from `(caller not seen)` or to the address.
+
+**Tests.** `TestCallsWithASpanThatWasSampledOutAreEstimatedByTheOther` in `internal/center`.

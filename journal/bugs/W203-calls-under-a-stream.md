@@ -1,6 +1,6 @@
 # W203: calls that were made under a stream vanished from the graph
 
-**Status:** partly fixed. The calls count, but across a cut some lack their client's duration.
+**Status:** fixed.
 
 **Found by** an independent test of the service graph with the real `otelgrpc`, run by a model.
 
@@ -10,6 +10,8 @@
 
 **Fix.** Two server spans that have different clients and state different procedures are two requests.
 
-**What is left.** If a cut parts a client from its server, the join takes the inner client for a part of the stream's call. The call counts, but 18 to 47 of 120 were missing from `_client_seconds`. The center's lists of cut calls do not say which procedure a client called. That was not tried.
+**What that left.** If a cut parted a client from its server, the call counted, but 18 to 47 of 120 were missing from `_client_seconds`. We took the inner client for the missing one.
 
-**Tests.** "a call under a stream to the same service" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center` failed before. It is expected to fail when it is cut.
+**Fix, across a cut.** It was the stream's own span that was missing. Its piece took the call under it for its transport, so it was not open, and a join adds the caller's side only for an open call. A join now also adds it for a client that leads its call and has no server in its piece, with the duration in its key. What was sent has every client span from its own row in any case; see the [exact counts](../exact-counts.md).
+
+**Tests.** "a call under a stream to the same service" and the renderings of `underAStream` in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, under every cut.

@@ -22,4 +22,6 @@ Calls to and from a region that sends nothing have the same counts, and so does 
 
 **Mended after an independent test of the fix, run by a model.** Three untraced health checks marked a service with 2,000 requests from browsers, so the threshold also grows with the orphans that no open call explains. `bank.com` no longer passes for `bank`. The two kinds of call still need only share the query's range, and not a window.
 
+**What the [exact counts](../exact-counts.md) change.** The call is sent once by its client, and received once from `(caller not seen)`, wherever the two were fitted. The number keeps its threshold, since below it the counts are those of a few lost spans, and a mark would be on ordinary edges.
+
 **Tests.** `TestProxiedCallsThatAreFittedApartMarkOnlyTheAnswersThatHaveThemTwice` and `TestAFewLostSpansAndRefusedCallsAreNotMarkedAsProxied` in `internal/center`. Expected to fail: "a silent proxy" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, when it is cut.

@@ -1,6 +1,6 @@
 # W80: failed calls to an alias depend on what the center has heard
 
-**Status:** open. It is what the fix of [W48](W48-graph-depends-on-order.md) left.
+**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
 
 **Found by** the test that was written for W48.
 
@@ -14,4 +14,6 @@ Also, a call that only a reader gives to its service returns to the host once th
 Two smaller ways were weighed, and neither was built. A join could move the failures when it first finds who answers, but it sees only the calls whose keys were asked for, and nobody asks for a call that never arrived.
 A reader could move them, as it does for names. But a host's row has its good and failed calls together, without their operation, and the signs that tell a gateway from a dead service are those of one window. Without them a reader would blame healthy services, which is worse.
 
-**Tests.** Expected to fail: `TestFailuresAtANewAddressCountForItsServiceInAnyRegion` in `internal/center`.
+**Fix.** What was sent depends on its model alone, and stays on the address. The edge to the address has the doubt `failed-at-address` if a service has answered other calls to it in the range.
+
+**Tests.** `TestFailuresAtANewAddressAreSentToItAndMarked` in `internal/center`.

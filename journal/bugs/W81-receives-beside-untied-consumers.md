@@ -1,6 +1,6 @@
 # W81: messages with only receive spans are lost after consumer spans that were elsewhere
 
-**Status:** partly fixed. It is what the fixes of [F18+](F18+-mixed-consumers-lose-messages.md) and [F32](F32-dropped-consumer-spans.md) left.
+**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
 
 **Found by** the tests that were written for those.
 
@@ -16,4 +16,6 @@ If none has by then, the center stops trusting its memory, and such spans count 
 **What is left.** One consumer span clears all the `receive` spans of the 15 minutes before it, or of 75 in a roll-up. Their numbers cannot be compared, as one poll may bring many messages and one consumer span may process many.
 Under five `receive` spans are also still left out beside another process's consumer spans. To mark those would mark most quiet services with several processes.
 
-**Tests.** `TestAServiceThatDropsItsUntiedConsumerSpansIsMarkedUntilItsEdgeReturns` in `internal/center`. `TestMessagesCountOrAreMarkedThoughOnlyAFewHaveConsumerSpans` is expected to fail.
+**The end of it.** Polls and consumer spans are counted apart. The edge has the doubt `polled-more` if clearly more polls state a message than the number has messages.
+
+**Tests.** `TestAServiceThatDropsItsUntiedConsumerSpansIsMarkedUntilItsEdgeReturns` and `TestMessagesCountOrAreMarkedThoughOnlyAFewHaveConsumerSpans` in `internal/center`.

@@ -218,10 +218,7 @@ func (all evidenceByEdge) judge() Doubts {
 
 // sentDiffers reports whether the number has more or fewer of the callers' spans than they sent, unless the callee's spans bear it out.
 func (v *evidence) sentDiffers() bool {
-	var slack uint64
-	if v.sentNested.n > 0 { // which may count in the place of a span that ends outside the range
-		slack = 1 + v.sentNested.n/100
-	}
+	slack := 1 + v.sentNested.n/100 // a nested span may count in the place of another, and only one of them end in the range
 	fewer, more := v.counted.n+slack < v.sent.n, v.counted.n > v.sent.n+v.sentIndirect.n+slack
 	confirmed := v.open.n == 0 && v.answered.n > 0 && v.answered.n == v.received()
 	return !confirmed && (fewer || more && v.calls() > 0)

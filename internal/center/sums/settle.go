@@ -276,6 +276,14 @@ func (s *settling) answer(m making, child *end, counted bool) {
 	s.close(open, child)
 }
 
+// awaitsItsServer reports whether a server is the first to answer an anchor that leads a call which its piece did not leave open.
+// That is a stream with a call to the same peer under it, which its piece took for the stream's transport.
+func (e *end) awaitsItsServer(lead, child *end) bool {
+	leads := lead == e || lead != nil && lead.Role == model.Below && lead.samePiece(e) && lead.Span == e.Span && lead.Place+1 == e.Under
+	return leads && !lead.Open && e.target.name == "" && e.bucket != 0 && e.Span.Target == call.Request &&
+		child.Span.Kind == span.KindServer && call.Counts(&e.Span, &child.Span)
+}
+
 // wrapper returns the lead of the call under which another's is made, if that is known.
 func (s *settling) wrapper(lead *end) *end {
 	if f := s.fragments[lead.id()]; lead.Role == model.Below && f != nil && f.top != nil {
@@ -310,6 +318,9 @@ func (s *settling) place(f *fragment) {
 	m := s.making(f.parent)
 	if !f.aside(m) && !f.retries() {
 		s.answer(m, f.named, false)
+	}
+	if a := f.parent; a.awaitsItsServer(m.Lead, f.named) {
+		s.closed[openCall{a.id(), uint32(a.key>>16) + a.Place}] = correction{what: timed, span: a, other: f.named}
 	}
 	for _, a := range s.callers[f.named.key] { // a client is answered though the parent is the server that shares its id
 		if a != f.parent && holds(a, f.named) {
