@@ -50,6 +50,7 @@ type truth struct {
 	server, client  map[string][]int // the durations of calls between services
 	guess           string           // see rendering
 	mayBeProxied    bool             // likewise
+	traces          [][]*span.Span   // that were sent
 }
 
 type outcomes struct{ n, failed uint64 }
@@ -110,6 +111,7 @@ type rendering struct {
 	guess   string // if the spans cannot tell the callee: the edge that may have the calls, in an answer that says so
 	// The counts are right, but are those of calls through a silent proxy whose ends were fitted apart, so the answer must say that.
 	mayBeProxied bool
+	unmarked     bool // where its number is wrong, the exact counts agree with it, so no doubt can say so
 }
 
 // place is where a span is fitted: in which of two regions, and how many windows late.
@@ -127,18 +129,29 @@ func TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut(t *testing.T) {
 	testenv.Long(t)
 	for name, r := range renderings {
 		for how, cut := range cuttings {
-			if r.bugs[""] != nil && how != "whole" {
+			markBug, wrong := r.bugs.under(how)
+			if wrong {
+				t.Run(name+", "+how+", is marked", func(t *testing.T) {
+					withSite(t, func(s *site) {
+						window := s.window.Add(time.Minute)
+						happened := s.play(r, cut, hardship{})
+						if s.requireExactCounts(window, happened.traces); !r.unmarked {
+							s.requireWrongEdgesMarked(window, happened)
+						}
+					})
+				})
+			}
+			if wrong && (markBug == nil || r.bugs[""] != nil && how != "whole") {
 				continue
 			}
 			t.Run(name+", "+how, func(t *testing.T) {
-				for when, mark := range r.bugs {
-					if when == how || when == "" {
-						mark(t)
-					}
+				if wrong {
+					markBug(t)
 				}
 				withSite(t, func(s *site) {
 					window := s.window.Add(time.Minute)
 					s.requireTruth(window, s.play(r, cut, hardship{}))
+					s.requireDoubts(window, rightButDoubted[name])
 				})
 			})
 		}
@@ -151,14 +164,16 @@ type hardship struct {
 	thins bool // the regions have no room for spare keys
 	seals bool // a seal falls between the ends of two of a trace's spans
 	drops bool // spans have one of two versions, which the regions take out of their models as they ship them
-	after func(window int, happened *truth)
+	// thresholds is how the service of each trace's first span samples, and how all others do.
+	thresholds [2]string
+	after      func(window int, happened *truth)
 }
 
 // eachRendering runs a test for those that have no open bug under a cutting.
 func eachRendering(t *testing.T, how string, test func(s *site, r rendering, window time.Time)) {
 	testenv.Long(t)
 	for name, r := range renderings {
-		if r.bugs[how] == nil && r.bugs[""] == nil {
+		if _, wrong := r.bugs.under(how); !wrong {
 			t.Run(name, func(t *testing.T) { withSite(t, func(s *site) { test(s, r, s.window.Add(time.Minute)) }) })
 		}
 	}
@@ -353,7 +368,7 @@ func TestEachCallOfFoldedRowsCountsOnceOrIsFlagged(t *testing.T) {
 // play delivers four windows from two regions. The events are in the second.
 func (s *site) play(r rendering, cut func(process, own place) place, h hardship) *truth {
 	newTruth := func() *truth {
-		return &truth{map[string]outcomes{}, map[string]outcomes{}, map[string][]int{}, map[string][]int{}, r.guess, r.mayBeProxied}
+		return &truth{map[string]outcomes{}, map[string]outcomes{}, map[string][]int{}, map[string][]int{}, r.guess, r.mayBeProxied, nil}
 	}
 	random, happened, cfg := rand.New(rand.NewPCG(1, 2)), newTruth(), model.Config{CrossRegion: true, Withhold: true}
 	if h.folds {
@@ -369,7 +384,9 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 			binary.BigEndian.PutUint64(id[:], s.traces)
 		}
 		processes, parts := map[string]place{}, map[place][]span.Span{}
-		for _, sp := range e.spans {
+		kept := sampled(e.spans, s.traces, h.thresholds)
+		tr.traces = append(tr.traces, kept)
+		for _, sp := range kept {
 			if h.folds {
 				sp.Attrs = append(sp.Attrs, span.Attr{Pair: span.NewPair(span.DimRoute, span.TypeString, fmt.Sprintf("/%c%c", 'a'+s.traces%26, 'a'+s.traces/26))})
 				sp.Derive()
@@ -496,8 +513,9 @@ func (s *site) answerAsks(region string) {
 	}
 }
 
-// requireTruth compares a window's edges, requests, PromQL graph and Jaeger dependencies with what happened. No count may be marked.
+// requireTruth compares a window's edges, requests, PromQL graph and Jaeger dependencies with what happened, and its exact counts with the spans. No window may be marked.
 func (s *site) requireTruth(window time.Time, want *truth) {
+	s.requireExactCounts(window, want.traces)
 	same, shown := s.requireSame, want.shown()
 	end := window.Unix() + 60
 	var edges api.Edges

@@ -14,7 +14,8 @@ import (
 type correction struct {
 	what        change
 	span, other *end
-	failed      bool // other's call did, which the span's piece does not say
+	failed      bool       // other's call did, which the span's piece does not say
+	label       call.Label // its new one
 }
 
 type change uint8
@@ -36,6 +37,8 @@ const (
 	orphan                     // it is the top of a fragment that has no parent
 	exposed                    // it may be nested in a span that a fragment above it lacks, or answer that span's call
 	misplaced                  // it shares its id with a span of another piece, without which spans were linked wrongly
+	relabelled                 // it has another label in the exact counts; see relabel.go
+	labelUnsure                // that label may be wrong
 )
 
 // groupID is a model.Boundary's Group in its model.
@@ -56,6 +59,7 @@ type making = call.Making[*end]
 type fragment struct {
 	top, twin    *end
 	inner, below []*end
+	exposed      []*end
 	parent       *end
 	named        *end              // the top or the twin, whichever has the parent's key
 	makings      map[uint32]making // by model.Facts.Under, once they are worked out
@@ -106,6 +110,8 @@ func settle(ends []*end) map[correction]bool {
 			f.twin = e
 		case model.Root:
 			f.top = e
+		case model.Exposed:
+			f.exposed = append(f.exposed, e)
 		case model.Below:
 			f.below = append(f.below, e)
 		default:
@@ -277,6 +283,14 @@ func (s *settling) answer(m making, child *end, counted bool) {
 	s.close(open, child)
 }
 
+// awaitsItsServer reports whether a server is the first to answer an anchor that leads a call which its piece did not leave open.
+// That is a stream with a call to the same peer under it, which its piece took for the stream's transport.
+func (e *end) awaitsItsServer(lead, child *end) bool {
+	leads := lead == e || lead != nil && lead.Role == model.Below && lead.samePiece(e) && lead.Span == e.Span && lead.Place+1 == e.Under
+	return leads && !lead.Open && e.target.name == "" && e.bucket != 0 && e.Span.Target == call.Request &&
+		child.Span.Kind == span.KindServer && call.Counts(&e.Span, &child.Span)
+}
+
 // wrapper returns the lead of the call under which another's is made, if that is known.
 func (s *settling) wrapper(lead *end) *end {
 	if f := s.fragments[lead.id()]; lead.Role == model.Below && f != nil && f.top != nil {
@@ -312,6 +326,9 @@ func (s *settling) place(f *fragment) {
 	if !f.aside(m) && !f.retries() {
 		s.answer(m, f.named, false)
 	}
+	if a := f.parent; a.awaitsItsServer(m.Lead, f.named) {
+		s.closed[openCall{a.id(), uint32(a.key>>16) + a.Place}] = correction{what: timed, span: a, other: f.named}
+	}
 	for _, a := range s.callers[f.named.key] { // a client is answered though the parent is the server that shares its id
 		if a != f.parent && holds(a, f.named) {
 			s.answer(s.making(a), f.named, false)
@@ -325,7 +342,7 @@ func (s *settling) place(f *fragment) {
 		s.close(m.Lead, nil)
 	}
 	if call.Counts(&f.parent.Span, &f.top.Span) {
-		s.correct(correction{called, f.top, m.Caller(f.parent), m.Failed})
+		s.correct(correction{what: called, span: f.top, other: m.Caller(f.parent), failed: m.Failed})
 		if s.lacksLead(f) {
 			s.correct(correction{what: exposed, span: f.top})
 		}
@@ -334,6 +351,7 @@ func (s *settling) place(f *fragment) {
 		s.placeBelow(f)
 	}
 	s.nest(f)
+	s.relabel(f)
 }
 
 // maxChain is the most pieces that are climbed, as they may form a cycle.
@@ -376,7 +394,7 @@ func (s *settling) placeBelow(f *fragment) {
 		} else if drives(e, m) {
 			s.close(m.Lead, nil)
 		} else if m.Nearest != before.Nearest && call.Counts(&f.top.Span, &e.Span) {
-			s.correct(correction{led, e, m.Nearest, m.Failed})
+			s.correct(correction{what: led, span: e, other: m.Nearest, failed: m.Failed})
 		}
 	}
 }

@@ -33,6 +33,9 @@ func (s *settling) flagUnderFlat(f *fragment) {
 	if !own && !foreign {
 		return
 	}
+	for _, e := range append(f.exposed, f.top) {
+		s.correct(correction{what: labelUnsure, span: e, label: e.pieceLabel()})
+	}
 	for _, e := range slices.Concat([]*end{f.top}, f.inner, f.below) {
 		if e.Open && e.target.name != "" {
 			s.correct(correction{what: mayClose, span: e})
