@@ -25,7 +25,7 @@ func (m *Model) Names() (Names, error) {
 	var err error
 	add := func(key string, offset int64, list []byte) {
 		if len(list) > 0 {
-			all.Sections = append(all.Sections, text.Section{Key: key, From: int(offset), Blob: bytes.Clone(list)})
+			all.Sections = append(all.Sections, text.Section{Key: key, From: int(offset), Blob: bytes.Clone(list), Number: len(all.Sections)})
 		}
 	}
 	load := func(key string, at blob) {
@@ -41,15 +41,17 @@ func (m *Model) Names() (Names, error) {
 			return Names{}, err
 		}
 	}
-	for r, sh := range shelves {
+	for r, sh := range shelves { // the order is part of the format; see text.Section
 		inDirectory := func(key string, list []byte) {
 			add(key, m.shelves[r].directory.offset+offsetIn(sh.directory, list), list)
 		}
 		inDirectory("services/"+strconv.Itoa(r), sh.nameBlob)
-		load("words/"+strconv.Itoa(r), sh.wordBlob)
 		for _, s := range sh.services {
 			inDirectory("operations/"+s.Name, s.stored.Names)
 			inDirectory("dimensions/"+s.Name, s.stored.Values)
+		}
+		load("words/"+strconv.Itoa(r), sh.wordBlob)
+		for _, s := range sh.services {
 			load("symbols/"+s.Name, s.symbolBlob)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io/fs"
 	"maps"
+	"os"
 	"path"
 	"reflect"
 	"slices"
@@ -171,4 +172,16 @@ func TestModelsOfEachReleaseLoseADroppedKeyAndNothingElse(t *testing.T) {
 		}, nil)
 		require("rewritten", lines, statedError)
 	})
+}
+
+// A region that is not upgraded yet sends each model as its difference from the last. If the center cannot
+// rebuild it, the region sends it again whole, and so needs more than twice the link.
+func TestADifferenceFromEachReleaseIsRebuilt(t *testing.T) {
+	for release := range releases {
+		f, diff := load(t, release, "whole"), must(os.ReadFile("testdata/"+release+".diff"))(t)
+		want := bare(t, f.files["r2-03.model"])
+		if got, err := model.Patch(bare(t, f.files["r2-01.model"]), diff); !bytes.Equal(got, want) || len(diff) >= len(want) {
+			t.Errorf("%s: %d bytes of difference gave %d of %d: %v", release, len(diff), len(got), len(want), err)
+		}
+	}
 }

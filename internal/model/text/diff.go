@@ -20,6 +20,9 @@ type Section struct {
 	Key  string // the same for the same list in every file
 	From int
 	Blob []byte
+	// Number orders the sections of a base, which a diff names by their places in that order.
+	// The center is upgraded before the regions, so that order must be the same in every release.
+	Number int
 }
 
 func (s Section) to() int { return s.From + len(s.Blob) }
@@ -56,6 +59,11 @@ const (
 )
 
 // blob returns the i-th blob, or an empty one if i is -1.
+// asBase returns the file with its sections in order of number.
+func (f File) asBase() File {
+	return File{f.Size, slices.SortedStableFunc(slices.Values(f.Sections), func(a, b Section) int { return a.Number - b.Number })}
+}
+
 func (f File) blob(i int) []byte {
 	if i < 0 {
 		return nil
@@ -92,6 +100,7 @@ func inParallel(n int, fn func(i int) error) error {
 
 // Diff returns file's blobs, with references in place of the names that old has under the same key.
 func Diff(old, file File) ([]byte, error) {
+	old = old.asBase()
 	parts := plan(old, file)
 	err := inParallel(len(parts), func(i int) error {
 		var before, after Decoder

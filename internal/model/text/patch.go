@@ -47,7 +47,7 @@ func Patch(old File, diff []byte, restBytes int) (*Draft, error) {
 	if len(diff) == 0 { // the Rest is all of the file
 		return &Draft{make([]byte, restBytes), []gap{{size: restBytes}}}, nil
 	}
-	r := codec.NewReader(diff)
+	old, r := old.asBase(), codec.NewReader(diff)
 	common, err := Decode(r.Bytes())
 	type part struct {
 		block    []byte

@@ -49,7 +49,7 @@ func fileOf(lists map[string][]string) (f whole) {
 		f.Bytes = append(f.Bytes, "other bytes"...)
 		from := len(f.Bytes)
 		f.Bytes = Append(f.Bytes, names)
-		f.Sections = append(f.Sections, Section{key, from, f.Bytes[from:]})
+		f.Sections = append(f.Sections, Section{Key: key, From: from, Blob: f.Bytes[from:]})
 	}
 	f.Bytes = append(f.Bytes, "the end"...)
 	f.Size = len(f.Bytes)
