@@ -1,5 +1,7 @@
 # Traits: a tree keeps its tenant
 
+Releases 732badbd to 1672ed94 had this design. [Shared values](shared-values.md) replaced it.
+
 ## The problem
 
 [Trading cards](agreement.md) made a small model's spans agree, at 13 µs a span. In a busy window a span had its parent's tenant 37% of the time. The design that was left was to keep the shared values with each tree.

@@ -62,7 +62,8 @@ func (a *arranger) keepQuotas(f *factor, led uint64) {
 	for at := range a.over {
 		band, from := at/subsets, at%subsets
 		for to := range subsets {
-			for a.over[at] > 0 && a.over[band*subsets+to] < 0 && a.shift(uint8(band), int32(from), int32(to), subsets) {
+			for shifted := true; shifted && a.over[at] > 0 && a.over[band*subsets+to] < 0; {
+				shifted = a.shift(uint8(band), int32(from), int32(to), subsets)
 			}
 		}
 	}
