@@ -46,10 +46,14 @@ func (b *Builder) roundTimes(g *Group, block *Block, members []member) {
 		}
 		top += uint32(len(m.Nodes))
 	}
+	most := int64(tree.MaxExact)
+	if g.Fragment {
+		most = mostErrorInFragment
+	}
 	for i, site := range r.Sites {
 		if s := &r.real[i]; site.Up > 0 {
 			s.afterTop = r.real[i-int(site.Up)].afterTop - s.End
-			s.leeway = interval{-tree.MaxExact, tree.MaxExact}
+			s.leeway = interval{-most, most}
 			s.leeway.keepSide(s.afterTop, 0, s.afterTop)
 		}
 	}
@@ -113,6 +117,10 @@ func (v *interval) keepSide(point, sent, sentPoint int64) {
 
 // mostError bounds how far any span is moved in its parent, as a skewed clock or a queue can put it minutes away.
 const mostError = int64(time.Millisecond)
+
+// mostErrorInFragment bounds how far a span is moved against the top of a fragment, over all levels. The trace's root is in
+// another piece and may end at any time, so no span can be kept on its side of that end except by being near its real place.
+const mostErrorInFragment = mostError / 4
 
 // allowedEnds returns where a span may end, given the real duration of its parent, its own rounded one, its siblings so far,
 // and the real end of the next. The demands come in order of importance, since each is met only as far as those before allow.
