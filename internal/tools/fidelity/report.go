@@ -54,6 +54,8 @@ var (
 	slowCriticalPath    = define(measure{id: "critical_path_slow", name: "  in the slowest 1%", format: plain, gate: 0.05, loose: 0.15})
 	attributeValues     = define(measure{id: "attributes", name: "Attribute values, worst TV", format: plain, gate: 0.02})
 	attributesPast      = define(measure{id: "attributes_past", name: "  attributes past the gate", format: percent, ungated: true})
+	sameTenant          = define(measure{id: "same_tenant", name: "Spans with their parent's tenant", format: "%.2f%%", gate: 0.99, atLeast: true})
+	samePod             = define(measure{id: "same_pod", name: "  and within a service, its pod", format: "%.2f%%", gate: 0.99, atLeast: true})
 	causeErrorRate      = define(measure{id: "cause_errors", name: "Planted causes: error rate, off by", format: points, gate: 0.01})
 	causeP99            = define(measure{id: "cause_p99", name: "  p99, off by", format: percent, gate: 0.10})
 	causeRank           = define(measure{id: "cause_rank", name: "  worst rank", format: "%.0f", gate: 1})
@@ -107,7 +109,7 @@ func measureAll(p Pair, profiles *ProfileScore, flagged map[string]float64) figu
 	out := figures{}
 	if p.Real != nil && p.Other != nil && p.Real.Spans+p.Other.Spans > 0 {
 		for _, add := range []func(want, got *Tally){out.counts, out.edges, out.shapes, out.percentiles, out.rows, out.invented, out.combinations,
-			out.timing, out.waits, out.bursts, out.attributes, out.causes, out.classify} {
+			out.timing, out.waits, out.bursts, out.attributes, out.inherited, out.causes, out.classify} {
 			add(p.Real, p.Other)
 		}
 	}

@@ -45,18 +45,19 @@ type Tally struct {
 	Scale float64
 	Spans int64
 
-	ops          map[opKey]*operation
-	opList       []*operation
-	services     map[string]*service
-	sums         map[sumKey]*sum
-	edges        map[edge]split
-	shapes       map[uint64]shape
-	timing       timing
-	values       map[uint64]*value
-	examples     examples
-	rows         map[uint64]*row
-	waits        map[string][]float32 // from producer to consumer, by topic
-	combinations map[uint64]*combination
+	ops           map[opKey]*operation
+	opList        []*operation
+	services      map[string]*service
+	sums          map[sumKey]*sum
+	edges         map[edge]split
+	shapes        map[uint64]shape
+	timing        timing
+	values        map[uint64]*value
+	tenants, pods inheritance
+	examples      examples
+	rows          map[uint64]*row
+	waits         map[string][]float32 // from producer to consumer, by topic
+	combinations  map[uint64]*combination
 
 	// Scratch space for one trace.
 	forest calltree.Forest
@@ -228,6 +229,7 @@ func (t *Tally) addTree(tree []int32) {
 	t.shapes[hash] = shape{t.shapes[hash].plus(cut), t.opOf[top]}
 	t.addTiming(tree)
 	t.addWaits(tree)
+	t.addInherited(tree)
 	t.addExamples(tree)
 }
 
