@@ -307,7 +307,6 @@ func TestANestedConsumerCountsOnceWithoutSpareKeys(t *testing.T) {
 }
 
 func TestAReceiveKeepsItsFailureWithoutSpareKeys(t *testing.T) {
-	testenv.KnownBug(t, "Z7+", `(?s)given up some keys.*got map\[orders>mail:\{60 `)
 	playBySpan(t, "messages that fail after they are processed", hardship{thins: true})
 }
 

@@ -19,7 +19,9 @@ func (a *answerer) giveWay(limit func() int64) {
 	a.keepWithin(a.term, limit, "cannot make room for keys yet", func(kept []spool.SpanIndex) (bool, error) {
 		newest := kept[len(kept)-1].Start
 		recent := slices.IndexFunc(kept, func(r spool.SpanIndex) bool { return a.spool.Near(r, newest) })
-		for _, some := range [][]spool.SpanIndex{kept[:recent], kept[recent:]} { // regions that are in touch still ask for the recent ones
+		// Regions that are in touch still ask for the recent ones, and late spans that are yet to be sealed mostly for the last two.
+		last := max(recent, len(kept)-2)
+		for _, some := range [][]spool.SpanIndex{kept[:recent], kept[recent:last], kept[last:]} {
 			for step := stitch.NoSpares; step <= stitch.Thinnest; step++ {
 				if i := slices.IndexFunc(some, short(step)); i >= 0 {
 					return true, a.thin(a.term, some[i], step, kept)

@@ -68,7 +68,6 @@ func (f *Fitter) ship(s *span.Skeleton, at int, stamp stitch.Stamp) {
 // could be a parent get one.
 func (f *Fitter) findKeys(spans []span.Skeleton, piece []int32) {
 	f.keys.Reset(f.trace, len(piece), spans[piece[0]].End)
-	f.keys.SharingRoot = f.isSharingRoot(&spans[piece[0]])
 	for at, i := range piece {
 		s, role := &spans[i], f.roleOf(spans, i)
 		f.roles[i], f.keys.Spans[at] = role, stitch.SpanKey{}
@@ -89,7 +88,14 @@ func (f *Fitter) findKeys(spans []span.Skeleton, piece []int32) {
 		}
 		key := f.trace.SpanKey(s.ID, stamp, role&calling != 0)
 		key.MayShare = s.Kind == span.KindServer && mayShare(s)
-		key.Stays = exposed || linked && (open || s.Kind != span.KindClient) || f.mayBeAskedFor(spans, i)
+		switch {
+		case exposed || linked && (open || s.Kind != span.KindClient) || f.mayBeAskedFor(spans, i):
+			key.Outlasts = stitch.Thinnest
+		case at == 0 && f.isSharingRoot(s):
+			key.Outlasts = stitch.NoAnswered
+		case role&inMessage != 0:
+			key.Outlasts = stitch.NoSpares
+		}
 		f.keys.Spans[at] = key
 	}
 }
@@ -103,7 +109,8 @@ const (
 	// A span is calling if it is known to call another service. Any client or producer may have called another
 	// region, even if a span here has answered it. So may the spans under it that serve nothing, such as its attempts.
 	calling
-	inQuery // its nearest client is a database's
+	inQuery   // its nearest client is a database's
+	inMessage // it is a consumer, or under one and in no call. A late consumer under it may be the same message
 
 	// What lies above a piece bears on no child of a shielded span. Through any other, the center must be able to follow a chain of joins.
 	shielded = inCall | inRequest
@@ -119,6 +126,8 @@ func (f *Fitter) roleOf(spans []span.Skeleton, i int32) (role spanRole) {
 		role = f.roles[p]
 	}
 	switch {
+	case s.Kind == span.KindConsumer:
+		return role&shielded | inRequest | inMessage
 	case called(s):
 		return role&shielded | inRequest
 	case !caller(s):

@@ -75,7 +75,7 @@ func (f *Fitter) seeksTwin(spans []span.Skeleton, top int32) bool {
 	return false
 }
 
-// isSharingRoot reports whether a span is a stitch.Keys.SharingRoot. That takes a sign of Zipkin, or all roots of SDKs that set no span flags would be.
+// isSharingRoot reports whether a span is a root server that may have the id of a client in another region. That takes a sign of Zipkin, or all roots of SDKs that set no span flags would be.
 func (f *Fitter) isSharingRoot(s *span.Skeleton) bool {
 	return s.Parent == 0 && s.Kind == span.KindServer && mayShare(s) && (s.ID == f.trace.Low || !f.hasScope(s))
 }

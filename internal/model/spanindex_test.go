@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -33,7 +34,6 @@ func randomSpanIndex(seed uint64, pieces, nth int) (file []byte, spans []indexed
 			trace, end := stitch.TraceOf(id), random.Int64N(1<<60)
 			keys.Reset(trace, 1+random.IntN(39), end)
 			keys.Flat, keys.Service = random.IntN(50) == 0, 77
-			keys.SharingRoot = !keys.Flat && random.IntN(4) == 0
 			for place := range keys.Spans {
 				if keys.Spans[place] = (stitch.SpanKey{}); random.IntN(100) == 0 {
 					continue
@@ -44,14 +44,14 @@ func randomSpanIndex(seed uint64, pieces, nth int) (file []byte, spans []indexed
 					a.Stamp = a.Stamp.Detailed(end-before, random.Uint64N(3))
 				}
 				if random.IntN(9) == 0 {
-					a.Stamp = a.Stamp.Lasting(uint16(random.IntN(5000)))
+					a.Stamp = a.Stamp.Lasting(uint16(random.IntN(hist.FineBuckets)))
 				}
 				if keys.Spans[place] = trace.SpanKey(id, a.Stamp, place%2 == 0); keys.Flat {
 					a.Piece, a.Node = stitch.Flat, 77
 				}
-				keys.Spans[place].MayShare, keys.Spans[place].Stays = !a.Unshared, random.IntN(5) == 0
+				keys.Spans[place].MayShare, keys.Spans[place].Outlasts = !a.Unshared, stitch.Thinning(max(random.IntN(8)-4, 0))
 				if random.IntN(nth) == 0 {
-					spans = append(spans, indexed{a, stitch.End{Key: a.Key, Check: trace.AskingCheck(id)}, keys.GoneAt(place)})
+					spans = append(spans, indexed{a, stitch.End{Key: a.Key, Check: trace.AskingCheck(id)}, keys.Spans[place].GoneAt()})
 				}
 			}
 			w.add(piece-first, keys.AppendWhole(nil))

@@ -10,7 +10,7 @@ import (
 // Lacking reports whether thinning has taken keys out of the span index.
 func (r *SpanIndex) Lacking() bool { return r.thinned > stitch.Unthinned }
 
-// LacksRoots reports whether any of those was of a stitch.Keys.SharingRoot.
+// LacksRoots reports whether any of those was of a root server that may have the id of a client elsewhere.
 func (r *SpanIndex) LacksRoots() bool { return r.thinned == stitch.Thinnest }
 
 // OwnAsk returns the ask for the parents of the fragments in the span index's model. From it, a region that cannot reach the center learns which keys it needs itself.

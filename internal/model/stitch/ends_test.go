@@ -71,7 +71,7 @@ func TestReorderedKeysAreThoseThatWerePackedInThatOrder(t *testing.T) {
 		var places []uint32
 		for i, place := range rng.Perm(n) {
 			sent.Spans[i] = trace.SpanKey(rng.Uint64(), AnchorStamp(span.Kind(rng.IntN(6)), 1e18-rng.Int64N(1<<(20+rng.IntN(20)))), i%2 == 0)
-			if sent.Spans[i].Stays = rng.IntN(4) == 0; i%3 == 0 {
+			if sent.Spans[i].Outlasts = Thinning(rng.IntN(4)); i%3 == 0 {
 				sent.Spans[i].stamp = sent.Spans[i].stamp.Lasting(uint16(i%2)).Detailed(1e18, uint64(i))
 			}
 			want.Spans[place], places = sent.Spans[i], append(places, uint32(place))

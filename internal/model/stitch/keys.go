@@ -15,9 +15,6 @@ type Keys struct {
 	Spans []SpanKey
 	// Places has the place of each of the Spans, once Thin has left some out. Until then it is empty, and they are in the order of their places.
 	Places []uint32
-	// SharingRoot means that the top is a root server which may have the id of a client in another region.
-	// No fragment would show the loss of its key, so that goes last.
-	SharingRoot bool
 	// Flat means that the spans were counted flat, so they have no place in a model. They are then all of one Service.
 	Flat    bool
 	Service uint16 // the low bits of its hash
@@ -30,16 +27,16 @@ type SpanKey struct {
 	stamp Stamp
 	// MayShare means that the span is a server that may have its client's id. Once it is stored, it holds for the whole piece.
 	MayShare bool
-	// Stays means that the key is likely to be asked for, so that no Thinning takes it.
-	Stays bool
+	// Outlasts is the last step of thinning that keeps the key. That of a Caller outlasts NoSpares anyway.
+	Outlasts Thinning
 }
 
 // The low bits of a span's word say how its stamp is stored. Most stamps are shortly before Keys.Base.
 // The forms below nearStamp are that number of ticks before it, and take no bytes.
 const (
 	nearStamp   = 4 + iota // an exact stamp: its ticks before the base, above its step within its tick
-	signedStamp            // the same with a sign, and two flags above that. It may also be a stamp that only its details make exact
-	shortStamp             // one that fits below shortStays
+	signedStamp            // the same with a sign, and signedExact above that. It may also be a stamp that only its details make exact
+	shortStamp             // one that fits below shortStepAt
 	wholeStamp
 	stampForms
 )
@@ -56,10 +53,10 @@ const (
 	nearTicks    = 1 << (16 - nearStepBits)
 	turnsAt      = DialBits + 1 + nearStepBits
 
-	signedExact = 1 << 30
-	// These bits store SpanKey.Stays, with a stamp of four bytes and of eight.
-	shortStays = 1 << 31
-	wholeStays = oldStamp
+	signedExact = 1 << 29
+	// The top two bits of a stamp of four or eight bytes store SpanKey.Outlasts. No bucket is high enough to need them.
+	shortStepAt = 30
+	wholeStepAt = 62
 )
 
 // A stored piece begins with its number of spans, above these flags.
@@ -67,7 +64,6 @@ const (
 	flatFlag = 1 << iota
 	sharingFlag
 	placesFlag
-	rootFlag
 	pieceFlags = iota
 )
 
@@ -108,7 +104,7 @@ func (k *Keys) place(i int) uint32 {
 // Append appends all of k but its Trace, for Read.
 func (k *Keys) Append(dst []byte) []byte {
 	first := len(dst)
-	dst = binary.AppendUvarint(dst, uint64(len(k.Spans))<<pieceFlags|uint64(flatFlag*bit(k.Flat)|placesFlag*bit(len(k.Places) > 0)|rootFlag*bit(k.SharingRoot)))
+	dst = binary.AppendUvarint(dst, uint64(len(k.Spans))<<pieceFlags|uint64(flatFlag*bit(k.Flat)|placesFlag*bit(len(k.Places) > 0)))
 	if dst = binary.LittleEndian.AppendUint32(dst, uint32(k.Base)); k.Flat {
 		dst = binary.LittleEndian.AppendUint16(dst, k.Service)
 	}
@@ -127,16 +123,16 @@ func (k *Keys) Append(dst []byte) []byte {
 	return dst[:end]
 }
 
-// packStamp returns the shortest form for the span's stamp and Stays, and what follows the words for it.
+// packStamp returns the shortest form for the span's stamp and Outlasts, and what follows the words for it.
 func (s *SpanKey) packStamp(base Stamp) (form uint64, stored Stamp) {
-	ticks, stays := (base-s.stamp)%dial, Stamp(bit(s.Stays))
+	ticks, step := (base-s.stamp)%dial, Stamp(s.Outlasts)
 	switch {
 	case s.word == 0:
 		return 0, 0
-	case s.stamp < dial && ticks < nearStamp && !s.Stays:
+	case s.stamp < dial && ticks < nearStamp && step == 0:
 		return uint64(ticks), 0
 	case ticks < nearTicks:
-		stored = stays*shortStays | Stamp(s.stamp.sign())<<16 | ticks<<nearStepBits | Stamp(s.stamp.part())
+		stored = step<<shortStepAt | Stamp(s.stamp.sign())<<16 | ticks<<nearStepBits | Stamp(s.stamp.part())
 		if s.stamp&message != 0 {
 			stored |= signedExact | Stamp(s.stamp.middle()%steps)
 		}
@@ -144,10 +140,10 @@ func (s *SpanKey) packStamp(base Stamp) (form uint64, stored Stamp) {
 			return signedStamp - uint64(bit(stored>>16 == signedExact>>16)), stored
 		}
 	}
-	if s.stamp < shortStays {
-		return shortStamp, s.stamp | stays*shortStays
+	if s.stamp < 1<<shortStepAt {
+		return shortStamp, s.stamp | step<<shortStepAt
 	}
-	return wholeStamp, s.stamp | stays*wholeStays
+	return wholeStamp, s.stamp | step<<wholeStepAt
 }
 
 func unpackSigned(stored, base Stamp) Stamp {
@@ -162,7 +158,7 @@ func unpackSigned(stored, base Stamp) Stamp {
 func (k *Keys) Read(r *codec.Reader, trace TracePrefix) {
 	n := r.Uvarint()
 	k.Trace, k.Base, k.Flat, k.Service, k.Places = trace, Stamp(r.Uint32()), n&flatFlag != 0, 0, k.Places[:0]
-	if k.SharingRoot = n&rootFlag != 0; k.Flat {
+	if k.Flat {
 		k.Service = uint16(r.Byte()) | uint16(r.Byte())<<8
 	}
 	spans := int(min(n>>pieceFlags, uint64(r.Len())))
@@ -188,10 +184,10 @@ func (k *Keys) Read(r *codec.Reader, trace TracePrefix) {
 			s.stamp = unpackSigned(Stamp(binary.LittleEndian.Uint16(stamps[from:]))|signedExact, k.Base)
 		case form == wholeStamp:
 			stored := Stamp(binary.LittleEndian.Uint64(stamps[from:]))
-			s.stamp, s.Stays = stored&^wholeStays, stored&wholeStays != 0
+			s.stamp, s.Outlasts = stored%(1<<wholeStepAt), Thinning(stored>>wholeStepAt)
 		default:
 			stored := Stamp(binary.LittleEndian.Uint32(stamps[from:]))
-			if s.stamp, s.Stays = stored&^shortStays, stored&shortStays != 0; form == signedStamp {
+			if s.stamp, s.Outlasts = stored%(1<<shortStepAt), Thinning(stored>>shortStepAt); form == signedStamp {
 				s.stamp = unpackSigned(stored, k.Base)
 			}
 		}
@@ -220,7 +216,6 @@ func (k *Keys) Flatten(service func(place int) (hash uint64, keep bool), fn func
 			fn(&run)
 			run.Spans = run.Spans[:0]
 		}
-		s.Stays = s.Stays || k.SharingRoot && place == 0
 		run.Spans, run.Service = append(run.Spans, s), uint16(hash)
 	}
 	if len(run.Spans) > 0 {

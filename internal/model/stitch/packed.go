@@ -34,7 +34,7 @@ func (o *Reorderer) Reorder(p Packed, places []uint32, withTop bool) Packed {
 	n, size := binary.Uvarint(p[min(PrefixBytes, len(p)):])
 	first := PrefixBytes + size + 4
 	end := first + 8*len(places)
-	if n&^(sharingFlag|rootFlag) != uint64(len(places))<<pieceFlags || end > len(p) {
+	if n&^sharingFlag != uint64(len(places))<<pieceFlags || end > len(p) {
 		return nil
 	}
 	// Every stamp is read and written as eight bytes, so the copy has room for that past its end.

@@ -1,10 +1,6 @@
 package stitch
 
-import (
-	"encoding/binary"
-
-	"tracefold/internal/base/codec"
-)
+import "tracefold/internal/base/codec"
 
 // Thinning says which keys a span index does without. A region gives those up before it would refuse data for lack of room.
 type Thinning uint8
@@ -12,23 +8,13 @@ type Thinning uint8
 // The steps of thinning.
 const (
 	Unthinned  Thinning = iota
-	NoSpares            // those of spans that are not known to call anything
-	NoAnswered          // those of calls that were answered in their own piece too
-	Thinnest            // and those of the tops that are a SharingRoot
+	NoSpares            // those of spans that neither call nor consume anything
+	NoAnswered          // those of calls that were answered in their own piece too, and of consumers
+	Thinnest            // and those of root servers that may have the id of a client elsewhere, whose loss no fragment would show
 )
 
-// GoneAt returns the step that takes one of the Spans out of its span index, or Unthinned if none does.
-func (k *Keys) GoneAt(i int) Thinning {
-	switch s := k.Spans[i]; {
-	case s.Stays:
-		return Unthinned
-	case k.SharingRoot && k.place(i) == 0:
-		return Thinnest
-	case s.Caller():
-		return NoAnswered
-	}
-	return NoSpares
-}
+// GoneAt returns the step that takes the key out of its span index. It is past Thinnest if none does.
+func (s SpanKey) GoneAt() Thinning { return max(s.Outlasts, NoSpares*Thinning(bit(s.Caller()))) + 1 }
 
 // Thin leaves out the keys that go at a step or before it, but for those of the Spans that are wanted, which stay for good.
 // The keys that are left and not wanted lose their stamps' details. It returns the last step that took any.
@@ -39,11 +25,11 @@ func (k *Keys) Thin(step Thinning, wanted func(i int) bool) (took Thinning) {
 		case s.word == 0:
 			continue
 		case wanted(i):
-			s.Stays = true
-		case s.Stays || k.GoneAt(i) > step:
+			s.Outlasts = Thinnest
+		case s.GoneAt() > step:
 			s.stamp = s.stamp.Plain()
 		default:
-			took = max(took, k.GoneAt(i))
+			took = max(took, s.GoneAt())
 			continue
 		}
 		k.Spans[n], places, n = s, append(places, k.place(i)), n+1
@@ -67,14 +53,7 @@ func (p Packed) ThinnestBytes() int {
 	words, stamps, end, staying, hasPlaces := r.Take(8*spans), r.Peek(), 0, 0, false
 	for i := range len(words) / 8 {
 		form := words[8*i] % stampForms
-		if end += int(stampBytes[form]); form < signedStamp || end > len(stamps) {
-			continue
-		}
-		stays := stamps[end-1]&(shortStays>>24) != 0
-		if form == wholeStamp {
-			stays = Stamp(binary.LittleEndian.Uint64(stamps[end-8:]))&wholeStays != 0
-		}
-		if stays {
+		if end += int(stampBytes[form]); form >= signedStamp && end <= len(stamps) && Thinning(stamps[end-1]>>(shortStepAt%8)) == Thinnest {
 			staying, hasPlaces = staying+1, staying < i && n&flatFlag == 0
 		}
 	}
