@@ -41,40 +41,18 @@ func placeKey(words []byte, key stitch.Key) (word []byte, mask uint64) {
 	return words[hash>>32*uint64(len(words)/8)>>32*8:], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
 }
 
-func (k *keyFilter) load(f file, filters *spares) ([]byte, error) {
+// lacks reports whether the file surely has no end with a key.
+func (k *keyFilter) lacks(f file, filters *spares, key stitch.Key) (bool, error) {
 	if k.size == 0 {
-		return nil, nil
+		return false, nil
 	}
-	return k.words.get(filters, func(bytes *atomic.Int64) ([]byte, error) {
+	words, err := k.words.get(filters, func(bytes *atomic.Int64) ([]byte, error) {
 		bytes.Add(k.size)
 		return f.load(k.blob)
 	})
-}
-
-// lacks reports whether the file surely has no end with a key.
-func (k *keyFilter) lacks(f file, filters *spares, key stitch.Key) (bool, error) {
-	words, err := k.load(f, filters)
 	if err != nil || len(words) < 8 {
 		return false, err
 	}
 	word, mask := placeKey(words, key)
 	return binary.LittleEndian.Uint64(word)&mask != mask, nil
-}
-
-// LoadKeyFilter reads what every call of Ends needs, so that a caller can do that for many models at once.
-func (m *Model) LoadKeyFilter() error {
-	x, err := m.openQueryIndex()
-	if err == nil {
-		_, err = x.keys.load(x.file, &m.filters)
-	}
-	return err
-}
-
-// LoadKeyFilter is that of a Model, for WithKey.
-func (a *Answered) LoadKeyFilter() error {
-	_, err := a.fromLatest(func(f *answeredFile) ([]stitch.End, error) {
-		_, err := f.keys.load(f.file, &f.filters)
-		return nil, err
-	})
-	return err
 }

@@ -266,8 +266,8 @@ func (r *SpanIndex) search(asks []stitch.Ask, found func(stitch.End)) error {
 	return r.eachAnchor(column, entries, func(trace stitch.TracePrefix, a stitch.End) {
 		if trace != last || ofTrace == nil {
 			from, _ := slices.BinarySearch(wanted, trace.Asked(0))
-			to, _ := slices.BinarySearch(wanted, (trace + 1).Asked(0))
-			last, ofTrace = trace, wanted[from:to]
+			to, has := slices.BinarySearch(wanted, trace.Asked(1<<stitch.KeyBits-1))
+			last, ofTrace = trace, wanted[from:to+int(bit(has))]
 		}
 		if _, ok := slices.BinarySearch(ofTrace, trace.Asked(a.Key)); ok {
 			found(a)

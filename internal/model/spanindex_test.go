@@ -254,3 +254,28 @@ func BenchmarkReserve(b *testing.B) {
 		})
 	}
 }
+
+// An ask by trace names a span by part of its key, so the more spans a trace has, the more answers come for nothing.
+func TestAReusedTraceIDCostsLittle(t *testing.T) {
+	const pieces, spans, nth = 10_000, 20, 10
+	trace, w := stitch.TraceOf(span.TraceID{1}), new(slotKeys)
+	var keys stitch.Keys
+	var children []stitch.End
+	for piece := range uint32(pieces) {
+		keys.Reset(trace, spans, 0)
+		for place := range keys.Spans {
+			id := uint64(piece)*spans + uint64(place) + 1
+			if keys.Spans[place] = trace.SpanKey(id, 0, false); id%nth == 0 {
+				children = append(children, stitch.End{Key: stitch.KeyOf(trace.Hash, id), Check: trace.AskingCheck(id)})
+			}
+		}
+		w.add(piece, keys.AppendWhole(nil))
+	}
+	var head spanIndexWriter
+	var body Body
+	head.add(codec.NewReader(w.finish(nil, &body)), 0, 0)
+	got := answerOf(t, head.head(stitch.Ask{}).join([]Body{body}), stitch.AskFor(children, true))
+	if len(got) < len(children) || len(got) > len(children)*105/100 {
+		t.Errorf("%d anchors came for %d keys", len(got), len(children))
+	}
+}

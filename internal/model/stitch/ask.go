@@ -28,8 +28,9 @@ func prefixOf(k Key, asking Check) TracePrefix {
 	return TracePrefix(asking>>askingAt)<<(tagBits+8) | TracePrefix(uint8(asking))<<tagBits | TracePrefix(k.Tag())
 }
 
-// askedBits is how much of a key an ask by trace has. It picks the parent among the spans of its trace.
-const askedBits = 16
+// askedBits is how much of a key an ask by trace has. It picks the parent among the spans of its trace,
+// which has millions if a program reuses its id.
+const askedBits = 24
 
 // Asked returns the number by which an ask by trace names one of the trace's spans.
 func (t TracePrefix) Asked(k Key) uint64 {
