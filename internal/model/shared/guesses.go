@@ -85,11 +85,11 @@ func (f *Finder) guess(b *span.Batch, a attr, variable span.Variable, place uint
 	}
 }
 
-// AppendDoubtful appends the keys that were untested at some cut, and that have not since been shown to be a span's own.
+// AppendDoubtful appends the keys that have come at some cut, and are still untested.
 func (f *Finder) AppendDoubtful(dst []Key) []Key {
 	const most = 256
 	for _, number := range f.cutKeys {
-		if k := &f.keys[number]; (!k.tested || k.shared) && !k.measures && len(dst) < most {
+		if k := &f.keys[number]; !k.tested && !k.measures && len(dst) < most {
 			dst = append(dst, k.Key)
 		}
 	}

@@ -30,6 +30,7 @@ func (h *ValueSet) noteChances(homes []Home) {
 }
 
 // Disagree reports whether a recipient has by chance a value of a key that may go with the trace, while one of another set has another.
+// A placeholder may stand for any value, so it disagrees with none.
 func (h *ValueSet) Disagree(recipient int32, other *ValueSet, theirs int32) bool {
 	for i := 0; h.byChance != nil && i < len(h.class.factors); i++ {
 		f := &h.class.factors[i]
@@ -39,11 +40,20 @@ func (h *ValueSet) Disagree(recipient int32, other *ValueSet, theirs int32) bool
 			}
 			own := h.show(f, j, h.tuples[i])
 			if their, ok := other.column(h.table.columns[column].hash); ok {
-				if a, b := own.at(recipient), their.at(theirs); a != b && a != 0 && b != 0 {
+				if a, b := own.at(recipient), their.at(theirs); a != b && a != 0 && b != 0 && !own.opaque(recipient) && !their.opaque(theirs) {
 					return true
 				}
 			}
 		}
 	}
 	return false
+}
+
+// opaque reports whether a recipient's value is a placeholder.
+func (c *shown) opaque(recipient int32) bool {
+	p := c.only[0]
+	if c.tuples != nil {
+		p = c.only[c.values[int(c.tuples[recipient])*c.stride]]
+	}
+	return p != nil && p.Opaque
 }

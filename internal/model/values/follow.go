@@ -6,6 +6,7 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
 )
 
 // assigning is the scratch space of Assign. Most value sets have a few recipients, so allocating it would cost more than assigning.
@@ -23,9 +24,10 @@ var dealings = sync.Pool{New: func() any { return new(dealing) }}
 
 // shown is where a value set has its values of a column.
 type shown struct {
-	hashes []uint64 // by value
-	tuples []int32  // by recipient; nil if all have the first of hashes
-	values []uint32 // by tuple, a stride apart
+	hashes []uint64     // by value
+	only   []*span.Pair // likewise
+	tuples []int32      // by recipient; nil if all have the first of hashes
+	values []uint32     // by tuple, a stride apart
 	stride int
 }
 
@@ -39,7 +41,7 @@ func (c *shown) at(recipient int32) uint64 {
 
 func (h *ValueSet) show(f *factor, j int, tuples []int32) shown {
 	col := &h.table.columns[f.columns[j]]
-	return shown{col.hashes, tuples, f.values[j:], len(f.columns)}
+	return shown{col.hashes, col.only, tuples, f.values[j:], len(f.columns)}
 }
 
 // column returns the value set's column that has a hash, if there is one.
@@ -60,7 +62,7 @@ func (h *ValueSet) column(hash uint64) (_ shown, ok bool) {
 	}
 	for _, f := range h.class.fixed {
 		if col := &h.table.columns[f.column]; col.hash == hash {
-			return shown{hashes: col.hashes[f.value:]}, true
+			return shown{hashes: col.hashes[f.value:], only: col.only[f.value:]}, true
 		}
 	}
 	for i := range h.class.factors {
