@@ -16,6 +16,7 @@ import (
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/legacy"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
@@ -255,7 +256,7 @@ type layout struct {
 func (l *layout) head() []byte {
 	// The center sums a model while the file comes, and needs the service ranges' blobs least.
 	index, blobs := l.index, append([][]byte{nil, nil}, l.blobs[:]...)
-	old := l.format.Version == 2
+	old := legacy.Of(l.format.Version).NoDimensions
 	for r := 0; r < Ranges && !old; r++ {
 		blobs = append(blobs, l.shelves[r].directory)
 	}

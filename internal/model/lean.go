@@ -8,6 +8,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/legacy"
 )
 
 // The query index's groups are most of a stored model, and come last in it. Once few queries ask for a model's traces, they can be cut off.
@@ -16,7 +17,7 @@ import (
 // LeanSize returns the length to which the stored file can be cut. It then gives the same answers, but its trees take longer to read.
 // The file of an earlier release, or one without a query index, has nothing to spare.
 func (m *Model) LeanSize() (int64, error) {
-	if m.bare == m.size || m.version < fileFormat.Version {
+	if m.bare == m.size || m.format != (legacy.Format{}) {
 		return m.size, nil
 	}
 	x, err := m.openQueryIndex()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/model/legacy"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/text"
@@ -16,16 +17,16 @@ import (
 // and the blobs that it refers to. The range's Merger makes it whole.
 type serviceRange struct {
 	directory, blobs []byte
-	version          byte // of the file
+	format           legacy.Format // of the file
 }
 
 // add appends a service.
 func (sh *serviceRange) add(rows *names.Stored, timeline, attrs, symbols, stacks []byte) {
-	if sh.directory = rows.Append(sh.directory); sh.version >= 3 {
+	if sh.directory = rows.Append(sh.directory); !sh.format.NoDimensions {
 		layout, body := values.Halves(attrs)
 		sh.directory, attrs = codec.AppendBytes(sh.directory, layout), body
 	}
-	if sh.version >= 5 {
+	if !sh.format.NoTimelines {
 		sh.directory = codec.AppendBytes(sh.directory, timeline)
 	}
 	for _, blob := range [][]byte{attrs, symbols, stacks} {
@@ -129,7 +130,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) (_, blobs []byte) {
 		list = append(list, s.Name)
 	}
 	attrs, reports := m.encodeValues(p)
-	sh := serviceRange{version: fileFormat.Version}
+	var sh serviceRange
 	if len(list) > 0 {
 		sh.directory = put(codec.AppendBytes(nil, text.Append(nil, list)), &sh.blobs, attrs.Words)
 	}

@@ -151,7 +151,7 @@ func (s *scrubber) scrubServiceRange(r int, sizes *[2]int) (sh serviceRange, _ e
 	if err != nil {
 		return sh, err
 	}
-	sh.version = s.version
+	sh.format = s.format
 	sh.directory = put(codec.AppendBytes(nil, old.nameBlob), &sh.blobs, attrs.Words)
 	sizes[ofAttrs] += len(attrs.Words)
 	for i, service := range old.services {
