@@ -1,11 +1,8 @@
 # The center keeps the bytes that each model counted
 
-**This design is checked in Spin, and not built.** It would end [L93](bugs/L93-recovered-data-that-stays-uncounted.md), and [L30](bugs/L30-partly-replayed-model.md) wherever the segments remain.
-The model is [counted-bytes.pml](counted-bytes.pml). Move it to `test/models` when the design is built. Until then:
-
-```sh
-MEMORY=8000 xargs -L 1 test/models/run < journal/counted-bytes.cases
-```
+This design ended [L93](bugs/L93-recovered-data-that-stays-uncounted.md), [L210](bugs/L210-failed-attempts-receipt-outlives-its-model.md) and [L211](bugs/L211-failed-attempt-outlives-a-withdrawal.md), and [L30](bugs/L30-partly-replayed-model.md) wherever the segments remain.
+The code and [the manual](../docs/internals/recovery.md) call the record a model's *coverage*. The Spin model is [coverage.pml](../test/models/coverage.pml).
+It was designed against release 1672ed94, which is what "today" means below. [What was built](#what-was-built) differs from the plan in several places.
 
 ## The problem
 
@@ -94,63 +91,41 @@ The switches default to two faults and two partial commits, which is larger stil
 - **Two of our own checks asked too much.** A region may delete a confirmed segment before it can know that the center was restored. And a snapshot that lacks an absent node's disk has lost that segment. Both losses have their marks today.
 - **The first model passed 16 million states with one fault, and did not finish.** Charging a restore when its snapshot is taken, renumbering models that nothing holds, and bounding partial commits brought that to 0.8.
 
-## What to build
+## What was built
 
-### The record
-
-`position.Consumed` gains four fields, and is keyed by `ID` in etcd. The region record, the spool entry, the receipt and the ledger record each need a new version.
-
-| Field | Meaning |
-|---|---|
-| `ID` | 128 random bits for each attempt at a commit. `Entry.Hash` will not do, as a withdrawn entry keeps it, and the record is needed before the entry is made |
-| `End` | The window's end, which `Choice.Has` needs. A region that starts anew may take another length |
-| `Skipped` | A copy of each record that it passed over, clipped to its own ranges. `In` is false where one of those is true. They are copies since such a model may never reach the center |
-| `Leaned` | The ids of the models whose fingerprints made a shard drop a span. Naming too many is safe, and only prevents replacing and lifting |
-
-`ConsumedBy` reports the ids that its tenure had, and the commit fails if they differ between tenures. A record *left nothing* of a range that is in `Whole` and in no tenure's `Unread`.
-
-The ranges and ids go into `spool.Entry`, under its hash. The choices go into a file that is staged with the model and named by the entry, so `mostChoiceBytes` can go. The model's label has both, in place of the receipt's `Progress`.
-A withdrawn or lost entry keeps its ranges. The center stores the record in the model's label too, so that a model which turns up there has it.
-
-### The messages
-
-| Route | Request | Reply |
+| The plan | What was built | Why |
 |---|---|---|
-| `deliver` | As today, with each window's choices. Those in `Skipped` go by id if they crossed before | As today, plus the ids that do not count. A refused model is stored and confirmed, so the chain goes on. Each window is judged after the one before it is booked |
-| `counted`, new | Each segment that has a record in etcd, and the ids of the region's records and fingerprints | The records of counted models that overlap those segments; which of the ids count; and the ids of counted models within the duplicate horizon. It goes in pages |
+| A record's ranges are all that the commit read | Conflicts go by `Took`, the stretches of which a shard dealt with anything | Every edge writes probes. A snapshot's model reads those of its new writers, which no model of the other history could ever settle |
+| One model replaces its rivals | Several can together, and a refused model is summed so that it can count later | The Spin model lets a history go on after its replacement is refused. But if a snapshot is of a grace period, the whole window's model took only part of those frames. With the segments gone, two windows would have been lost where the old guess was exact |
+| A record in etcd has copies of those that it skipped | It names them. One whose model does not count stays as `Void` | Copies double the choices in etcd. They are made only for the center, which may never get the skipped model |
+| The limit on choices goes | It stays, and such a tenure is `Vague` | The record is still in the commit's transaction. A successor claims nothing in the ranges of a vague model that is void, so the fingerprints decide there |
+| A delivery's reply lists the refused ids | It does not. The region holds the segments until it has *asked* | One path serves a lost confirmation, a takeover and a refusal. Delivery and confirmation did not change |
+| A taken-over model brings its record | The center is the only source. Contested data waits until the taken-over models are delivered | A record from a label may be of a model that is about to be refused |
+| Cuts leave out the segments that wait | Cuts have them, and shards report them as unread | The answer then only has to restart the shards, and the spans count in the window that is open |
+| The center keeps ranges in the ledger | It keeps about 15 bytes for each writer, and the record in the labels of the model and the sums | The ledger's size bounds how long models are kept. Consecutive models name each other, so a healthy region's labels are never read |
+| Rule 16 is the region's | The center's marks for a broken chain and for a second model do its work | A resend counts in the same window as its first copy, which those mark |
+| Set-aside records keep their offsets | Their file is a segment of its own, whose offsets are partitions. A model that sets anything aside settles nothing | No new format. If another history set a span aside and its file is lost, the span is not read again; that history's own mark for unread data covers it |
 
-The shipper asks between deliveries, and applies the reply in one transaction, on the condition that the spool and the state are unchanged. That does rules 4, 9, 12 and 16, and ends the wait of rule 11.
-A refusal is applied by the transaction that confirms it. A confirmation that is lost must not be inferred from the heartbeat's tip alone, since that does not say whether the model counted; the question of rule 10 does.
-`State` gains the set of waiting segments, which cuts leave out and report as unread. `Retained` gains a flag that `stillRetained` does not release. A region that would drop a record past `mostConsumed` makes that segment wait if it is ever cut again.
+**The group has opened** if no owner of a partition answers a leader that gives them out. That also happens after a loss of quorum, and then costs one question.
 
-### Size
+**A center that has lost etcd's data** does not know its last window until the region next delivers. It would have the region delete that window's fingerprints, and resends would count twice. So it says that it is `Recovering`, and the region waits up to three minutes.
 
-| Part of a window's record | Bytes | Method |
+### What went, and what could not
+
+The progress in receipts is no longer written, and late spans are no longer set aside while segments are replayed. `withdrawConsumed` and the limit of 32 records went too.
+The plan counted 640 lines to delete, but a center must still take deliveries from regions of 1672ed94, and a recovery can span an upgrade. So `writers.go`, `repeats.go`, `inplace.go` and an entry's `Origin` stay, for the models that have no coverage. The reader of the progress stays for that release's receipts.
+
+| Test that changed | Why | What guards its rule |
 |---|---|---|
-| Ranges of 4 writers | 1,817 as JSON; 417 with zstd | Today's type, with 7 ranges a writer and random offsets |
-| Ranges of 80 writers | 35,410; 5,750 | Likewise |
-| A cascade for 100, 1,000, 10,000 or 100,000 exceptions among 500,000 | 286; 2,165; 15,411; 94,875 | `dedup.NewCascade`, on random labels |
-| All choices | Up to 768 KiB today, or 0.1 Mbit/s | The limit in the code. We did not measure a real window's |
-| `Skipped` | One more window's choices at the default grace, on disk and not on the link | Arithmetic |
+| `TestEveryWriterOfABackupIsReplayed` is gone | It tested the list of writers whose late spans were not set aside | `TestLateSpansCountBesideSegmentsThatAreReplayedUnchecked` |
+| `TestRecordsThatWereSetAsideOutliveTheRegionsEtcd` | It used that to have a span set aside | Itself. The span is now set aside because fingerprints are away, and the test waits until its segment has gone |
+| `TestARecordOfConsumedBytesStaysWhileTheyMayBeReadAgain` | Records no longer stay in case a lost segment returns | Itself, and `TestSpansThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost` |
 
-The center needs a window's choices only until a counted model settles those ranges, which is normally the next. After that it can answer that the range is counted whole. Ranges and ids must stay for as long as a copy may return.
-A segment from before the oldest record that is kept stays unread and marked, as today.
+### What went wrong in building it
 
-### Code to delete
-
-| Where | What | Lines |
-|---|---|---|
-| `center/ledger` | `writers.go` and `repeats.go`; `leftBy` and `outgrownBy` in `inplace.go` | About 300 |
-| `edge/position` | `progress.go` and `writers.go`; `State.Replayed` | 115 |
-| `edge/segment` | `register.go` | 56 |
-| `edge/shard` | `replayed.go`, and the former history in `consumedOf` | About 45 |
-| `edge/leader` | `replayed`, `oldestUncommitted`, `formerOf` and `withdrawConsumed`; `receipt.Progress` | About 75 |
-| `link/spool` | `Origin` and `Stamps` | About 45 |
-
-That is about 640 lines, by reading. `heritage.go`, `remains.go`, the receipts and the rest of `takeover.go` stay, by rule 15.
-
-The tests that must then pass are `TestAnOldSegmentThatNoRecordSpeaksForCounts`, `TestAnOldSegmentThatNoReceiptKnowsCounts`, `TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore` and `TestASpanThatOnlyTheThirdVoterHasCountsAfterAQuickRestart`.
-Each counterexample above should become a simulation.
+- **The record was too large for a quiet region.** With three writers it took 560 to 620 bytes, and the simulated center of 1 MiB expired 31 of 209 windows. With a dictionary for zstd, and without the gaps that probes leave in `Took`, it takes 340 to 370.
+- **An empty model with coverage is a file,** and the center ignored an empty second model. So the region deleted the only copy, which the simulation's custodian forbids. The center now stores and judges it.
+- **At first every segment of an earlier epoch waited for the answer,** even if a backup had its record. With the link cut, it then counted beside new data, in a model that the region's newer disks could not replace. Only a segment whose record was made again waits now.
 
 ## What stays wrong
 
@@ -159,8 +134,7 @@ Rule 13 holds about two windows of raw data after each opening, for as long as t
 
 ## Not modelled
 
-- **Records that are set aside** lose their offsets today. They must keep their segment and range, be claimed by the model that counts them, and be left by the one that sets them aside. Otherwise two histories count their own copies.
-- **Entries and segments of 1672ed94** have no records. Either `writers.go` stays until those have expired, or a recovery that spans the upgrade leaves them uncounted and marked. The first keeps today's promise.
+- **Records that are set aside, and data of 1672ed94.** The table above says what the code does with them.
 - **The question and its answer are one step.** So are a commit, and the judging of one model.
 - **Dropping choices and old records** at the center, and roll-ups that are made again after a replacement.
 - **Needless marks.** Nothing checks that rule 8 lifts a mark as soon as it could.

@@ -64,9 +64,9 @@ With [counted bytes](counted-bytes.md) that is the path of any refused model, an
 - **We expected b28d206d's `REPORTED` and `OLDEST` to be needed.** They keep a receipt from outliving a part. Once a lost model is made again, it only must not outlive the manifest. The search passes without `REPORTED` (211,576 states), and the model has nothing like `OLDEST`.
 - **We expected `OWN` of `takeover.pml` to be needed.** With rules 3 and 10 the search passes without it (157,868 states). Keep it, since a failed attempt would otherwise be spooled after each change of leader.
 
-## Bugs in today's code
+## Bugs that it showed
 
-Both were found by reading, and then reproduced in the simulator. `takeover.pml` cannot show them, as it has no withdrawal, and deletes a failed attempt's model only after the loss.
+Both were found by reading, and then reproduced in the simulator. [Counted bytes](counted-bytes.md) ended them. `takeover.pml` cannot show them, as it has no withdrawal, and deletes a failed attempt's model only after the loss.
 
 - [L210](bugs/L210-failed-attempts-receipt-outlives-its-model.md): nothing enforces rule 3, so a failed attempt's receipt can hide its spans.
 - [L211](bugs/L211-failed-attempt-outlives-a-withdrawal.md): rule 4 here covers all attempts that have the span. `pickWinners` compares only those of one commit. If the winner is withdrawn and deleted, an earlier attempt that is still on the disks is taken over beside the model that replaced it.
@@ -74,5 +74,5 @@ Both were found by reading, and then reproduced in the simulator. `takeover.pml`
 ## Not modelled
 
 The clauses `SYNCED`, `CONTENT`, `REDO`, `NAMES`, `TICKET`, `SETTLED`, `LOOKUP` and `HASH` of `slots.pml` are assumed, so bring that model along with the code.
-A manifest is never away, and is not destroyed once the center has its model; those cases, a second loss and restores are in [counted-bytes.pml](counted-bytes.pml).
+A manifest is never away, and is not destroyed once the center has its model; those cases, a second loss and restores are in [coverage.pml](../test/models/coverage.pml).
 Files of fingerprints, keys and choices are left out. The takeover is one step.

@@ -15,3 +15,7 @@ A receipt now has what etcd had: how much of each segment is committed, and the 
 | What keeps a late copy from being read twice, as no horizon does? | Such a segment leaves a spent record, as a lost one does | Raising its offset at each commit, which a withdrawn model would have to undo |
 | What if receipts of two histories turn up? | The last counts only if it remembers the others' models. Otherwise the fingerprints decide, as before | Joining them. Each history may have read the other's segments |
 | Where is it stored? | With the model | On every node, beside the segments. That would hide the spans of a model that was lost |
+
+## What replaced it
+
+Since [the center keeps each model's coverage](counted-bytes.md), receipts have no progress. Only those of release 1672ed94 are still read for it.

@@ -46,3 +46,7 @@ And a model of up to 512 bytes used to live only in etcd, so a receipt could hav
 
 An entry grows by about 120 bytes with three writers, and the center stores it in two labels. At first every entry also said when its sealer had started, and that was enough to make a simulated center of 1 MiB expire windows.
 Each commit with data stores one more file, of 532 bytes with three shards, after the model and so not side by side with it.
+
+## What replaced it
+
+The center now [compares the bytes that two models counted](counted-bytes.md). It goes by writers only where one of them has no such record.

@@ -12,7 +12,7 @@ import (
 	"tracefold/test/audit"
 )
 
-var oldDevice = flag.Bool("old-device", false, "run the test of a voter whose device goes back, which shows L30 in some runs")
+var oldDevice = flag.Bool("old-device", false, "run the test of a voter whose device goes back")
 
 // snapshot is backUp for a whole device. A node knows a copy by the inode of its state, so that inode is kept too.
 func (s *system) snapshot(n cluster.Process) (restore func()) {

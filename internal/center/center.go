@@ -76,6 +76,7 @@ func newCenter(env node.Env) *center {
 	c.link.Now = c.clock.median
 	c.link.Busy, c.link.First = c.ledger.Summing, c.ledger.First
 	c.link.HandleAsks(c.ledger)
+	c.link.HandleCoverage(c.ledger.Coverage)
 	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys, Allow: signin.UseRealTraces, Known: c.known}, env.Cluster, env.Store, env.Peer, c.link)
 	return c
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -99,7 +100,7 @@ func New(env node.Env) *Edge {
 		DropKeys: cfg.DropKeys, CacheBytes: int(e.budget.keysInUse), OpenWindow: e.openWindow, Clock: e.regionTime,
 		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
 		Remake:   func(ctx context.Context, start time.Time) error { return leader.Remake(ctx, e.region(), start) },
-		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
+		Lane:     e.useLane,
 	})
 	e.admission.backfill.hasRoom = e.askForBackfill
 	peer.HandleJSON(env.Peer, backfillPath, new(cellUnion).hasRoom)
@@ -148,6 +149,14 @@ func (e *Edge) Run(ctx context.Context) error {
 		return nil
 	})
 	return g.Wait()
+}
+
+// useLane runs while this node is the shipper and a center answers.
+func (e *Edge) useLane(ctx context.Context, lane *link.Lane) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { leader.Reconcile(ctx, e.region(), lane.AskCoverage) })
+	e.real.Ship(ctx, lane)
+	tasks.Wait()
 }
 
 func (e *Edge) region() leader.Region {

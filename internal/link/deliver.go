@@ -222,13 +222,16 @@ func (s *session) pack() (*batch, error) {
 			payloads = append(payloads, nil)
 			continue
 		}
+		h := heading{Entry: it.Entry}
+		if err == nil {
+			h.Coverage, err = s.spool.Coverage(s.ctx, it)
+		}
 		if err != nil && i == 0 {
 			return nil, err
 		}
 		if err != nil {
 			break
 		}
-		h := heading{Entry: it.Entry}
 		h.Lacks = RegionDrops(s.cluster, slices.Concat(s.cfg.DropKeys, it.Dropped))
 		if without := withoutDroppedKeys(it, file, h.Lacks); without != nil {
 			file, h.Sent, h.ModelBytes = without, spool.Hash(without), int64(len(without))
@@ -246,7 +249,7 @@ func (s *session) pack() (*batch, error) {
 			background.Do(func() { payloads = append(payloads, model.Diff(base, file)) })
 			h.Base = baseHash
 		}
-		headings = append(headings, h)
+		headings, room = append(headings, h), room-int64(len(h.Coverage))
 		if len(file) > minBase {
 			base, baseHash = file, it.ModelHash
 		}

@@ -57,6 +57,7 @@ type Node struct {
 type SentWindow struct {
 	spool.Entry
 	Model     []byte // the one of Entry.ModelHash, perhaps without some keys; nil if the region lost every copy
+	Coverage  []byte // its encoded coverage.Record, if it has one
 	LinkBytes int64  // what the model took on the link
 	Prepared  any    // what Receiver.Prepare made of these very bytes, if anything
 }
@@ -68,6 +69,8 @@ type heading struct {
 	Sent string   `json:",omitempty"` // the hash of the model as it is sent, if it has lost dropped keys since it was sealed
 	Lost bool     `json:",omitempty"`
 	Rest *restRef `json:",omitempty"` // if set, the payload has only the model's names
+
+	Coverage []byte `json:",omitempty"`
 }
 
 // maxBatch is the most windows in one delivery.
@@ -121,7 +124,7 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), co
 		if h.Length < time.Millisecond {
 			return nil, fmt.Errorf("%w: a window of length %s", codec.ErrCorrupt, h.Length)
 		}
-		parcels[i] = SentWindow{Entry: h.Entry, LinkBytes: int64(len(payload))}
+		parcels[i] = SentWindow{Entry: h.Entry, Coverage: h.Coverage, LinkBytes: int64(len(payload))}
 		if h.Lost {
 			continue
 		}

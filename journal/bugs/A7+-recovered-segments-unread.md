@@ -10,7 +10,7 @@
 
 **Fix.** The last [receipt says](../progress-in-receipts.md) how much of each segment was committed. A copy with more than that is read, however old it is.
 
-**What is left.** To the region, a copy that neither a receipt nor fingerprints speak for is the same whether or not it was counted. The center could often tell, as it knows the writers and stamps of every model that counts. This has not been tried.
+**What was left.** To the region, a copy that neither a receipt nor fingerprints speak for is the same whether or not it was counted. The center could often tell, as it knows the writers and stamps of every model that counts. This has not been tried.
 And the frames of a segment share a dictionary that begins in its first, so none can be decoded if every copy of that one is damaged. Both kinds are kept, and their windows are marked. That is [L93](L93-recovered-data-that-stays-uncounted.md).
 
 **Tests.** `TestASegmentThatIsOlderThanTheFingerprintsCounts` in `test/sim`.

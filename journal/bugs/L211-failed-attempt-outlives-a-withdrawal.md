@@ -1,10 +1,10 @@
 # L211: a failed attempt is taken over in place of a withdrawn model
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model's reading of the code against rule 4 of [a design that was checked in Spin](../model-in-parts.md), and then reproduced in the simulator.
 
-**How it shows.** It takes three faults while a failed attempt's files are on the disks, which is usually 10 to 15 minutes. A commit's transaction fails, and the next attempt succeeds.
+**How it showed.** It takes three faults while a failed attempt's files are on the disks, which is usually 10 to 15 minutes. A commit's transaction fails, and the next attempt succeeds.
 That model is withdrawn, because it is lost or cannot be decoded. Then the region loses etcd's data. The window is marked as rebuilt, and its count depends on how far the region had got.
 
 | When etcd loses its data | The window's spans |
@@ -16,8 +16,9 @@ That model is withdrawn, because it is lost or cannot be decoded. Then the regio
 **Cause.** A withdrawal deletes the receipt of the attempt that succeeded. Only that receipt showed that the earlier attempt had failed, so `pickWinners` now takes the earlier one for the commit.
 The new model belongs to a later commit, and nothing compares the two.
 
-**What a fix needs.** None has been tried. The disks must show that the commit was withdrawn for as long as any attempt at it may turn up. That needs a new kind of stored file, written before the withdrawal.
-A list of withdrawn commits in later receipts would miss the second row, which has no later receipt. Having a leader discard its failed attempts would miss those of a leader that died, and those on a node that is away.
+**Fix.** Each attempt has its own [coverage](../counted-bytes.md), so the center sees that the failed attempt and the model that was made again took the same frames, and counts one. The entry's hash covers the attempt's id, so the center no longer takes the failed attempt for the withdrawn one.
 
-**Tests.** Expected to fail: `TestAFailedAttemptDoesNotCountBesideARemadeModel` and `TestAFailedAttemptHidesNoSpansOfAWithdrawnModel` in `test/sim`, for the first two rows. Both lose the model; an undecodable one was not tested.
-Each had the wrong count in 40 runs of 40. When the first attempt succeeds, each passed 3 of 3.
+**What was not done.** The disks could have shown the withdrawal, with a new kind of stored file. A list of withdrawn commits in later receipts would have missed the second row, which has no later receipt.
+
+**Tests.** `TestAFailedAttemptDoesNotCountBesideARemadeModel` and `TestAFailedAttemptHidesNoSpansOfAWithdrawnModel` in `test/sim`, for the first two rows. Both lose the model; an undecodable one was not tested.
+Each had the wrong count in 40 runs of 40 before. When the first attempt succeeds, each passed 3 of 3.

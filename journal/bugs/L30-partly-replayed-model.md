@@ -1,6 +1,6 @@
 # L30: of two models that share some spans, only one counts in each window
 
-**Status:** partly fixed. If each has spans that the other lacks, one of them is still not counted.
+**Status:** partly fixed. If each has spans that the other lacks, and the segments of the second have gone, that one is still not counted. [The last section](#with-coverage) has the present state.
 
 **Found by** the fix of [L11](L11-newer-disks-after-restore.md), which leaves it over.
 
@@ -19,8 +19,8 @@ A segment that is read again now needs [only the last receipt](../progress-in-re
 Once the segments are gone no fix is possible, since two models look the same however many spans they share. While they are there, the center could tell the region which frames it has counted, if each model brought its progress along. [Below](#what-a-whole-fix-needs) is what that takes.
 
 **Tests.** `TestASpooledModelCountsThoughASnapshotReplayedPartOfIt` in `test/sim`, and `TestAWholeWindowCountsInPlaceOfWhatASnapshotHadOfIt` in `internal/center/ledger`.
-`TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore` in `test/sim` shows what is left.
-`TestAnOldSegmentThatNoReceiptKnowsCounts` shows the segment without a receipt, in 44 runs of 100. Its span is in no other model.
+`TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore` in `test/sim` showed what was left.
+`TestAnOldSegmentThatNoReceiptKnowsCounts` showed the segment without a receipt, in 44 runs of 100. Its span is in no other model.
 
 ## After one voter's device went back
 
@@ -36,7 +36,7 @@ We read four. Two lacked 5 to 42 of a window's 2,700 to 2,900 spans. In both the
 Their model of that next window then has old frames, which the other history's model may have too, beside new ones. With the link cut, the center refuses the other model, whose fingerprints the region has taken over. With it up, the other model loses its early spans.
 The other two had too many spans, in marked windows. The simulation's senders repeat acknowledged requests, which a region that has forgotten them counts again. Without those repeats both passed.
 With the link up, the restart need not be quick. After snapshots of the grace and a start 125 s later, 3 of 4 simulations lacked 30 to 52 spans. With the link cut, 4 of 4 were exact.
-`TestASpanThatOnlyTheThirdVoterHasCountsAfterAQuickRestart` in `test/sim` shows the loss with four spans.
+`TestASpanThatOnlyTheThirdVoterHasCountsAfterAQuickRestart` in `test/sim` showed the loss with four spans.
 
 **A wrong guess.** The logs suggested that the region should not have taken over those models' fingerprints. It was right to, since the models could count.
 
@@ -67,4 +67,13 @@ In all that is left, the region and the center must agree on which model counts,
 | Ship each receipt's progress, and have the center give it back | It covers a model that was delivered first, and the segment without a receipt. But the grace needs each shard's choice of traces, up to 768 KiB a window, and the region would have to join the progress of two histories. A model that was still spooled is not covered |
 | Hold the segments of those windows while a voter is unheard, and withdraw their models when it returns with more | It covers both orders. But it withdraws confirmed models, which takes a new message, counts that fall and rise again, and raw data that is held without a bound in time |
 
-[A later design](../counted-bytes.md) has the center keep each model's bytes and refuse a model that conflicts, whose segments the region then reads again. It is checked in Spin, where today's rules show this bug. It is not built.
+## With coverage
+
+[The center now keeps each model's bytes](../counted-bytes.md), and refuses a model that conflicts. The region then reads that one's segments again. The three tests above that were expected to fail pass.
+
+**What is left.** A model is refused after its segments have gone. That takes a spooled model which outlived them, as after two windows of a cut link, and a counted model of another history with some of its frames and other spans too.
+
+**Why no fix can exist.** The center has two models with no span ids, and neither side has the spans. Two such models look the same however many spans they share, so it can count only one of them.
+A region could keep all segments for as long as the link is cut, but it would then hold raw data in place of models, and push back within minutes.
+
+**Tests.** Expected to fail: `TestASpooledModelCountsThoughItsSegmentsAreGoneAndAnotherHasPartOfItAndMore` in `test/sim`.

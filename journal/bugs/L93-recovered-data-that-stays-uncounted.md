@@ -1,6 +1,6 @@
 # L93: some data stays uncounted after a loss of etcd's data
 
-**Status:** partly fixed. A segment that neither a receipt nor fingerprints speak for is still not counted. It is what the fix of A7+ left. The small models of 732badbd, which were reported with it, are [L100](L100-small-models-of-732badbd.md).
+**Status:** fixed. It is what the fix of A7+ left. The small models of 732badbd, which were reported with it, are [L100](L100-small-models-of-732badbd.md).
 
 **Found by** an independent test of the fixes to recoveries, run by a model.
 
@@ -18,9 +18,10 @@ And the writer's other segments were deleted before the damaged one was cut agai
 
 **Cost.** A new kind of frame. A holder reads up to 128 MiB more for each request for such a segment's data.
 
-**What is left.** Only the center could tell whether an old segment that no receipt knows was counted, and the region does not ask it. To read it regardless would count twice the stale copies of any node that returns late, as the region has by then told the center that it remembers those models.
-The test has two losses of etcd's data while all its holders are away. Receipts could go on listing the writers from before each loss, but nothing tells when a writer has no copies left, so they would grow for good. [L30](L30-partly-replayed-model.md#what-a-whole-fix-needs) needs the same answer from the center.
-[A design that gives it](../counted-bytes.md) is checked in Spin, where today's rules show this bug. It is not built.
+**The second part.** An old segment that no receipt knew, and that was older than the fingerprints, went to `segments.kept`. Only the center could tell whether it was counted, and the region did not ask.
+To read it regardless would have counted twice the stale copies of any node that returns late. Receipts could have gone on listing the writers from before each loss, but nothing tells when a writer has no copies left, so they would grow for good.
+
+Now [the center keeps each model's coverage](../counted-bytes.md), and the region asks for it. A copy of any age is read, unless it is from before the oldest coverage that the center still has.
 
 **Tests.** `TestARecoveredSegmentWithADamagedStartCountsItsSoundFrames` and `TestTheFramesAfterDamageToEveryCopyCount` in `test/sim`, `holes_test.go` in `internal/edge/segment`, and `gaps_test.go` in `internal/span/record`.
-Expected to fail: `TestAnOldSegmentThatNoRecordSpeaksForCounts` in `test/sim`.
+`TestAnOldSegmentThatNoRecordSpeaksForCounts` in `test/sim` has the second part.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -109,6 +110,7 @@ func (h *halt) await(within time.Duration, machines ...*machine) *machine {
 // backup is a copy of a running group.
 type backup struct {
 	of      []*machine
+	epoch   int64
 	records []coord.Op
 	disks   []*vfs.Mem
 }
@@ -117,7 +119,7 @@ func (w *world) backUp() backup { return w.backUpOf(w.edges...) }
 
 func (w *world) backUpOf(group ...*machine) (b backup) {
 	synctest.Wait() // so that nothing writes until time passes
-	b.of = group
+	b.of, b.epoch = group, group[0].etcd.Epoch
 	entries, err := group[0].member.Load().List(w.t.Context(), "")
 	w.must(err)
 	for _, e := range entries {
@@ -476,17 +478,48 @@ func TestOldFingerprintsOutliveTheRegionsEtcd(t *testing.T) {
 	})
 }
 
-// Late spans are set aside while segments are replayed, and their own segments go.
+// A late span is set aside while the fingerprints of its window are away, and its own segment goes.
 func TestRecordsThatWereSetAsideOutliveTheRegionsEtcd(t *testing.T) {
-	exactly(t, 3, func(c *config.Node) { c.Window = 5 * time.Minute }, func(w *world) {
-		w.mixed(10 * time.Second)
+	exactly(t, 6, nil, func(w *world) {
+		w.setALateSpanAside()
 		w.loseEtcd()
-		w.oracle.add(spanAt(4e6, time.Now().Add(-10*time.Minute)))
-		w.untilSecond(4 * 60)
-		if len(w.records().State.Deferred) == 0 {
-			w.t.Fatal("nothing is set aside")
-		}
-		w.loseEtcd()
+	})
+}
+
+// setALateSpanAside leaves the last three of six edges down. It returns once the span is only in a file of records that are set aside.
+func (w *world) setALateSpanAside() {
+	stay, gone := w.edges[:3], w.edges[3:]
+	refuseWrites("store/", stay...)
+	time.Sleep(40 * time.Second)
+	first := spanAt(1, time.Now())
+	w.oracle.add(first)
+	time.Sleep(time.Minute)
+	crashAll(gone...)
+	mendDisks(stay...)
+	time.Sleep(time.Minute)
+	late := spanAt(1, first.end)
+	late.id, late.name = 2, "set aside"
+	w.oracle.add(late)
+	w.awaitState("the span's segment has gone", func() bool {
+		return !slices.ContainsFunc(stay, func(m *machine) bool {
+			return slices.ContainsFunc(m.disk.Files(), func(name string) bool {
+				return strings.HasPrefix(name, "segments/") && bytes.Contains(m.disk.Peek(name), []byte(late.name))
+			})
+		})
+	})
+	if w.syncDeletions(); len(w.records().State.Deferred) == 0 {
+		w.t.Fatal("nothing is set aside")
+	}
+}
+
+// Both histories have the file, and only the first may count its records.
+func TestRecordsThatWereSetAsideCountOnceAfterARestore(t *testing.T) {
+	exactly(t, 6, nil, func(w *world) {
+		w.setALateSpanAside()
+		b := w.backUp()
+		w.startAllBut()
+		w.awaitAllCounted()
+		w.runFromEach(b)
 	})
 }
 
@@ -550,7 +583,6 @@ func TestASpooledModelCountsAfterTwoSnapshotsOfItsWindow(t *testing.T) {
 
 // The snapshot runs within the window in which it was made, so its model has new spans too.
 func TestASpooledModelCountsThoughASnapshotsModelHasPartOfItAndMore(t *testing.T) {
-	testenv.KnownBug(t, "L30", `3 spans were acknowledged and 3 sent for .* Spans:2 `)
 	exactly(t, 3, minuteWindows, func(w *world) {
 		w.oracle.add(spanAt(1, time.Now()))
 		older := w.backUp()
@@ -598,5 +630,27 @@ func TestAModelThatTheCenterHasLostIsKeptWhenItIsDeliveredAgain(t *testing.T) {
 		if time.Sleep(time.Minute); sumsOnly() {
 			w.t.Error("the window still has only sums")
 		}
+	})
+}
+
+// The snapshot's segments wait for the center, and then count beside new spans. The region's own disks have only a model of them left.
+func TestASpooledModelCountsThoughItsSegmentsAreGoneAndAnotherHasPartOfItAndMore(t *testing.T) {
+	testenv.KnownBug(t, "L30", `2 spans were acknowledged and 2 sent for .* was not applied.* Spans:1 `)
+	exactly(t, 3, nil, func(w *world) {
+		w.cutLink()
+		w.oracle.add(spanAt(1, time.Now()))
+		older := w.backUp()
+		w.oracle.add(spanAt(2, time.Now()))
+		time.Sleep(2 * time.Minute)
+		own := w.backUp()
+		crashAll(w.edges...)
+		w.restore(older, true)
+		w.loseEtcd()
+		w.cutLink()
+		time.Sleep(time.Minute)
+		w.center.heal()
+		w.everyFewSeconds(time.Minute)
+		time.Sleep(time.Minute)
+		w.runFromEach(own)
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tracefold/internal/edge/leader"
-	"tracefold/internal/testenv"
 )
 
 // Only the first frame of each segment is damaged, in every copy. The last span lies in a sound frame.
@@ -79,7 +78,6 @@ func TestTheFramesAfterDamageToEveryCopyCount(t *testing.T) {
 
 // The span is in no model. The region loses etcd's data twice while its holders are away, so the last receipt does not know its writer.
 func TestAnOldSegmentThatNoRecordSpeaksForCounts(t *testing.T) {
-	testenv.KnownBug(t, "L93", `its segment is in segments.kept`)
 	exactly(t, 6, nil, func(w *world) {
 		stay, gone := w.edges[:3], w.edges[3:]
 		refuseWrites("segments/", stay...)

@@ -10,7 +10,6 @@ import (
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/testenv"
 )
 
 // An attempt at a commit stores a model and a receipt. If its transaction fails, they stay on the disks until their tickets expire.
@@ -68,7 +67,6 @@ func (w *world) failACommit(before func()) string {
 
 // No later attempt can store its files. The disks fail to delete the receipt, which leaves them as a power cut between the two deletions would.
 func TestAFailedAttemptsReceiptHidesNoSpans(t *testing.T) {
-	testenv.KnownBug(t, "L210", `1 spans were acknowledged and 1 sent for .* Spans:0 `)
 	exactly(t, 3, nil, func(w *world) {
 		w.failACommit(func() { refuseWrites("store/", w.edges...) })
 		receipts := w.pathsOf(receiptName.MatchString)
@@ -109,7 +107,6 @@ func (w *world) awaitWithdrawal() {
 
 // The center never hears of the withdrawal, and the model that is made again is still in the spool.
 func TestAFailedAttemptDoesNotCountBesideARemadeModel(t *testing.T) {
-	testenv.KnownBug(t, "L211", `1 spans were acknowledged and 1 sent for .* Spans:2 `)
 	exactly(t, 3, nil, func(w *world) {
 		entry := w.loseTheSecondAttempt()
 		w.edges[0].etcd.SetFaultByKeys(func(_ string, puts []string, _ bool) error {
@@ -127,7 +124,6 @@ func TestAFailedAttemptDoesNotCountBesideARemadeModel(t *testing.T) {
 
 // The center has the empty model that took the lost one's place, and the disks have no room to make that again.
 func TestAFailedAttemptHidesNoSpansOfAWithdrawnModel(t *testing.T) {
-	testenv.KnownBug(t, "L211", `1 spans were acknowledged and 1 sent for .* Spans:0 `)
 	exactly(t, 3, nil, func(w *world) {
 		entry := w.loseTheSecondAttempt()
 		refuseWrites("store/", w.edges...)

@@ -9,7 +9,6 @@ import (
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
-	"tracefold/internal/testenv"
 )
 
 // Two voters start from an earlier state, and seal windows again for which the third has whole models. It returns a little later.
@@ -37,7 +36,6 @@ func TestModelsThatOnlyTheThirdVoterHasCountAfterADeviceWentBack(t *testing.T) {
 
 // The snapshot is of a window's grace. The two start within the next window, so their model of that has old spans and new ones.
 func TestASpanThatOnlyTheThirdVoterHasCountsAfterAQuickRestart(t *testing.T) {
-	testenv.KnownBug(t, "L30", `2 spans were acknowledged and 2 sent for .* Spans:1 `)
 	exactly(t, 3, minuteWindows, func(w *world) {
 		lagging, old, intact := w.edges[0], w.edges[1], w.edges[2]
 		w.cutLink()

@@ -83,7 +83,6 @@ func TestASegmentThatIsOlderThanTheFingerprintsCounts(t *testing.T) {
 }
 
 func TestAnOldSegmentThatNoReceiptKnowsCounts(t *testing.T) {
-	testenv.KnownRace(t, "L30", "spans were acknowledged and")
 	returnWithAnOldSegment(t, true)
 }
 

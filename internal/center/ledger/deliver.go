@@ -154,6 +154,9 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (n i
 	}
 
 	b := &transaction{change: change{region: r.Name}, before: r, head: r.Head}
+	if b.hearing, err = l.hear(ctx, r, arrivals); err != nil {
+		return 0, err
+	}
 	b.head.Writers = r.writers()
 	for ; n < len(arrivals) && coord.Fits(b.ops); n++ {
 		b.add(arrivals[n])
@@ -184,12 +187,12 @@ func (l *Ledger) discard(arrivals []*arrival) {
 }
 
 // settled reports whether nothing is to be done with a parcel for a decided
-// window: it came before, or holds nothing that could be shown.
+// window: it came before, or holds nothing that could be shown or judged.
 func (r *Region) settled(p link.SentWindow) bool {
 	hash := p.Hash()
 	rec := r.Record(p.Start)
 	turnedUp := rec != nil && rec.Lost != "" && p.Model != nil
-	return rec.isOf(hash, p.Start) && !overtaken(p, rec) && !turnedUp || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
+	return rec.isOf(hash, p.Start) && !overtaken(p, rec) && !turnedUp || p.Oldest.IsZero() && p.Coverage == nil || p.Start.Before(r.Horizon.Sums) ||
 		slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.isOf(hash, p.Start) })
 }
 
@@ -253,7 +256,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	if summed {
 		rec.Succession = a.succeeds
 	}
-	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Counts: a.counts, Record: *rec, Answered: r.answered()}
+	lab := label{Region: r.Name, Entry: a.Entry, Coverage: a.Coverage, Confirmed: a.confirmed, Conflict: a.conflict, Counts: a.counts, Record: *rec, Answered: r.answered()}
 	var storing errgroup.Group // the model, beside its sums
 	var modelFile File
 	var refs [2]store.Ref
@@ -387,6 +390,9 @@ func report(r *Region, head Head, arrivals []*arrival) {
 	for _, a := range arrivals {
 		outcome := "applied"
 		switch {
+		case head.Verdicts[a.record.Hash].Changes%2 == 1:
+			outcome = "conflict"
+			slog.Warn("a model may share spans with one that counts; it is kept but not applied", "region", r.Name, "window", a.Start)
 		case a.record.second():
 			outcome = "conflict"
 			slog.Warn("a model came for a window that was already decided; it counts as late data", "region", r.Name, "window", a.Start)

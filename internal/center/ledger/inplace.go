@@ -9,7 +9,7 @@ import (
 
 // A region that runs from a snapshot seals the windows that were open in it, with the data that had come by then. If its own disks
 // come back, they bring models of those whole windows. Such a model counts in place of the snapshot's, which then adds nothing.
-// So does that of a later snapshot, which can in turn give way to the whole one.
+// So does that of a later snapshot, which can in turn give way to the whole one. This file guesses at that for models without coverage.
 
 // Succession says which models add nothing, because a second model counts in their place.
 type Succession struct {
@@ -64,23 +64,25 @@ func (r *Region) outgrownBy(e *spool.Entry) (s Succession, ok bool) {
 	return s, true
 }
 
-// gaveWay reports whether a second model counts in place of the first of a window.
+// gaveWay reports whether the first model of a window adds nothing, as others count in its place.
 func (r *Region) gaveWay(window time.Time) bool {
-	return slices.ContainsFunc(r.seconds, func(rec *Record) bool { return rec.InPlace && rec.Start.Equal(window) })
+	return len(r.Verdicts) > 0 && r.uncounted(r.Record(window)) ||
+		slices.ContainsFunc(r.seconds, func(rec *Record) bool { return rec.InPlace && rec.Start.Equal(window) })
 }
 
 // Replaced reports whether another model counts in place of rec's.
 func (r *Region) Replaced(rec *Record) bool {
 	if rec.second() {
-		return r.outgrown[rec.Hash]
+		return r.outgrown[rec.Hash] || r.uncounted(rec)
 	}
 	return r.gaveWay(rec.Start)
 }
 
-// replacedIn counts those that can have data for a roll-up.
-func (r *Region) replacedIn(u *Rollup) (n int) {
+// replacedIn counts how often the models that can have data for a roll-up have begun or ceased to count.
+func (r *Region) replacedIn(u *Rollup) int {
+	n := r.verdictsOn(u)
 	for _, rec := range r.seconds {
-		if replaced := r.Replaced(rec); replaced && rec.reaches(u) || !replaced && rec.InPlace && r.Record(rec.Start).reaches(u) {
+		if replaced := r.outgrown[rec.Hash]; replaced && rec.reaches(u) || !replaced && rec.InPlace && r.Record(rec.Start).reaches(u) {
 			n++
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/link"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/span"
@@ -61,7 +62,11 @@ type Head struct {
 	Restarts []time.Time `json:",omitempty"`
 	// Broke is when the center found the last break of any kind in the chain.
 	Broke time.Time `json:",omitzero"`
-	// Writers tells which models replay data. WritersFrom is the first window whose entry named its writers.
+	// Verdicts is by the hashes of entries.
+	Verdicts map[string]Verdict `json:",omitempty"`
+	// Uncovered is a time before which all data had arrived that is counted in models without coverage. It is nil before version 6.
+	Uncovered *time.Time `json:",omitempty"`
+	// Writers tells whether such models replay data. WritersFrom is the first window whose entry named its writers.
 	Writers     writers   `json:",omitzero"`
 	WritersFrom time.Time `json:",omitzero"`
 	// Forgotten is the time before which the region lost, at a restart, the fingerprints of spans that are counted.
@@ -150,6 +155,10 @@ type Record struct {
 
 	// Trimmed means that the window has expired, and Sums has only the early spans that it brought for later ones.
 	Trimmed bool `json:",omitempty"`
+
+	// Coverage names the record of what the model has of its region's log, and Outline spans that. See coverage.go.
+	Coverage coverage.ID      `json:",omitempty"`
+	Outline  coverage.Outline `json:",omitempty"`
 
 	// Fresh means that the model is known to replay no data.
 	Fresh bool `json:",omitempty"`
@@ -283,7 +292,7 @@ type Rollup struct {
 	Profiles bool `json:",omitempty"`
 	// WithLost means that it has the spans of windows whose own model is lost. Releases up to 732badbd left those out.
 	WithLost bool `json:",omitempty"`
-	// Replaced is how many models with data for it had given way to others.
+	// Replaced is how often models with data for it had begun or ceased to count.
 	Replaced int `json:",omitempty"`
 	// TooLarge means that it has no file, as none could hold it. Queries read its pieces.
 	TooLarge bool `json:",omitempty"`

@@ -107,7 +107,7 @@ func (r *Region) weight(rec *Record) int64 {
 	const noteBytes = 200
 	lists := len(rec.Packed) + len(rec.Orphans)
 	if rec.Merged == nil {
-		return int64(recordBytes + 2*lists + 32*len(rec.BadClocks))
+		return int64(recordBytes + 2*lists + base64.StdEncoding.EncodedLen(len(rec.Outline)) + 32*len(rec.BadClocks))
 	}
 	lists += len(rec.Merged.Members)
 	for _, windows := range [...]*Record{rec.Joins, rec.Merged.Ends, rec.Merged.LateCallers} {

@@ -33,6 +33,7 @@ const salvageEvery = 30 * time.Second
 type label struct {
 	Kind, Region string
 	Entry        spool.Entry
+	Coverage     []byte `json:",omitempty"` // as it was delivered
 	// Confirmed is where the window's delivery began. All before it had been confirmed.
 	Confirmed time.Time
 	Conflict  bool   `json:",omitempty"` // it is a second model
@@ -183,7 +184,7 @@ func (l *Ledger) revive(ctx context.Context, w *orphanFiles) (*arrival, error) {
 	if w.State != nil {
 		return w.reviveMerged(), nil
 	}
-	a := &arrival{SentWindow: link.SentWindow{Entry: w.Entry, LinkBytes: w.Record.LinkBytes}, confirmed: w.Confirmed}
+	a := &arrival{SentWindow: link.SentWindow{Entry: w.Entry, Coverage: w.Coverage, LinkBytes: w.Record.LinkBytes}, confirmed: w.Confirmed}
 	if w.sums == nil {
 		data, err := l.files.ReadOrphan(ctx, *w.model)
 		if err == nil || errors.Is(err, store.ErrLost) {

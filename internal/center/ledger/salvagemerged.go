@@ -116,6 +116,11 @@ func (b *transaction) bookMerged(a *arrival) {
 	h.Chain, h.BadTimes, h.Lacking, h.Salvaged = then.Chain, then.BadTimes, then.Lacking, Period{a.merged.Owed, rec.End}
 	h.Restarts = slices.DeleteFunc(slices.Clone(then.Restarts), rec.Start.Before)
 	h.CenterRestores = slices.DeleteFunc(slices.Clone(then.CenterRestores), func(p Period) bool { return p.To.After(rec.Start) })
+	if v, judged := then.Verdicts[rec.Hash]; judged {
+		verdicts := map[string]Verdict{}
+		maps.Copy(verdicts, h.Verdicts)
+		h.Verdicts, verdicts[rec.Hash] = verdicts, v
+	}
 	if then.WritersFrom.Before(rec.End) {
 		h.WritersFrom = then.WritersFrom
 	}

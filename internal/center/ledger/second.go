@@ -7,12 +7,13 @@ import (
 
 	"tracefold/internal/center/mark"
 	"tracefold/internal/link"
+	"tracefold/internal/link/coverage"
 )
 
 // A model can come for a window that is already decided. A region that was restored seals some windows again, and so do
 // former voters that start without the present ones. Or the window was found lost, and its model turns up after all.
 //
-// Such a second model is always stored. Unless it may replay data (see writers.go), it also counts, as late data does.
+// Such a second model is always stored. Unless it may share spans with another (see verdicts.go), it also counts, as late data does.
 
 // second reports whether r is a second model that counts.
 func (r *Record) second() bool { return !r.With.IsZero() }
@@ -59,18 +60,23 @@ func (r *Region) countsAsSecond(p link.SentWindow) bool {
 		return false
 	}
 	first := r.Record(p.Start)
-	return first != nil && first.Lost != "" && first.Hash == p.Hash() || !r.repeats(&p.Entry)
+	return first != nil && first.Lost != "" && first.Hash == p.Hash() || r.comparable(&r.Head, &p.Entry, p.Coverage) || !r.repeats(&p.Entry)
+}
+
+// addsAsSecond reports whether a staged model for a decided window has its sums, or needs none.
+func (a *arrival) addsAsSecond() bool {
+	return !a.record.Oldest.IsZero() || a.counts && a.Oldest.IsZero()
 }
 
 // bookSecond books a model for a decided window.
 func (b *transaction) bookSecond(a *arrival) {
 	rec, reason := a.record, mark.SecondKept
 	switch {
-	case !rec.Oldest.IsZero() || a.counts && a.Oldest.IsZero():
+	case a.addsAsSecond():
 		rec.With, rec.AppliedAt, reason = b.head.Next, b.now(), mark.SecondCounted
 		rec.Withheld = rec.Withheld && (a.Model != nil || rec.Answers.Name != "" || rec.SpanIndex.Name != "") // a model that turned up here has outlived its region's reserve
 		if rec.Merged == nil {
-			b.noteWriters(a)
+			b.noteWriters(a, b.judge(a))
 		}
 		if rec.Length > b.before.lengthAt(rec.Start) {
 			b.noteReach(a, mark.SecondLonger)
@@ -83,5 +89,7 @@ func (b *transaction) bookSecond(a *arrival) {
 		reason = mark.MadeAgain
 	}
 	b.put(kindConflict, timeName(rec.Start)+"-"+rec.Hash, rec)
-	b.noteReach(a, reason)
+	if v, judged := b.head.Verdicts[rec.Hash]; !judged || v.Standing == coverage.Counted {
+		b.noteReach(a, reason)
+	}
 }

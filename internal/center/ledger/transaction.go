@@ -19,11 +19,12 @@ const maxNotes = 16
 // transaction turns arrivals into one transaction. It does no I/O.
 type transaction struct {
 	change
-	before *Region
-	head   Head
-	notes  map[string]notes // of the arrival being added, by name
-	booked []*arrival       // so far, but for second models
-	last   time.Time        // the latest AppliedAt
+	before  *Region
+	head    Head
+	hearing *hearing
+	notes   map[string]notes // of the arrival being added, by name
+	booked  []*arrival       // so far, but for second models
+	last    time.Time        // the latest AppliedAt
 }
 
 // add books an arrival with a few operations of bounded size, whatever its entry holds.
@@ -54,7 +55,7 @@ func (b *transaction) book(a *arrival) {
 	}
 	switch {
 	case b.head.Epoch == 0:
-		b.head = Head{First: b.before.firstListed(&a.Entry), Epoch: 1, Writers: writers{}}
+		b.head = Head{First: b.before.firstListed(&a.Entry), Epoch: 1, Writers: writers{}, Uncovered: new(time.Time)}
 		b.head.Next = b.head.First
 		if b.head.First.Before(a.Start) {
 			b.head.Epoch++
@@ -94,7 +95,7 @@ func (b *transaction) book(a *arrival) {
 	if rec.AppliedAt = b.now(); rec.Lost != "" {
 		b.noteReach(a, mark.HeldByLostModel)
 	}
-	b.noteWriters(a)
+	b.noteWriters(a, b.judge(a))
 	b.mark(a)
 	b.booked = append(b.booked, a)
 	b.put(kindWindow, timeName(rec.Start), rec)

@@ -35,7 +35,8 @@ func (r *Region) lacks(lab label) bool {
 	if lab.Conflict || lost && !r.hasSecond(e.Start) && (rec.Hash == lab.Record.Hash || len(e.Stamps) == 0 || e.Oldest.IsZero()) {
 		return true
 	}
-	return !e.Oldest.IsZero() && (lost || r.hasEntry(e.Prev) || r.Record(e.Start.Add(-1)).isOf(e.Prev, e.Start.Add(-1))) && !r.repeats(e)
+	return !e.Oldest.IsZero() && (lost || r.hasEntry(e.Prev) || r.Record(e.Start.Add(-1)).isOf(e.Prev, e.Start.Add(-1))) &&
+		(r.comparable(&r.Head, e, lab.Coverage) || !r.repeats(e))
 }
 
 // recordOf returns the record that has a label's model, as a first or as a second one, or nil.
@@ -165,7 +166,7 @@ func (r *Region) hides(p link.SentWindow, rec *Record) bool {
 // takeBack stores a parcel that repeats a model which the center has lost, if r is still the latest. Its region deletes it once it is confirmed.
 func (l *Ledger) takeBack(ctx context.Context, r *Region, p link.SentWindow) error {
 	old := r.lostModelOf(p)
-	lab := label{Region: r.Name, Entry: p.Entry, Confirmed: p.Start, Conflict: old.second(), Counts: old.second(), Record: Record{
+	lab := label{Region: r.Name, Entry: p.Entry, Coverage: p.Coverage, Confirmed: p.Start, Conflict: old.second(), Counts: old.second(), Record: Record{
 		Start: old.Start, End: old.End, Length: old.Length, Hash: old.Hash, LinkBytes: old.LinkBytes, ModelHash: old.ModelHash, Withheld: old.Withheld, Succession: old.Succession,
 	}}
 	file, ref, err := l.stageLabelled(ctx, modelKind, lab, sums.File{Data: p.Model}) // queries make the guide

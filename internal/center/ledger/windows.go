@@ -244,6 +244,7 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 		}
 	}
 	r.markRestored(add)
+	r.markRefused(add)
 	if r.Unread != nil && !r.Unread.IsZero() { // it may hold late spans
 		add(r.Unread.Add(-span.MaxLate), r.Next, mark.Unread.Reason())
 	}

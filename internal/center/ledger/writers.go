@@ -11,7 +11,8 @@ import (
 )
 
 // A region that goes back to an earlier state reads its segments again, and so may put spans into a
-// second model that the center has counted already. We say that such a model replays them.
+// second model that the center has counted already. We say that such a model replays them. Coverage tells that exactly
+// (see verdicts.go), but releases up to 1672ed94 sent none. This file guesses wherever one of the two models may be without.
 //
 // Each entry names the writers, which are runs of edge processes, from whose segments its model was made.
 // With each it has the stretch of that writer's frames. The ledger keeps the same for the models that it has counted.
@@ -98,13 +99,13 @@ func (ws writers) forgottenBy(e *spool.Entry) (reach time.Time) {
 	return reach
 }
 
-// noteWriters records whether an arrival's model replays data, and whose data it has.
-func (b *transaction) noteWriters(a *arrival) {
+// noteWriters records whether an arrival's model replays data, and whose data it has. A model that was judged by its coverage replays none.
+func (b *transaction) noteWriters(a *arrival, judged bool) {
 	rec := a.record
 	if b.head.WritersFrom.IsZero() && a.NamesWriters() && !rec.second() {
 		b.head.WritersFrom = rec.Start
 	}
-	if rec.Fresh = rec.second() || !b.head.Writers.replays(&a.Entry); rec.Oldest.IsZero() {
+	if rec.Fresh = judged || rec.second() || !b.head.Writers.replays(&a.Entry); rec.Oldest.IsZero() {
 		return
 	}
 	rec.Sealer, rec.Stamps, rec.Knew, rec.LeftBy = a.Sealer, allStamps(&a.Entry), lately(&a.Entry), leftBy(&a.Entry)

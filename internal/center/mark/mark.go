@@ -90,6 +90,7 @@ const (
 	SecondCounted   Code = "second-model-added"
 	SecondLonger    Code = "second-model-longer"
 	SecondKept      Code = "second-model-kept"
+	ModelRefused    Code = "model-refused"
 	MadeAgain       Code = "model-made-again"
 	JoinsLost       Code = "joins-lost"
 )

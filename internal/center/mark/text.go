@@ -45,6 +45,7 @@ var sentences = map[Code]string{
 	SecondCounted:   "a second model of {detail} was added, so resends may be counted twice, and calls to other models may be missing",
 	SecondLonger:    "the model of {detail} has longer windows, and the spans of each count at its start",
 	SecondKept:      "the region sealed the window of {detail} a second time, and that model was not applied",
+	ModelRefused:    "the model of {detail} was not applied, as it may share spans with another, and its other spans are not counted",
 	MadeAgain:       "the model of {detail} was applied and also made again, so some spans may be counted twice",
 	JoinsLost:       "the center lost some calls between regions or windows",
 

@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -32,7 +33,9 @@ type commit struct {
 	added       position.Fingerprints
 	marks       spool.Marks
 	deferredOps []coord.Op
-	consumedOps []coord.Op
+	consumed    *position.Consumed
+	coverage    *coverage.Record
+	contested   bool // see position.Retained
 	forget      []*position.Fingerprints
 }
 
@@ -46,9 +49,7 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 	c.replay = snap.Positions[done:]
 	c.state.Next, c.state.Replay, c.state.Sealed, c.state.Base = end, c.replay[0].Seq, c.seal.Seq, snap.Offsets(done)
 	c.state.Interrupted, c.state.NoRoom, c.state.UnblankedUntil = false, false, snap.UnblankedUntil()
-	if c.state.Terms = position.TermsAfter(c.state.Terms, snap.Positions[:done]); c.state.Replayed.Before <= end {
-		c.state.Replayed = position.Replayed{}
-	}
+	c.state.Terms = position.TermsAfter(c.state.Terms, snap.Positions[:done])
 
 	c.added = position.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Newest: c.window, Seal: c.seal.Point()}
 	if len(held) > 0 {
@@ -58,7 +59,7 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 		c.counted(since)
 	}
 	c.updateSkips()
-	c.consumedOps = c.updateConsumed()
+	c.describe(coverage.NewID())
 	lostAside := c.updateDeferred()
 	if p := c.state.CountsOnly; p != nil && p.Window < end {
 		c.state.CountsOnly = nil
@@ -272,7 +273,8 @@ func (c *commit) fingerprints() position.Fingerprints {
 // ops returns the writes of the commit, all but the spool's. Those that cannot wait are three for
 // each tenure at most. Fingerprints are deleted as far as there is room.
 func (c *commit) ops() []coord.Op {
-	ops := slices.Concat([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.deferredOps, c.consumedOps)
+	consumed := c.updateConsumed()
+	ops := slices.Concat([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.deferredOps, consumed)
 	for _, r := range c.results {
 		if r.Fingerprints != nil {
 			ops = append(ops, r.Stored.Op())

@@ -1,33 +1,94 @@
 package leader
 
 import (
-	"math"
+	"cmp"
+	"encoding/json"
 	"slices"
 
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
+	"tracefold/internal/edge/shard"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/node/coord"
 )
 
-// mostConsumed bounds the cut.Consumed records in etcd. A healthy region has four, and an outage that takes segments away holds about two more.
-const mostConsumed = 32
-
-// consumed returns the record of what the commit takes of the segments.
-func (c *commit) consumed() *position.Consumed {
+// describe works out what the commit takes of the log: c.consumed for the region's own shards, and c.coverage for the center.
+// Either is nil if it would tell nothing.
+func (c *commit) describe(id coverage.ID) {
 	done := len(c.snap.Positions) - len(c.replay)
-	all := &position.Consumed{Window: c.window, Whole: byteRangesOf(c.snap.Positions[:done]), Partly: byteRangesOf(c.replay[:c.seal.Seq+1-c.replay[0].Seq])}
-	for _, r := range c.results {
-		all.Tenures = append(all.Tenures, r.Consumed)
+	own := &position.Consumed{
+		ID: id, Window: c.window, End: c.state.Next,
+		Whole: byteRangesOf(c.snap.Positions[:done]), Partly: byteRangesOf(c.replay[:c.seal.Seq+1-c.replay[0].Seq]),
+	}
+	record := &coverage.Record{ID: id, Whole: position.Covered(own.Whole), Skipped: map[coverage.ID]coverage.Ranges{}}
+	setAside, unread := false, coverage.Ranges{}
+	for i, r := range c.results {
+		own.Tenures, setAside = append(own.Tenures, r.Consumed), setAside || r.Deferred != nil
+		record.Took, unread = coverage.Union(record.Took, r.Took), coverage.Union(unread, position.Covered(r.Consumed.Unread))
+		for _, f := range c.snap.State.Deferred {
+			if slices.Contains(r.Resumed, f.Name) {
+				resumed := f.Covered(c.snap.State.Assignments[i].Partitions)
+				record.Took, record.Whole = coverage.Union(record.Took, resumed), coverage.Union(record.Whole, resumed)
+			}
+		}
+	}
+	read := own.Read()
+	record.Took, record.Whole = record.Took.Bridged(read.Without(unread)), record.Whole.Without(unread) // a quiet region's probes leave many gaps
+	if c.contested = record.Took.Overlaps(c.contestedRanges()); len(record.Took) == 0 && !record.Whole.Overlaps(c.contestedRanges()) {
+		return
+	}
+	if setAside { // those records may never count
+		record.Whole = nil
+	}
+	near := slices.DeleteFunc(slices.Clone(c.snap.Consumed), func(r *position.Consumed) bool { return !read.Overlaps(r.Read()) })
+	for _, r := range near {
+		if !r.Void {
+			own.Skipped, record.Skipped[r.ID] = append(own.Skipped, r.ID), record.Whole.Within(r.Read())
+		}
+	}
+	if c.coverage, record.Leaned = record, c.leaned(); len(record.Took) > 0 {
+		c.consumed, c.added.Coverage = own, id
+		record.Detail, _ = json.Marshal(withSkipped(own, near)) // they have only numbers and texts
+	}
+}
+
+// withSkipped returns a record, and then those that it skipped, directly or not. It needs them all to say which runs are its own.
+func withSkipped(first *position.Consumed, others []*position.Consumed) []*position.Consumed {
+	all := []*position.Consumed{first}
+	for i := 0; i < len(all); i++ {
+		for _, r := range others {
+			if slices.Contains(all[i].Skipped, r.ID) && !slices.Contains(all, r) {
+				all = append(all, r)
+			}
+		}
 	}
 	return all
 }
 
-// committed returns the offset before which all of a segment is committed, once this commit is.
-func (c *commit) committed(id segment.ID) int64 {
-	if skip, ok := c.state.Skipped[id]; ok {
-		return min(skip.From, c.state.Base[id])
+// contestedRanges returns those of the commit's cuts that a model which the region does not know of may have read too.
+func (c *commit) contestedRanges() coverage.Ranges {
+	var all []position.ByteRange
+	for _, k := range c.snap.Positions[:c.seal.Seq+1-c.snap.Positions[0].Seq] {
+		for _, r := range k.Ranges {
+			if r.Recovered || cmp.Or(r.Since, k.Since) < c.state.Contested {
+				all = append(all, r.Stretch())
+			}
+		}
 	}
-	return c.state.Base[id]
+	return position.Covered(all)
+}
+
+// leaned returns the coverage.Record's Leaned.
+func (c *commit) leaned() (ids []coverage.ID) {
+	if !slices.ContainsFunc(c.results, func(r shard.Result) bool { return r.Dropped }) {
+		return nil
+	}
+	for _, f := range c.snap.Fingerprints {
+		if f.Coverage != "" && (f.Original != 0 && c.contested || contests(c.snap, f.Coverage)) {
+			ids = append(ids, f.Coverage)
+		}
+	}
+	return ids
 }
 
 // byteRangesOf returns the ranges of some cuts, with those that follow each other joined.
@@ -45,49 +106,15 @@ func byteRangesOf(positions []*position.Position) (all []position.ByteRange) {
 	return all
 }
 
-// updateConsumed returns the writes that add the commit's own record, and delete those whose bytes nobody will read again. It sets State.AwaitLost.
+// updateConsumed returns the writes that add the commit's own record, and delete those whose bytes nobody will read again.
+// The center keeps the records of what may turn up later. State.Retained must be final.
 func (c *commit) updateConsumed() (ops []coord.Op) {
-	again := byteRangesOf(c.replay)
-	for id, skip := range c.state.Skipped {
-		again = append(again, position.ByteRange{Segment: id, From: skip.From, To: math.MaxInt64})
+	toRead := c.state.ToRead(c.replay)
+	if c.state.Cleared = c.state.Cleared.Within(toRead); c.consumed != nil && toRead.Overlaps(c.consumed.Read()) {
+		ops = append(ops, c.consumed.Put())
 	}
-	var lost []position.ByteRange // what is read if a holder returns after all
-	for _, u := range c.seal.UnknownLength {
-		if u.Lost {
-			from, _ := unreadOf(c.snap, u.Segment)
-			lost = append(lost, position.ByteRange{Segment: u.Segment, From: from, To: math.MaxInt64})
-		}
-	}
-	c.state.AwaitLost = nil
-	kept := 0
-	for _, r := range slices.Backward(append(slices.Clip(c.snap.Consumed), c.consumed())) {
-		awaits := slices.Contains(c.snap.State.AwaitLost, r.Window) || slices.ContainsFunc(lost, r.Overlaps)
-		// If the next model is withdrawn, the cuts that it began with are read again.
-		follows := func(h position.Retained) bool {
-			return h.Window >= r.Window && h.Window-r.Window <= (retainFor+1)*int64(c.schedule.Window)
-		}
-		mayWithdraw := (follows(position.Retained{Window: c.window}) || slices.ContainsFunc(c.snap.State.Retained, follows)) && len(r.Partly) > 0
-		keep := kept < mostConsumed && (awaits || mayWithdraw || slices.ContainsFunc(again, r.Overlaps))
-		switch {
-		case keep && r.Window == c.window:
-			ops = append(ops, r.Put())
-		case !keep && r.Window != c.window:
-			ops = append(ops, r.Delete())
-		}
-		if keep {
-			kept++
-		}
-		if keep && awaits {
-			c.state.AwaitLost = append(c.state.AwaitLost, r.Window)
-		}
-	}
-	return ops
-}
-
-// withdrawConsumed returns the removal of the records that take for granted that a window's model counts: its own, and all later ones.
-func withdrawConsumed(snap *position.Snapshot, window int64) (ops []coord.Op) {
-	for _, r := range snap.Consumed {
-		if r.Window >= window {
+	for _, r := range c.snap.Consumed {
+		if awaited := r.Legacy() && slices.Contains(c.state.AwaitLost, r.Window); !awaited && !toRead.Overlaps(r.Read()) {
 			ops = append(ops, r.Delete())
 		}
 	}

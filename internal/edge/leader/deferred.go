@@ -31,7 +31,7 @@ func (c *commit) updateDeferred() (lost []int64) {
 		}
 		if r.Deferred != nil {
 			f := *r.Deferred
-			f.Dropped = droppedAtIntake(c.snap)
+			f.Dropped, f.Window, f.Coverage = droppedAtIntake(c.snap), c.window, c.added.Coverage
 			c.state.Deferred, c.deferredOps = append(c.state.Deferred, f), append(c.deferredOps, r.StoredDeferred.Op())
 		}
 	}

@@ -54,7 +54,7 @@ func (m *remains) inherit(receipts []*receipt, patient bool) *heritage {
 	}
 	st, latest := &h.state, receipts[len(receipts)-1]
 	vouched := m.chain.Remembers(latest.Sealer, latest.end()) || st.Inherited.Sealers[latest.Sealer] >= latest.end().Unix()
-	if len(h.whole) == 0 && (vouched || latest.Progress == nil) {
+	if len(h.whole) == 0 && (vouched || latest.Progress == nil && latest.Record.Coverage == "") {
 		return h
 	}
 	joinSealers(sealers, st.Inherited.Sealers)

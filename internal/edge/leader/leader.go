@@ -66,6 +66,7 @@ type leader struct {
 	publishing, committing chore
 	first                  firstMerge
 	tookOver               uint64      // the last cut for which takeOver is done
+	waitingSince           time.Time   // see awaitsAnswer
 	found                  atomic.Bool // takeOver has work to do
 	term                   int64       // see cut.Cut
 	quarantined            atomic.Bool // see roster.quarantine
@@ -166,7 +167,11 @@ func (l *leader) observe(ctx context.Context) observation {
 	}
 	if st := obs.snap.State; st != nil {
 		snap := obs.snap
-		l.repairer.SetHorizon(st.Forgotten, snap.Former.Register())
+		horizon := st.Forgotten
+		if snap.Answer != nil { // the center can tell what is counted of any later segment
+			horizon = min(horizon, snap.Answer.Since)
+		}
+		l.repairer.SetHorizon(horizon, snap.Answer == nil, snap.Former.Register())
 		l.repairer.SetUnread(func(id segment.ID) (from, since int64) { return unreadOf(snap, id) })
 	}
 	var wg sync.WaitGroup

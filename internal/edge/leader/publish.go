@@ -56,7 +56,7 @@ func nextPosition(obs observation, now int64, steady time.Duration, refused int6
 		delete(offsets, s.ID)
 		before, wasUnsure := unknownLength(last, s.ID)
 		before.Since = cmp.Or(s.Since, before.Since)
-		r.Since, r.Recovered = before.Since, s.Since != 0 || s.Inherited
+		r.Since, r.Recovered, r.Found = before.Since, s.Since != 0 || s.Inherited, s.Since != 0
 		end := r.To
 		if s.Lost { // cuts may have named more than is left
 			end = s.Length
@@ -187,7 +187,7 @@ func spent(snap *position.Snapshot, segments []segment.State, confirmed time.Tim
 		skipped = skipped && (!s.Lost || skip.From < s.Length)
 		held := !s.Lost && slices.ContainsFunc(snap.State.Retained, func(h position.Retained) bool {
 			_, has := h.Segments[s.ID]
-			return has && time.Unix(0, h.Window).After(confirmed)
+			return has && (time.Unix(0, h.Window).After(confirmed) || h.Contested && !snap.Judged(h.Window))
 		})
 		committed := s.Closed && max(snap.State.Base[s.ID], s.Counted) >= s.Length && !replayed[s.ID] && !skipped && !held
 		if u, _ := unknownLength(sealed, s.ID); committed && !s.Lost || u.Lost && (committed || s.Away) { // a loss is marked first

@@ -34,7 +34,7 @@ type receipt struct {
 	// Earlier describes all models before this one, and Other those of them that had no receipt left.
 	Earlier, Other unlisted
 	Aside          []position.Deferred `json:",omitempty"` // all that are still to be counted
-	Progress       *position.Progress  `json:",omitempty"` // version 1 has none
+	Progress       *position.Progress  `json:",omitempty"` // only release 1672ed94 wrote it
 }
 
 // A receipt is compressed, as it would otherwise take a good part of a small region's room for fingerprints.
@@ -100,11 +100,6 @@ func (l *leader) makeReceipt(ctx context.Context, c *commit) ([]byte, error) {
 	if r.Sealer, r.Sealers, err = l.Spool.Sealers(ctx, time.Unix(0, c.state.Next)); err != nil {
 		return nil, err
 	}
-	register, err := l.Segments.Register(ctx, c.snap.Former.Register(), c.committed)
-	if err != nil {
-		return nil, err
-	}
-	r.Progress = position.NewProgress(register, append(c.snap.AllConsumed(c.schedule), c.consumed()))
 	if forgotten := c.state.Forgotten; forgotten > 0 {
 		r.Other = unlisted{forgotten, forgotten + int64(c.schedule.Grace)}
 	}

@@ -30,16 +30,20 @@ const readSpooled = 5 * time.Second
 
 // checkAndHold checks a new model, and returns what its commit must hold: of earlier
 // windows, and whether of this one. It holds nothing that it cannot use.
-func (l *leader) checkAndHold(ctx context.Context, st *position.State, merges *merge.Merges, w spool.Window, results []shard.Result) (earlier []position.Retained, holds bool, err error) {
-	if earlier, err = l.stillRetained(ctx, st, merges); err != nil {
+func (l *leader) checkAndHold(ctx context.Context, snap *position.Snapshot, merges *merge.Merges, w spool.Window, results []shard.Result) (earlier []position.Retained, holds bool, err error) {
+	if earlier, err = l.stillRetained(ctx, snap, merges); err != nil {
 		return nil, false, err
 	}
-	resumed := slices.ContainsFunc(results, func(r shard.Result) bool { return len(r.Resumed) > 0 })
+	st := snap.State
 	depth := model.Whole // this check adds to the data's age
-	if holds = w.Taken != (model.Totals{}) && !resumed && (st.CountsOnly == nil || !st.CountsOnly.Whole) && l.leavesToCenter(st.Next); holds {
+	if holds = w.Taken != (model.Totals{}) && !resumed(results) && (st.CountsOnly == nil || !st.CountsOnly.Whole) && l.leavesToCenter(st.Next); holds {
 		depth = model.Shallow
 	}
 	return earlier, holds, merges.Check(ctx, w.Model, w.Taken, depth)
+}
+
+func resumed(results []shard.Result) bool {
+	return slices.ContainsFunc(results, func(r shard.Result) bool { return len(r.Resumed) > 0 })
 }
 
 // leavesToCenter reports whether a window's segments may stay until the center has decoded its model. If the disks are
@@ -54,6 +58,7 @@ func (l *leader) leavesToCenter(window int64) bool {
 // retained returns the raw data of the commit's model.
 func (c *commit) retained() position.Retained {
 	h := position.Retained{Window: c.window, Segments: map[segment.ID]position.UnreadRange{}}
+	h.Coverage, h.Contested, h.Resumed = c.added.Coverage, c.contested, resumed(c.results)
 	for _, k := range c.snap.Positions[:c.seal.Seq+1-c.snap.Positions[0].Seq] {
 		for _, r := range k.Ranges {
 			skipFrom(h.Segments, r.Segment, position.UnreadRange{From: r.From, Since: cmp.Or(r.Since, k.Since)})
@@ -62,9 +67,13 @@ func (c *commit) retained() position.Retained {
 	return h
 }
 
-func (l *leader) stillRetained(ctx context.Context, st *position.State, merges *merge.Merges) (held []position.Retained, _ error) {
-	silent := false
+func (l *leader) stillRetained(ctx context.Context, snap *position.Snapshot, merges *merge.Merges) (held []position.Retained, _ error) {
+	st, silent := snap.State, false
 	for _, h := range st.Retained {
+		if h.Contested && !snap.Judged(h.Window) && !l.DiskShort() {
+			held = append(held, h)
+			continue
+		}
 		it, _, err := l.Spool.Find(ctx, time.Unix(0, h.Window))
 		if err != nil {
 			return nil, err
@@ -116,6 +125,19 @@ func (r Region) atHand(ctx context.Context, segments map[segment.ID]position.Unr
 	return nil
 }
 
+// readAgain has a model's raw data cut again, and returns the earliest that it can have arrived. The tenures must be reissued.
+func readAgain(st *position.State, h position.Retained) (since int64) {
+	st.Retained = slices.DeleteFunc(slices.Clone(st.Retained), func(other position.Retained) bool { return other.Window == h.Window })
+	skips := map[segment.ID]position.UnreadRange{}
+	maps.Copy(skips, st.Skipped)
+	st.Skipped, since = skips, st.Next
+	for id, skip := range h.Segments {
+		skipFrom(st.Skipped, id, skip)
+		since = min(since, skip.Since)
+	}
+	return since
+}
+
 func (r Region) withdraw(ctx context.Context, start time.Time, lost bool) error {
 	snap, err := r.View.Await(ctx, func(s *position.Snapshot) bool { return s.State != nil })
 	if err != nil {
@@ -123,7 +145,7 @@ func (r Region) withdraw(ctx context.Context, start time.Time, lost bool) error 
 	}
 	i := slices.IndexFunc(snap.State.Retained, func(h position.Retained) bool { return h.Window == start.UnixNano() })
 	it, unchanged, err := r.Spool.Find(ctx, start)
-	if i < 0 || it == nil {
+	if i < 0 || it == nil || snap.State.Retained[i].Resumed {
 		return cmp.Or(err, errors.New("its raw data is gone"))
 	}
 	empty, err := model.Finish(model.Config{Window: r.Schedule.Window}, r.Budget())
@@ -131,13 +153,8 @@ func (r Region) withdraw(ctx context.Context, start time.Time, lost bool) error 
 		return err
 	}
 	st, h := *snap.State, snap.State.Retained[i]
-	st.Retained, st.Skipped = slices.Delete(slices.Clone(st.Retained), i, i+1), map[segment.ID]position.UnreadRange{}
-	maps.Copy(st.Skipped, snap.State.Skipped)
-	since := st.Next
-	for id, skip := range h.Segments {
-		skipFrom(st.Skipped, id, skip)
-		since = min(since, skip.Since)
-	}
+	since := readAgain(&st, h)
+	st.Contested = max(st.Contested, snap.Last().Time) // the center may have counted the model after all
 	// The data takes a while to be cut again. New tenures forget the fingerprints that they have in memory.
 	if !lost {
 		st.CountsOnly = &position.CountsOnly{Window: r.Schedule.End(r.Schedule.Of(snap.Last().Time)), Whole: true}
@@ -146,7 +163,11 @@ func (r Region) withdraw(ctx context.Context, start time.Time, lost bool) error 
 	}
 	reissue(&st, func(position.Assignment) bool { return true })
 	ops := append(it.Withdraw(empty, spool.Recount{Since: time.Unix(0, since).UTC(), Until: time.Unix(0, st.Next).UTC()}), st.Put())
-	ops = append(ops, withdrawConsumed(snap, h.Window)...)
+	for _, r := range snap.Consumed {
+		if r.ID == h.Coverage || r.Legacy() && r.Window >= h.Window { // those also have what they passed over
+			ops = append(ops, r.Voided())
+		}
+	}
 	for _, f := range snap.Fingerprints {
 		if f.Window == h.Window {
 			ops = append(ops, deletion(f)...)

@@ -95,6 +95,9 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 		l.beginCommit(snap)
 		return l.commitIdle(ctx, snap, idle)
 	}
+	if l.awaitsAnswer(snap) {
+		return errWait
+	}
 	attempt, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { // new owners, or a commit that was thought to have failed
@@ -122,7 +125,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	defer l.finishing.Store(false)
 
 	// The check comes first, since a stored model counts even without its transaction if etcd then loses its data.
-	held, holds, err := l.checkAndHold(attempt, snap.State, merges, w, results)
+	held, holds, err := l.checkAndHold(attempt, snap, merges, w, results)
 	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
 	}
@@ -131,7 +134,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
 	}
-	if c.state.Retained = held; holds {
+	if c.state.Retained = held; holds || c.contested && !l.DiskShort() {
 		c.state.Retained = append(c.state.Retained, c.retained())
 	}
 	if err := l.write(ctx, snap, nil, append(ops, c.ops()...)); err != nil {
@@ -169,7 +172,7 @@ func (l *leader) stageWindow(ctx context.Context, snap *position.Snapshot, w spo
 	if balance(&c.state, l.roster.workers()); c.state.Issued > snap.State.Issued {
 		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Assignments), "before", len(snap.State.Assignments))
 	}
-	w.Start, w.Marks, w.Dropped = time.Unix(0, c.window).UTC(), c.marks, droppedAtIntake(snap)
+	w.Start, w.Marks, w.Dropped, w.Coverage = time.Unix(0, c.window).UTC(), c.marks, droppedAtIntake(snap), c.coverage
 	var staging errgroup.Group
 	var digests []coord.Op
 	staging.Go(func() (err error) { digests, err = l.stageDigests(ctx, c); return err })

@@ -127,6 +127,9 @@ func step(s state, obs observation) (state, action) {
 	// Windows end on whole seconds, so a cut just past one seals soonest.
 	act.next = position.Every - time.Duration(now)%position.Every + position.Every/100
 	if act.owners != nil || !obs.allLive || obs.size <= manyNodes || !canWait(obs.snap.Last(), obs.schedule, c) {
+		if !obs.goesOn() { // what is retained is about to be contested
+			obs.confirmed = time.Time{}
+		}
 		act.position, act.drop = c, spent(obs.snap, obs.segments, obs.confirmed)
 		s.refused, s.taken = obs.refused, obs.taken
 	}
@@ -166,10 +169,7 @@ func owners(obs observation, c *position.Position) *position.State {
 	keeps := func(session string) bool {
 		return session == position.FromCheckpoint || slices.Contains(obs.usable, session)
 	}
-	// After a power loss the old leases live on for a while, so only an owner that answers shows that the region runs.
-	kept := slices.ContainsFunc(obs.workers, func(w worker) bool {
-		return slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.Session == w.session })
-	})
+	kept := obs.goesOn()
 	unheard := len(obs.workers) < obs.size || obs.snap.State == nil && obs.unlisted
 	if obs.finishing || len(obs.workers) == 0 || !kept && unheard && obs.leading < gatherFor {
 		return nil
@@ -179,8 +179,19 @@ func owners(obs observation, c *position.Position) *position.State {
 	if !replaced && !stood && !adopted {
 		return nil
 	}
+	if !kept {
+		contest(&st, c.Time)
+	}
 	st.Interrupted = st.Interrupted || adopted && obs.schedule.Seals(c.Time, st.Next)
 	return &st
+}
+
+// goesOn reports whether the region has run since its partitions were last given out. If not, the group may have opened from a snapshot.
+// After a power loss the old leases live on for a while, so only an owner that answers shows it.
+func (obs observation) goesOn() bool {
+	return obs.snap.State != nil && slices.ContainsFunc(obs.workers, func(w worker) bool {
+		return slices.ContainsFunc(obs.snap.State.Assignments, func(t position.Assignment) bool { return t.Session == w.session })
+	})
 }
 
 // holdsSeal reports whether c should wait. It should if it would seal a window without a dead writer's segment that may

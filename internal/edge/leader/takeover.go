@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -37,27 +38,6 @@ func recovered(snap *position.Snapshot) []*position.Position {
 
 func hasRecovered(c *position.Position) bool {
 	return slices.ContainsFunc(c.Ranges, func(r position.Range) bool { return r.Recovered })
-}
-
-// replayed returns the State's Replayed with the recovered segments of snap, and whether that is more than the shards know of.
-// Cuts from before a break cannot say that their segments are recovered, so current tells those of the present epoch.
-func replayed(schedule position.Schedule, snap *position.Snapshot, current func(segment.ID) bool) (all position.Replayed, more bool) {
-	all = snap.State.Replayed
-	writers := slices.Clone(all.Writers)
-	for _, c := range snap.Positions {
-		for _, r := range c.Ranges {
-			// A range goes into the first window that its cut leaves unsealed, at the latest, unless it was begun after that one.
-			if before := schedule.End(schedule.Of(max(c.Time-int64(schedule.Grace), cmp.Or(r.Since, c.Since)))); r.Recovered && before > snap.State.Next {
-				all.Before, writers = max(all.Before, before), append(writers, r.Writer)
-			} else if !current(r.Segment) {
-				writers = append(writers, r.Writer)
-			}
-		}
-	}
-	if slices.Sort(writers); all.Before > snap.State.Next {
-		all.Writers = slices.Compact(writers)
-	}
-	return all, all.Before > snap.State.Replayed.Before || len(all.Writers) > len(snap.State.Replayed.Writers)
 }
 
 // oldestUncommitted returns the earliest that any data arrived which later models may hold, and of which only fingerprints can tell whether a forgotten one does.
@@ -115,8 +95,10 @@ func (l *leader) adoptRemains(ctx context.Context, snap *position.Snapshot) (cha
 		return false, err
 	}
 	h, conds := &heritage{state: *snap.State}, []coord.Cond{l.fence, snap.Unchanged()}
+	var models []*spool.Orphan
 	if m != nil {
 		receipts := m.forgotten()
+		models = m.wanted(receipts)
 		// The receipts must be safe before their models are shipped, and so deleted.
 		if err := l.completeCommits(ctx, m, receipts); err != nil {
 			return false, err
@@ -124,16 +106,18 @@ func (l *leader) adoptRemains(ctx context.Context, snap *position.Snapshot) (cha
 		if h = m.inherit(receipts, time.Since(l.began) < awaitMissing || len(l.repairer.Waiting()) > 0); h.partial {
 			l.found.Store(true)
 		}
+		// The models come first. Fingerprints whose model is neither spooled nor at the center are deleted.
+		if err := l.Spool.TakeOver(ctx, models, conds); err != nil {
+			return false, err
+		}
 		if ok, err := coord.Split(ctx, l.Cluster, conds, h.records); !ok {
 			return false, cmp.Or(err, errOutdated)
 		}
-		if err := l.Spool.TakeOver(ctx, m.wanted(receipts), conds); err != nil {
-			return false, err
-		}
 	}
-	if h.state.Replayed, changed = replayed(l.Schedule, snap, l.Segments.OfThisEpoch); !changed && !h.final && len(h.ops)+len(h.records) == 0 {
+	if !h.final && len(h.ops)+len(h.records)+len(models) == 0 {
 		return false, nil
 	}
+	h.state.TookOver, h.state.Cleared, l.waitingSince = true, nil, time.Time{}
 	reissue(&h.state, func(position.Assignment) bool { return true })
 	if err := l.write(ctx, snap, nil, append(h.ops, h.state.Put())); err != nil {
 		return false, err

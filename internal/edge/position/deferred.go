@@ -1,6 +1,9 @@
 package position
 
-import "tracefold/internal/span/record"
+import (
+	"tracefold/internal/link/coverage"
+	"tracefold/internal/span/record"
+)
 
 // AsideDir begins the names of Aside files.
 const AsideDir = "aside/"
@@ -15,6 +18,20 @@ type Deferred struct {
 	// Dropped is the keys that intake dropped from all of the records.
 	Dropped []string `json:"dropped,omitempty"`
 	Writers Writers  `json:"writers,omitzero"` // releases up to c298602d named none
+	// Window and Coverage are of the model that set the records aside. Releases up to 1672ed94 have neither.
+	Window   int64       `json:"window,omitempty"`
+	Coverage coverage.ID `json:"coverage,omitempty"`
+}
+
+// Covered returns the range that stands for some partitions of f in a coverage.Record.
+func (f *Deferred) Covered(partitions record.PartitionSet) coverage.Ranges {
+	var all []coverage.Range
+	for p := range record.Partitions {
+		if partitions.Has(p) && f.Partitions.Has(p) {
+			all = append(all, coverage.Range{Segment: f.Name, From: int64(p), To: int64(p + 1)})
+		}
+	}
+	return coverage.Union(all)
 }
 
 // CountsOnly names the services that keep only counts and percentiles, as the model's code

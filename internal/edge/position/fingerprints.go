@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
@@ -29,6 +30,8 @@ type Fingerprints struct {
 	// Receipt names the stored file from which this record can be made again, if etcd loses it.
 	Receipt      string `json:"receipt,omitempty"`
 	ReceiptBytes int64  `json:"receipt_bytes,omitempty"`
+	// Coverage is the model's. Releases up to 1672ed94 have none.
+	Coverage coverage.ID `json:"coverage,omitempty"`
 	// Seal is the cut that sealed the window.
 	Seal Point `json:"seal,omitzero"`
 	// Original is the window, if the record was taken over from another history. Window is then only its place.

@@ -1,11 +1,14 @@
 package position
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/edge/segment"
+	"tracefold/internal/link/coverage"
 )
 
 // Records of version 1 are converted as they are read. The first leader
@@ -66,4 +69,21 @@ func (f *Fingerprints) decode(value []byte) error {
 	err := format.UnwrapJSON(value, f)
 	f.Newest, f.undated = max(f.Newest, f.Window), codec.VersionOf(value) == 1
 	return err
+}
+
+// legacyID begins the ID of a Consumed from a release up to 1672ed94, which gave them none.
+const legacyID = "window "
+
+// Legacy reports whether such a release made c. The center has no record of its model's coverage.
+func (c *Consumed) Legacy() bool { return strings.HasPrefix(string(c.ID), legacyID) }
+
+func (c *Consumed) decode(value []byte) error {
+	if err := format.UnwrapJSON(value, c); err != nil || c.ID != "" {
+		return err
+	}
+	c.ID = coverage.ID(fmt.Sprint(legacyID, c.Window))
+	for i := range c.Tenures { // it does not say whether a choice was left out
+		c.Tenures[i].Vague = true
+	}
+	return nil
 }

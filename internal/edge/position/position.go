@@ -151,7 +151,9 @@ type Range struct {
 	Again bool  `json:"again,omitempty"` // cut before, when some shard could not read it
 	// Recovered means that etcd had lost the segment's record, or other data since it was written, so models that the region has forgotten may hold its data.
 	Recovered bool `json:"recovered,omitempty"`
-	Holed     bool `json:"holed,omitempty"` // see segment.State
+	// Found means that the segment's record was made again from a copy. Nothing in the region then says how much of it is counted.
+	Found bool `json:"found,omitempty"`
+	Holed bool `json:"holed,omitempty"` // see segment.State
 }
 
 // UnknownLength is a segment that may hold acknowledged data that no log position can show.

@@ -6,6 +6,7 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/edge/segment"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/span/record"
 )
@@ -35,9 +36,15 @@ type State struct {
 	CountsOnly *CountsOnly                `json:"plain,omitempty"`
 	// Terms has the last cut of each of the latest terms of office, among the cuts before Replay.
 	Terms     []Point   `json:"terms,omitempty"`
-	Replayed  Replayed  `json:"replayed,omitzero"`
 	Inherited Inherited `json:"inherited,omitzero"`
-	// AwaitLost has the windows whose Consumed records are kept in case a lost segment turns up.
+	// Contested is the time before which data must have arrived, to be in a model that the region does not know to count.
+	// That is when the group last opened, which may have been from a snapshot, or when it last withdrew a model.
+	Contested int64 `json:"contested,omitempty"`
+	// TookOver means that the region has taken over fingerprints, and has yet to hear that their models count. All contested data waits.
+	TookOver bool `json:"took_over,omitempty"`
+	// Cleared is the bytes of which the Consumed records say all that the center has counted. A range that is Found waits to be in it.
+	Cleared coverage.Ranges `json:"cleared,omitempty"`
+	// AwaitLost has the windows whose Consumed records release 1672ed94 kept in case a lost segment turns up.
 	AwaitLost []int64 `json:"await_lost,omitempty"`
 	// Interrupted means that a tenure was lost while Next waited for its commit, so the shards make checkpoints of that window.
 	Interrupted bool `json:"interrupted,omitempty"`
@@ -68,7 +75,7 @@ type UnreadRange struct {
 	Since int64 `json:"since"` // the earliest that those bytes can have been acknowledged
 }
 
-var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 5, Oldest: 1}
+var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 6, Oldest: 1}
 
 const (
 	prefix            = "region/"

@@ -25,6 +25,7 @@ type Snapshot struct {
 	Consumed     []*Consumed     // likewise
 	Checkpoints  []*Checkpoint
 	Former       *Former // nil unless etcd has lost data
+	Answer       *Answer // nil until the center has given one
 	// Heard is when this node saw the last cut being made. It is zero if the cut
 	// was already there when the node began to follow.
 	Heard time.Time
@@ -172,7 +173,7 @@ func (v *View) Follow(ctx context.Context, kv coord.KV) error {
 			next.State, next.StateRev = old.State, old.StateRev
 			next.Positions, next.Fingerprints = slices.Clone(old.Positions), slices.Clone(old.Fingerprints)
 			next.Digests, next.Checkpoints = slices.Clone(old.Digests), slices.Clone(old.Checkpoints)
-			next.Consumed, next.Former = slices.Clone(old.Consumed), old.Former
+			next.Consumed, next.Former, next.Answer = slices.Clone(old.Consumed), old.Former, old.Answer
 		}
 		if failure = cmp.Or(failure, next.apply(changed)); failure != nil {
 			stop()
@@ -198,6 +199,10 @@ func (s *Snapshot) apply(changed []coord.Entry) error {
 		case e.Key == formerKey:
 			if s.Former = nil; e.Value != nil {
 				err = format.UnwrapJSON(e.Value, &s.Former)
+			}
+		case e.Key == answerKey:
+			if s.Answer = nil; e.Value != nil {
+				err = format.UnwrapJSON(e.Value, &s.Answer)
 			}
 		case strings.HasPrefix(e.Key, positionPrefix):
 			s.Positions, err = update(s.Positions, e)

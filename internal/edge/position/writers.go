@@ -27,10 +27,3 @@ func (w *Writers) Add(other Writers) {
 		}
 	}
 }
-
-// Replayed says which windows take recovered segments. The center may have counted those in a model whose fingerprints the region
-// lacks, and then keeps the whole new model out of earlier windows. So the late data of all other writers waits for a later window.
-type Replayed struct {
-	Before  int64    `json:"before"` // the first window that takes none
-	Writers []string `json:"writers"`
-}

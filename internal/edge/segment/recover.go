@@ -101,10 +101,11 @@ func (k *Repairer) since(n *watched, id ID) int64 {
 
 // SetHorizon says that duplicates which arrived before t would not be noticed. Copies that old are not
 // registered again, but moved to keptDirectory, unless former tells which part of them is new.
-func (k *Repairer) SetHorizon(t int64, former Register) {
+// If t is provisional, they stay where they are.
+func (k *Repairer) SetHorizon(t int64, provisional bool, former Register) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.horizon, k.former = t, former
+	k.horizon, k.provisional, k.former = t, provisional, former
 }
 
 // HeardAll reports whether the last Poll has all the region's segments. Every live node must have answered,

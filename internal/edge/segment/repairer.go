@@ -44,6 +44,7 @@ type Repairer struct {
 	spent       map[ID]record // see givenup.go
 	unread      func(ID) (from, since int64)
 	horizon     int64
+	provisional bool
 	former      Register
 	heardAll    bool
 	registering bool
@@ -222,7 +223,7 @@ func (k *Repairer) question(n *watched) statusRequest {
 		case n.arrived >= k.round || k.segments[id] != nil || k.recoverable(n, id) || k.unjudged(n, id):
 		case !doubted || k.hasRead(n, id) && (n.Resumed[id] == 0 || k.inherited[id] > 0):
 			req.Dropped = append(req.Dropped, id)
-		default: // etcd may have lost its record, so its spans may be in no model
+		case !k.provisional: // etcd may have lost its record, so its spans may be in no model
 			req.Unlisted = append(req.Unlisted, id)
 		}
 	}

@@ -45,7 +45,7 @@ type assembler struct {
 
 	window   int64    // the open one
 	interval          // of what is being read
-	stretch  *Skip    // likewise; nil for a file of records that were set aside
+	stretch  *stretch // likewise; nil for a file of records that were set aside
 	resends  *resends // likewise
 
 	accepting time.Duration // at now
@@ -64,10 +64,11 @@ type assembler struct {
 	deferred deferred         // what the index could not judge
 	writers  position.Writers // of the open window
 	resuming position.Writers // of the file of records set aside that is being read
-	replayed position.Replayed
-	noted    []origin // by source: the last one that writers has
+	noted    []origin         // by source: the last one that writers has
 
-	taken labels // what the open window has taken since its end
+	took    []position.ByteRange // the stretches of which the open window has dealt with anything
+	dropped bool                 // it has dropped a duplicate
+	taken   labels               // what the open window has taken since its end
 
 	remembrance
 	passing
@@ -109,7 +110,7 @@ type heldProfile struct {
 	since     int64 // the earliest that it can have been acknowledged
 	arrived   int64
 	stamp     int64 // see origin
-	stretch   *Skip
+	stretch   *stretch
 	resends   *resends
 	body      []byte
 }
@@ -140,11 +141,11 @@ func (a *assembler) read(d *record.Decoder, slice []byte) error {
 func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldProfile)) error {
 	return d.Runs(slice, func(dict *record.Dict, runs []record.Run) {
 		if a.resends.mustAsk() {
-			runs = slices.DeleteFunc(runs, func(r record.Run) bool { return a.resends.has(runHash(r.Trace, r.Data)) })
+			runs = slices.DeleteFunc(runs, func(r record.Run) bool { return a.dropsResend(runHash(r.Trace, r.Data)) })
 		}
 		a.addRuns(origin{dict, a.around(d.Arrived()), a.stretch, a.resends, d.Arrived()}, runs)
 	}, func(identity uint64, end int64, body []byte) {
-		if a.resends.mustAsk() && a.resends.has(profileHash(identity, end, body)) {
+		if a.resends.mustAsk() && a.dropsResend(profileHash(identity, end, body)) {
 			return
 		}
 		p, came := heldProfile{identity: identity, former: d.Former(), route: d.Route(), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, resends: a.resends, body: body}, a.around(d.Arrived())
@@ -192,11 +193,10 @@ func (a *assembler) addProfile(p heldProfile) {
 
 func (a *assembler) passProfile(p heldProfile) {
 	a.noteTakenProfile(p)
-	verdict := dedup.Unknown
-	if !a.postpones(p.stretch, p.end) {
-		if verdict = a.judge(p); verdict == dedup.Unknown && p.resends.has(profileHash(p.identity, p.sent, p.body)) {
-			verdict = dedup.Duplicate
-		}
+	a.noteTook(p.stretch)
+	verdict := a.judge(p)
+	if verdict == dedup.Unknown && p.resends.has(profileHash(p.identity, p.sent, p.body)) {
+		verdict = dedup.Duplicate
 	}
 	switch verdict {
 	case dedup.New:
@@ -217,10 +217,11 @@ func (a *assembler) passProfile(p heldProfile) {
 		}
 		a.deferRecord(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, Route: p.route, End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
+		a.dropped = true
 	}
 }
 
-func (a *assembler) deferRecord(from *Skip, since, arrived, stamp int64) *record.Loose {
+func (a *assembler) deferRecord(from *stretch, since, arrived, stamp int64) *record.Loose {
 	a.deferred.writers.Add(a.writersOf(from, since, stamp))
 	a.deferred.cameFrom(from)
 	return a.deferred.into(a.schedule.Of(arrived), since, arrived)

@@ -26,10 +26,10 @@ type unread struct {
 
 // consumedBy returns the tenure's part of the open window's record, once the assembler has finished that window.
 func (w *worker) consumedBy() position.ConsumedBy {
-	by := position.ConsumedBy{Partitions: w.assignment.Partitions, Choice: w.assembler.takeChoice()}
+	by := position.ConsumedBy{Partitions: w.assignment.Partitions, Choice: w.assembler.takeChoice(), Vague: w.vague}
 	if size := by.Choice.Bytes(); size > int(mostChoiceBytes*w.assignment.Share())+spareChoiceBytes {
 		slog.Warn("Only the fingerprints will say which spans of the grace period a window took", "tenure", w.assignment.ID, "bytes", size)
-		by.Choice = position.Choice{}
+		by.Choice, by.Vague = position.Choice{}, true
 	}
 	for _, u := range w.unread {
 		by.Unread = append(by.Unread, u.ByteRange)
@@ -46,6 +46,33 @@ func (w *worker) leftOut(s position.ByteRange) {
 		}
 	}
 	w.unread = append(w.unread, unread{s, w.next})
+}
+
+// madeUp notes that the worker has read a stretch after all.
+func (w *worker) madeUp(s position.ByteRange) {
+	var rest []unread
+	for _, u := range w.unread {
+		for _, r := range position.Covered([]position.ByteRange{u.ByteRange}).Without(position.Covered([]position.ByteRange{s})) {
+			rest = append(rest, unread{position.ByteRange{Segment: u.Segment, From: r.From, To: r.To}, u.seq})
+		}
+	}
+	w.unread = rest
+}
+
+// noteTook notes that the open window has dealt with something of a stretch, which is nil for records that were set aside.
+func (a *assembler) noteTook(s *stretch) {
+	if end := a.schedule.End(a.window); s != nil && s.tookBy != end {
+		s.tookBy, a.took = end, append(a.took, position.ByteRange{Segment: s.Segment, From: s.From, To: s.to})
+	}
+}
+
+// dropsResend reports whether a run or a profile that is being read is of a request that an earlier window has counted.
+func (a *assembler) dropsResend(hash uint64) bool {
+	resent := a.resends.has(hash)
+	if resent {
+		a.noteTook(a.stretch)
+	}
+	return resent
 }
 
 // labels collects those of runs and profiles for a cut.Choice.
@@ -127,7 +154,7 @@ func (a *assembler) takeChoice() (c position.Choice) {
 	return c
 }
 
-// consumedOf returns the records that say what commits have taken of some ranges, in this history or in a former one.
+// consumedOf returns the records that say what commits have taken of some ranges, with the Progress of release 1672ed94 if the region took one over.
 func (w *worker) consumedOf(ranges []position.Range) []*position.Consumed {
 	if w.former == nil {
 		return w.consumed
@@ -155,20 +182,4 @@ func divide(ranges []position.Range, records []*position.Consumed) (pieces []pos
 		}
 	}
 	return pieces
-}
-
-// consumedIn returns the record.Decoder.Omit for a piece that divide made.
-func consumedIn(s position.ByteRange, records []*position.Consumed, schedule position.Schedule) func(int, record.Label) bool {
-	var tests []func(int, record.Label) bool
-	for _, c := range records {
-		if test := c.In(s, schedule); test != nil {
-			tests = append(tests, test)
-		}
-	}
-	if len(tests) == 0 {
-		return nil
-	}
-	return func(partition int, l record.Label) bool {
-		return slices.ContainsFunc(tests, func(test func(int, record.Label) bool) bool { return test(partition, l) })
-	}
 }

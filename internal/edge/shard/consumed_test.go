@@ -76,7 +76,7 @@ func TestOnlyWhatACommitReadIsPassedOver(t *testing.T) {
 	var got []string
 	for _, piece := range divide([]position.Range{{Segment: "a", To: 70}, {Segment: "b", To: 70}}, records) {
 		text := fmt.Sprint(piece.Segment, piece.From, "-", piece.To)
-		if omit := consumedIn(piece.Stretch(), records, position.Schedule{}); omit != nil {
+		if omit := position.Counted(records, piece.Stretch(), position.Schedule{}); omit != nil {
 			text += fmt.Sprint(" ", omit(0, record.Label{}), omit(1, record.Label{}), omit(2, record.Label{}))
 		}
 		got = append(got, text)

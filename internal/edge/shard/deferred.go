@@ -64,14 +64,14 @@ func (s *deferred) into(window, since, arrived int64) *record.Loose {
 }
 
 // cameFrom widens the stretch of a record's segment to take it in.
-func (s *deferred) cameFrom(from *Skip) {
+func (s *deferred) cameFrom(from *stretch) {
 	if from == nil {
 		return
 	}
 	if s.stretches == nil {
 		s.stretches = map[segment.ID]Skip{}
 	}
-	old := cmp.Or(s.stretches[from.Segment], *from)
+	old := cmp.Or(s.stretches[from.Segment], from.Skip)
 	s.stretches[from.Segment] = Skip{from.Segment, min(old.From, from.From), min(old.Since, from.Since)}
 }
 

@@ -67,15 +67,15 @@ func TestRecordsThatAreLeftInTheirSegmentsAreAllReadAgain(t *testing.T) {
 	r.a.index = dedup.NewIndex(func(string, int64, int) ([]byte, error) { return nil, dedup.ErrLater })
 	r.a.index.SetFiles(epoch, []dedup.File{file})
 
-	r.a.stretch = &Skip{"a", 10, 1}
+	r.a.stretch = &stretch{Skip: Skip{"a", 10, 1}}
 	r.at(31, sent{2, 1, 0, 1})
-	r.a.stretch = &Skip{"a", 20, 2}
+	r.a.stretch = &stretch{Skip: Skip{"a", 20, 2}}
 	r.at(32, sent{3, 1, 0, 1})
-	r.a.stretch = &Skip{"b", 30, 3}
+	r.a.stretch = &stretch{Skip: Skip{"b", 30, 3}}
 	r.at(33, sent{2, 2, 1, 1}) // more of the first trace
-	r.a.stretch = &Skip{"c", 40, 4}
+	r.a.stretch = &stretch{Skip: Skip{"c", 40, 4}}
 	r.addProfile(8, epoch, folded(t, "main;a 1", ""))
-	r.a.stretch = &Skip{"on time", 50, 5}
+	r.a.stretch = &stretch{Skip: Skip{"on time", 50, 5}}
 	r.at(34, sent{2, 3, 1, 34})
 	r.at(50)
 	skips := r.a.deferred.leave()

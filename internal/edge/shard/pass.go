@@ -56,7 +56,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 				}
 			} else {
 				first := a.pending.traces[l.slot].first
-				fresh += a.judgeTrace(t, a.hashes[k], runs[:n], a.arrival(first))
+				fresh += a.index.AddTrace(a.hashes[k], a.keys[t.From:t.To], t.HasParents, a.arrival(first), a.verdicts[t.From:t.To])
 				fresh -= a.countedAcrossUpgrade(t, a.hashes[k], a.arrival(first))
 				a.settle(t, first, runs[:n])
 				a.noteTaken(l)
@@ -125,6 +125,7 @@ func (a *assembler) unpack() {
 func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 	spans, verdicts := a.batch.Spans, a.verdicts
 	for _, r := range runs {
+		a.noteTook(r.source.stretch)
 		a.noteWriter(r.source, verdicts[r.from:r.to])
 		resent := slices.Contains(verdicts[r.from:r.to], dedup.Unknown) && r.source.resends.has(runHash(t.ID, r.data))
 		for i := r.from; i < r.to; i++ {
@@ -137,7 +138,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 					a.noteSpanClock(s, s.End, false)
 				}
 			case dedup.Duplicate:
-				a.duplicates++
+				a.duplicates, a.dropped = a.duplicates+1, true
 			case dedup.Unknown:
 				if resent {
 					a.duplicates++

@@ -61,7 +61,7 @@ type source struct {
 type origin struct {
 	dict *record.Dict
 	interval
-	stretch *Skip    // where they can be read again
+	stretch *stretch // where they can be read again
 	resends *resends // of that stretch
 	stamp   int64    // of their frame; see spool.Stamps
 }

@@ -32,6 +32,15 @@ type Skip struct {
 	Since   int64      `json:"since"` // the earliest that it can have been acknowledged
 }
 
+// stretch is a range of a segment that is being read.
+type stretch struct {
+	Skip
+	to     int64
+	tookBy int64 // the end of the last window that dealt with any of it
+}
+
+var errWaits = errors.New("the center has yet to say what it has counted of it")
+
 // puller reads one assignment's slices of log positions.
 type puller struct {
 	*worker
@@ -64,6 +73,7 @@ type pull struct {
 	err      error
 	fetched  chan struct{}
 	omit     func(int, record.Label) bool // what commits have taken of it
+	waits    bool                         // it is left unread until the center has answered
 
 	// pick asks for only this shard's records to be picked out of the range, from its own replica if it has one.
 	// Otherwise all shards ask the first holder, which splits the range once for all of them.
@@ -81,7 +91,7 @@ func (p *puller) ask(ctx context.Context, c pacedPosition) {
 	consumed := p.consumedOf(c.Ranges)
 	p.asked, p.rounds = c.Seq, rounds(divide(c.Ranges, consumed))
 	for _, r := range slices.Concat(p.rounds...) {
-		r.omit = consumedIn(r.Stretch(), consumed, p.node.cfg.Schedule)
+		r.omit, r.waits = position.Counted(consumed, r.Stretch(), p.node.cfg.Schedule), p.state.Waits(c.Position, r.Range)
 	}
 	if len(p.rounds) > 0 {
 		p.start(ctx, p.rounds[0], c.Seq, c.spread)
@@ -102,14 +112,18 @@ func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (
 				p.offCore(ctx, func() { <-r.fetched })
 			}
 			a.since = cmp.Or(r.Since, c.Since)
-			a.stretch = &Skip{Segment: r.Segment, From: r.From, Since: a.since}
+			a.stretch = &stretch{Skip: Skip{Segment: r.Segment, From: r.From, Since: a.since}, to: r.To}
 			a.resends = p.resendsIn(ctx, r.Range, a.since)
 			p.decode(ctx, r, a)
 			if p.working.touch(); r.err != nil && ctx.Err() == nil {
-				slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
+				if !r.waits {
+					slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
+				}
 				delete(p.writers, r.Writer)
-				skips = append(skips, *a.stretch)
+				skips = append(skips, a.stretch.Skip)
 				p.leftOut(r.Stretch())
+			} else if r.Again {
+				p.madeUp(r.Stretch())
 			}
 		}
 	}
@@ -130,6 +144,10 @@ func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread ti
 		w.buf = nil // a read that hangs may yet write to it
 		go func() {
 			defer close(r.fetched)
+			if r.waits {
+				r.err = errWaits
+				return
+			}
 			if i > 0 && spread > 0 {
 				clock.Sleep(ctx, spread*time.Duration(i)/time.Duration(len(round)))
 			}
@@ -187,7 +205,7 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 			r.err = read()
 		}
 	}
-	if cap(r.slice) <= keepBuffer {
+	if p.vague = p.vague || r.err != nil; cap(r.slice) <= keepBuffer { // a read that fails half way has taken some runs
 		w.buf = r.slice
 	}
 	w.segment, w.offset, r.slice = r.Segment, r.To, nil

@@ -7,6 +7,7 @@ import (
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/position"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
@@ -104,6 +105,8 @@ type Result struct {
 	Writers      position.Writers    `json:"writers"`
 	Skipped      []Skip              `json:"skipped"`
 	Consumed     position.ConsumedBy `json:"consumed"`
+	Took         coverage.Ranges     `json:"took"`       // see coverage.Record
+	Dropped      bool                `json:"dropped"`    // it has dropped a duplicate
 	Unreadable   int                 `json:"unreadable"` // acknowledged profiles that are in no model
 
 	Deferred       *position.Deferred `json:"aside"`        // nil if nothing was set aside

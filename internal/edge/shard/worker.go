@@ -48,6 +48,8 @@ type worker struct {
 	absence   absence
 	consumed  []*position.Consumed // what commits have taken of the segments
 	former    *position.Former     // likewise
+	state     *position.State      // as of those, for which ranges wait
+	vague     bool                 // see position.ConsumedBy; it is of the open window
 	unread    []unread             // of the cuts that a commit may still speak of
 	resumed   map[string]bool      // the Aside files that it has read
 	noRoom    bool                 // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
@@ -104,7 +106,7 @@ func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *positi
 	w.fit = newFit(cfg, snap.State, n.cluster.Size(), func() { w.breathe(ctx) }) // a slot for every node
 	w.puller = &puller{worker: w, writers: map[string]*writer{}, silences: silences{}}
 	w.assembler = assembler{
-		schedule: n.cfg.Schedule, window: snap.State.Next, replayed: snap.State.Replayed,
+		schedule: n.cfg.Schedule, window: snap.State.Next,
 		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
 	w.assembler.index.UseDisk(cfg.Scratch, cfg.Model.MemoryBytes/24)
@@ -173,7 +175,7 @@ func (w *worker) observe() observation {
 	w.full.Store(full)
 	var passOver []string
 	for _, f := range snap.State.Deferred {
-		if w.noRoom || w.assembler.replaying() || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
+		if w.noRoom || snap.AwaitsJudgement(&f) || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
 			passOver = append(passOver, f.Name)
 		}
 	}
@@ -231,7 +233,7 @@ func (w *worker) loadFiles(snap *position.Snapshot) {
 		w.sealed[0].scratch.Close()
 	}
 	w.mu.Unlock()
-	w.unheard, w.consumed, w.former = false, snap.AllConsumed(w.node.cfg.Schedule), snap.Former
+	w.unheard, w.consumed, w.former, w.state = false, snap.AllConsumed(w.node.cfg.Schedule), snap.Former, snap.State
 	w.unread = slices.DeleteFunc(w.unread, func(u unread) bool { return u.seq < snap.State.Replay })
 	maps.DeleteFunc(w.resumed, func(name string, _ bool) bool {
 		return !slices.ContainsFunc(snap.State.Deferred, func(f position.Deferred) bool { return f.Name == name })
@@ -337,6 +339,7 @@ func (w *worker) seal() {
 	a.moveTo(&s.result, a.window, w.assignment.Share())
 	if writers := a.deferred.writers; w.noRoom {
 		left := a.deferred.leave()
+		w.vague = w.vague || len(left) > 0
 		for _, skip := range left {
 			w.leftOut(position.ByteRange{Segment: skip.Segment, From: skip.From, To: math.MaxInt64})
 		}
@@ -345,7 +348,8 @@ func (w *worker) seal() {
 		s.deferred, s.result.Deferred = file, &position.Deferred{Partitions: w.assignment.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits, Writers: writers}
 	}
 	s.bytes, s.scratch = w.fit.fitter.Bytes(), w.fit.scratch
-	s.result.Consumed = w.consumedBy()
+	s.result.Consumed, s.result.Took, s.result.Dropped = w.consumedBy(), position.Covered(a.took), a.dropped
+	a.took, a.dropped, w.vague = nil, false, false
 	w.fit.seal(func(chunks [][]*chunk, load []int) {
 		s.chunks, s.load = chunks, load
 		w.mu.Lock()

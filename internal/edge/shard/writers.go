@@ -9,10 +9,10 @@ import (
 )
 
 // writersOf returns whose data a frame with some stamp is. It is from a stretch of a segment, or else from the file that is being resumed.
-func (a *assembler) writersOf(stretch *Skip, since, stamp int64) position.Writers {
+func (a *assembler) writersOf(from *stretch, since, stamp int64) position.Writers {
 	switch second := stamp / 1e9; {
-	case stretch != nil:
-		return position.Writers{Names: []string{stretch.Segment.Writer()}, Stamps: []spool.Stamps{{second, second}}, Arrived: since}
+	case from != nil:
+		return position.Writers{Names: []string{from.Segment.Writer()}, Stamps: []spool.Stamps{{second, second}}, Arrived: since}
 	case len(a.resuming.Names) > 0:
 		return a.resuming
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/scratch"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/model"
 	"tracefold/internal/node/store"
 )
@@ -82,7 +83,7 @@ func (s Stamps) Overlaps(t Stamps) bool {
 	return s == (Stamps{}) || t == (Stamps{}) || s[0] <= t[1] && t[0] <= s[1]
 }
 
-// Origin says whose raw data a model holds, so that the center can tell whether two models may hold the same.
+// Origin says whose raw data a model holds. By that the center tells whether it may share spans with a model that has no coverage.Record.
 type Origin struct {
 	// Writers is the runs of edge processes that acknowledged it, in order.
 	Writers []string `json:",omitempty"`
@@ -102,6 +103,8 @@ type Window struct {
 	Taken       model.Totals // by the shards
 	Dropped     []string     // see Item
 	Receipt     []byte       // see Orphan
+	// Coverage is nil if the model has read nothing. It is kept in the label of the model's file.
+	Coverage *coverage.Record
 	// Stored, if set, is told of the model's file. An empty model may have none.
 	Stored func(store.Ref)
 	Marks
@@ -136,6 +139,8 @@ type Entry struct {
 	// has data for. They are zero for an empty model.
 	Oldest time.Time `json:",omitzero"`
 	Newest time.Time `json:",omitzero"`
+	// CoverageID names the model's coverage.Record, if it has one. Entries up to version 4 have none.
+	CoverageID coverage.ID `json:",omitempty"`
 	// Taken is what the model must hold, if it is not zero.
 	Taken model.Totals `json:",omitzero"`
 	// Lacks is the keys that the model is without as it is shipped. It is nil in the spool, and from releases up to c298602d.
@@ -165,6 +170,9 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.SpanIndex != nil, Taken: w.Taken,
 		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks, BadTimes: w.BadTimes, BadWindows: w.BadWindows}, Version: format.Version,
 		Origin: Origin{Writers: w.Writers, Stamps: w.Stamps, Arrived: w.Arrived.UTC()},
+	}
+	if w.Coverage != nil {
+		e.CoverageID = w.Coverage.ID
 	}
 	if held := m.Summary().Windows; len(held) > 0 {
 		e.Oldest, e.Newest = held[0].Start.UTC(), held[len(held)-1].Start.UTC()
@@ -198,7 +206,7 @@ func (e *Entry) Hash() string {
 	if e.Version > 0 {
 		b = fmt.Appendf(b, " %d %d", e.Unread.UnixMicro(), e.Forgotten.UnixMicro())
 	}
-	return Hash(b)
+	return Hash(append(b, e.CoverageID...))
 }
 
 // Hash is the first 128 bits of b's SHA-256, in hex.

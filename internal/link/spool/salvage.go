@@ -35,6 +35,8 @@ type Orphan struct {
 	Item
 	// Receipt is the leader's record of what was committed with the model.
 	Receipt []byte `json:",omitempty"`
+	// Coverage is the model's encoded coverage.Record.
+	Coverage []byte `json:",omitempty"`
 
 	file store.Orphan
 }
@@ -85,17 +87,16 @@ func (s *Spool) TakeOver(ctx context.Context, list []*Orphan, conds []coord.Cond
 
 // StoreInline moves the models with data that releases up to 732badbd kept in their entries to the store, so that they outlive a loss of etcd's data.
 func (s *Spool) StoreInline(ctx context.Context) error {
-	entries, err := s.kv.List(ctx, entryPrefix)
-	for _, e := range entries {
-		it := new(Item)
-		if format.UnwrapJSON(e.Value, it) != nil || it.Inline == nil || it.Oldest.IsZero() || it.Replaces != "" {
+	items, err := s.List(ctx)
+	for _, it := range items {
+		if it.Inline == nil || it.Oldest.IsZero() || it.Replaces != "" {
 			continue
 		}
 		ops, err := s.stage(ctx, nil, it, Window{})
 		if err != nil {
 			return err
 		}
-		if ok, err := s.kv.Txn(ctx, []coord.Cond{coord.Unchanged(e.Key, e.Rev)}, ops...); !ok {
+		if ok, err := s.kv.Txn(ctx, []coord.Cond{coord.Unchanged(it.key(), it.rev)}, ops...); !ok {
 			return cmp.Or(err, ErrChanged)
 		}
 	}

@@ -28,14 +28,14 @@ const (
 	// FilePrefix begins the names of models in the store.
 	FilePrefix = "spool/"
 
-	// An empty model of up to inlineBytes is kept in its entry. Any other is a file, which outlives a loss of etcd's data.
+	// An empty model of up to inlineBytes, with no coverage, is kept in its entry. Any other is a file, which outlives a loss of etcd's data.
 	inlineBytes = 512
 	// EntryCost is what a window counts for besides its model: about the size
 	// of its entry in etcd.
 	EntryCost = 512
 )
 
-var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 4, Oldest: 1}
+var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 5, Oldest: 1}
 
 // Item is a spooled window.
 type Item struct {
@@ -186,9 +186,12 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 
 // stage appends the operations that spool an item, and moves its model to the store unless that is empty.
 func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item, w Window) ([]coord.Op, error) {
-	if len(it.Inline) > inlineBytes || !it.Oldest.IsZero() {
+	if len(it.Inline) > inlineBytes || !it.Oldest.IsZero() || w.Coverage != nil {
 		it.File = fmt.Sprintf("%s%s-%d-%s", FilePrefix, s.region, it.Start.Unix(), rand.Text())
 		label := Orphan{Item: Item{Entry: it.Entry, KeyBytes: it.KeyBytes}, Receipt: w.Receipt}
+		if w.Coverage != nil {
+			label.Coverage = w.Coverage.Encode()
+		}
 		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(label))
 		if err != nil {
 			return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
@@ -226,6 +229,33 @@ func (s *Spool) Model(ctx context.Context, it *Item) ([]byte, error) {
 		}
 	}
 	return data, err
+}
+
+// Coverage reads the encoded coverage.Record of an item's model. That is nil if it has none, or if no copy is left.
+func (s *Spool) Coverage(ctx context.Context, it *Item) ([]byte, error) {
+	if it.CoverageID == "" {
+		return nil, nil
+	}
+	var label Orphan
+	b, err := s.files.Label(ctx, it.File)
+	if err == nil {
+		err = format.UnwrapJSON(b, &label)
+	}
+	if errors.Is(err, store.ErrLost) {
+		return nil, nil
+	}
+	return label.Coverage, err
+}
+
+// List returns all items as they are now, in order. It leaves out those whose entries are damaged, as they are never sent.
+func (s *Spool) List(ctx context.Context) (items []*Item, _ error) {
+	entries, err := s.kv.List(ctx, entryPrefix)
+	for _, e := range entries {
+		if it := (&Item{rev: e.Rev}); format.UnwrapJSON(e.Value, it) == nil {
+			items = append(items, it)
+		}
+	}
+	return items, err
 }
 
 // ErrChanged says that items are out of date. If a model was withdrawn, the center has yet to learn of that.

@@ -36,7 +36,7 @@ func (s *Spool) Find(ctx context.Context, start time.Time) (*Item, coord.Cond, e
 // Withdraw returns the operations that put an empty model in place of the item's. It keeps its place in the chain.
 func (it *Item) Withdraw(empty []byte, r Recount) []coord.Op {
 	next := Item{Entry: it.Entry, Inline: empty}
-	next.Replaces, next.Recount = it.Hash(), r
+	next.Replaces, next.Recount, next.CoverageID = it.Hash(), r, ""
 	next.ModelHash, next.ModelBytes, next.Withheld, next.Taken = Hash(empty), int64(len(empty)), false, model.Totals{}
 	ops := []coord.Op{coord.Put(it.key(), format.WrapJSON(next))}
 	if it.File != "" {

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
@@ -52,6 +53,21 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset, n int64) ([]byt
 	if offset < 0 || n < 0 {
 		return nil, fmt.Errorf("reading %s: negative offset or length", name)
 	}
+	return s.read(ctx, name, func(o Object) readRequest { return o.request(name, offset, n) })
+}
+
+// Label returns the label that a file was staged with, which may be empty. Its errors are those of Get.
+func (s *Store) Label(ctx context.Context, name string) ([]byte, error) {
+	b, err := s.read(ctx, name, func(o Object) readRequest { return newReadRequest(name, o, o.DataSize(), o.LabelSize) })
+	if len(b) == 0 {
+		return nil, err
+	}
+	r := codec.NewReader(b)
+	r.Text() // the name
+	return r.Bytes(), r.Err()
+}
+
+func (s *Store) read(ctx context.Context, name string, part func(Object) readRequest) ([]byte, error) {
 	if err := s.wait(ctx); err != nil {
 		return nil, err
 	}
@@ -59,11 +75,11 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset, n int64) ([]byt
 	r, cached := s.records[name]
 	s.mu.RUnlock()
 	if cached {
-		if b, err := s.askLive(ctx, r.request(name, offset, n), r.holders); err == nil {
+		if b, err := s.askLive(ctx, part(r.Object), r.holders); err == nil {
 			return b, nil
 		}
 	}
-	b, err := s.search(ctx, name, offset, n)
+	b, err := s.search(ctx, name, part)
 	if err != nil {
 		return nil, &fs.PathError{Op: "reading", Path: name, Err: err}
 	}
@@ -95,10 +111,10 @@ func (s *Store) readOwn(ctx context.Context, req readRequest) ([]byte, error) {
 
 // search reads without the caches. If no holder delivers, it asks every live node,
 // because one that came back under a new ID may not have claimed its copies yet.
-func (s *Store) search(ctx context.Context, name string, offset, n int64) ([]byte, error) {
+func (s *Store) search(ctx context.Context, name string, part func(Object) readRequest) ([]byte, error) {
 	r, err := s.lookup(ctx, name)
 	for err == nil {
-		req := r.request(name, offset, n)
+		req := part(r.Object)
 		var b []byte
 		if b, err = s.askAll(ctx, req, r.holders); !errors.Is(err, ErrLost) {
 			return b, err

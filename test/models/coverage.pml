@@ -1,4 +1,4 @@
-/* Counted bytes: the center keeps what each model took of the log, and the region asks it. See counted-bytes.md.
+/* Coverage: the center keeps what each model took of the log, and the region asks it. README.md has the rules.
  *
  * The data is a few runs, one bit each. Runs 0 and 1 share a frame and are of different partitions. Every other run is a frame by
  * itself. Each frame is a segment. The center can compare frames, but only a shard that has the frame can tell its runs apart.
