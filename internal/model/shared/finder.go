@@ -99,7 +99,6 @@ func (f *Finder) Begin(b *span.Batch) {
 	}
 	if f.epoch != b.Epoch {
 		f.epoch, f.forms, f.attrs, f.known = b.Epoch, f.forms[:0], f.attrs[:0], f.known[:0]
-		clear(f.lastOf[:]) // it goes by the catalog's numbers of rows
 	}
 	f.known = reuse.Extend(f.known, b.Values())
 	f.forms = reuse.Extend(f.forms, b.Forms())

@@ -54,7 +54,7 @@ func (f *Finder) Learn(b *span.Batch, trace uint64, spans []span.Skeleton, order
 	}
 	order = order[:min(len(order), mostSpans)]
 	// A row's keys lie side by side in lastOf, so that they take few cache lines.
-	rowHash := func(i int32) uint64 { return stitch.Mix(uint64(spans[i].Row) + 1) }
+	rowHash := func(i int32) uint64 { return b.Row(spans[i].Row).Hash }
 	for _, i := range order {
 		prefetch.At(b.Form(spans[i].Form), 0)
 		for k := 0; k < min(len(f.keys), 64); k += 8 {
