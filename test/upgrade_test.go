@@ -3,6 +3,7 @@ package test
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -70,27 +71,27 @@ func TestUpgradeFromEachReleaseUnderLoad(t *testing.T) {
 	}
 }
 
-// upReleased starts a cluster of a released build, with three edges and three center nodes.
-func upReleased(t *testing.T, released string) *system {
+// upReleased starts a cluster of a released build, with three edges in each region and three center nodes.
+func upReleased(t *testing.T, released string, regions int) *system {
 	old, dir := testenv.BuildRelease(t, "..", released), t.TempDir()
-	spawn(t, filepath.Join(dir, "up.log"), old, "cluster", "up", "--dir", dir, "--regions=1", "--edges=3", "--centers=3", "--window", window.String(), "--grace", grace.String())
+	spawn(t, filepath.Join(dir, "up.log"), old, "cluster", "up", "--dir", dir, fmt.Sprint("--regions=", regions), "--edges=3", "--centers=3", "--window", window.String(), "--grace", grace.String())
 	s := &system{Running: new(cluster.Running), t: t}
 	await(t, "the released cluster", func() bool {
 		var err error
 		s.Manifest, err = cluster.ReadManifest(dir)
 		return err == nil
 	})
-	regions, centers, err := load.ReadCluster(dir)
+	found, centers, err := load.ReadCluster(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.regions, s.center = regions, centers[0]
+	s.regions, s.center = found, centers[0]
 	return s
 }
 
 func upgradeUnderLoad(t *testing.T, released string) {
 	t.Parallel()
-	s := upReleased(t, released)
+	s := upReleased(t, released, 1)
 	s.send(load.Config{Duration: window, Workload: lightLoad})
 	_, from, to := s.recorded()
 	earlier := period{from, to}
@@ -126,7 +127,7 @@ func upgradeUnderLoad(t *testing.T, released string) {
 // The center is upgraded first, so it must take the last release's deliveries. A node that is upgraded out of turn must say so (Y131).
 func TestAnUpgradeThatIsHalfDone(t *testing.T) {
 	t.Parallel()
-	s := upReleased(t, releases[len(releases)-1])
+	s := upReleased(t, releases[len(releases)-1], 1)
 	s.replaceBuild(s.centers()...)
 	s.underLoad(3*window, func() {})
 

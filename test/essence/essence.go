@@ -168,3 +168,11 @@ func (e Essence) Compare(later Essence, statedError float64, sections ...string)
 	}
 	return errors.Join(problems...)
 }
+
+// Total returns the sum of a section's numbers.
+func (e Essence) Total(section string) (total int64) {
+	for _, n := range e[section] {
+		total += n
+	}
+	return total
+}
