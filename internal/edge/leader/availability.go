@@ -35,6 +35,10 @@ type Testimony struct {
 	Kept []position.Period `json:"kept,omitempty"`
 	// Patience is how long the node's senders wait, while they keep giving up. Otherwise it is 0.
 	Patience time.Duration `json:"patience,omitempty"`
+	// Unanswered is then how long ago the first of those senders came.
+	Unanswered time.Duration `json:"unanswered,omitempty"`
+	// Sure is the time since the node acknowledged a request, or completed a probe that senders are known to wait for. It is 0 if it never has.
+	Sure time.Duration `json:"sure,omitempty"`
 }
 
 // Uptime is a time in which appends kept completing, each on two nodes. Its ends are ages.
@@ -52,6 +56,7 @@ type AvailabilityLog struct {
 	runs [][2]time.Time // of appends: the first and the last
 	// gaveUp is the senders that left unanswered since the node last acknowledged a request, and elsewhere what the leader last said of all nodes' senders.
 	gaveUp, elsewhere impatience
+	sure              time.Time // see Testimony.Sure
 	// origin is what the wall clock says of began, as far as that is believed.
 	origin       int64
 	left, jumped time.Time // when the clock left the origin, and when it last did so for good
@@ -67,6 +72,7 @@ func NewAvailabilityLog(wall func() time.Time) *AvailabilityLog {
 type impatience struct {
 	patience           time.Duration
 	first, last, until time.Time
+	came               time.Time // the first of them
 }
 
 // current returns the patience, or 0 if it no longer holds.
@@ -89,7 +95,7 @@ func (w *AvailabilityLog) GaveUp(waited time.Duration) {
 	defer w.mu.Unlock()
 	now, g := time.Now(), &w.gaveUp
 	if now.Sub(g.last) > Silence {
-		g.first = now
+		g.first, g.came = now, now.Add(-waited)
 	}
 	g.patience, g.last, g.until = max(waited, leastPatience), now, now.Add(min(now.Sub(g.first), Silence))
 }
@@ -105,8 +111,12 @@ func (w *AvailabilityLog) Hear(p Poll) {
 func (w *AvailabilityLog) Probed(took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if patience := shorter(w.gaveUp.current(), w.elsewhere.current()); patience == 0 || took <= patience {
+	patience := shorter(w.gaveUp.current(), w.elsewhere.current())
+	if patience == 0 || took <= patience {
 		w.completed()
+	}
+	if took <= max(patience, leastPatience) {
+		w.sure = time.Now()
 	}
 }
 
@@ -114,7 +124,7 @@ func (w *AvailabilityLog) Probed(took time.Duration) {
 func (w *AvailabilityLog) Stored() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.gaveUp = impatience{}
+	w.gaveUp, w.sure = impatience{}, time.Now()
 	w.completed()
 }
 
@@ -163,6 +173,12 @@ func (w *AvailabilityLog) Testify() Testimony {
 		t.Steady = 0
 	} else if !w.jumped.IsZero() {
 		t.Steady = now.Sub(w.jumped)
+	}
+	if t.Patience > 0 {
+		t.Unanswered = now.Sub(w.gaveUp.came)
+	}
+	if !w.sure.IsZero() {
+		t.Sure = max(now.Sub(w.sure), 1)
 	}
 	for _, run := range w.runs {
 		t.Stored = append(t.Stored, Uptime{now.Sub(run[0]), now.Sub(run[1])})

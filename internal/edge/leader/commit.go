@@ -172,8 +172,13 @@ func (c *commit) downIn(p position.Period) time.Duration {
 		p.To = min(p.To, last.Proven)
 	}
 	down := p.Overlap(p)
-	for _, k := range c.snap.Positions {
+	withdrawn := int64(math.MaxInt64)
+	for _, k := range slices.Backward(c.snap.Positions) { // what is withdrawn ends where all evidence so far does
+		if k.Withdrawn.To != 0 {
+			withdrawn = min(withdrawn, k.Withdrawn.From)
+		}
 		for _, up := range k.Up {
+			up.To = min(up.To, withdrawn)
 			down -= up.Overlap(p)
 		}
 	}

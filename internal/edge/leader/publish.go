@@ -43,6 +43,9 @@ func nextPosition(obs observation, now int64, steady time.Duration, refused int6
 		}
 	}
 	recordEvidence(c, last, stored, steady)
+	if from := c.Time - int64(min(obs.unanswered, steady)); !c.Proves() && from < c.Proven {
+		c.Withdrawn = position.Period{From: from, To: c.Proven}
+	}
 	if horizonRuns(obs, last, c) {
 		c.Accepting += min(time.Duration(c.Time-c.Since), 2*position.Every)
 	}

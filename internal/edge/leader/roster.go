@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/node/coord"
@@ -74,6 +76,8 @@ type roster struct {
 	taken   int64                  // spans and profiles, likewise
 	// patience is for the next Poll. Only poll uses it.
 	patience time.Duration
+	// sure is when any node last had an append that senders would have waited for, or else when the first poll was.
+	sure time.Time
 }
 
 type node struct {
@@ -95,6 +99,7 @@ type census struct {
 	centerHeard    time.Time         // it has answered since then, if its clock is known
 	stored         []Uptime          // of all nodes
 	kept           []position.Period // likewise
+	unanswered     time.Duration     // for how long senders have been giving up, with no node quick enough for them
 	limits         map[string]int64  // by name, of the nodes that have set one
 	lag            time.Duration     // the longest
 	tail           time.Duration     // likewise
@@ -173,6 +178,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var disks []int64
+	c.unanswered = r.unanswered(at)
 	for session, n := range r.nodes { // an overloaded node may miss a round, so its last report counts
 		// It was made between question and answer, which a stall can put far apart. Only what holds either way is evidence.
 		for _, s := range n.report.Stored {
@@ -324,4 +330,21 @@ func (r *roster) endExclusions() {
 	for _, n := range r.nodes {
 		n.excluded, n.blamed = time.Time{}, time.Time{}
 	}
+}
+
+// unanswered returns the census's figure of that name. The caller holds r.mu.
+func (r *roster) unanswered(at time.Time) (longest time.Duration) {
+	r.sure = cmp.Or(r.sure, at)
+	for _, n := range r.nodes {
+		if n.report.Sure > 0 {
+			r.sure = clock.Later(r.sure, n.since.Add(-n.report.Sure))
+		}
+		if len(n.report.Kept) > 0 { // it has restarted, and cannot say whom it answered before
+			r.sure = at
+		}
+		if n.report.Unanswered > 0 && at.Sub(n.since) < unreachableAfter {
+			longest = max(longest, at.Sub(n.since)+n.report.Unanswered)
+		}
+	}
+	return max(min(longest, at.Sub(r.sure)), 0)
 }

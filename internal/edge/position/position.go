@@ -36,6 +36,9 @@ type Position struct {
 	// the Proven of the cut before, which is where all evidence so far ends.
 	Up     []Period `json:"up,omitempty"`
 	Proven int64    `json:"proven"`
+	// Slow probes count as evidence until senders are seen to keep giving up. If the region is then down, Withdrawn is the time
+	// since the first of those came, in which the evidence of earlier cuts no longer holds.
+	Withdrawn Period `json:"withdrawn,omitzero"`
 	// Tail is how long after a window's end, within its grace, the nodes have lately taken spans of it. Releases up to 1672ed94 have none.
 	Tail time.Duration `json:"tail,omitempty"`
 	// Ahead is how far Time is past the voters' clocks, which have gone back.
