@@ -5,9 +5,11 @@ package center
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
@@ -31,6 +33,9 @@ type center struct {
 	clock *sharedClock
 
 	absences absences
+
+	scratch   *scratch.Space
+	freeBytes atomic.Int64 // on the disk, at the last look
 }
 
 // Serve runs a center node until ctx ends.
@@ -39,6 +44,9 @@ func Serve(ctx context.Context, env node.Env) error { return serve(ctx, ctx, env
 // serve is Serve for a node that turns its clients away once stopping ends.
 func serve(ctx, stopping context.Context, env node.Env) error {
 	c := newCenter(env)
+	if err := c.scratch.Clear(); err != nil {
+		slog.Warn("Cannot delete the scratch files of an earlier run", "error", err)
+	}
 	regions, err := env.Network.Listen(env.Config.Link)
 	if err != nil {
 		return err
@@ -64,9 +72,10 @@ func serve(ctx, stopping context.Context, env node.Env) error {
 func newCenter(env node.Env) *center {
 	cfg := env.Config
 	c := &center{Env: env, offered: make(chan struct{}), clock: newSharedClock(env), runs: runs.New(cfg.Window)}
+	c.scratch = scratch.New(env.FS, int64(cfg.MemoryBytes)/16, func() int64 { return c.freeBytes.Load()/2 - c.scratch.OnDisk() })
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
 		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now,
-		MemoryBytes: int64(cfg.MemoryBytes) / 2,
+		MemoryBytes: int64(cfg.MemoryBytes) / 2, Scratch: c.scratch,
 	})
 	if reach := ledger.Reach(len(cfg.Regions), cfg.Window); cfg.RetainModels > reach {
 		slog.Warn("Models expire sooner than retain_models asks, as the center holds only so many", "after", reach, "regions", len(cfg.Regions))

@@ -42,6 +42,7 @@ func (c *center) watchRoom(ctx context.Context) {
 		if err != nil {
 			continue
 		}
+		c.freeBytes.Store(now - c.Store.Bytes())
 		if recent == nil { // the hour begins anew at a restart, which a full disk may have caused
 			before, err := c.roomBefore(ctx)
 			if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
@@ -39,8 +40,8 @@ type unpacker struct {
 	firstPiece []uint32 // by group
 	serviceOf  []uint32 // by row: the FirstRow of its own
 	traitKeys  legacy.Keys
-	links      *stitch.Links
 	byPiece    *stitch.Links
+	seeLinks   func(*stitch.Links) // may be nil. It gets them in order of key, in which they are not kept
 	decoders   reuse.Pool[chunkDecoder]
 }
 
@@ -48,16 +49,32 @@ type unpacker struct {
 // can have millions. One that has more adds them to the query index as it goes, so it is decoded only once those before it are in.
 const mostPacked = 1 << 14
 
-// unpack decodes chunks on all cores, and calls visit with each. It returns what finishes the query index, and the links.
+// mostEndsAhead is how many ends the chunks that are decoded side by side may have. Each takes about 150 bytes meanwhile.
+const mostEndsAhead = 1 << 19
+
+// endsIn returns how many ends there are in the chunks from one to another, both included.
+func (u *unpacker) endsIn(first, last int) int {
+	firstPiece := func(group int) uint32 {
+		if group < len(u.firstPiece) {
+			return u.firstPiece[group]
+		}
+		return stitch.Flat
+	}
+	links := u.byPiece.Within(firstPiece(u.chunks[first].first), firstPiece(u.chunks[last].first+u.chunks[last].groups))
+	return len(links.Fragments) + len(links.Anchors)
+}
+
+// unpack decodes chunks on all cores, and calls visit with each. It returns the links in order of piece, and what finishes
+// the query index, whose large parts go into a file.
 // visit must range over all of the groups, each of which is valid until the next.
-func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (queryIndex func() ([]byte, error), _ *stitch.Links, _ error) {
-	var u *unpacker
-	var places *placer
-	err := background.All(func() (err error) { u, err = g.newUnpacker(); return err }, func() (err error) { places, err = newPlacer(g); return err })
+func (g graph) unpack(cells *flat.Table, compress bool, into *scratch.File, visit func(chunk int, groups iter.Seq[*unpacked])) (queryIndex func() (scratch.Content, error), _ *stitch.Links, _ error) {
+	w := &queryIndexWriter{graph: g, byService: map[uint32]*groupList{}, file: into}
+	u := &unpacker{Model: g.Model, seeLinks: w.addLinks}
+	err := background.All(u.begin, func() (err error) { w.places, err = newPlacer(g); return err })
 	if err != nil {
 		return nil, nil, err
 	}
-	w := queryIndexWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
+	places := w.places
 	pack := func(number int) (*packedChunk, error) {
 		data, err := u.load(g.chunks[number].blob) // which may wait for the link, so not in a turn
 		if err != nil {
@@ -84,7 +101,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 	defer decoders.Wait() // so that none reads the file after an error
 	for next := 0; next < len(g.chunks) || len(ahead) > 0; ahead = ahead[1:] {
 		for ; next < len(g.chunks) && len(ahead) < 2*min(background.Cores(), 8); next++ {
-			if g.chunks[next].groups > mostPacked && len(ahead) > 0 {
+			if len(ahead) > 0 && (g.chunks[next].groups > mostPacked || u.endsIn(next-len(ahead), next) > mostEndsAhead) {
 				break
 			}
 			number, done := next, make(chan error, 1)
@@ -99,12 +116,11 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		w.add(packed)
 		packedChunks.Put(packed)
 	}
-	links := u.links // so that the outlines are not kept
 	arrange := places.arrangeOnce()
 	if compress {
 		g.arranging.Store(&arrange)
 	}
-	return func() ([]byte, error) {
+	return func() (scratch.Content, error) {
 		var profiles []quickProfiles
 		// Each waits for other parts of the model to cross the link.
 		err := background.All(func() (err error) { profiles, err = g.largeProfiles(); return err },
@@ -114,24 +130,28 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 				return err
 			})
 		if err != nil || g.old {
-			return w.finish(links, profiles), err
+			return w.finish(profiles), err
 		}
-		return w.finish(links, profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
-	}, links, nil
+		return w.finish(profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
+	}, u.byPiece, nil
 }
 
 func (m *Model) newUnpacker() (*unpacker, error) {
 	u := &unpacker{Model: m}
-	if m.format.Sharing == legacy.Traits {
-		var err error
-		if u.traitKeys, err = m.findTraitKeys(); err != nil {
-			return nil, err
+	return u, u.begin()
+}
+
+// begin decodes what all chunks need.
+func (u *unpacker) begin() (err error) {
+	if u.format.Sharing == legacy.Traits {
+		if u.traitKeys, err = u.findTraitKeys(); err != nil {
+			return err
 		}
 	}
-	if m.usage != nil { // which is for one goroutine
-		return u, errors.Join(u.decodeOutlines(), u.decodeLinks())
+	if u.usage != nil { // which is for one goroutine
+		return errors.Join(u.decodeOutlines(), u.decodeLinks())
 	}
-	return u, background.All(u.decodeOutlines, u.decodeLinks)
+	return background.All(u.decodeOutlines, u.decodeLinks)
 }
 
 func (u *unpacker) decodeOutlines() error {
@@ -178,14 +198,18 @@ func (u *unpacker) firstRows() (first []uint32, _ error) {
 
 func (u *unpacker) decodeLinks() error {
 	b, err := u.load(u.linkBlob)
-	u.links = new(stitch.Links)
+	links := new(stitch.Links)
 	if b != nil {
-		u.links, err = stitch.Decode(b, u.old, u.usage)
+		links, err = stitch.Decode(b, u.old, u.usage)
 	}
-	if err == nil {
-		u.byPiece = u.links.ByPiece()
+	if err != nil {
+		return err
 	}
-	return err
+	if u.seeLinks != nil {
+		u.seeLinks(links)
+	}
+	u.byPiece = links.ByPiece()
+	return nil
 }
 
 // decode calls fn with each of a chunk's groups, which is valid only during the call.

@@ -12,7 +12,7 @@ import (
 )
 
 // The query index's groups are most of a stored model, and come last in it. Once few queries ask for a model's traces, they can be cut off.
-// A group of such a lean model is found by decoding its whole chunk. The query index has all else that this takes in the chunk's preface.
+// A group of such a lean model is found by decoding its whole chunk, and the model's links. The query index has all else that this takes in the chunk's preface.
 
 // LeanSize returns the length to which the stored file can be cut. It then gives the same answers, but its trees take longer to read.
 // The file of an earlier release, or one without a query index, has nothing to spare.
@@ -49,19 +49,20 @@ func (m *Model) repack(c *Catalog, chunk int, bytes *atomic.Int64) (all [][]byte
 		preface, err = decompressor.DecodeAll(preface, nil)
 	}
 	data, failed := m.load(m.chunks[chunk].blob)
-	if err = cmp.Or(err, failed); err != nil {
+	links, lost := m.links()
+	if err = cmp.Or(err, failed, lost); err != nil {
 		return nil, err
 	}
+	links = links.ByPiece()
 	in, decoder := codec.NewReader(preface), m.withWindow(group.NewDecoder(entropy.NewReader(data), false))
 	decoder.SetServices(func(row uint32) uint64 {
 		after, _ := slices.BinarySearch(c.firstRows, row+1)
 		return uint64(c.firstRows[after-1])
 	})
 	var plain []byte
-	for range m.chunks[chunk].groups {
-		var g Group
-		outline := group.ReadPlainOutline(in)
-		if g.Links.Merge(in, 0); in.Err() != nil {
+	for _, h := range c.Groups[m.chunks[chunk].first:][:m.chunks[chunk].groups] {
+		g, outline := Group{Links: links.Within(h.First, h.End)}, group.ReadPlainOutline(in)
+		if in.Err() != nil {
 			return nil, in.Err()
 		}
 		if g.Group, err = decoder.Decode(outline); err == nil {

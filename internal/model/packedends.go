@@ -1,9 +1,11 @@
 package model
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/stitch"
 )
 
@@ -18,16 +20,23 @@ type Boundaries []boundaryBatch
 
 type boundaryBatch struct {
 	kinds []Boundary
-	ends  []packedBoundary
+	ends  int
+	steps []byte // for each end, the varints of how its numbers differ in their bits from those of the one before
 }
 
-type packedBoundary struct {
-	key    stitch.Key
-	check  stitch.Check
-	stamp  stitch.Stamp
-	group  uint64
-	kind   uint32
-	bucket uint16
+// boundaryNumbers is the number of a Boundary's kind, and what that lacks.
+type boundaryNumbers [7]uint64
+
+// takeNumbers leaves only the kind of a Boundary.
+func (b *Boundary) takeNumbers() boundaryNumbers {
+	n := boundaryNumbers{1: uint64(b.Key), uint64(b.Check), uint64(b.Stamp), b.Group >> 32, uint64(uint32(b.Group)), uint64(b.Bucket)}
+	b.putNumbers(boundaryNumbers{})
+	b.Lead = nil
+	return n
+}
+
+func (b *Boundary) putNumbers(n boundaryNumbers) {
+	b.Key, b.Check, b.Stamp, b.Group, b.Bucket = stitch.Key(n[1]), stitch.Check(n[2]), stitch.Stamp(n[3]), n[4]<<32|n[5], uint16(n[6])
 }
 
 // batchEnds is how many boundaries may wait to be packed.
@@ -44,25 +53,27 @@ func PackBoundaries(all []Boundary) Boundaries {
 	if len(all) == 0 {
 		return nil
 	}
-	batch, numbers := boundaryBatch{ends: make([]packedBoundary, len(all))}, map[Boundary]uint32{}
-	for i, b := range all {
-		end := packedBoundary{key: b.Key, check: b.Check, stamp: b.Stamp, group: b.Group, bucket: b.Bucket}
-		b.Key, b.Check, b.Stamp, b.Group, b.Bucket, b.Lead = 0, 0, 0, 0, 0, nil
-		var known bool
-		if end.kind, known = numbers[b]; !known {
-			end.kind = uint32(len(batch.kinds))
-			numbers[b], batch.kinds = end.kind, append(batch.kinds, b)
+	batch, kinds := boundaryBatch{ends: len(all), steps: make([]byte, 0, 32*len(all))}, map[Boundary]uint64{}
+	var last boundaryNumbers
+	for _, b := range all {
+		numbers, known := b.takeNumbers(), false
+		if numbers[0], known = kinds[b]; !known {
+			numbers[0] = uint64(len(batch.kinds))
+			kinds[b], batch.kinds = numbers[0], append(batch.kinds, b)
 		}
-		batch.ends[i] = end
+		for i, n := range numbers {
+			batch.steps = binary.AppendUvarint(batch.steps, n^last[i])
+		}
+		last = numbers
 	}
-	batch.kinds = slices.Clone(batch.kinds)
+	batch.kinds, batch.steps = slices.Clone(batch.kinds), slices.Clone(batch.steps)
 	return Boundaries{batch}
 }
 
 // Len returns how many there are.
 func (l Boundaries) Len() (n int) {
 	for _, batch := range l {
-		n += len(batch.ends)
+		n += batch.ends
 	}
 	return n
 }
@@ -71,9 +82,13 @@ func (l Boundaries) Len() (n int) {
 func (l Boundaries) All() iter.Seq[Boundary] {
 	return func(yield func(Boundary) bool) {
 		for _, batch := range l {
-			for _, end := range batch.ends {
-				b := batch.kinds[end.kind]
-				if b.Key, b.Check, b.Stamp, b.Group, b.Bucket = end.key, end.check, end.stamp, end.group, end.bucket; !yield(b) {
+			var numbers boundaryNumbers
+			for in := codec.NewReader(batch.steps); in.Len() > 0; {
+				for i := range numbers {
+					numbers[i] ^= in.Uvarint()
+				}
+				b := batch.kinds[numbers[0]]
+				if b.putNumbers(numbers); !yield(b) {
 					return
 				}
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
@@ -290,11 +291,15 @@ func (m *Model) makeQueryIndex(compress bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	finish, _, err := g.unpack(cells, compress, func(_ int, groups iter.Seq[*unpacked]) { groups(func(*unpacked) bool { return true }) })
+	finish, _, err := g.unpack(cells, compress, new(scratch.File), func(_ int, groups iter.Seq[*unpacked]) { groups(func(*unpacked) bool { return true }) })
 	if err != nil {
 		return nil, err
 	}
-	return finish()
+	content, err := finish()
+	if err != nil {
+		return nil, err
+	}
+	return content.Bytes()
 }
 
 func (m *Model) openQueryIndex() (*queryIndex, error) {

@@ -1,13 +1,13 @@
 package model
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
@@ -19,7 +19,7 @@ type packedChunk struct {
 	timed       bool // see Model.HasTimelines
 	groups      []packedGroup
 	data, plain []byte
-	preface     []byte // the outline and the links of each group
+	preface     []byte // the outline of each group
 	dictionary  *shared.Dictionary
 	seats
 }
@@ -48,7 +48,7 @@ func (g *Group) appendPlain(dst []byte, timed bool) []byte {
 
 func (c *packedChunk) add(g *unpacked, places *placer) {
 	if c.timed && c.compress {
-		c.preface = g.Links.Append(g.AppendPlainOutline(c.preface))
+		c.preface = g.AppendPlainOutline(c.preface)
 	}
 	if c.plain = g.appendPlain(c.plain[:0], c.timed); c.compress {
 		c.data = compressor.EncodeAll(c.plain, c.data)
@@ -68,14 +68,36 @@ type queryIndexWriter struct {
 	graph
 	places    *placer
 	headings  []byte
-	chunks    [][]byte
 	groups    int
 	window    int64
 	byService map[uint32]*groupList // by its FirstRow
 	services  []uint32              // in order of first use
 
 	arrangements []arrangement
-	byChunk      [][]byte // the dictionary and the preface of each
+
+	// A model with millions of fragments has an index of hundreds of MB, so its large parts go to a file as they are made.
+	file    *scratch.File
+	links   blobList
+	byChunk blobList // the dictionary and the preface of each
+	chunks  scratch.Content
+}
+
+// blobList is some blobs that follow each other in a query index, and its references to them.
+type blobList struct {
+	references []byte
+	stored     scratch.Content
+	pending    []byte
+}
+
+func (l *blobList) add(file *scratch.File, blob []byte) {
+	const pieceBytes = 1 << 20
+	if l.references = put(l.references, &l.pending, blob); len(l.pending) >= pieceBytes {
+		l.stored, l.pending = l.content(file), nil
+	}
+}
+
+func (l *blobList) content(file *scratch.File) scratch.Content {
+	return append(l.stored, file.Put(l.pending))
 }
 
 type groupList struct {
@@ -108,7 +130,9 @@ func (w *queryIndexWriter) add(c *packedChunk) {
 		from = g.end
 		w.list(g, out[start:])
 	}
-	w.chunks, w.byChunk = append(w.chunks, out), append(w.byChunk, dictionary, compressor.EncodeAll(preface, nil))
+	w.chunks = append(w.chunks, w.file.Put(out))
+	w.byChunk.add(w.file, dictionary)
+	w.byChunk.add(w.file, compressor.EncodeAll(preface, nil))
 }
 
 // list adds a group to the catalog.
@@ -136,17 +160,25 @@ func (w *queryIndexWriter) list(g packedGroup, stored []byte) {
 // pageEnds is about how many ends a page holds.
 const pageEnds = 512
 
-// finish returns the query index. The links are as stitch.Decode gave them. The last blobs come before the catalog.
-func (w *queryIndexWriter) finish(links *stitch.Links, profiles []quickProfiles, last ...[]byte) []byte {
-	var blobs []byte
+// addLinks takes the model's, as stitch.Decode gave them.
+func (w *queryIndexWriter) addLinks(links *stitch.Links) {
+	w.links.add(w.file, (&stitch.Links{Claims: links.Claims}).Append(nil))
 	pages, rest := 1+(len(links.Fragments)+len(links.Anchors))/pageEnds, *links
-	index := binary.AppendUvarint(put(nil, &blobs, (&stitch.Links{Claims: links.Claims}).Append(nil)), uint64(pages))
+	w.links.references = binary.AppendUvarint(w.links.references, uint64(pages))
+	var plain []byte
 	for page := range pages {
 		onPage := func(e stitch.End) bool { return pageOf(e.Key, pages) == page }
 		l := stitch.Links{Fragments: shift(&rest.Fragments, onPage), Anchors: shift(&rest.Anchors, onPage)}
-		index = put(index, &blobs, l.Append(nil))
+		plain = l.Append(plain[:0])
+		w.links.add(w.file, plain)
 	}
-	index = put(index, &blobs, encodeKeyFilter(links.Fragments, links.Anchors))
+	w.links.add(w.file, encodeKeyFilter(links.Fragments, links.Anchors))
+}
+
+// finish returns the query index. The last blobs come before the catalog.
+func (w *queryIndexWriter) finish(profiles []quickProfiles, last ...[]byte) scratch.Content {
+	var blobs, tail []byte
+	index := w.links.references
 	index = binary.AppendUvarint(index, uint64(len(profiles)))
 	for _, p := range profiles {
 		index = put(codec.AppendBytes(index, p.service), &blobs, p.series)
@@ -158,16 +190,17 @@ func (w *queryIndexWriter) finish(links *stitch.Links, profiles []quickProfiles,
 			index = put(index, &blobs, part)
 		}
 	}
-	last = slices.Concat(w.byChunk, last)
+	index = append(index, w.byChunk.references...)
 	for _, blob := range last {
-		index = put(index, &blobs, blob)
+		index = put(index, &tail, blob)
 	}
 	catalog := append(binary.AppendUvarint(nil, uint64(w.groups)), w.headings...)
 	for _, s := range w.services {
 		catalog = codec.AppendBytes(binary.AppendUvarint(catalog, uint64(s)), w.byService[s].steps)
 	}
-	index = put(index, &blobs, catalog)
-	return bytes.Join(append([][]byte{header(queryIndexFormat, index), index, blobs}, w.chunks...), nil)
+	index = put(index, &tail, catalog)
+	return slices.Concat(scratch.Content{scratch.Of(header(queryIndexFormat, index)), scratch.Of(index)}, w.links.content(w.file),
+		scratch.Content{w.file.Put(blobs)}, w.byChunk.content(w.file), scratch.Content{scratch.Of(tail)}, w.chunks)
 }
 
 // shift removes and returns the elements at a list's start that are wanted.

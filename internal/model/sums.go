@@ -8,6 +8,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -35,7 +36,7 @@ type Tally struct {
 	Ends     PackedEnds
 	Services []*Service // those that have rows
 	// QueryIndex finishes the query index, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
-	QueryIndex func() ([]byte, error)
+	QueryIndex func() (scratch.Content, error)
 
 	graph
 	sums, edges, labelled noteIndex
@@ -52,8 +53,8 @@ func (m *Model) TallyBytes() int64 {
 	return perByte*m.bare + perCell*max(cells, int64(m.groups))
 }
 
-// Tally decodes every group once.
-func (m *Model) Tally() (*Tally, error) {
+// Tally decodes every group once. The large parts of the query index go into a file.
+func (m *Model) Tally(into *scratch.File) (*Tally, error) {
 	g, err := m.graph()
 	if err != nil {
 		return nil, err
@@ -66,7 +67,7 @@ func (m *Model) Tally() (*Tally, error) {
 	t := &Tally{graph: g, Services: slices.Compact(slices.Clone(g.owners))}
 	var noters reuse.Pool[noter]
 	var links *stitch.Links
-	t.QueryIndex, links, err = g.unpack(cells, true, func(chunk int, groups iter.Seq[*unpacked]) {
+	t.QueryIndex, links, err = g.unpack(cells, true, into, func(chunk int, groups iter.Seq[*unpacked]) {
 		w := noters.Get()
 		defer noters.Put(w)
 		w.graph, w.notes, w.bins = g, w.notes[:0], w.bins[:0]
@@ -191,7 +192,7 @@ func (a *Adder) total(notes []found) (count uint64, durations hist.Histogram, bo
 
 // eachService adds up every service in turn.
 func (m *Model) eachService(sum func(Sum), edge func(Edge)) error {
-	t, err := m.Tally()
+	t, err := m.Tally(new(scratch.File))
 	if err != nil {
 		return err
 	}

@@ -195,33 +195,33 @@ func (l *Ledger) AwaitAnswers(ctx context.Context, before time.Time) {
 // Ask implements link.Asker.
 func (l *Ledger) Ask(ctx context.Context, region string, window time.Time, byTrace bool) (stitch.Ask, error) {
 	packed, err := l.made.once(fmt.Sprint(key(region, kindWindow, timeName(window)), byTrace), func() ([]byte, error) {
-		keys, err := l.askedKeys(ctx, region, window)
-		return stitch.AskFor(keys, byTrace).Pack(), err
+		a := &stitch.Asking{ByTrace: byTrace}
+		err := l.askFor(ctx, a, region, window)
+		return a.Ask().Pack(), err
 	})
 	return stitch.UnpackAsk(packed), err
 }
 
-// askedKeys returns the keys of the fragments that came with a window.
-func (l *Ledger) askedKeys(ctx context.Context, region string, window time.Time) (keys []stitch.End, _ error) {
+// askFor adds the keys of the fragments that came with a window to an ask.
+func (l *Ledger) askFor(ctx context.Context, a *stitch.Asking, region string, window time.Time) error {
 	r, err := l.region(ctx, region)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	rec := r.Record(window)
 	if rec == nil {
-		return nil, errors.New("no such window")
+		return errors.New("no such window")
 	}
 	for _, by := range r.comingWith(rec) {
 		ends, err := l.openEnds(ctx, r, by)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			err = ends.Callees.AskFor(a)
 		}
-		own, err := ends.Callees.Keys()
-		if keys = append(keys, own...); err != nil {
-			return nil, err
+		if err != nil {
+			return err
 		}
 	}
-	return keys, nil
+	return nil
 }
 
 // Reply implements link.Asker. The cursor moves last, so a reply that fails halfway is sent again.

@@ -17,6 +17,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
@@ -217,7 +218,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 		rec.ModelVersion = int(codec.VersionOf(a.Model))
 	}
 	var file sums.File
-	var guide []byte
+	var guide scratch.Content
 	var summary model.Summary
 	counts := !a.conflict || a.counts
 	summed := err == nil && counts && len(m.Summary().Windows) > 0
@@ -229,15 +230,17 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 				return cancelled
 			}
 			l.summing <- struct{}{} // behind the models that came first
-			d, err = l.digest(ctx, r, before, m, rec.Start)
+			aside := l.cfg.Scratch.NewFile()
+			defer aside.Close()
+			d, err = l.digest(ctx, r, before, m, rec.Start, aside)
 			<-l.summing
 			defer held.keep(0)
-			held.keep(int64(len(d.queryIndex) + len(d.sums.Data))) // a slow disk must not keep other models from being summed
+			held.keep(aside.InMemory() + int64(len(d.sums.Data))) // a slow disk must not keep other models from being summed
 		}
 		summary, file, guide, rec.ProfilesTo = d.summary, d.sums, d.queryIndex, d.profilesTo
 		rec.LateOpen, rec.LateUnseen = timesOf(d.open, rec.Length), timesOf(d.unseen, rec.Length)
 	}
-	if len(a.Model)+len(guide) > l.cfg.fileBytes() { // queries then make the guide themselves
+	if len(a.Model)+int(guide.Len()) > l.cfg.fileBytes() { // queries then make the guide themselves
 		guide = nil
 	}
 	if t := a.Taken; err == nil && counts && t.Spans > 0 && (file.Spans != t.Spans || file.Errors != t.Errors) {
@@ -261,7 +264,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	var modelFile File
 	var refs [2]store.Ref
 	storing.Go(func() (err error) {
-		modelFile, refs[1], err = l.stageLabelled(ctx, modelKind, lab, sums.File{Data: slices.Concat(a.Model, guide)})
+		modelFile, refs[1], err = l.stageLabelled(ctx, modelKind, lab, sums.File{Data: a.Model}, guide...)
 		return err
 	})
 	var sumsErr error
@@ -289,7 +292,7 @@ type digest struct {
 	summary    model.Summary
 	profilesTo time.Time
 	sums       sums.File
-	queryIndex []byte
+	queryIndex scratch.Content
 
 	open, unseen []time.Time // see Record.LateOpen
 }
@@ -315,7 +318,7 @@ func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read
 		return nil
 	}
 	defer release()
-	d, err := l.digest(ctx, r, nil, m, e.Start.UTC())
+	d, err := l.digest(ctx, r, nil, m, e.Start.UTC(), new(scratch.File))
 	if err != nil {
 		return nil
 	}
@@ -323,12 +326,12 @@ func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read
 }
 
 // digest runs behind queries. Its steps run side by side, as each may wait for another part of the model to cross the link.
-func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time) (*digest, error) {
+func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time, aside *scratch.File) (*digest, error) {
 	d := &digest{after: r.Hash, summary: m.Summary()}
 	return d, model.Guard(func() error {
 		var finish func() sums.File
 		err := background.All(func() (err error) {
-			finish, d.queryIndex, err = sums.Begin(m, r.Name, start, l.memory(ctx, r.Name, start))
+			finish, d.queryIndex, err = sums.Begin(m, r.Name, start, l.memory(ctx, r.Name, start), aside)
 			return err
 		}, func() error {
 			return m.DecodeDetails() // the region can still make the model again
@@ -358,12 +361,13 @@ func (l *Ledger) stageFile(ctx context.Context, kind, region string, start time.
 	return file, ref.Op(), err
 }
 
-// stageLabelled is stageFile, and stores lab with the file if that has an entry.
-func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f sums.File) (File, store.Ref, error) {
+// stageLabelled is stageFile, and stores lab with the file if that has an entry. More may follow the file's Data.
+func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f sums.File, more ...scratch.Piece) (File, store.Ref, error) {
+	content := append(scratch.Content{scratch.Of(f.Data)}, more...)
 	name := fmt.Sprintf("%s%d-%s", filePrefix(kind, lab.Region), lab.Record.Start.Unix(), rand.Text()[:12])
 	lab.Kind, lab.File = kind, File{
 		Name:       name,
-		Bytes:      int64(len(f.Data)),
+		Bytes:      content.Len(),
 		IndexBytes: f.IndexBytes,
 		Callees:    f.Callees,
 		Callers:    f.Callers,
@@ -373,7 +377,7 @@ func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f su
 	if !lab.Entry.Start.IsZero() {
 		encoded = lab.encode()
 	}
-	ref, err := l.files.StageLabelled(ctx, name, f.Data, encoded)
+	ref, err := l.files.StageContent(ctx, name, content, encoded)
 	if err != nil {
 		return File{}, ref, fmt.Errorf("store %s: %w", name, err)
 	}

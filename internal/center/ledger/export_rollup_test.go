@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 )
@@ -14,7 +15,7 @@ func (l *Ledger) PlantRollup(ctx context.Context, region string, start time.Time
 	if err != nil {
 		return err
 	}
-	finish, _, err := sums.Begin(m, region, start, l.memory(ctx, region, start))
+	finish, _, err := sums.Begin(m, region, start, l.memory(ctx, region, start), new(scratch.File))
 	if err != nil {
 		return err
 	}

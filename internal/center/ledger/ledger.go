@@ -14,6 +14,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/lru"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/link"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -40,6 +41,8 @@ type Config struct {
 
 	// MemoryBytes is for the models that are being summed; 4 GiB.
 	MemoryBytes int64
+	// Scratch holds the query indexes of models until they are stored. If it is nil, they stay in memory.
+	Scratch *scratch.Space
 
 	// RecordBytes bounds the records of single windows, and again the merged ones, and all others; ledgerBytes.
 	RecordBytes int64

@@ -3,6 +3,7 @@ package sums
 import (
 	"time"
 
+	disk "tracefold/internal/base/scratch"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
@@ -18,7 +19,7 @@ type Joined struct {
 
 // Again makes a model's sums anew.
 func Again(m *model.Model, region string, start time.Time, known Memory, joined Joined) (File, error) {
-	finish, _, err := begin(m, region, start, known, joined)
+	finish, _, err := begin(m, region, start, known, joined, new(disk.File))
 	if err != nil {
 		return File{}, err
 	}

@@ -59,10 +59,11 @@ func (g *graph) addEnds(w *listWriter, cuts iter.Seq[model.Boundary], ds pools, 
 	}
 }
 
-// encodeEnds returns a list of some cuts that came with their model.
+// encodeEnds returns a list of some cuts that came with their model. It lets them go before the list takes memory of its own.
 func (g *graph) encodeEnds(cuts model.Boundaries, ds pools) []byte {
 	w := &listWriter{keyed: make([]entry, 0, cuts.Len())}
 	g.addEnds(w, g.weighPairs(cuts), ds, map[assignedCall]uint16{}, 0)
+	clear(cuts)
 	return w.finish()
 }
 
@@ -74,15 +75,16 @@ func OpenEnds(size int64, read ReadFunc, callees bool, start time.Time) (*Ends, 
 	return openConverted(size, read, func(old []byte) ([]byte, error) { return convertEnds(old, callees, start, nil) })
 }
 
-// Keys returns the keys of the list's ends, with their checks.
-func (l *Ends) Keys() ([]stitch.End, error) {
-	ends, err := make([]stitch.End, l.keyed), l.expect(l.keyed)
-	for i := 0; i < len(ends) && err == nil; i++ {
+// AskFor adds the keys of the list's ends to an ask.
+func (l *Ends) AskFor(a *stitch.Asking) error {
+	defer l.release()
+	err := l.expect(l.keyed)
+	for i := 0; i < l.keyed && err == nil; i++ {
 		var e entry
 		e, err = l.entry(i)
-		ends[i].Key, ends[i].Check = e.key, e.check
+		a.Add(e.key, e.check)
 	}
-	return ends, err
+	return err
 }
 
 // withKeys returns the ends that have some keys.

@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/reuse"
+	disk "tracefold/internal/base/scratch"
 	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
@@ -16,28 +17,29 @@ import (
 
 // FromModel makes the sums of the model of the window at start, and in the same pass its guide.
 func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) {
-	finish, guide, err := Begin(m, "", start, Memory{})
+	finish, pieces, err := Begin(m, "", start, Memory{}, new(disk.File))
 	if err != nil {
 		return File{}, nil, err
 	}
-	return finish(), guide, nil
+	guide, err = pieces.Bytes()
+	return finish(), guide, err
 }
 
 // largeTally is the memory past which a model is summed one step at a time, so that the steps' needs do not add up.
 const largeTally = 384 << 20
 
 // Begin is FromModel but for a quick last step, which alone reads the flags in the model's Summary.
-// It reads the file from the start, so it can work while that comes.
-func Begin(m *model.Model, region string, start time.Time, known Memory) (finish func() File, guide []byte, _ error) {
-	return begin(m, region, start, known, Joined{})
+// It reads the file from the start, so it can work while that comes. The large parts of the guide go into a file.
+func Begin(m *model.Model, region string, start time.Time, known Memory, into *disk.File) (finish func() File, guide disk.Content, _ error) {
+	return begin(m, region, start, known, Joined{}, into)
 }
 
-func begin(m *model.Model, region string, start time.Time, known Memory, joined Joined) (finish func() File, guide []byte, _ error) {
+func begin(m *model.Model, region string, start time.Time, known Memory, joined Joined, into *disk.File) (finish func() File, guide disk.Content, _ error) {
 	oldPeers, err := m.OldPeers()
 	if err != nil {
 		return nil, nil, err
 	}
-	tally, err := m.Tally()
+	tally, err := m.Tally(into)
 	if err != nil {
 		return nil, nil, err
 	}

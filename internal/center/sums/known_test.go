@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	disk "tracefold/internal/base/scratch"
 	"tracefold/internal/model"
 	"tracefold/internal/span"
 )
@@ -48,7 +49,7 @@ func learnOnly(t *testing.T, f *model.Fitter, start time.Time, before *Known) *K
 	must(err)
 	m, err := model.Open(data)
 	must(err)
-	finish, _, err := Begin(m, "r1", start, Memory{Known: before})
+	finish, _, err := Begin(m, "r1", start, Memory{Known: before}, new(disk.File))
 	must(err)
 	file, known := finish(), new(Known)
 	x, err := file.index()

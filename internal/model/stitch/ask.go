@@ -47,12 +47,32 @@ type Ask struct {
 
 // AskFor returns the ask with the keys of some ends. It is by trace if that is wanted, and each has an AskingCheck.
 func AskFor(ends []End, byTrace bool) Ask {
-	ask := Ask{ByTrace: byTrace && !slices.ContainsFunc(ends, func(e End) bool { return !e.Check.asks() }), Steps: []byte{}}
-	numbers := make([]uint64, len(ends))
-	for i, e := range ends {
-		if numbers[i] = e.Key.Prefix(); ask.ByTrace {
-			numbers[i] = prefixOf(e.Key, e.Check).Asked(e.Key)
-		}
+	a := Asking{ByTrace: byTrace}
+	for _, e := range ends {
+		a.Add(e.Key, e.Check)
+	}
+	return a.Ask()
+}
+
+// Asking is AskFor for keys that come one by one.
+type Asking struct {
+	ByTrace          bool
+	prefixes, traced []uint64
+}
+
+// Add adds a key.
+func (a *Asking) Add(k Key, c Check) {
+	a.prefixes = append(a.prefixes, k.Prefix())
+	if a.ByTrace = a.ByTrace && c.asks(); a.ByTrace {
+		a.traced = append(a.traced, prefixOf(k, c).Asked(k))
+	}
+}
+
+// Ask returns the ask, after the last Add.
+func (a *Asking) Ask() Ask {
+	ask, numbers := Ask{ByTrace: a.ByTrace, Steps: []byte{}}, a.prefixes
+	if a.ByTrace {
+		numbers = a.traced
 	}
 	slices.Sort(numbers)
 	var last uint64

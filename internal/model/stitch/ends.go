@@ -155,7 +155,11 @@ func (c *endCoder) code(l *Links) {
 
 // list codes some ends: their number, and each one's piece and then what rest codes. A reader appends them to read.
 func (c *endCoder) list(kind int, ends []End, read *[]End, rest func(int, End) End) {
-	for i, n := 0, c.Count(colCount.In(kind), len(ends)); i < n && !c.Failed(); i++ {
+	n := c.Count(colCount.In(kind), len(ends))
+	if c.Reading() {
+		*read = slices.Grow(*read, n)
+	}
+	for i := 0; i < n && !c.Failed(); i++ {
 		var e End
 		if !c.Reading() {
 			e = ends[i]

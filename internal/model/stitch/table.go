@@ -92,11 +92,11 @@ func Decode(b []byte, old bool, usage entropy.Usage) (*Links, error) {
 	return l, r.Err()
 }
 
-// ByPiece returns a copy with each list in order of piece.
+// ByPiece returns a copy with its ends and claims in order of piece.
 func (l *Links) ByPiece() *Links {
 	claims := slices.Clone(l.Claims)
 	slices.SortStableFunc(claims, func(a, b Claimed) int { return cmp.Compare(a.Piece, b.Piece) })
-	return &Links{Fragments: byPiece(l.Fragments), Anchors: byPiece(l.Anchors), Claims: claims}
+	return &Links{Fragments: byPiece(l.Fragments), Anchors: byPiece(l.Anchors), Unplaced: l.Unplaced, Claims: claims}
 }
 
 // byPiece sorts plain numbers, which is several times quicker than sorting the ends.
