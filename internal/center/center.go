@@ -72,7 +72,7 @@ func serve(ctx, stopping context.Context, env node.Env) error {
 func newCenter(env node.Env) *center {
 	cfg := env.Config
 	c := &center{Env: env, offered: make(chan struct{}), clock: newSharedClock(env), runs: runs.New(cfg.Window)}
-	c.scratch = scratch.New(env.FS, int64(cfg.MemoryBytes)/16, func() int64 { return c.freeBytes.Load()/2 - c.scratch.OnDisk() })
+	c.scratch = scratch.New(env.FS, int64(cfg.MemoryBytes)/32, func() int64 { return c.freeBytes.Load()/2 - c.scratch.OnDisk() })
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
 		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now,
 		MemoryBytes: int64(cfg.MemoryBytes) / 2, Scratch: c.scratch,

@@ -50,7 +50,7 @@ type unpacker struct {
 const mostPacked = 1 << 14
 
 // mostEndsAhead is how many ends the chunks that are decoded side by side may have. Each takes about 150 bytes meanwhile.
-const mostEndsAhead = 1 << 19
+const mostEndsAhead = 1 << 18
 
 // endsIn returns how many ends there are in the chunks from one to another, both included.
 func (u *unpacker) endsIn(first, last int) int {
@@ -208,7 +208,7 @@ func (u *unpacker) decodeLinks() error {
 	if u.seeLinks != nil {
 		u.seeLinks(links)
 	}
-	u.byPiece = links.ByPiece()
+	u.byPiece = links.SortByPiece()
 	return nil
 }
 

@@ -53,7 +53,7 @@ func (m *Model) repack(c *Catalog, chunk int, bytes *atomic.Int64) (all [][]byte
 	if err = cmp.Or(err, failed, lost); err != nil {
 		return nil, err
 	}
-	links = links.ByPiece()
+	links.SortByPiece()
 	in, decoder := codec.NewReader(preface), m.withWindow(group.NewDecoder(entropy.NewReader(data), false))
 	decoder.SetServices(func(row uint32) uint64 {
 		after, _ := slices.BinarySearch(c.firstRows, row+1)

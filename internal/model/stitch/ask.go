@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 )
 
 // PrefixBits is the size of a TracePrefix, and of the prefix of a key.
@@ -113,7 +114,27 @@ func eachAsked(asks []Ask, fn func(prefix, whole uint64)) error {
 }
 
 // SortByKey sorts ends by all their fields, the key first.
-func SortByKey(ends []End) { sortFrom(ends, make([]End, len(ends)), KeyBits) }
+func SortByKey(ends []End) {
+	const many = 1 << 18
+	var scratch []End
+	var split func(ends []End, bits int)
+	split = func(ends []End, bits int) { // in place, so that millions of ends need no scratch of their own size
+		if len(ends) <= many || bits == 0 {
+			scratch = reuse.Resize(scratch, min(len(ends), many))
+			sortFrom(ends, scratch, bits)
+			return
+		}
+		low := 0
+		for i := range ends {
+			if ends[i].Key>>(bits-1)&1 == 0 {
+				ends[low], ends[i], low = ends[i], ends[low], low+1
+			}
+		}
+		split(ends[:low], bits-1)
+		split(ends[low:], bits-1)
+	}
+	split(ends, KeyBits)
+}
 
 // sortFrom sorts ends whose keys agree in all but so many low bits. Keys are hashes, so their top bits spread them evenly.
 func sortFrom(ends, scratch []End, bits int) {

@@ -94,20 +94,32 @@ func Decode(b []byte, old bool, usage entropy.Usage) (*Links, error) {
 
 // ByPiece returns a copy with its ends and claims in order of piece.
 func (l *Links) ByPiece() *Links {
-	claims := slices.Clone(l.Claims)
-	slices.SortStableFunc(claims, func(a, b Claimed) int { return cmp.Compare(a.Piece, b.Piece) })
-	return &Links{Fragments: byPiece(l.Fragments), Anchors: byPiece(l.Anchors), Unplaced: l.Unplaced, Claims: claims}
+	return (&Links{Fragments: slices.Clone(l.Fragments), Anchors: slices.Clone(l.Anchors), Unplaced: l.Unplaced, Claims: slices.Clone(l.Claims)}).SortByPiece()
 }
 
-// byPiece sorts plain numbers, which is several times quicker than sorting the ends.
-func byPiece(ends []End) []End {
-	order, sorted := make([]uint64, len(ends)), make([]End, len(ends))
-	for i, e := range ends {
+// SortByPiece is ByPiece without the copy. It returns l.
+func (l *Links) SortByPiece() *Links {
+	slices.SortStableFunc(l.Claims, func(a, b Claimed) int { return cmp.Compare(a.Piece, b.Piece) })
+	sortByPiece(l.Fragments)
+	sortByPiece(l.Anchors)
+	return l
+}
+
+func byPiece(ends []End) []End { return sortByPiece(slices.Clone(ends)) }
+
+// sortByPiece sorts plain numbers, which is several times quicker than sorting the ends. Those then move round their cycles.
+func sortByPiece(sorted []End) []End {
+	order := make([]uint64, len(sorted))
+	for i, e := range sorted {
 		order[i] = uint64(e.Piece)<<32 | uint64(i)
 	}
 	slices.Sort(order)
-	for i, word := range order {
-		sorted[i] = ends[uint32(word)]
+	for start, first := range sorted {
+		at := start
+		for from := int(uint32(order[at])); from != start; from = int(uint32(order[at])) {
+			sorted[at], order[at], at = sorted[from], uint64(at), from
+		}
+		sorted[at], order[at] = first, uint64(at)
 	}
 	for from, to := 0, 1; to <= len(sorted); to++ {
 		if to == len(sorted) || sorted[to].Piece != sorted[from].Piece {
