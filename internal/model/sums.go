@@ -45,12 +45,13 @@ type Tally struct {
 // TallyBytes estimates the memory that it takes to make the model's Tally and guide, and to add them up. It reads only the index.
 // The file's size says little: a row that is alike in many windows takes bits for each there, and hundreds of bytes here.
 func (m *Model) TallyBytes() int64 {
-	const perByte, perCell = 16, 512
-	var cells int64
+	const perByte, perCell, perSpan = 16, 512, 24
+	var cells, spans int64
 	for _, w := range m.summary.Windows {
-		cells += int64(min(w.Spans, uint64(m.rows)))
+		cells, spans = cells+int64(min(w.Spans, uint64(m.rows))), spans+int64(w.Spans)
 	}
-	return perByte*m.bare + perCell*max(cells, int64(m.groups))
+	spans = min(spans, m.bare) // any more are mostly counted flat, and have no shared values to arrange
+	return perByte*m.bare + perCell*max(cells, int64(m.groups)) + perSpan*spans
 }
 
 // Tally decodes every group once. The large parts of the query index go into a file.
