@@ -1,5 +1,7 @@
 # Keys on demand
 
+The reserve is now a span index that is searched by trace; see [one way to join cut traces](one-index.md).
+
 ## The problem
 
 Every childless client span shipped a key, in case its callee was in another region. The reference workload has almost no other childless clients, so that looked cheap.

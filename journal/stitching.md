@@ -1,5 +1,7 @@
 # Stitching
 
+Shards no longer remember spans or make claims; see [one way to join cut traces](one-index.md).
+
 ## The problem
 
 Borders, seals and late spans cut trees, and 99% must be joined again. A fragment knows that it lacks a

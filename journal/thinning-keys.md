@@ -1,5 +1,7 @@
 # Thinning keys
 
+Thinning has since been rebuilt for a span index that is searched by trace; see [one way to join cut traces](one-index.md).
+
 ## The problem
 
 While a region is cut off, any span of any other may be the parent of one of its fragments. [Keeping keys](keeping-keys.md) for that took more than disks and link have, so healthy regions refused data (Z7).

@@ -14,6 +14,10 @@
 
 **What failed.** Cutting every such call lost what a first window shows of who answers at an address, and blamed a gateway's failures on the service behind it. So a call to an address is cut only if the two spans state different requests, or the shard has seen a shared id.
 
-**What is left.** Those calls, and servers that have a scope or no tags. The center could tell the regions which services share ids, which has not been tried.
+Later we also cut off the servers with neither tags nor a scope. That mended this bug's test, and made ordinary calls worse in five others.
+A call that is joined has its client's duration dealt from a pool, so one operation's calls to a quick and a slow service got 30 to 900 ms where both had been exact. And 20 timeouts no longer counted for the service that answers at their address.
+
+**What is left.** Those calls, and servers that have a scope or no tags. The center could tell the regions which services share ids, which has not been tried, and would not mend the windows before it.
+To mend those, the client in the middle must ask with its own key, and a join must move a call that a model has already counted, on both its sides.
 
 **Tests.** `TestZipkinsSharedIDsThroughAnotherRegionKeepTheirCallers` in `internal/center`. `TestSharedIDsThroughAnotherRegionKeepTheirCallers` is expected to fail.
