@@ -84,6 +84,7 @@ func testFrozenDirectories(t *testing.T, dir string) {
 	s, p := thaw(t, dir)
 	s.restart(s.centers()...)
 	s.golden(dir+"center.golden", *freeze != "", func() string { return s.answers(p) + s.realTraces(p) })
+	s.showsNoExactCounts(dir, p)
 	var stored archive.List
 	s.get(archive.Path+"?limit=1000&"+p.query(), &stored)
 

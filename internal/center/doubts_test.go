@@ -118,11 +118,13 @@ func TestCallsThatStraddleARangeRaiseNoDoubt(t *testing.T) {
 			s.send(1, "shop GET client "+lasts+" peer.service=bank", "bank serve server 20ms")
 			s.send(1, "shop Get client "+lasts+" peer.service=maps rpc.grpc.status_code=0", "shop POST client 20ms peer.service=maps http.request.method=POST")
 		}
+		s.send(11, "page GET client 60s peer.service=bank", "bank serve server 20ms")
+		s.send(1, "page GET client 30ms peer.service=bank", "bank serve server 20ms")
 		s.deliver("r1")
 		s.deliver("r1")
 		s.requireDoubts(first, "")
 		s.requireDoubts(first.Add(time.Minute), "")
-		s.requireExactTotals("sent", "shop bank 41", "shop maps 41", "shop maps true 41")
+		s.requireExactTotals("sent", "page bank 12", "shop bank 41", "shop maps 41", "shop maps true 41")
 	})
 }
 

@@ -37,6 +37,7 @@ func TestAKeyThatIsDroppedLaterLeavesEveryAnswer(t *testing.T) {
 			"/api/traces?service=shop", "/api/v1/label/http_route/values",
 			promQL("sum by (" + strings.ReplaceAll(byAll, ".", "_") + ") (increase(traces_span_metrics_calls_total[10m]))"),
 			promQL("increase(traces_service_graph_request_total[10m])"),
+			promQL("increase(traces_service_graph_sent_total[10m])"), promQL("increase(traces_service_graph_received_total[10m])"),
 		}
 		check := func(shown bool) {
 			t.Helper()

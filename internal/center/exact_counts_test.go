@@ -80,11 +80,16 @@ func namedBy(s *span.Span) string {
 	return cmp.Or(s.Row.Value("messaging.destination.name"), peer)
 }
 
-// parentOf returns nil if a span has none in its trace. Of several with its parent's id, it takes the one that began nearest to it.
+// parentOf returns nil if a span has none in its trace. A server that has a client's id, as in Zipkin, is under that client, and has the children
+// of both. Of any others with its parent's id, it takes the one that began nearest to it.
 func parentOf(s *span.Span, trace []*span.Span) (parent *span.Span) {
 	apart := func(p *span.Span) int64 { return max(p.Start-s.Start, s.Start-p.Start) }
 	for _, p := range trace {
-		if p != s && p.ID == s.Parent && (parent == nil || apart(p) < apart(parent)) {
+		switch {
+		case p.ID == s.ID && p.Op.Kind == span.KindClient && s.Op.Kind == span.KindServer:
+			return p
+		case p == s || p.ID != s.Parent:
+		case parent == nil, p.Op.Kind == parent.Op.Kind && apart(p) < apart(parent), p.Op.Kind == span.KindServer && parent.Op.Kind != span.KindServer:
 			parent = p
 		}
 	}
@@ -128,28 +133,48 @@ func (s *site) edgesIn(window time.Time) (answer api.Edges) {
 	return answer
 }
 
-// requireExactCounts compares a window's exact counts, in edges and in PromQL, with a count of the spans.
-func (s *site) requireExactCounts(window time.Time, traces [][]*span.Span) {
-	s.t.Helper()
-	want, got, answer := countEnds(traces), atEnds{}, s.edgesIn(window)
+// endsOf adds up the exact counts of an answer's rows, and calls each with every row's share of one.
+func endsOf(answer api.Edges, each func(key string, spans *api.Spans)) atEnds {
+	ends := atEnds{}
 	for _, e := range slices.Concat(answer.Edges, answer.WithoutCalls) {
 		for count, end := range map[string]*api.End{"sent": e.Sent, "received": e.Received, "polls": cmp.Or(e.Polls, new(api.End))} {
 			for count, spans := range map[string]*api.Spans{count: &end.Spans, count + " nested": cmp.Or(end.Nested, new(api.Spans))} {
 				key := count + " " + e.Caller + ">" + e.Callee
-				at := got.at(key)
+				at := ends.at(key)
 				at.n, at.failed, at.estimate = at.n+spans.Count, at.failed+spans.Errors, at.estimate+cmp.Or(spans.Estimate, spans).Count
-				if spans.Coarsened {
-					s.t.Errorf("%s is flagged", key)
-				}
-				// A model does not say which of a row's durations were those of the spans that a join has relabelled.
-				if all := want[key]; all != nil && all.n == spans.Count && want[strings.Replace(key, " ", " nested ", 1)] == nil && !strings.Contains(key, " nested ") {
-					if median := slices.Sorted(slices.Values(all.durations))[(all.n-1)/2]; math.Abs(float64(spans.P50)/median-1) > 0.03 {
-						s.t.Errorf("%s has a median of %d ns, not %v", key, spans.P50, median)
-					}
-				}
+				each(key, spans)
 			}
 		}
 	}
+	return ends
+}
+
+// requireExactOrFlagged is for models that gave something up. Their counts may differ, but only where the answer says so.
+func (s *site) requireExactOrFlagged(window time.Time, traces [][]*span.Span) {
+	s.t.Helper()
+	answer := s.edgesIn(window)
+	flagged := len(answer.Incomplete) > 0
+	got, want := endsOf(answer, func(_ string, spans *api.Spans) { flagged = flagged || spans.Coarsened }).counts(), countEnds(traces).counts()
+	if !flagged && !maps.Equal(got, want) {
+		s.t.Errorf("the exact counts, with no flag\n got %v\nwant %v", got, want)
+	}
+}
+
+// requireExactCounts compares a window's exact counts, in edges and in PromQL, with a count of the spans.
+func (s *site) requireExactCounts(window time.Time, traces [][]*span.Span) {
+	s.t.Helper()
+	want := countEnds(traces)
+	got := endsOf(s.edgesIn(window), func(key string, spans *api.Spans) {
+		if spans.Coarsened {
+			s.t.Errorf("%s is flagged", key)
+		}
+		// A model does not say which of a row's durations were those of the spans that a join has found nested.
+		if all := want[key]; all != nil && all.n == spans.Count && want[strings.Replace(key, " ", " nested ", 1)] == nil && !strings.Contains(key, " nested ") {
+			if median := slices.Sorted(slices.Values(all.durations))[(all.n-1)/2]; math.Abs(float64(spans.P50)/median-1) > 0.03 {
+				s.t.Errorf("%s has a median of %d ns, not %v", key, spans.P50, median)
+			}
+		}
+	})
 	for where, got := range map[string]atEnds{"edges": got, "PromQL": s.promEnds(window)} {
 		if !maps.Equal(got.counts(), want.counts()) {
 			s.t.Errorf("the exact counts, failures and estimates in %s\n got %v\nwant %v", where, got.counts(), want.counts())
@@ -218,4 +243,45 @@ func TestEachEndHasItsOwnSamplingHoweverItIsTracedAndCut(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A flat table has each span's parent, so whole traces keep their counts, unless an internal span comes under several kinds of span. None does here.
+func TestTreesThatAreCountedFlatKeepTheirExactCounts(t *testing.T) {
+	testenv.Long(t)
+	for name, r := range renderings {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withSite(t, func(s *site) {
+				window := s.window.Add(time.Minute)
+				want := countEnds(s.play(r, cuttings["whole"], hardship{paths: 1}).traces).counts()
+				if got := endsOf(s.edgesIn(window), func(string, *api.Spans) {}).counts(); !maps.Equal(got, want) && !strings.HasSuffix(name, "in another region") {
+					t.Errorf("the exact counts\n got %v\nwant %v", got, want)
+				}
+			})
+			withSite(t, func(s *site) {
+				window := s.window.Add(time.Minute)
+				s.requireExactOrFlagged(window, s.play(r, cuttings["by span"], hardship{paths: 1}).traces)
+			})
+		})
+	}
+}
+
+// Calls that were joined late are in files of their own until a roll-up takes them in.
+func TestRollUpsKeepTheExactCounts(t *testing.T) {
+	withSite(t, func(s *site) {
+		first := s.window
+		for range 75 {
+			s.send(2, "shop Pay client 9ms peer.service=bank failed", "shop POST client 8ms peer.service=bank", "bank pay server 5ms @r2")
+			s.deliver("r1", "r2")
+		}
+		if pieces := s.Ledger.Cached().Region("r2").JoinedPieces(first, first.Add(time.Hour), 0); len(pieces) > 20 {
+			t.Fatalf("the hour is still %d files", len(pieces))
+		}
+		var answer api.Edges
+		s.get(fmt.Sprintf("/tracefold/v1/edges?from=%d&to=%d", first.Unix(), first.Unix()+3600), http.StatusOK, &answer)
+		want := map[string][3]uint64{"sent shop>bank": {120, 120, 120}, "sent nested shop>bank": {120, 0, 120}, "received shop>bank": {120, 0, 120}}
+		if got := endsOf(answer, func(string, *api.Spans) {}).counts(); !maps.Equal(got, want) {
+			t.Errorf("got %v", got)
+		}
+	})
 }

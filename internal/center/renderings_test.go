@@ -558,12 +558,16 @@ var renderings = map[string]rendering{
 			last = e.message(last, 400*i, e.failed, "mail process consumer"+onOrders+"=process")
 		}
 	}},
-	"an SDK beside its HTTP library": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
+	"an SDK beside its HTTP library": {unmarked: true, bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
 		e.called("shop>llm.example", e.failed)
 		e.span(e.request(), 10, 90, e.failed, "shop chat client gen_ai.operation.name=chat")
 		e.span(e.spans[0], 11, 89, e.failed, "shop POST client"+httpTo+"llm.example")
 	}},
 
+	"a service that calls itself at an address": {draw: func(e *event) {
+		e.served("shop", e.failed)
+		e.span(e.span(e.request(), 10, 90, e.failed, "shop GET client"+httpTo+"localhost:8080"), 15, 85, e.failed, "shop cart server")
+	}},
 	"namesakes": {draw: func(e *event) {
 		e.arrived("api", "api", e.failed, e.took+10, e.took)
 		c := e.span(nil, 0, e.took+10, e.failed, "api GET client service.namespace=shop"+httpTo+"api.billing.svc")

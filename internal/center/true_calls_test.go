@@ -160,10 +160,11 @@ func TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut(t *testing.T) {
 
 // hardship is what else befalls the events.
 type hardship struct {
-	folds bool // each span has a route of its own, and models have room for few rows
-	thins bool // the regions have no room for spare keys
-	seals bool // a seal falls between the ends of two of a trace's spans
-	drops bool // spans have one of two versions, which the regions take out of their models as they ship them
+	folds bool  // each span has a route of its own, and models have room for few rows
+	paths int64 // if set, models keep only so many paths, and count their other trees flat
+	thins bool  // the regions have no room for spare keys
+	seals bool  // a seal falls between the ends of two of a trace's spans
+	drops bool  // spans have one of two versions, which the regions take out of their models as they ship them
 	// thresholds is how the service of each trace's first span samples, and how all others do.
 	thresholds [2]string
 	after      func(window int, happened *truth)
@@ -361,6 +362,7 @@ func TestEachCallOfFoldedRowsCountsOnceOrIsFlagged(t *testing.T) {
 		if !flagged {
 			s.requireSame("edges", got, want.shown())
 		}
+		s.requireExactOrFlagged(window, want.traces)
 	})
 }
 
@@ -384,7 +386,11 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 		}
 		processes, parts := map[string]place{}, map[place][]span.Span{}
 		kept := sampled(e.spans, s.traces, h.thresholds)
-		tr.traces = append(tr.traces, kept)
+		if e.noID { // so nothing ties its spans together
+			tr.traces = slices.AppendSeq(tr.traces, slices.Chunk(kept, 1))
+		} else {
+			tr.traces = append(tr.traces, kept)
+		}
 		for _, sp := range kept {
 			if h.folds {
 				sp.Attrs = append(sp.Attrs, span.Attr{Pair: span.NewPair(span.DimRoute, span.TypeString, fmt.Sprintf("/%c%c", 'a'+s.traces%26, 'a'+s.traces/26))})
@@ -421,6 +427,19 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 			render(r.before, newTruth(), 0)
 		}
 	}
+	s.deliverDue(due, cfg, h, func(window int) {
+		if r.settled {
+			s.settle()
+		}
+		if h.after != nil {
+			h.after(window, happened)
+		}
+	})
+	return happened
+}
+
+// deliverDue delivers four windows from two regions, each with the traces that are due there, and lets the center join them.
+func (s *site) deliverDue(due map[place][]func(*model.Fitter), cfg model.Config, h hardship, after func(window int)) {
 	fitters := []*model.Fitter{model.NewFitter(cfg), model.NewFitter(cfg)}
 	for window := range 4 {
 		time.Sleep(time.Until(s.window.Add(85 * time.Second)))
@@ -431,15 +450,10 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 			fitters[region] = f.Next()
 			s.deliverThinned(fmt.Sprint("r", 1+region), cfg, f, h)
 		}
-		if s.window = s.window.Add(time.Minute); r.settled {
-			s.settle()
-		}
-		if h.after != nil {
-			h.after(window, happened)
-		}
+		s.window = s.window.Add(time.Minute)
+		after(window)
 	}
 	s.settle()
-	return happened
 }
 
 // settle lets the center join all that it has.
@@ -466,7 +480,7 @@ func withoutSpares(reserve []byte) ([]byte, error) {
 }
 
 func (s *site) deliverThinned(region string, cfg model.Config, f *model.Fitter, h hardship) {
-	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
+	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{Paths: h.paths}, f.Seal())
 	if err == nil && h.drops {
 		var without []byte
 		if without, err = model.Without(file, []string{span.DimVersion}); without != nil {

@@ -7,6 +7,7 @@ import (
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
 )
 
 // This file finds the exact counts of the service graph in a model; see call/exact.go. Each piece is labelled as if its missing parent
@@ -16,8 +17,8 @@ import (
 type Labelled struct {
 	End
 	Label call.Label
-	// Parent, of spans that are call.FromParent, has their parents' service, namespace and environment. It has no Status or Window.
-	Parent    End
+	// Parent is their parents' row if they are call.FromOwn. If they are call.FromParent, it is one with the same service, namespace and environment.
+	Parent    *span.Row
 	Count     uint64
 	Durations hist.Histogram
 	Error     float64 // the bound on percentiles
@@ -35,19 +36,21 @@ func (a *Adder) AddLabelled(s *Service, fn func(*Labelled)) {
 	a.labelled.runs(s, &a.notes, compare, func(run []found) {
 		n := &run[0]
 		l := Labelled{End: a.end(n.own), Label: n.label, Coarsened: a.coarsened(n.own) || guessed(run)}
-		if n.label&call.FromParent != 0 {
-			l.Parent.Row = a.rows[n.parent]
+		if n.label&(call.FromParent|call.FromOwn) != 0 {
+			l.Parent = a.rows[n.parent]
 		}
 		l.Count, l.Durations, l.Error = a.total(run)
 		fn(&l)
 	})
 }
 
-// label returns the label of a child's row under its parent's. If that is call.FromParent, it also returns the first row of the parent's place.
+// label returns the label of a child's row under its parent's. It also returns the number of Labelled.Parent, if there is one.
 func (g graph) label(parent, child uint32, above call.Above) (_ call.Label, from uint32) {
 	label := call.LabelUnder(g.span(parent), g.span(child), above)
 	if label&call.FromParent != 0 {
 		from = uint32(g.facts[parent].place - answeredBy)
+	} else if label == call.FromOwn {
+		from = parent
 	}
 	return label, from
 }

@@ -29,6 +29,6 @@ The stamps' details of [W126](W126-side-call-apart.md) also tell a callback's qu
 **What is left.** A mapper directly above several queries needs to know which of them have statements. An SDK beside its request, sibling servers and equal ids need a key between siblings.
 Without details, as from a thinned reserve, a side call that takes over half of its call's time, comes to the same and ends within 268 ms of it is taken for its transport.
 
-**What the [exact counts](../exact-counts.md) change.** They are right under every cut, and each wrong number of calls has a doubt, but for equal ids, where the counts agree with it. The requests served are no part of the graph, and still have the faults above with no mark.
+**What the [exact counts](../exact-counts.md) change.** They are right under every cut, and each wrong number of calls has a doubt, but for the extra calls to `(callee not seen)` that equal ids and an SDK beside its request make. A doubt for spans that name nobody was built and taken out, as any wrapper without a peer raised it. The requests served are no part of the graph, and still have the faults above with no mark.
 
-**Tests.** In `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, "an alias below", "an RPC with no peer that fails", "a query over HTTP to a database that sends spans" and "an old receive under its producer" have the fix. Equal ids, and those with wrong requests served, are expected to fail when they are cut by span. The others want a doubt. `TestLayersAreToldApartAcrossASeal` there has the details.
+**Tests.** In `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`, "an alias below", "an RPC with no peer that fails", "a query over HTTP to a database that sends spans" and "an old receive under its producer" have the fix. Those two, and those with wrong requests served, are expected to fail when they are cut by span. The others want a doubt. `TestLayersAreToldApartAcrossASeal` there has the details.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -68,18 +69,22 @@ func (e *Engine) doubts(ctx context.Context, s *selection, q SumsQuery) (Doubts,
 		}
 	}
 	e.ledger.Learn(ctx, s.view)
-	all, err := e.evidence(ctx, q, joinedScopes(s.view, q.Filter), &s.usage)
+	all, err := e.evidence(ctx, q, joinedScopes(s.view, q.Filter, 0), &s.usage)
+	if err == nil && slices.ContainsFunc(slices.Collect(maps.Values(all)), (*evidence).servedMore) {
+		err = all.addNearbyClients(ctx, e, q, joinedScopes(s.view, q.Filter, 1), &s.usage)
+	}
 	doubts := all.judge()
 	caller, callee := q.ends()
 	maps.DeleteFunc(doubts, func(edge Edge, _ []mark.Code) bool { return !caller(edge.Caller) || !callee(edge.Callee) })
 	return doubts, err
 }
 
-// joinedScopes returns every region's part of a filter's range, as far as its calls are joined. The later windows are marked anyway.
-func joinedScopes(v *ledger.View, f Filter) (scopes []scope) {
+// joinedScopes returns every region's part of a filter's range and of so many windows on each side, as far as its calls are joined.
+// The later windows are marked anyway.
+func joinedScopes(v *ledger.View, f Filter, around time.Duration) (scopes []scope) {
 	for _, r := range v.Regions {
 		sc := scope{Region: r}
-		sc.from, sc.to = r.Align(clamp(f.From), clamp(cmp.Or(f.To, end)))
+		sc.from, sc.to = r.Align(clamp(f.From.Add(-around*r.Length)), clamp(cmp.Or(f.To, end).Add(around*r.Length)))
 		if sc.to = clock.Earlier(sc.to, v.Joined(r)); sc.from.Before(sc.to) {
 			scopes = append(scopes, sc)
 		}
@@ -106,18 +111,43 @@ type evidence struct {
 	// The spans that are received, and not nested, are indirect or else served under a client.
 	served, receivedIndirect outcomes
 	fullPolls                outcomes
+	nearbyClients            outcomes // clients, with those of the windows beside the range. It is read only if some edge has servedMore
 }
 
 type evidenceByEdge map[Edge]*evidence
 
+// allCalls returns a query of every edge of q's services.
+func (q *SumsQuery) allCalls() SumsQuery {
+	all := SumsQuery{Filter: Filter{Service: q.Service}, Table: q.Table, By: ByService | ByName | ByKind | ByWeight, CountsOnly: true, Peers: true, AsPeer: true}
+	if q.MatchService != nil {
+		all.MatchService, all.MatchKey = q.MatchService, q.MatchKey
+	}
+	return all
+}
+
+// allClients is allCalls for the callers' spans of calls between services.
+func (q *SumsQuery) allClients() SumsQuery {
+	all := q.allCalls()
+	all.CallerSide, all.Peers, all.AsPeer = true, false, false
+	return all
+}
+
+// addNearbyClients reads those of some wider scopes. A burst of calls whose clients end just outside the range is then not taken for too many servers.
+func (all evidenceByEdge) addNearbyClients(ctx context.Context, e *Engine, q SumsQuery, scopes []scope, u *usage) error {
+	found, err := e.addUp(ctx, q.allClients(), scopes, u)
+	for _, s := range found {
+		if v := all[EdgeOf(q.Table, s.Labels)]; v != nil && !s.Unjudged {
+			v.nearbyClients.add(s)
+		}
+	}
+	return err
+}
+
 // evidence reads that of the edges of q's services. It has none if the range lacks exact counts.
 func (e *Engine) evidence(ctx context.Context, q SumsQuery, scopes []scope, u *usage) (evidenceByEdge, error) {
-	calls := SumsQuery{Filter: Filter{Service: q.Service}, Table: q.Table, By: ByService | ByName | ByKind | ByWeight, CountsOnly: true, Peers: true, AsPeer: true}
-	if q.MatchService != nil {
-		calls.MatchService, calls.MatchKey = q.MatchService, q.MatchKey
-	}
-	clients, exact := calls, calls
-	calls.By, clients.CallerSide, clients.Peers, clients.AsPeer = calls.By|byOpen, true, false, false
+	calls, clients := q.allCalls(), q.allClients()
+	exact := calls
+	calls.By |= byOpen
 	exact.By, exact.Exact = exact.By|ByStatus|ByNested|ByRefused, []span.Status{sums.Sent, sums.Received, sums.Polled, sums.Counted}
 	var found [3][]*Series
 	var err error
@@ -194,8 +224,8 @@ func (all evidenceByEdge) judge() Doubts {
 	for e, v := range all {
 		// A name at which some service has answered is an address or an alias.
 		address := e.Kind == sums.ToService && v.clients.n == 0 && v.counted.n > v.open.n && v.open.n > 0
-		// Spans that name nobody, or their own service, say nothing against an edge that has no calls.
-		bySent := v.calls() > 0 || e.Callee != sums.CalleeNotSeen && e.Callee != sums.OtherPeers && e.Callee != e.Caller
+		// Spans that name nobody may be layers of any call, and a service does not call itself.
+		bySent := e.Callee != sums.CalleeNotSeen && e.Callee != sums.OtherPeers && (e.Callee != e.Caller || v.calls() > 0)
 		for _, d := range [...]struct {
 			code  mark.Code
 			holds bool
@@ -203,7 +233,7 @@ func (all evidenceByEdge) judge() Doubts {
 			{mark.SentDiffers, bySent && v.sentDiffers()},
 			{mark.SentFailedMore, bySent && v.sent.failed > max(v.counted.failed, v.answered.failed+v.open.failed)},
 			{mark.ReceivedDiffers, v.calls() > 0 && v.answered.n != v.received() && !v.matchesClients()},
-			{mark.ReceivedMore, v.clients.n > 0 && exceeds(min(v.served.n, v.calls()), v.clients.n)},
+			{mark.ReceivedMore, v.servedMore()},
 			{mark.PolledMore, v.calls() > 0 && exceeds(v.fullPolls.n, v.calls())},
 			{mark.FailedAtAddress, address && v.open.failed > 0 && e.Callee != sums.CalleeNotSeen},
 			{mark.SampledApart, v.sampledApart() || address && thinCallees[e.Caller] || e.Kind == sums.FromUnseen && v.calls() > 0 && thinCallers[e.Callee]},
@@ -222,6 +252,11 @@ func (v *evidence) sentDiffers() bool {
 	fewer, more := v.counted.n+slack < v.sent.n, v.counted.n > v.sent.n+v.sentIndirect.n+slack
 	confirmed := v.open.n == 0 && v.answered.n > 0 && v.answered.n == v.received()
 	return !confirmed && (fewer || more && v.calls() > 0)
+}
+
+// servedMore reports whether the number has more servers that are directly under a client than there are such clients.
+func (v *evidence) servedMore() bool {
+	return v.clients.n > 0 && exceeds(min(v.served.n, v.calls()), max(v.clients.n, v.nearbyClients.n))
 }
 
 // matchesClients reports whether the callers have a span for each call.

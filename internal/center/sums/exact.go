@@ -20,7 +20,7 @@ const (
 	Sent     span.Status = 1 + iota // client and producer spans, by what they name
 	Received                        // spans whose parent is in another service, and other requests whose topic or missing parent is their caller
 	Polled                          // receive spans, as from their topic
-	// Counted is those of the spans Sent that the table Calls has on any edge. It has no durations, and shows whether that table left some out.
+	// Counted is those of the spans Sent that the table Calls has on any edge, or that their own service answered. It has no durations, and shows whether that table left some out.
 	Counted
 )
 
@@ -63,7 +63,7 @@ func (cs exactCalls) rows(s *scratch) (all []callRow) {
 type spanAt struct {
 	window   int64
 	own      node
-	named    node // see namedBy
+	named    node // see graph.namedNode
 	parent   node
 	sampling Dimensions
 	region   string // the parent's, if that is another
@@ -83,6 +83,8 @@ func (cs exactCalls) addLabelled(at spanAt, label call.Label, marks Marks, v *Va
 		cs.add(Sent, out, v)
 	}
 	switch {
+	case label == call.FromOwn:
+		cs.add(Counted, edge{at.window, at.own, at.named, at.sampling, marks}, &Value{Count: v.Count, Errors: v.Errors})
 	case label&call.Polled != 0:
 		cs.add(Polled, in, v)
 	case label&call.FromTopic != 0:
@@ -121,8 +123,10 @@ func (g *graph) namedNode(row *span.Row, own call.Own) node {
 func (g *graph) addLabelled(l *model.Labelled) {
 	own := g.node(l.Row)
 	at := spanAt{window: l.Window.UnixMilli(), own: own.node, named: own.named, sampling: own.sampling}
-	if l.Parent.Row != nil {
-		at.parent = g.node(l.Parent.Row).node
+	if l.Label == call.FromOwn {
+		at.named = g.node(l.Parent).named
+	} else if l.Parent != nil {
+		at.parent = g.node(l.Parent).node
 	}
 	v := valueOf(own.sampling, l.Count, l.Status == span.StatusError)
 	v.Durations, v.Error, v.Coarsened = l.Durations, l.Error, l.Coarsened || at.named.name == OtherTopics

@@ -76,3 +76,30 @@ func TestCutCallsOfVersion1AreJoined(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
+
+// A file that is made of old ones has the exact tables, and must not seem to have no spans in them.
+func TestWhatIsMadeOfOldFilesSaysThatItLacksExactCounts(t *testing.T) {
+	old, lacking := oldFiles(t), func(f File) bool { return len(rowsOf(t, f, ExactCalls, WithoutExactCounts)) > 0 }
+	for name, of := range map[string]func(File) (File, error){
+		"a roll-up": func(f File) (File, error) {
+			return RollUp([]Source{{File: newWriter(start).finish(), Keep: start.Equal}, {File: f, Keep: start.Equal}}, start)
+		},
+		"a merged file":  func(f File) (File, error) { return Merge([]File{f}, start, start.Add(time.Hour)) },
+		"a trimmed file": func(f File) (File, error) { return From(f, start) },
+	} {
+		once, err := of(old[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		twice, err := of(once)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := newWriter(start)
+		w.add(Brief, "back", start, Key{}, &Value{Count: 1})
+		w.rowsOf(WithoutExactCounts)
+		if ofNew, err := of(w.finish()); err != nil || !lacking(once) || !lacking(twice) || lacking(ofNew) {
+			t.Errorf("%s lacks them: %v, made again %v, and of a new file %v; error: %v", name, lacking(once), lacking(twice), lacking(ofNew), err)
+		}
+	}
+}

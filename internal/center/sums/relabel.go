@@ -16,9 +16,12 @@ func (s *settling) relabel(f *fragment) {
 	above, sure := s.above(f, f.parent)
 	for _, e := range append(f.exposed, f.top) {
 		label := f.labelOf(e, f.parent, above)
+		if label == call.FromOwn && !f.parent.exact.counted { // which does not say what it names
+			label = 0
+		}
 		if label != e.pieceLabel() {
 			c := correction{what: relabelled, span: e, label: label}
-			if label&call.FromParent != 0 {
+			if label&(call.FromParent|call.FromOwn) != 0 {
 				c.other = f.parent
 			}
 			s.correct(c)
@@ -28,7 +31,7 @@ func (s *settling) relabel(f *fragment) {
 			under, _ := s.above(f, rival)
 			agreed = agreed && f.labelOf(e, rival, under) == label
 		}
-		if !agreed && label != 0 {
+		if !agreed && label&^call.FromOwn != 0 {
 			s.correct(correction{what: labelUnsure, span: e, other: f.parent, label: label})
 		}
 	}
@@ -93,6 +96,9 @@ func (j *Joins) addExact(c correction, undo Marks) {
 			before, after = before&^call.Sent, after&^call.Sent
 		}
 		j.exact.addLabelled(at, before, undo^Withdrawn, &v)
+		if after == call.FromOwn {
+			at.named = c.other.exact.named
+		}
 		j.exact.addLabelled(at, after, undo, &v)
 	}
 }

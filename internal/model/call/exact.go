@@ -83,6 +83,8 @@ const (
 	// Indirect is a span that no span at the other end need match. It was Sent under a call to a database or a topic,
 	// as that call's transport is. Or it is FromParent, and is not a server directly under a client.
 	Indirect
+	// FromOwn is a server directly under a client of its own service. It is in no count, but explains why that client is no call.
+	FromOwn
 )
 
 // Label returns that of a span whose parent is in its own service, or is missing, or which has none.
@@ -111,11 +113,13 @@ func (o Own) Label(above Above) Label {
 // LabelUnder returns the Label of a span that has a parent, given what it has above it.
 func LabelUnder(parent, child *Span, above Above) Label {
 	own := child.Own
-	switch {
-	case !Crosses(parent, child) || own.Target == Receives || own.Target == Handles:
-		return own.Label(above)
-	case own.Kind == span.KindServer && parent.Own.Kind == span.KindClient:
+	switch crosses, serves := Crosses(parent, child), own.Kind == span.KindServer && parent.Own.Kind == span.KindClient; {
+	case serves && crosses:
 		return FromParent
+	case serves && parent.Own.Sends():
+		return FromOwn
+	case !crosses || own.Target == Receives || own.Target == Handles:
+		return own.Label(above)
 	}
 	return own.Label(Above{})&Sent | FromParent | Indirect
 }
