@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,7 +50,21 @@ func TestTheCapturesHaveExactCountsAndNoOrdinaryEdgeIsInDoubt(t *testing.T) {
 					}
 				})
 				s.deliverDue(due, model.Config{CrossRegion: true, Withhold: true}, hardship{}, func(int) {})
-				want, got := countEnds(traces).counts(), endsOf(s.edgesIn(window), func(string, *api.Spans) {}).counts()
+				var flagged []string
+				want, got := countEnds(traces).counts(), endsOf(s.edgesIn(window), func(key string, spans *api.Spans) {
+					if spans.Coarsened && !slices.Contains(flagged, key) {
+						flagged = append(flagged, key)
+					}
+				}).counts()
+				for _, key := range flagged {
+					if key != "sent datamgmt>(callee not seen)" {
+						t.Errorf("%s is flagged", key)
+					}
+					// This service calls itself with shared ids, and a server that comes late leaves its calls under its client. They are all still sent.
+					nested := strings.Replace(key, " ", " nested ", 1)
+					got[key] = [...]uint64{got[key][0] + got[nested][0], got[key][1] + got[nested][1], got[key][2] + got[nested][2]}
+					delete(got, nested)
+				}
 				if diff := cmp.Diff(want, got); diff != "" {
 					t.Errorf("the exact counts differ (-want +got):\n%s%v", diff, s.edgesIn(window).Incomplete)
 				}

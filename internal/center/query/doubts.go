@@ -118,7 +118,7 @@ type evidenceByEdge map[Edge]*evidence
 
 // allCalls returns a query of every edge of q's services.
 func (q *SumsQuery) allCalls() SumsQuery {
-	all := SumsQuery{Filter: Filter{Service: q.Service}, Table: q.Table, By: ByService | ByName | ByKind | ByWeight, CountsOnly: true, Peers: true, AsPeer: true}
+	all := SumsQuery{Filter: Filter{Service: q.Service}, Table: q.Table, By: ByService | ByName | ByKind | ByWeight, CountsOnly: true, Peers: true, AsPeer: true, Unshared: q.Unshared}
 	if q.MatchService != nil {
 		all.MatchService, all.MatchKey = q.MatchService, q.MatchKey
 	}

@@ -97,9 +97,15 @@ func BenchmarkMinute(b *testing.B) {
 	for name, q := range map[string]query.SumsQuery{
 		"services": {By: query.ByService | query.ByServed}, "operations": {By: query.ByService | query.ByName},
 		"edges":  {Table: sums.Calls, By: query.ByService | query.ByName},
+		"ends":   {Table: sums.Calls, By: query.ByService | query.ByName | query.ByStatus, Exact: []span.Status{sums.Sent, sums.Received}},
 		"routes": {By: query.ByService, ByDimensions: []string{span.DimRoute}},
 	} {
 		q.Unshared = true
 		timed(name, func(b *testing.B) error { _, err := c.Sums(b.Context(), q); return err })
 	}
+	timed("doubts", func(b *testing.B) error {
+		doubts, err := c.Doubts(b.Context(), query.SumsQuery{Table: sums.Calls, Unshared: true})
+		b.ReportMetric(float64(len(doubts)), "edges-in-doubt")
+		return err
+	})
 }

@@ -28,6 +28,9 @@ func (s *settling) pairTwins(servers []*end) {
 				s.correct(correction{what: exposed, span: client})
 				s.correct(correction{what: exposed, span: server})
 			}
+			if !call.Crosses(&client.Span, &server.Span) && client.Span.Own.Sends() { // its piece may have taken the server's calls for nested in it
+				s.correct(correction{what: labelUnsure, span: client, label: call.Sent})
+			}
 			s.markStrays(client, server)
 		}
 	}
