@@ -125,6 +125,7 @@ The plan counted 640 lines to delete, but a center must still take deliveries fr
 
 - **The record was too large for a quiet region.** With three writers it took 560 to 620 bytes, and the simulated center of 1 MiB expired 31 of 209 windows. With a dictionary for zstd, and without the gaps that probes leave in `Took`, it takes 340 to 370.
 - **An empty model with coverage is a file,** and the center ignored an empty second model. So the region deleted the only copy, which the simulation's custodian forbids. The center now stores and judges it.
+- **Judging a refused model again lost fresh data,** as Spin showed once the model had that rule (`TOGETHER`, 390,090 states). The region gave the model up, read its grace again, and let those segments go. The model then came to count, and the new one was refused. So giving up a model now makes all earlier data contested. With that, five searches of 0.7 to 3.9 million states pass. None of 450 simulations had found it.
 - **At first every segment of an earlier epoch waited for the answer,** even if a backup had its record. With the link cut, it then counted beside new data, in a model that the region's newer disks could not replace. Only a segment whose record was made again waits now.
 
 ## What stays wrong

@@ -8,7 +8,7 @@
  * -DTODAY=1 has the rules of 1672ed94, and -DTODAY=2 also reads the segments that those leave alone. */
 
 mtype = { NONE, WRITTEN, EXACT, CHOICE, NAMES, JUDGE, ATOMIC, MUTUAL, REPLACE, CONTAIN, LEANED, REREAD, LEARN, FORGET, ASK, WAIT,
-          RECONCILE, REISSUE, HOLD, REMADE, MARK, LIFT, PRINTS, UNCHECKED };
+          RECONCILE, REISSUE, HOLD, REMADE, MARK, LIFT, PRINTS, UNCHECKED, GIVEN_UP };
 #ifndef WITHOUT
 #define WITHOUT NONE
 #endif
@@ -46,6 +46,9 @@ mtype = { NONE, WRITTEN, EXACT, CHOICE, NAMES, JUDGE, ATOMIC, MUTUAL, REPLACE, C
 #ifndef ENDS    /* leaves out the steps that can repeat for ever, so that any other endless run shows */
 #define ENDS 0
 #endif
+#ifndef TOGETHER /* the center keeps a model that does not count, and several can replace their rivals together */
+#define TOGETHER 0
+#endif
 #ifndef ALL     /* 0 checks only that nothing counts twice, and that what is missing is marked */
 #define ALL 1
 #endif
@@ -80,7 +83,7 @@ byte away;         /* frames on nodes that will return */
 byte stage;        /* 1: there is a snapshot; 2: it was restored */
 
 /* The center */
-short counted, recorded, oldCounted;
+short counted, recorded, oldCounted, kept;
 byte lacking, oldLacking;   /* the runs of models that it was sent, and did not count */
 bool saved, restarted;
 
@@ -89,7 +92,8 @@ bool saved, restarted;
 byte written, due, spare, excused, faults = FAULTS, partial = PARTIAL;
 bool doubt;
 hidden byte once, none_lost, marked, progress, j, k, u, t, settled;
-hidden short s, rivals;
+hidden short s, rivals, set, after;
+hidden byte a, b, clash;
 #define check(name, holds) name = (holds); assert(name)
 
 #define alive (r.spool & ~r.emptied)
@@ -104,7 +108,10 @@ inline copy(a, b) {
 }
 hidden Region none, moved;
 inline reissue() { r.view = (has(REISSUE) -> r.known : r.view & r.known) }
-inline forget(set) { r.known = r.known & ~(set); r.prints = (has(FORGET) -> r.prints & ~(set) : r.prints); reissue() }
+inline forget(gone) {
+  r.fresh = r.fresh & ~((TOGETHER && has(GIVEN_UP)) * union(read, r.known & (gone)));
+  r.known = r.known & ~(gone); r.prints = (has(FORGET) -> r.prints & ~(gone) : r.prints); reissue()
+}
 inline opening() { r.fresh = 0; r.ask = has(ASK); r.view = r.known }
 
 /* This only saves states. A model that nothing holds any more is taken out of the numbering. */
@@ -117,13 +124,13 @@ inline tidy() {
   :: k == 0 -> break
   :: else -> k--;
      if
-     :: !in(counted | oldCounted | mentioned(r) | mentioned(other), k) ->
+     :: !in(counted | kept | oldCounted | mentioned(r) | mentioned(other), k) ->
         for (j : 0 .. M - 1) { sure[j] = (in(leaned[j], k) -> 0 : sure[j] & ~(in(skipped[j], k) * read[k])); drop(skipped[j]); drop(leaned[j]) }
         for (j : k .. M - 2) {
           took[j] = took[j + 1]; claim[j] = claim[j + 1]; read[j] = read[j + 1]; whole[j] = whole[j + 1]; sure[j] = sure[j + 1];
           window[j] = window[j + 1]; skipped[j] = skipped[j + 1]; leaned[j] = leaned[j + 1]
         }
-        made--; drop(counted); drop(recorded); drop(oldCounted); dropIn(r); dropIn(other)
+        made--; drop(counted); drop(kept); drop(recorded); drop(oldCounted); dropIn(r); dropIn(other)
      :: else
      fi
   od;
@@ -179,6 +186,29 @@ inline knows(a, b) {
   :: else
   fi
 }
+#define conflict(a, b) (a != b && read[a] & read[b] && !in(skipped[a], b) && !in(skipped[b], a))
+inline settledBy(models) { u = 0; for (j : 0 .. M - 1) { u = u | in(models, j) * settles(j, (models)) } }
+
+/* Each model that is kept is judged again, together with the kept ones that it passed over. */
+inline judgeKept() {
+  for (a : 0 .. M - 1) {
+    set = kept & 1 << a; rivals = 0; clash = false;
+    for (j : 0 .. M - 1) { set = set | union(skipped, set) & kept }
+    for (b : 0 .. M - 1) {
+      for (j : 0 .. M - 1) { t = in(set, b) && conflict(b, j); clash = clash || t && in(set, j); rivals = rivals | (t && in(counted, j)) << j }
+    }
+    after = counted & ~rivals | set;
+    settledBy(counted); t = union(read, set) & ~u;
+    settledBy(after);
+    if
+    :: set && !clash && (!rivals || t && !(union(read, rivals) & ~u)) ->
+       check(none_lost, TWIN || !(union(took, counted) & ~union(took, after)));
+       for (j : 0 .. M - 1) { check(once, !in(after, j) || !(took[j] & union(took, after & ~(1 << j)))) }
+       counted = after; recorded = after; kept = kept & ~set | rivals
+    :: else
+    fi
+  }
+}
 inline judge() {
   rivals = 0;
   for (j : 0 .. M - 1) {
@@ -194,10 +224,14 @@ inline judge() {
   if
   :: in(counted, k) -> doubt = doubt || TWIN && in(r.emptied, k)
   :: !in(counted, k) && !in(r.emptied, k) && (!rivals || has(REPLACE) && !(union(read, rivals) & ~t)) ->
-     counted = counted & ~rivals; recorded = recorded & ~rivals | 1 << k;
+     kept = kept & ~(1 << k) | TOGETHER * rivals; counted = counted & ~rivals; recorded = recorded & ~rivals | 1 << k;
      check(once, !(union(took, counted) & took[k]));
      counted = counted | 1 << k
-  :: else -> lacking = lacking | has(MARK) * (claim[k] | took[k])
+  :: else -> lacking = lacking | has(MARK) * (claim[k] | took[k]); kept = kept | (TOGETHER && !in(r.emptied, k)) << k
+  fi;
+  if
+  :: kept -> judgeKept()
+  :: else
   fi
 }
 inline ship(queue) {
@@ -287,7 +321,7 @@ active proctype world() {
   :: d_step { may(CENTER) && !saved -> fault(); saved = true; oldCounted = counted; oldLacking = lacking }
   :: d_step { saved -> spare = 0; saved = false; restarted = true; doubt = TWIN > 0;
        u = union(read, counted & ~oldCounted); excused = excused | u | lacking & ~oldLacking; due = due & ~u;
-       counted = oldCounted; recorded = counted; lacking = oldLacking; oldCounted = 0; oldLacking = 0; tidy() }
+       kept = 0; counted = oldCounted; recorded = counted; lacking = oldLacking; oldCounted = 0; oldLacking = 0; tidy() }
 
   /* A refused model marks its windows until each of its frames is settled by one that counts. Today that mark is final. */
   :: d_step { quiet && !ENDS ->

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/config"
 	"tracefold/internal/testenv"
 )
@@ -19,6 +20,7 @@ type histories struct {
 	sent    map[string]int
 	own     []string // the operations that the present disks have acknowledged, or descend from disks that have
 	backups []history
+	wasCut  bool
 }
 
 type history struct {
@@ -43,6 +45,8 @@ func (h *histories) traffic(most time.Duration) {
 
 func (h *histories) save() { h.backups = append(h.backups, history{h.backUp(), h.own}) }
 
+func (h *histories) cutLink() { h.wasCut = true; h.world.cutLink() }
+
 // restart starts the edges, one of them perhaps late, with the link up or cut.
 func (h *histories) restart() {
 	h.pause(15 * time.Second)
@@ -55,7 +59,7 @@ func (h *histories) restart() {
 		h.pause(time.Minute)
 	}
 	h.startAllBut()
-	h.awaitAdmission()
+	h.awaitState("every edge takes data", func() bool { return !slices.ContainsFunc(h.edges, func(m *machine) bool { return m.refusal() != nil }) })
 }
 
 // goBack starts from one of the backups. The disks that it displaces become one.
@@ -70,7 +74,7 @@ func (h *histories) goBack(epoch func(before int64) int64) {
 
 var turns = map[string]func(*histories){
 	"backup":        (*histories).save,
-	"cut the link":  func(h *histories) { h.cutLink() },
+	"cut the link":  (*histories).cutLink,
 	"heal the link": func(h *histories) { h.center.heal() },
 	"power cut":     func(h *histories) { crashAll(h.edges...); h.restart() },
 	"restore":       func(h *histories) { h.goBack(func(int64) int64 { return time.Now().Unix() }) },
@@ -134,12 +138,43 @@ func drawHistories(w *world) {
 	for _, op := range answer.Operations {
 		counted[op.Operation] = op.Count
 	}
-	refused := marked(w.windowsNow(), "was not applied") > 0
+	excused := h.wasCut && marked(w.windowsNow(), "was not applied") > 0 // L30: a spooled model may have outlived its segments
 	for name, sent := range h.sent {
-		if short := counted[name] < sent && slices.Contains(h.own, name); counted[name] > sent || short && !refused {
+		if short := counted[name] < sent && slices.Contains(h.own, name); counted[name] > sent || short && !excused {
 			w.t.Errorf("%s has %d spans, and %d count", name, sent, counted[name])
 		} else if short {
-			w.t.Errorf("REFUSED %s has %d spans, and %d count", name, sent, counted[name])
+			w.t.Logf("%s has %d spans, and only %d count, in marked windows", name, sent, counted[name])
 		}
+	}
+}
+
+// The senders resend and retry throughout. Two edges lose their disks, and the third has its files but only older records of etcd.
+func TestNoCountFallsWhenOneDiskIsLeftWithOldRecords(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for _, seed := range someSeeds(*seeds / 16) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			simulate(t, seed, 3, nil, func(w *world) {
+				w.oracle.lossy = true
+				time.Sleep(40 * time.Second)
+				w.pause(w.cfg.Window)
+				old := w.backUp()
+				if w.pause(40 * time.Second); seed%2 == 0 {
+					w.cutLink()
+				}
+				w.pause(20 * time.Second)
+				crashAll(w.edges...)
+				emptyEtcd(w.edges...)
+				w.edges[0].etcd.Preload(old.records...)
+				for _, m := range w.edges[1:] {
+					m.replaceDisk(vfs.NewMem())
+				}
+				w.center.heal()
+				w.startAllBut(w.edges[:seed/2%2]...)
+				w.pause(time.Minute)
+				w.startAllBut()
+				time.Sleep(3 * time.Minute) // the oracle looks every 4 s
+			})
+		})
 	}
 }

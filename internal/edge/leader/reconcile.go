@@ -236,8 +236,8 @@ func (q *inquiry) giveUp(id coverage.ID, standing coverage.Standing) {
 			f.Partitions, changed = record.PartitionSet{}, true
 		}
 	}
-	if changed {
-		q.refused++
+	if changed { // the center keeps the model, and may count it after all
+		q.refused, q.state.Contested = q.refused+1, max(q.state.Contested, q.snap.Last().Time)
 	}
 }
 

@@ -38,7 +38,7 @@ type State struct {
 	Terms     []Point   `json:"terms,omitempty"`
 	Inherited Inherited `json:"inherited,omitzero"`
 	// Contested is the time before which data must have arrived, to be in a model that the region does not know to count.
-	// That is when the group last opened, which may have been from a snapshot, or when it last withdrew a model.
+	// That is when the group last opened, which may have been from a snapshot, or when it last gave up a model.
 	Contested int64 `json:"contested,omitempty"`
 	// TookOver means that the region has taken over fingerprints, and has yet to hear that their models count. All contested data waits.
 	TookOver bool `json:"took_over,omitempty"`
