@@ -14,7 +14,18 @@ The center also keeps each such key in the model's guide and with its sums.
 
 **Cost.** The bound that `status` shows moves with the spool's keys. Spool entries have one more field.
 
-**What is left.** A `spool_bytes` that is set bounds the models with their keys. Each such client takes about 12 bytes of the model's budget. By the formats, it takes about 100 at the center, half of them for as long as the sums. A center at its byte limit then keeps less history, and shows the rest as expired.
+**What is left.** A `spool_bytes` that is set bounds the models with their keys. Each such client takes about 16 bytes of the model's budget, and about 140 at the center, of which 54 last as long as the sums. A center at its byte limit then keeps less history, and shows the rest as expired.
+
+**Tried.** We made each field of a list of ends only as wide as its list needs. That helps the bytes that last longest, but not enough: the failing test leaves about 20 bytes for each client.
+These are the bytes for each of 20,000 root clients in one model:
+
+| | 1672ed94 | Now |
+|---|---|---|
+| On the link | 13 | 16 |
+| The stored model, with its query index | 52 | 87 |
+| Its two ends, with the sums | 64 | 54 |
+
+No encoding can remove the key and its check, which are 10 bytes. The ends could be deleted once their joins are final, but a center that loses its etcd data joins every window again from them, so that needs another way to recover first.
 
 **Considered.** A root client whose root server is in another region looks like any root client, and the server like any root server. So something of every such client must reach the other regions.
 

@@ -37,7 +37,7 @@ func (r *Remainder) add(s Source, undo Marks) error {
 			service := x.Service(i)
 			add := func(row *Row) {
 				k, v := row.Key().with(x.impliedIn(t)), row.Value(true)
-				if k.Marks ^= undo; undo == 0 || v.Count+v.Errors > 0 {
+				if k.Marks ^= undo; undo == 0 || v.Count+v.Errors > 0 && service != WithoutExactCounts { // flags are not taken back
 					r.w.add(t, service, row.Window, k, v)
 					r.windows[row.Window.UnixMilli()] = row.Window
 				}
