@@ -1,7 +1,6 @@
 package model
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -483,22 +482,3 @@ func (f *Fitter) Allow(more int64) {
 // Full reports whether even the flat table has used up its memory. Counts are never
 // given up, so the Fitter still takes spans, and the caller must stem them.
 func (f *Fitter) Full() bool { return f.flat.Bytes() > f.cfg.MemoryBytes/2 }
-
-// AddProfile adds a body made by stacks.Compact, in the window of end (Unix nanoseconds).
-func (f *Fitter) AddProfile(body []byte, end int64) error {
-	service, err := stacks.ServiceOf(body)
-	if err == nil {
-		op := span.NewOp(service, "", 0)
-		owner := f.names.Owner(op)
-		f.atHand = op.ServiceHash
-		if f.stacks.TotalsOnly = isCountsOnly(f.CountsOnly, op.ServiceHash); f.stacks.TotalsOnly {
-			owner.Marks |= markCountsOnly
-		}
-		err = f.stacks.Add(owner.Name, windowOf(end, f.cfg.Window), body)
-		f.atHand = 0
-	}
-	if err != nil {
-		return fmt.Errorf("add a profile: %w", err)
-	}
-	return nil
-}

@@ -33,7 +33,7 @@ func (s *Service) hideRows(rows []*span.Row) error {
 	if len(h.keys) == 0 {
 		return nil
 	}
-	stored, err := s.stored.Without(func(dimension string) names.Blank {
+	stored, err := s.stored.Without(func(dimension, _ string) names.Blank {
 		if h.dropped.Hides(dimension, h.start) {
 			return names.MayBeDropped
 		}

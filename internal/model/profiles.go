@@ -1,11 +1,42 @@
 package model
 
 import (
+	"fmt"
 	"time"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/span"
 )
+
+// AddProfile adds a body made by stacks.Compact, in the window of end (Unix nanoseconds).
+func (f *Fitter) AddProfile(body []byte, end int64) error { return f.AddLabelledProfile(body, end, 0) }
+
+// versionLabelsAt is the bit of a service's marks from which they have the stacks.VersionLabels of its profiles.
+const versionLabelsAt = 13
+
+// AddLabelledProfile is AddProfile for a caller that knows which label gave the profile its version. Without then spares
+// the service's versions if only another such label is dropped. With no labels, any of them may have given it.
+func (f *Fitter) AddLabelledProfile(body []byte, end int64, labels stacks.VersionLabels) error {
+	service, err := stacks.ServiceOf(body)
+	if err == nil {
+		op := span.NewOp(service, "", 0)
+		owner := f.names.Owner(op)
+		if f.atHand = op.ServiceHash; labels == 0 && stacks.HasVersion(body) {
+			labels = stacks.AnyVersionLabel
+		}
+		owner.Marks |= uint16(labels) << versionLabelsAt
+		if f.stacks.TotalsOnly = isCountsOnly(f.CountsOnly, op.ServiceHash); f.stacks.TotalsOnly {
+			owner.Marks |= markCountsOnly
+		}
+		err = f.stacks.Add(owner.Name, windowOf(end, f.cfg.Window), body)
+		f.atHand = 0
+	}
+	if err != nil {
+		return fmt.Errorf("add a profile: %w", err)
+	}
+	return nil
+}
 
 // Profiles calls fn for each series of profiles of a service, or of all services if it is empty. fn may keep it.
 func (m *Model) Profiles(service string, fn func(service string, window time.Time, series *stacks.Series)) error {

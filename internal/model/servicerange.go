@@ -10,6 +10,7 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/names"
+	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/text"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
@@ -44,6 +45,7 @@ type Service struct {
 	stored                          names.Stored
 	layout                          []byte // the first half of its values; see values.Halves
 	timeline                        []byte
+	versionLabels                   stacks.VersionLabels // that gave its profiles their versions
 	attrBlob, symbolBlob, stackBlob blob
 	rows                            lazy[[]*span.Row]
 	losses                          []names.Loss // by row, once those are decoded
@@ -73,6 +75,9 @@ func (m *Model) serviceRange(r int) (*openServiceRange, error) {
 			}
 			if m.HasTimelines() {
 				s.timeline = c.Bytes()
+			}
+			if s.versionLabels = stacks.AnyVersionLabel; !m.format.NoVersionLabels {
+				s.versionLabels = stacks.VersionLabels(c.Byte())
 			}
 			s.attrBlob, s.symbolBlob, s.stackBlob = c.blob(), c.blob(), c.blob()
 			row += uint64(s.stored.Rows)

@@ -21,7 +21,7 @@ type serviceRange struct {
 }
 
 // add appends a service.
-func (sh *serviceRange) add(rows *names.Stored, timeline, attrs, symbols, stacks []byte) {
+func (sh *serviceRange) add(rows *names.Stored, timeline, attrs []byte, profiles stacks.Block, labels stacks.VersionLabels) {
 	if sh.directory = rows.Append(sh.directory); !sh.format.NoDimensions {
 		layout, body := values.Halves(attrs)
 		sh.directory, attrs = codec.AppendBytes(sh.directory, layout), body
@@ -29,7 +29,10 @@ func (sh *serviceRange) add(rows *names.Stored, timeline, attrs, symbols, stacks
 	if !sh.format.NoTimelines {
 		sh.directory = codec.AppendBytes(sh.directory, timeline)
 	}
-	for _, blob := range [][]byte{attrs, symbols, stacks} {
+	if !sh.format.NoVersionLabels {
+		sh.directory = append(sh.directory, byte(labels))
+	}
+	for _, blob := range [][]byte{attrs, profiles.Symbols, profiles.Data} {
 		sh.directory = put(sh.directory, &sh.blobs, blob)
 	}
 }
@@ -144,7 +147,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) (_, blobs []byte) {
 		a.totals[ofAttrs], a.trimmed[ofAttrs] = report.Values, report.Trimmed
 		profiles := m.stacks.Encode(s.Name, ladder[d.step].stacks, p.weight)
 		a.addProfiles(profiles)
-		sh.add(rows.Stored, s.timeline.encode(m.cfg.Window), attrs.Blocks[i], profiles.Symbols, profiles.Data)
+		sh.add(rows.Stored, s.timeline.encode(m.cfg.Window), attrs.Blocks[i], profiles, stacks.VersionLabels(s.marks>>versionLabelsAt))
 		attrBytes, stackBytes, dst = attrBytes+len(attrs.Blocks[i]), stackBytes+len(profiles.Symbols)+len(profiles.Data), a.append(dst)
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(attrBytes)), uint64(stackBytes))

@@ -54,8 +54,8 @@ func (s *scrubber) find() error {
 			}
 		}
 		var had []string // the keys that it has had
+		var table values.Reader
 		if err == nil && inWords {
-			var table values.Reader
 			if table, err = service.decodeValues(new(atomic.Int64)); err == nil {
 				s.found, had = true, slices.DeleteFunc(table.Keys(), func(key string) bool { return !slices.Contains(s.keys, key) })
 			}
@@ -63,19 +63,28 @@ func (s *scrubber) find() error {
 		if service != nil && service.gaveUp(values.GaveUpAll, values.GaveUpCounts) {
 			had = s.keys // nothing says that it had not
 		}
-		if err = cmp.Or(err, s.scrubRows(service, had), s.scrubProfiles(service)); err != nil {
+		if err != nil {
+			return err
+		}
+		if err = cmp.Or(s.scrubRows(service, had, table), s.scrubProfiles(service)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *scrubber) scrubRows(service *Service, had []string) error {
-	stored, err := service.stored.Without(func(dimension string) names.Blank {
+// scrubRows takes the service's attributes, unless none of its range has a dropped key.
+func (s *scrubber) scrubRows(service *Service, had []string, table values.Reader) error {
+	before, err := service.Rows()
+	if err != nil {
+		return err
+	}
+	stated := statedValues(before, table, s.keys)
+	stored, err := service.stored.Without(func(dimension, value string) names.Blank {
 		switch {
 		case slices.Contains(s.keys, dimension) && span.HasOneSource(dimension):
 			return names.Dropped
-		case slices.ContainsFunc(had, func(key string) bool { return span.MayFeed(key, dimension) }):
+		case !stated[dimensionValue{dimension, value}] && slices.ContainsFunc(had, func(key string) bool { return span.MayFeed(key, dimension) }):
 			return names.MayBeDropped
 		}
 		return names.Kept
@@ -83,13 +92,42 @@ func (s *scrubber) scrubRows(service *Service, had []string) error {
 	if stored == nil {
 		return err
 	}
-	before, err := service.Rows()
-	after, _, afterErr := stored.Decode(service.Name, nil)
+	after, _, err := stored.Decode(service.Name, nil)
 	for i := range min(len(before), len(after)) {
 		s.callers[values.CallerOf(before[i].Op.ServiceHash, before[i].Hash)] = values.CallerOf(after[i].Op.ServiceHash, after[i].Hash)
 	}
 	s.found, service.stored = true, *stored
-	return cmp.Or(err, afterErr)
+	return err
+}
+
+type dimensionValue struct{ dimension, value string }
+
+// statedValues finds the values of a service's dimensions that owe nothing to a dropped key. A row does not say which attribute
+// gave it a value. But if all its spans state that value under a key which may feed the dimension and is kept, then intake
+// would have left that value in too.
+func statedValues(rows []*span.Row, table values.Reader, dropped []string) map[dimensionValue]bool {
+	if table == nil {
+		return nil
+	}
+	spans := make([]float64, len(rows))
+	table.Tally(func(row int, _ span.Status, pair *span.Pair, _ bool, n float64) {
+		if pair == nil && row < len(spans) {
+			spans[row] += n
+		}
+	})
+	sources := slices.DeleteFunc(table.Keys(), func(key string) bool { return !span.IsSource(key) || slices.Contains(dropped, key) })
+	stated := map[dimensionValue]bool{}
+	for i, row := range rows {
+		for _, p := range row.Dimensions {
+			at := dimensionValue{p.Key, p.Value}
+			if soFar, seen := stated[at]; soFar || !seen {
+				stated[at] = slices.ContainsFunc(sources, func(key string) bool {
+					return span.MayFeed(key, p.Key) && spans[i] > 0 && float64(spansWith(table, i, key, p.Value)) == spans[i]
+				})
+			}
+		}
+	}
+	return stated
 }
 
 func (s *scrubber) scrubProfiles(service *Service) error {
@@ -101,7 +139,7 @@ func (s *scrubber) scrubProfiles(service *Service) error {
 			s.found, block.Symbols, block.Data = true, symbols, data
 		}
 	}
-	if err == nil && slices.ContainsFunc(s.keys, stacks.GivesVersion) {
+	if err == nil && service.versionLabels.Dropped(s.keys) {
 		if data, err = stacks.WithoutVersions(block.Data); data != nil {
 			s.found, block.Data = true, data
 		}
@@ -156,7 +194,7 @@ func (s *scrubber) scrubServiceRange(r int, sizes *[2]int) (sh serviceRange, _ e
 	sizes[ofAttrs] += len(attrs.Words)
 	for i, service := range old.services {
 		profiles := s.profiles[service]
-		sh.add(&service.stored, service.timeline, attrs.Blocks[i], profiles.Symbols, profiles.Data)
+		sh.add(&service.stored, service.timeline, attrs.Blocks[i], profiles, service.versionLabels)
 		sizes[ofAttrs], sizes[ofStacks] = sizes[ofAttrs]+len(attrs.Blocks[i]), sizes[ofStacks]+len(profiles.Symbols)+len(profiles.Data)
 	}
 	return sh, nil
@@ -218,4 +256,13 @@ func (s *scrubber) chunksWithoutShared(summary *digest) (all []chunkHead, blocks
 		}
 	}
 	return all, blocks, err
+}
+
+// spansWith returns how many spans of a row surely have a value under a key.
+func spansWith(table values.Reader, row int, key, value string) (spans uint64) {
+	counts, exact := table.Counts(row, key)
+	for _, c := range counts {
+		spans += c.Spans * uint64(bit(exact && !c.Opaque && c.Value == value))
+	}
+	return spans
 }

@@ -52,7 +52,6 @@ func TestAnOldResendCountsOnceAfterALossOfEtcdsData(t *testing.T) {
 // The profile has no label that is dropped. It goes to the one edge that does not drop any yet.
 func TestAnEdgeThatLacksADroppedKeyCostsNoOtherDetail(t *testing.T) {
 	t.Parallel()
-	testenv.KnownRace(t, "E9+", `a profile that got 200 is not under its version`)
 	simulateNow(t, 68, 3, func(c *config.Node) { minuteWindows(c); c.DropKeys = []string{"version"} }, func(w *world) {
 		w.oracle.lossy = true
 		w.oracle.finish()

@@ -107,7 +107,8 @@ func (g *gathered) add(u upload) error {
 		u.compact = jfrCompactor(u.jfrLabels)
 	}
 	u.meta.Spent, g.spent.Stopped = &g.spent, g.turn.abandoned
-	c, err := u.compact(data, u.meta.Without(g.dropKeys))
+	meta := u.meta.Without(g.dropKeys)
+	c, err := u.compact(data, meta)
 	switch {
 	case err != nil && g.turn.abandoned() != nil:
 		return g.turn.abandoned()
@@ -125,7 +126,7 @@ func (g *gathered) add(u upload) error {
 	} else if end == 0 {
 		return errNoTime
 	}
-	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body}
+	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body, VersionLabels: uint8(meta.VersionLabel())}
 	for _, scope := range u.scopes[1:] {
 		p.Former = append(p.Former, xxh3.HashSeed(data, scope))
 	}

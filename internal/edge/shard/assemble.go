@@ -27,7 +27,7 @@ const (
 // sink takes what an assembler has found to be new, for the open window's model.
 type sink interface {
 	traces(*span.Batch)
-	profile(body []byte, end int64)
+	profile(body []byte, end int64, labels stacks.VersionLabels)
 	// badClock names the service of a profile that counts at its arrival, though it states another time. Spans carry a flag for that.
 	badClock(service string)
 }
@@ -106,6 +106,7 @@ type heldProfile struct {
 	identity  uint64
 	former    []uint64
 	route     uint64
+	labels    stacks.VersionLabels
 	end, sent int64 // as it counts, and as it came
 	since     int64 // the earliest that it can have been acknowledged
 	arrived   int64
@@ -148,7 +149,7 @@ func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldP
 		if a.resends.mustAsk() && a.dropsResend(profileHash(identity, end, body)) {
 			return
 		}
-		p, came := heldProfile{identity: identity, former: d.Former(), route: d.Route(), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, resends: a.resends, body: body}, a.around(d.Arrived())
+		p, came := heldProfile{identity: identity, former: d.Former(), route: d.Route(), labels: stacks.VersionLabels(d.VersionLabels()), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, resends: a.resends, body: body}, a.around(d.Arrived())
 		if p.arrived = came.arrival(); came.badClock(end) { // or no time at all
 			p.end = came.now
 		}
@@ -208,14 +209,14 @@ func (a *assembler) passProfile(p heldProfile) {
 				a.out.badClock(service)
 			}
 		}
-		a.out.profile(p.body, p.end)
+		a.out.profile(p.body, p.end, p.labels)
 	case dedup.Unknown:
 		service, err := stacks.ServiceOf(p.body)
 		if err != nil { // it will never count, and the sink says so
-			a.out.profile(p.body, p.end)
+			a.out.profile(p.body, p.end, p.labels)
 			return
 		}
-		a.deferRecord(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, Route: p.route, End: p.sent, Body: slices.Clone(p.body)})
+		a.deferRecord(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, Route: p.route, VersionLabels: uint8(p.labels), End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
 		a.dropped = true
 	}

@@ -12,6 +12,7 @@ import (
 
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/position"
+	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
@@ -61,7 +62,7 @@ func (r *rig) traces(b *span.Batch) {
 
 func (r *rig) badClock(service string) { r.clocks = append(r.clocks, service) }
 
-func (r *rig) profile(body []byte, end int64) {
+func (r *rig) profile(body []byte, end int64, _ stacks.VersionLabels) {
 	r.passed = append(r.passed, fmt.Sprintf("w%d:%s@%d", (r.a.window-epoch)/60/second, body, (end-epoch)/second))
 }
 

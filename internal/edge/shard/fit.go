@@ -97,10 +97,10 @@ func (f *fit) traces(b *span.Batch) {
 
 func (f *fit) badClock(service string) { f.fitter.MarkBadClock(service) }
 
-func (f *fit) profile(body []byte, end int64) {
+func (f *fit) profile(body []byte, end int64, labels stacks.VersionLabels) {
 	samples, err := stacks.SamplesOf(body)
 	if err == nil {
-		err = f.fitter.AddProfile(body, end)
+		err = f.fitter.AddLabelledProfile(body, end, labels)
 	}
 	if err != nil {
 		slog.Error("A stored profile cannot be read", "error", err) // intake made it, so this is a bug

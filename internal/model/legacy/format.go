@@ -15,9 +15,11 @@ type Format struct {
 	NoStretches bool
 	// NoTimelines means that services have no timelines, and that trees have no ends and no times.
 	NoTimelines bool
-	Sharing     Sharing
-	Groups      group.Dialect
-	Values      values.Dialect
+	// NoVersionLabels means that the model does not say which labels gave its profiles their versions.
+	NoVersionLabels bool
+	Sharing         Sharing
+	Groups          group.Dialect
+	Values          values.Dialect
 }
 
 // Sharing is what follows each group of trees, to say which values its spans have in common.
@@ -34,6 +36,7 @@ const (
 func Of(version byte) (f Format) {
 	if version <= 6 { // release 1672ed94
 		f.Sharing, f.Values.Plain, f.Groups = Traits, true, group.Dialect{BinnedWaits: true, FlaggedFractions: true}
+		f.NoVersionLabels = true
 	}
 	if version <= 5 { // c298602d
 		f.Values.DoubtedResources = true

@@ -32,14 +32,14 @@ func isUnknown(p *span.Pair) bool { return strings.HasPrefix(p.Value, unknownVal
 // IsDropped reports whether a dimension has a placeholder for the value of a dropped key.
 func IsDropped(p *span.Pair) bool { return strings.HasPrefix(p.Value, droppedValue) }
 
-// Without returns the rows with numbered placeholders for the values of some dimensions, or nil if there are none.
-func (s *Stored) Without(blanks func(dimension string) Blank) (*Stored, error) {
+// Without returns the rows with numbered placeholders for some values of their dimensions, or nil if there are none.
+func (s *Stored) Without(blanks func(dimension, value string) Blank) (*Stored, error) {
 	values, err := text.Decode(s.Values)
-	key, blank, dropped := "", Kept, 0
+	key, dimension, dropped := "", "", 0
 	for i, value := range values {
 		if key == "" || !strings.HasPrefix(value, key) {
-			key, blank = value, blanks(codec.NewReader([]byte(value)).Text())
-		} else if blank != Kept {
+			key, dimension = value, codec.NewReader([]byte(value)).Text()
+		} else if blank := blanks(dimension, value[len(key):]); blank != Kept {
 			dropped++
 			values[i] = key + fmt.Sprintf(placeholders[blank], dropped)
 		}

@@ -15,7 +15,7 @@ func TestAValueThatADroppedKeyMayHaveFedIsUnknown(t *testing.T) {
 		}
 		f.rows = append(f.rows, Counted{Row: span.NewRow(op, dimensions)})
 	}
-	stored, err := f.Store().Without(func(dimension string) Blank {
+	stored, err := f.Store().Without(func(dimension, _ string) Blank {
 		return map[string]Blank{span.DimPeer: MayBeDropped}[dimension]
 	})
 	if err != nil {

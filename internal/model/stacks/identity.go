@@ -63,26 +63,59 @@ func startOf(name string) string {
 }
 
 // versionLabels are the labels that give a profile's version. The first that it has counts.
-var versionLabels = []string{"version", "service_version", "service.version"}
+var versionLabels = [...]string{"version", "service_version", "service.version"}
 
 // GivesVersion reports whether a profile's version may have come from a label.
-func GivesVersion(label string) bool { return slices.Contains(versionLabels, label) }
+func GivesVersion(label string) bool { return slices.Contains(versionLabels[:], label) }
 
-func (m Meta) version() string {
-	for _, label := range versionLabels {
-		if value := m.Labels[label]; value != "" {
-			return value
+// VersionLabels is a set of the labels that can give a version, with a bit for each.
+type VersionLabels uint8
+
+// AnyVersionLabel stands for the labels of profiles that were stored without them.
+const AnyVersionLabel VersionLabels = 1<<len(versionLabels) - 1
+
+// Dropped reports whether any of the labels is among some dropped keys. The key of the attribute, service.version, stands for all of them.
+func (l VersionLabels) Dropped(keys []string) bool {
+	for i, label := range versionLabels {
+		if l>>i&1 == 1 && (slices.Contains(keys, label) || slices.Contains(keys, "service.version")) {
+			return true
 		}
 	}
-	return ""
+	return false
 }
 
-// Without returns m without the version labels that are among some dropped keys. The key of the
-// attribute, service.version, stands for all of them. Likewise, any label that names an operation stands for all that do.
+// HasVersion reports whether a Compacted's Body has one.
+func HasVersion(body []byte) bool {
+	r, err := entriesOf(body)
+	return err == nil && r.Len() > 0 && readKey(r).Version != ""
+}
+
+// VersionLabel returns the label that gives the profile its version, or none.
+func (m Meta) VersionLabel() VersionLabels {
+	label, _ := m.labelledVersion()
+	return label
+}
+
+func (m Meta) version() string {
+	_, version := m.labelledVersion()
+	return version
+}
+
+func (m Meta) labelledVersion() (VersionLabels, string) {
+	for i, label := range versionLabels {
+		if value := m.Labels[label]; value != "" {
+			return 1 << i, value
+		}
+	}
+	return 0, ""
+}
+
+// Without returns m without the version labels that are among some dropped keys.
+// Any label that names an operation stands for all that do.
 func (m Meta) Without(dropped []string) Meta {
 	m.dropOperations = slices.ContainsFunc(dropped, NamesOperation)
-	for _, label := range versionLabels {
-		if slices.Contains(dropped, label) || slices.Contains(dropped, "service.version") {
+	for i, label := range versionLabels {
+		if VersionLabels(1 << i).Dropped(dropped) {
 			m.Labels = maps.Clone(m.Labels)
 			delete(m.Labels, label)
 		}

@@ -67,6 +67,9 @@ type Profile struct {
 	End      int64  // Unix nanoseconds
 	Body     []byte
 	Former   []uint64 // the other identities that earlier releases gave it
+	// VersionLabels is the stacks.VersionLabels of the label that gave its version, or 0 if it has none or that is not known.
+	// It is not in Body, since the digest of a resend must stay what earlier releases made of it.
+	VersionLabels uint8
 	// Was has the Service and the Body that c298602d gave it, if those differ. It is not stored.
 	Was *Profile
 	// WithoutOperations is the Body that releases up to 1672ed94 gave it, if that differs and a region may look for its digest. It is not stored.

@@ -32,6 +32,7 @@ type Decoder struct {
 	arrived int64    // of the block that is being read
 	former  []uint64 // of the profile
 	route   uint64
+	labels  uint8
 }
 
 // NewDecoder returns a decoder that holds no definitions.
@@ -51,6 +52,9 @@ func (d *Decoder) Former() []uint64 { return d.former }
 
 // Route is the same for Profile.Route.
 func (d *Decoder) Route() uint64 { return d.route }
+
+// VersionLabels is the same for Profile.VersionLabels.
+func (d *Decoder) VersionLabels() uint8 { return d.labels }
 
 // block is one run of frames in a slice.
 type block struct {
@@ -124,8 +128,12 @@ func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error 
 func (d *Decoder) eachProfile(sections [][]byte, onProfile ProfileFunc) error {
 	return eachBody(sections, func(key, body []byte) {
 		d.route = load(key)
-		for d.former = nil; len(body) >= formerIdentityBytes+8 && load(body) == formerIdentityMark; body = body[formerIdentityBytes:] {
-			d.former = append(d.former, load(body[8:]))
+		for d.former, d.labels = nil, 0; len(body) >= formerIdentityBytes+8 && load(body) == formerIdentityMark; body = body[formerIdentityBytes:] {
+			if marked := load(body[8:]); marked <= maxVersionLabels {
+				d.labels = uint8(marked)
+			} else {
+				d.former = append(d.former, marked)
+			}
 		}
 		identity, end := load(key[8:]), int64(load(body))
 		if d.Omit == nil || !d.Omit(partitionOf(key[:8]), ProfileLabel(identity, end)) {

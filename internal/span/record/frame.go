@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -136,9 +137,11 @@ func appendFrameTail(dst []byte, start int, definitions []byte) []byte {
 }
 
 // Each former identity of a profile comes before its end, after a number that no end has.
+// So do its VersionLabels, which are told from a hash by being at most maxVersionLabels.
 const (
 	formerIdentityMark  = 1 << 63
 	formerIdentityBytes = 8 + 8
+	maxVersionLabels    = math.MaxUint8
 )
 
 // appendProfiles writes items like those of traces, with a key in place of the
@@ -149,8 +152,12 @@ func appendProfiles(dst []byte, profiles []Profile) []byte {
 	for _, p := range profiles {
 		dst = binary.LittleEndian.AppendUint64(dst, p.route())
 		dst = binary.LittleEndian.AppendUint64(dst, p.Identity)
-		dst = binary.AppendUvarint(dst, uint64(formerIdentityBytes*len(p.Former)+8+len(p.Body)))
-		for _, identity := range p.Former {
+		marked := p.Former
+		if p.VersionLabels != 0 {
+			marked = append(slices.Clip(marked), uint64(p.VersionLabels))
+		}
+		dst = binary.AppendUvarint(dst, uint64(formerIdentityBytes*len(marked)+8+len(p.Body)))
+		for _, identity := range marked {
 			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, formerIdentityMark), identity)
 		}
 		dst = append(binary.LittleEndian.AppendUint64(dst, uint64(max(p.End, math.MinInt64+1))), p.Body...)
