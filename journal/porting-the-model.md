@@ -29,4 +29,4 @@ The tests of one build cannot show that. A test against the released program did
 
 | Test | What guards its rule now |
 |---|---|
-| `TestANewTenureDoubtsWhatAnOldOneMayHaveHad` and `TestANewTenureDoubtsATraceOfWhichItOmitsARun` in `edge/shard` | They checked that a new shard tells its fitter which traces an earlier one may have cut, so that those get keys. Every span now has a key, and a fitter remembers no trace. GUARD |
+| `TestANewTenureDoubtsWhatAnOldOneMayHaveHad` and `TestANewTenureDoubtsATraceOfWhichItOmitsARun` in `edge/shard` | They checked that a new shard tells its fitter which traces an earlier one may have cut, so that those get keys. Every span now has a key, and a fitter remembers no trace. `TestTreesCutByALostShardAreJoinedOrFlagged` in `model/regen` checks the joins |
