@@ -22,12 +22,16 @@ func (c *inheritance) add(child, parent *span.Pair) {
 
 func (c *inheritance) share() float64 { return float64(c.same) / float64(c.pairs) }
 
-// tenantOf returns a span's first attribute whose key names a tenant, or nil.
-func tenantOf(s *Span) *span.Pair {
-	if at := slices.IndexFunc(s.Attrs, func(a span.Attr) bool { return strings.Contains(a.Key, "tenant") }); at >= 0 {
-		return s.Attrs[at].Pair
+// addTenants compares each attribute of a span whose key names a tenant with its parent's of that key.
+func (c *inheritance) addTenants(child, parent *Span) {
+	for _, own := range child.Attrs {
+		if !strings.Contains(own.Key, "tenant") {
+			continue
+		}
+		if at := slices.IndexFunc(parent.Attrs, func(a span.Attr) bool { return a.Key == own.Key }); at >= 0 {
+			c.add(own.Pair, parent.Attrs[at].Pair)
+		}
 	}
-	return nil
 }
 
 func podOf(s *Span) *span.Pair {
@@ -42,7 +46,7 @@ func podOf(s *Span) *span.Pair {
 func (t *Tally) addInherited(tree []int32) {
 	for _, i := range tree[1:] {
 		s, p := &t.spans[i], &t.spans[t.forest.Parent(i)]
-		if t.tenants.add(tenantOf(s), tenantOf(p)); s.Op.ServiceHash == p.Op.ServiceHash {
+		if t.tenants.addTenants(s, p); s.Op.ServiceHash == p.Op.ServiceHash {
 			t.pods.add(podOf(s), podOf(p))
 		}
 	}
