@@ -106,3 +106,37 @@ The port also ended two bugs of b28d206d: [H26](bugs/H26-tenants-mix-in-an-incid
 | `TestTraitsTakeOnlyTheRoomThatIsLeft` | `TestSharedValuesTakeOnlyTheRoomThatIsLeft` |
 | `TestATraceThatLostItsTraitsIsFlagged` | `TestATraceThatLostItsSharedValuesIsFlagged`. Its large service has 30 more keys, since a pod now takes too few bytes to fill a shard's room |
 | `TestANodeThatIsShortOfMemoryFlagsTheTraitsThatItLeavesOut` | `TestANodeThatIsShortOfMemoryFlagsTheSharedValuesThatItLeavesOut` |
+
+## Results of the port
+
+These are single runs of `tracefold fidelity` on a very busy machine.
+
+| MB on the link at 500,000 spans/s, with profiles | First window | Second |
+|---|---|---|
+| Reference, seed 70101, one region | 38 | 33 |
+| Reference, seed 70103, two regions | 40, and 3 of answers | not run |
+| Fleet, seed 70102, one region | 42 | 37 |
+| That with b28d206d | 40 | 36 |
+
+Reference, fleet, incident and messy ran on seeds 70211 to 70213, in two regions at 70,000 spans/s with 400 services. All 12 runs and the four captures met every gate on values.
+At most 116 of 8 million children had another tenant than their parent, and none another pod.
+
+**A false mark.** The first mark for a missing guess was set on 5,384 spans of one messy run. It took a placeholder for a value, and kept a key doubtful after it had been found shared. That run now has none.
+
+## Aims can still cost a timing gate
+
+Two of those 12 runs missed the gate of 5 points on slow spans that end after the root ([H6](bugs/H6-timing-gates.md)). Both had seed 70211: incident with 6.08, and reference with 5.74, which we did not trace.
+On that incident run b28d206d also has 6.08, and release 1672ed94, with its grades, 2.94.
+
+Its slow calls lie under a consumer, so the top's duration says nothing of them, and slow and quick trees share a block and are not timed. The center meets each class's p99s with whichever trees it likes.
+A server's class and its calls' class so pin their slow durations to different trees, and no search can then fit them. Twenty of the operation's calls were half as long again as their parents, against 4 with no aims.
+
+| Tried | Result |
+|---|---|
+| Aims only at the edges of a p99 | Still 20 |
+| The search swaps all children of two spans whose own draws are pinned | 20 |
+| It swaps whole subtrees, but for their pinned draws | 20, and no better with 20 times the work |
+| A tree that one class has moved to a far slower band comes first in the service's later classes | 20 |
+| A piece ranks for timing by its longest span, not its top ([patch](shared-values.longest-span.patch)) | The run passes with 4.41. But another, at 250,000 spans/s, went from 1.71 to 2.65, and in a larger region such trees would again be dealt. Not kept |
+
+Next we would keep grades for the small blocks whose cells have a far outlier, since the model lacks only which tree had it.
