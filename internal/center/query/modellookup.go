@@ -6,14 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
+	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/stitch"
 )
 
-// modelLookup is the regen.Shelf of one moment of the ledger. It opens models as traces lead to them.
+// modelLookup is the regen.ModelLookup of one moment of the ledger. It opens models as traces lead to them.
 type modelLookup struct {
 	engine  *Engine
 	ctx     context.Context
@@ -74,27 +77,44 @@ func holding(r *ledger.Region, from, to time.Time) (found []shelved) {
 	return found
 }
 
-func (s *modelLookup) open(records []shelved) (sources []regen.Source, _ error) {
-	for _, rec := range records {
-		if _, ok := s.sources[rec.Record]; !ok {
-			m, done, err := s.engine.open(s.ctx, rec.region.Name, rec.Record)
-			if err != nil {
-				return nil, err
-			}
-			s.done = append(s.done, done)
-			answered, done, err := s.engine.openAnswered(s.ctx, rec.region.Name, rec.Record, s.lasting)
-			if err != nil {
-				return nil, err
-			}
-			source := regen.Source{Region: rec.region.Name, Model: m, Answered: answered, Sealed: rec.Start, ModelLookup: s}
-			s.done, s.records[source], s.sources[rec.Record] = append(s.done, done), rec, source
+// open returns the sources of some records. It opens the new ones side by side, as hundreds may be in reach, and on other nodes.
+func (s *modelLookup) open(records []shelved) ([]regen.Source, error) {
+	const atOnce = 8
+	sources, done := make([]regen.Source, len(records)), make([][]func(), len(records))
+	var opening errgroup.Group
+	opening.SetLimit(atOnce)
+	for i, rec := range records {
+		var opened bool
+		if sources[i], opened = s.sources[rec.Record]; opened {
+			continue
 		}
-		sources = append(sources, s.sources[rec.Record])
+		opening.Go(func() error {
+			return model.Guard(func() (err error) {
+				sources[i], done[i], err = s.openOne(rec)
+				return err
+			})
+		})
+	}
+	err := opening.Wait()
+	if s.done = append(s.done, slices.Concat(done...)...); err != nil {
+		return nil, err
+	}
+	for i, rec := range records {
+		s.records[sources[i]], s.sources[rec.Record] = rec, sources[i]
 	}
 	return sources, nil
 }
 
-// Holding implements regen.Shelf. A region's windows may have had other lengths.
+func (s *modelLookup) openOne(rec shelved) (_ regen.Source, done []func(), _ error) {
+	m, modelDone, err := s.engine.open(s.ctx, rec.region.Name, rec.Record)
+	if err != nil {
+		return regen.Source{}, nil, err
+	}
+	answered, answeredDone, err := s.engine.openAnswered(s.ctx, rec.region.Name, rec.Record, s.lasting)
+	return regen.Source{Region: rec.region.Name, Model: m, Answered: answered, Sealed: rec.Start, ModelLookup: s}, []func(){modelDone, answeredDone}, err
+}
+
+// Holding implements regen.ModelLookup. A region's windows may have had other lengths.
 func (s *modelLookup) Holding(region string, window int64) ([]regen.Source, error) {
 	var found []shelved
 	r := s.view.Region(region)
@@ -110,7 +130,7 @@ func (s *modelLookup) Holding(region string, window int64) ([]regen.Source, erro
 	return s.open(found)
 }
 
-// Near implements regen.Shelf. Two models are near if they were sealed within reach of each other,
+// Near implements regen.ModelLookup. Two models are near if they were sealed within reach of each other,
 // as for the ledger's joins, or if their busiest windows are, as when one has mostly late spans.
 func (s *modelLookup) Near(of regen.Source) ([]regen.Source, error) {
 	own := s.records[of]
