@@ -56,11 +56,13 @@ func PackBoundaries(all []Boundary) Boundaries {
 	batch, kinds := boundaryBatch{ends: len(all), steps: make([]byte, 0, 32*len(all))}, map[Boundary]uint64{}
 	var last boundaryNumbers
 	for _, b := range all {
-		numbers, known := b.takeNumbers(), false
-		if numbers[0], known = kinds[b]; !known {
-			numbers[0] = uint64(len(batch.kinds))
-			kinds[b], batch.kinds = numbers[0], append(batch.kinds, b)
+		numbers := b.takeNumbers()
+		kind, known := kinds[b]
+		if !known {
+			kind = uint64(len(batch.kinds))
+			kinds[b], batch.kinds = kind, append(batch.kinds, b)
 		}
+		numbers[0] = kind
 		for i, n := range numbers {
 			batch.steps = binary.AppendUvarint(batch.steps, n^last[i])
 		}

@@ -14,6 +14,13 @@
 
 **Wrong at first.** Adding up after every 256 traces, as for tables, bounds nothing: each key can add a filter to every model. It is done after every four keys.
 
-**What is left.** The time, which was not attempted. Joins would have to be stored for regeneration, which is a new file.
+**Stored filters.** A query index now stores one filter of all its keys, of 1.3 bytes each, so a model that lacks a key costs one read and mostly no page. The models in reach are opened eight at a time. Neither change was timed among twelve regions.
+
+**What is left.** Every model in reach is still opened. Two ways to avoid that were worked out and not built:
+
+| Option | Why not |
+|---|---|
+| Search the nearest models first, and stop at a match | That serves a fragment, which has one parent. But a span's children can be in any number of models, and a trace must be the same from whichever end it is met |
+| Store with each record the models that a step of the joins matched it with | Regeneration joins more than the sums do: fragments that another piece of their trace fosters, and models that are near only by their busiest windows. The steps would have to match those too, and salvage would have to restore the lists |
 
 **Tests.** `TestFiltersOfKeysKeepToTheRoomAndChangeNoTrace` in `internal/model/regen`. `TestAnExportReadsNoModelsThatItsTracesAreNotIn` in `internal/center/query` is expected to fail. An export of one trace that lies in two models reads all 24 within reach.

@@ -16,7 +16,9 @@ If the trace crosses regions, it also has `tracefold.unpaired` on its top span, 
 
 **Wrong at first.** The attribute was on the top of every such trace. That changed what the frozen data of earlier releases regenerates, which an upgrade must keep.
 
-**What is left.** Within one region only the export warns, and a proxy can drop its trailer. A single trace in Jaeger or the UI does not show it.
+A single trace that is unpaired has a warning of its own in Jaeger's API.
+
+**What is left.** Within one region an export warns only in its trailer, which a proxy can drop. The UI's page of a trace says that the request never happened, and nothing of pairs.
 
 | Option | Verdict |
 |---|---|
@@ -26,4 +28,4 @@ If the trace crosses regions, it also has `tracefold.unpaired` on its top span, 
 
 **What the mark overstates.** It says "may". Where traits happen to keep a pair, as between two spans that are each alone in their region, the trace is still marked.
 
-**Tests.** `TestATraceThatMayPairValuesOfTwoSpansIsMarked` in `internal/model/regen` fails on 1672ed94. `TestAWarningAfterTheTracesIsPassedOn` is in `internal/tools/export`.
+**Tests.** `TestATraceThatMayPairValuesOfTwoSpansIsMarked` in `internal/model/regen` fails on 1672ed94. `TestAWarningAfterTheTracesIsPassedOn` is in `internal/tools/export`, and `TestATraceThatMayPairValuesSaysSo` in `internal/center/viewer`.

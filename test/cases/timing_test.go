@@ -4,12 +4,9 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
-
-	"tracefold/internal/testenv"
 )
 
-// Each run takes up to two minutes of CPU, and the large one about five.
+// Each run takes up to two minutes of CPU, and a large one about five.
 func TestWorkloadsMeetTheirTimingGates(t *testing.T) {
 	if *which != "all" {
 		t.Skip("it runs only with -cases all")
@@ -25,8 +22,7 @@ func TestWorkloadsMeetTheirTimingGates(t *testing.T) {
 	t.Run("small", func(t *testing.T) {
 		run(t, "messy --seed 91114 --rate 10000 --services 24 --regions 2 --window 20s --windows 2 --shards 2")
 	})
-	t.Run("large", func(t *testing.T) { // most of its trees are not timed
-		testenv.KnownBugWithin(t, time.Hour, "H6", `missed gates: .*after_root`)
-		run(t, "messy --seed 77001 --rate 150000 --services 800 --no-profiles")
-	})
+	// In these, most trees are not timed.
+	t.Run("large", func(t *testing.T) { run(t, "messy --seed 77001 --rate 150000 --services 800 --no-profiles") })
+	t.Run("large fleet", func(t *testing.T) { run(t, "fleet --seed 77002 --rate 150000 --services 800 --no-profiles") })
 }

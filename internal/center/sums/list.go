@@ -107,7 +107,8 @@ func (w *listWriter) finish() []byte {
 		}
 		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.side, b.side), cmp.Compare(a.bucket, b.bucket))
 	})
-	all := append(w.keyed, w.claimed...)
+	all := w.keyed
+	all = append(all, w.claimed...)
 	if len(all) == 0 {
 		return nil
 	}

@@ -53,6 +53,9 @@ func FromModel(t *regen.Trace) *Trace {
 	if slices.ContainsFunc(t.Spans, func(s regen.Span) bool { return s.Coarsened }) {
 		out.Warnings = append(out.Warnings, "Its spans with the tag "+regen.KeyCoarsened+" are from a coarsened model.")
 	}
+	if t.Unpaired {
+		out.Warnings = append(out.Warnings, "It may combine values of different spans that no real trace had together.")
+	}
 	return out
 }
 

@@ -7,6 +7,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 // keepBusy passes so many other traces through a shard, in windows that nobody reads, and returns the Fitter that follows.
@@ -32,6 +33,32 @@ func TestASmallBusyShardJoinsSpansThatComeWindowsApart(t *testing.T) {
 		sources := []regen.Source{seal(t, "r1", first, model.Budget{}), seal(t, "r1", last, model.Budget{})}
 		if got := outline(traces(t, sources, regen.Query{})); got != ">job job>step" {
 			t.Errorf("%s: %s", name, got)
+		}
+	}
+}
+
+// There are 2^34 pairs of a stranger and a child in one trace, so keys that had only 32 bits of a span's id would join a few.
+func TestALateChildIsNotTakenForThatOfALikeID(t *testing.T) {
+	if testenv.Long(t); timedSpans < 0 {
+		t.Skip("times play no part")
+	}
+	const strangers, children = 1 << 17, 1 << 17
+	first, spans := model.NewFitter(model.Config{CrossRegion: true}), []span.Span{sp("stranger", 0, 1, 0, 0, 90)}
+	for id := range uint64(strangers) {
+		spans = append(spans, sp("stranger", 0, id+2, 1, 0, 90))
+	}
+	first.AddTrace(span.TraceID{1}, spans)
+	next := first.Next()
+	spans = spans[:0]
+	for id := range uint64(children) { // each names a parent whose id has the low 32 bits of a stranger's
+		spans = append(spans, sp("child", 0, 1<<40+id, 1<<32+id+2, 10, 20))
+	}
+	next.AddTrace(span.TraceID{1}, spans)
+	for _, tr := range traces(t, []regen.Source{seal(t, "r1", first, model.Budget{}), seal(t, "r1", next, model.Budget{})}, regen.Query{Bare: true}) {
+		for _, s := range tr.Spans {
+			if s.Op.Name == "child" && !s.Fragment {
+				t.Fatal("a child whose parent was never sent has one")
+			}
 		}
 	}
 }

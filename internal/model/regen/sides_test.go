@@ -1,12 +1,15 @@
 package regen_test
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 // afterRoot counts the traces whose last span ends after their root.
@@ -62,4 +65,29 @@ func TestALateServerThatFillsItsClientStaysInsideIt(t *testing.T) {
 		c.add(spans, func(i int) (region, model int) { return 0, i / 2 })
 	}
 	requireWhole(t, traces(t, c.sources(t), regen.Query{}), n, 3)
+}
+
+// Each tenant has 100 spans, which alone in their traces name it, and none is slower than the others but by chance.
+func TestASmallTenantKeepsItsP99(t *testing.T) {
+	testenv.KnownBug(t, "H6", `tenants' p99 is over 10% off`)
+	f, r, sent, got := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(1, 2)), map[string][]int64{}, map[string][]int64{}
+	for i := range 10_000 {
+		s := sp("op", span.KindClient, 2, 1, 1000, 1010+int64(100*math.Exp(r.NormFloat64()/2)))
+		s.Attrs = []span.Attr{tenantOf(i % 100)}
+		sent[s.Attrs[0].Value] = append(sent[s.Attrs[0].Value], s.Duration())
+		f.AddTrace(span.TraceID{1, byte(i), byte(i >> 8)}, []span.Span{sp("root", span.KindServer, 1, 0, 900, 3000), s})
+	}
+	for _, tr := range traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{}) {
+		tenant := tenantIn(tr.Spans[1].Attrs).Value
+		got[tenant] = append(got[tenant], tr.Spans[1].Duration())
+	}
+	p99, off := func(all []int64) float64 { slices.Sort(all); return float64(all[(99*len(all)+99)/100-1]) }, 0
+	for tenant := range sent {
+		if math.Abs(p99(got[tenant])/p99(sent[tenant])-1) > 0.1 {
+			off++
+		}
+	}
+	if off > 0 {
+		t.Errorf("%d tenants' p99 is over 10%% off", off)
+	}
 }
