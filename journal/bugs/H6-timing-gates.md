@@ -2,7 +2,7 @@
 
 It was also reported as V15, S11, S18, F35 and F37.
 
-**Status:** open for windows of over two million spans, small causes and the false wait. Smaller windows meet their gates.
+**Status:** open for small causes and the false wait. The timing gates hold, in large windows too.
 
 **Found by** a model's reading of this journal ([after-the-root](../after-the-root.md), [attributes](../attributes.md)).
 
@@ -57,7 +57,42 @@ The slowest trees now keep each span's start, and so do all trees of a window of
 | Messy, 77001, 150,000 spans/s | **5.2**; 0.010; 0.016 | **7.3**; 0.009; 0.013 |
 | Messy, 77004, 150,000 spans/s | not run | 4.1; 0.014; 0.009 |
 
-**What is left.** In a larger window the quicker trees are dealt as before, and the gate on spans after the root is the worst of hundreds of operations. Fleet's 77002 at 150,000 spans/s also misses the gate on waits, at 13.2%,
-but only once the trees of a flagged service are left out. 732badbd passes that run, and we did not find out whether the difference is chance. Small causes and the false wait under a bad clock were not tried.
+## Large windows
 
-**Tests.** `TestWorkloadsKeepWhatMustBeExact` in `internal/tools/fidelity/trial` now holds the fleet to all gates. `TestWorkloadsMeetTheirTimingGates` in `test/cases` has the long runs, of which only the large one of messy is expected to fail. `TestATimedTreeKeepsHowItsSpansLie` in `internal/model/regen` checks random trees, and every test there runs with timed trees and with dealt ones. No test shows small causes and the false wait.
+The figures of this section were measured on b28d206d.
+
+In a larger window the quicker trees were still dealt. Messy's 77001 missed at 7.3 points, and fleet's 77002 missed the gate on waits at 13.2%. Grades and stands were about to leave the format, so the fix had to hold without them.
+
+We saved the models and a digest of the real traces, so that a trial only regenerates. For each worst operation we printed the chain of ancestors of every slow span, real and regenerated, with whether each was timed, dealt or in a fragment.
+That showed a cause within a minute each time. The misses were not chance, as we had half believed.
+
+| What the chains showed | The fact that was lost | Change | Effect, without grades |
+|---|---|---|---|
+| A topic's waits were right in all trees, and wrong in those without one service | Which tree had which wait. A cell is shared by many shapes | A cell lists its waits in the order of its trees, and they are traded only within a shape | Fleet 77002: 33% in that draw, then 4.2% |
+| Of spans that all took 1 ms by a coarse clock, the dealt ones were always the slowest | That they were equal. Timed spans got their bucket's shortest duration, and dealt ones a random one | Both get the shortest | Two operations at 6.9 and 6.8 points fell below 2 |
+| A callee beyond two cuts ended 70 ms after the root | A client's end was kept to 134 ms | The stamps of clients and servers are exact to 66 µs. A timed span moves by at most 1 ms, not 100 | Messy 77001: 6.7 to 4.0 points. Links grow by about 7% |
+| Roots of 60 ms had calls of 600 ms | None. Each overrun cost one toll, so the search gathered all that it could not place in a few trees | The toll rises with the overrun's share of the parent. An overrun starts early rather than ending late | Fleet 77002: 6.9 points; 5.4 with early starts; 2.8 with the toll too |
+| A fragment hung under a client with another tree's duration, and skews of seconds did not cancel | The durations of a cut piece, and a far skew, which was kept to an octave | Such trees are timed, however quick | Messy 52001, 52002 and 51001: 5.4, 10.2 and 3.5 points, then 4.0, 3.2 and 2.2 |
+| Skewed calls could not reach the count of spans after the root without changing their place | None | They may change it | 52001: 4.0 to 2.3, and no change in the other two. The share outside their parents did not move |
+
+Timing those trees costs messy 2.7 to 3.2 MB at 150,000 spans/s, which is 11 to 14% of its model. A region with good clocks and whole traces has hardly any such trees.
+The list of waits took about as many bytes as the stands had spent on them.
+
+**What failed.** Before we timed the cut and skewed trees, we repaired their guesses one by one: a skew was undone across an exact stamp, and a consumer whose clock is behind was made to end late.
+Each cured its seed, and then two of the next two seeds of messy missed, at 5.4 and 10.2. Letting a skewed consumer move to the far side of its producer put one topic's waits 195% off.
+A toll that rose in proportion to the overrun, and not with its square, left 1.02% of children outside in a hard case whose gate is 1%.
+
+With all of it, `tracefold fidelity` passes on the two runs, at 2.4 points and 4.2%, and on two seeds of messy that no change had seen, at 4.3 and 2.8 points. The measure is still the worst of hundreds of operations, so the margin is modest.
+
+With the fixes of 1672ed94 beside these, messy's 77001 is 4.31 points off, fleet's 77002 has waits within 4.23%, and messy's fresh 53301 is 2.59 points off. Eight more fresh runs of over two million spans a window passed; [the manual](../../docs/reference/fidelity.md#results) has them.
+[H25](H25-aims-miss-a-timing-gate.md), [F35](F35-fragments-end-after-the-root.md) and [F37](F37-two-messy-seeds.md) were later misses of the same gate.
+
+## What is left
+
+**Small causes.** A model keeps a value's latency only if it stands out, or if its trees carry it. The p99 of 100 spans is one of their two slowest, so keeping it for every value means keeping which span had which value.
+[Lowering the bar](../attributes.md#how-small-a-cause-can-be) was tried: it cost 9% more bytes of counts, and the small misses stayed level, at 44 before and 47 after.
+
+**The false wait.** A span whose clock is hours off counts at its arrival, so the time from its producer's end is not known to anyone. Marking such a wait was not tried.
+
+**Tests.** `kept_test.go` in `internal/model/regen` has a small case for each lost fact, and `TestWorkloadsMeetTheirTimingGates` in `test/cases` has the long runs. Every test in `regen` runs with timed trees and with dealt ones.
+`TestASmallTenantKeepsItsP99` is expected to fail. No test shows the false wait.
