@@ -112,13 +112,12 @@ The switches default to two faults and two partial commits, which is larger stil
 
 ### What went, and what could not
 
-The progress in receipts is no longer written, and late spans are no longer set aside while segments are replayed. `withdrawConsumed` and the limit of 32 records went too.
-The plan counted 640 lines to delete, but a center must still take deliveries from regions of 1672ed94, and a recovery can span an upgrade. So `writers.go`, `repeats.go`, `inplace.go` and an entry's `Origin` stay, for the models that have no coverage. The reader of the progress stays for that release's receipts.
+The progress in receipts is no longer written. `withdrawConsumed` and the limit of 32 records went too.
+The plan counted 640 lines to delete, but a center must still take deliveries from regions of 1672ed94, and a recovery can span an upgrade. So `writers.go`, `repeats.go`, `inplace.go`, an entry's `Origin` and `position.Replayed` stay, for the models that have no coverage. The reader of the progress stays for that release's receipts.
 
 | Test that changed | Why | What guards its rule |
 |---|---|---|
-| `TestEveryWriterOfABackupIsReplayed` is gone | It tested the list of writers whose late spans were not set aside | `TestLateSpansCountBesideSegmentsThatAreReplayedUnchecked` |
-| `TestRecordsThatWereSetAsideOutliveTheRegionsEtcd` | It used that to have a span set aside | Itself. The span is now set aside because fingerprints are away, and the test waits until its segment has gone |
+| `TestRecordsThatWereSetAsideOutliveTheRegionsEtcd` | It relied on a late span being set aside during a replay, which now happens only without coverage | Itself. The span is now set aside because fingerprints are away, and the test waits until its segment has gone |
 | `TestARecordOfConsumedBytesStaysWhileTheyMayBeReadAgain` | Records no longer stay in case a lost segment returns | Itself, and `TestSpansThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost` |
 
 ### What went wrong in building it
@@ -126,6 +125,7 @@ The plan counted 640 lines to delete, but a center must still take deliveries fr
 - **The record was too large for a quiet region.** With three writers it took 560 to 620 bytes, and the simulated center of 1 MiB expired 31 of 209 windows. With a dictionary for zstd, and without the gaps that probes leave in `Took`, it takes 340 to 370.
 - **An empty model with coverage is a file,** and the center ignored an empty second model. So the region deleted the only copy, which the simulation's custodian forbids. The center now stores and judges it.
 - **Judging a refused model again lost fresh data,** as Spin showed once the model had that rule (`TOGETHER`, 390,090 states). The region gave the model up, read its grace again, and let those segments go. The model then came to count, and the new one was refused. So giving up a model now makes all earlier data contested. With that, five searches of 0.7 to 3.9 million states pass. None of 450 simulations had found it.
+- **We deleted the setting aside of late spans during a replay,** and every simulation passed. On real processes, `restore/late_spans_beside_replayed` then counted 0 of 300: it loses etcd's data at an upgrade, so the center still guesses. That code is back, for segments without coverage.
 - **At first every segment of an earlier epoch waited for the answer,** even if a backup had its record. With the link cut, it then counted beside new data, in a model that the region's newer disks could not replace. Only a segment whose record was made again waits now.
 
 ## What stays wrong

@@ -49,7 +49,9 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 	c.replay = snap.Positions[done:]
 	c.state.Next, c.state.Replay, c.state.Sealed, c.state.Base = end, c.replay[0].Seq, c.seal.Seq, snap.Offsets(done)
 	c.state.Interrupted, c.state.NoRoom, c.state.UnblankedUntil = false, false, snap.UnblankedUntil()
-	c.state.Terms = position.TermsAfter(c.state.Terms, snap.Positions[:done])
+	if c.state.Terms = position.TermsAfter(c.state.Terms, snap.Positions[:done]); c.state.Replayed.Before <= end {
+		c.state.Replayed = position.Replayed{}
+	}
 
 	c.added = position.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Newest: c.window, Seal: c.seal.Point()}
 	if len(held) > 0 {

@@ -98,6 +98,9 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	if l.awaitsAnswer(snap) {
 		return errWait
 	}
+	if err := l.keepReplayedApart(ctx, snap); err != nil {
+		return err
+	}
 	attempt, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { // new owners, or a commit that was thought to have failed

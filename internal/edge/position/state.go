@@ -36,6 +36,7 @@ type State struct {
 	CountsOnly *CountsOnly                `json:"plain,omitempty"`
 	// Terms has the last cut of each of the latest terms of office, among the cuts before Replay.
 	Terms     []Point   `json:"terms,omitempty"`
+	Replayed  Replayed  `json:"replayed,omitzero"`
 	Inherited Inherited `json:"inherited,omitzero"`
 	// Contested is the time before which data must have arrived, to be in a model that the region does not know to count.
 	// That is when the group last opened, which may have been from a snapshot, or when it last gave up a model.

@@ -27,3 +27,10 @@ func (w *Writers) Add(other Writers) {
 		}
 	}
 }
+
+// Replayed says which windows take recovered segments that are too old for the center's coverage, such as those of 1672ed94. The center then guesses
+// whether it has counted them, and may keep the whole new model out of earlier windows. So the late data of all other writers waits for a later window.
+type Replayed struct {
+	Before  int64    `json:"before"` // the first window that takes none
+	Writers []string `json:"writers"`
+}

@@ -64,7 +64,8 @@ type assembler struct {
 	deferred deferred         // what the index could not judge
 	writers  position.Writers // of the open window
 	resuming position.Writers // of the file of records set aside that is being read
-	noted    []origin         // by source: the last one that writers has
+	replayed position.Replayed
+	noted    []origin // by source: the last one that writers has
 
 	took    []position.ByteRange // the stretches of which the open window has dealt with anything
 	dropped bool                 // it has dropped a duplicate
@@ -195,9 +196,11 @@ func (a *assembler) addProfile(p heldProfile) {
 func (a *assembler) passProfile(p heldProfile) {
 	a.noteTakenProfile(p)
 	a.noteTook(p.stretch)
-	verdict := a.judge(p)
-	if verdict == dedup.Unknown && p.resends.has(profileHash(p.identity, p.sent, p.body)) {
-		verdict = dedup.Duplicate
+	verdict := dedup.Unknown
+	if !a.postpones(p.stretch, p.end) {
+		if verdict = a.judge(p); verdict == dedup.Unknown && p.resends.has(profileHash(p.identity, p.sent, p.body)) {
+			verdict = dedup.Duplicate
+		}
 	}
 	switch verdict {
 	case dedup.New:

@@ -56,7 +56,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 				}
 			} else {
 				first := a.pending.traces[l.slot].first
-				fresh += a.index.AddTrace(a.hashes[k], a.keys[t.From:t.To], t.HasParents, a.arrival(first), a.verdicts[t.From:t.To])
+				fresh += a.judgeTrace(t, a.hashes[k], runs[:n], a.arrival(first))
 				fresh -= a.countedAcrossUpgrade(t, a.hashes[k], a.arrival(first))
 				a.settle(t, first, runs[:n])
 				a.noteTaken(l)

@@ -106,7 +106,7 @@ func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *positi
 	w.fit = newFit(cfg, snap.State, n.cluster.Size(), func() { w.breathe(ctx) }) // a slot for every node
 	w.puller = &puller{worker: w, writers: map[string]*writer{}, silences: silences{}}
 	w.assembler = assembler{
-		schedule: n.cfg.Schedule, window: snap.State.Next,
+		schedule: n.cfg.Schedule, window: snap.State.Next, replayed: snap.State.Replayed,
 		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
 	w.assembler.index.UseDisk(cfg.Scratch, cfg.Model.MemoryBytes/24)
@@ -175,7 +175,7 @@ func (w *worker) observe() observation {
 	w.full.Store(full)
 	var passOver []string
 	for _, f := range snap.State.Deferred {
-		if w.noRoom || snap.AwaitsJudgement(&f) || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
+		if w.noRoom || w.assembler.replaying() || snap.AwaitsJudgement(&f) || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
 			passOver = append(passOver, f.Name)
 		}
 	}
