@@ -21,6 +21,19 @@ and the test allows 1 s. So it had passed by the luck of that seed. A timed tree
 **Late servers started before their clients.** With exact stamps, a server is placed by its end. Its client's duration is rounded down by up to 2%, which can be more than the network took, so 67 of 2,000 children in `TestALateServerThatFillsItsClientStaysInsideIt` lay outside.
 A server that ended within its client now starts inside it, if the client's bucket allows that. This is the rule of [W23](bugs/W23-late-children-stick-out.md) for the new path.
 
+## Aims in small blocks
+
+`TestSharedCausesKeepTheirP99AndChildrenStillFit` allows 60 of 6,000 children outside their parents. An unrelated change of the model's bytes drew 61, and twelve seeds showed that the search had no margin.
+
+| Change | Children outside, over twelve seeds |
+|---|---|
+| None | 36 to 62 |
+| A last penalty of 0.3, not 0.1; or of 1 | 60 to 95; 79 to 140 |
+| Ten times the work for every block | 4 to 15 |
+| **Three times the work for a small block with aims** | 11 to 30 |
+
+Judging fleet's seed 53201 took 91 CPU-seconds before and 90 after, in one run each, and its timing measures were the same.
+
 ## Tests that went
 
 `forgetting_test.go` tested a shard's memory of earlier spans, which [one index](one-index.md) has replaced.

@@ -20,6 +20,8 @@ const (
 	firstHeat, firstPenalty, lastPenalty = 0.03, 0.01, 0.1
 	// How many spans a repair may visit: for each misfit, for each span of the block, and in all.
 	misfitWork, spanWork, blockWork = 3000, 400, 30 << 20
+	// Aims leave a small block few swaps that help. So it may do so many times the work, up to so much in all.
+	aimedFactor, aimedWork = 3, 1 << 17
 	// rivals is how many partners are drawn for one swap.
 	rivals = 4
 	// The chances that a misfit itself swaps, rather than one of its children; that it then leaves its children as they are;
@@ -48,6 +50,9 @@ func (d *assigner) repair() {
 	}
 	mean := 1 + d.time(0)/float32(len(d.tops))
 	limit := min(misfitWork*len(d.queue), spanWork*len(d.nodes), blockWork)
+	if len(d.aims) > 0 {
+		limit = max(limit, min(aimedFactor*limit, aimedWork))
+	}
 	for d.work = 0; len(d.queue) > 0 && d.work < limit; {
 		at := d.below(len(d.queue))
 		if i := d.queue[at]; d.misfit(i) != 0 {
