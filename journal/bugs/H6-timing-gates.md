@@ -90,6 +90,7 @@ With the fixes of 1672ed94 beside these, messy's 77001 is 4.31 points off, fleet
 ## What is left
 
 **Spans after the root.** Two of twelve further runs missed that gate, at 6.08 and 5.74 points. On the first, 1672ed94 has 2.94, so there shared values made it worse. [Five fixes failed](../shared-values.md#aims-can-still-cost-a-timing-gate).
+With [more work for small blocks](../regeneration-after-traits.md#aims-in-small-blocks) the two have 4.91 and 5.60, which may be no more than other draws.
 
 **Small causes.** A model keeps a value's latency only if it stands out, or if its trees carry it. The p99 of 100 spans is one of their two slowest, so keeping it for every value means keeping which span had which value.
 [Lowering the bar](../attributes.md#how-small-a-cause-can-be) was tried: it cost 9% more bytes of counts, and the small misses stayed level, at 44 before and 47 after.
@@ -97,4 +98,4 @@ With the fixes of 1672ed94 beside these, messy's 77001 is 4.31 points off, fleet
 **The false wait.** A span whose clock is hours off counts at its arrival, so the time from its producer's end is not known to anyone. Marking such a wait was not tried.
 
 **Tests.** `kept_test.go` in `internal/model/regen` has a small case for each lost fact, and `TestWorkloadsMeetTheirTimingGates` in `test/cases` has the long runs. Every test in `regen` runs with timed trees and with dealt ones.
-Its run of seed 70211 and `TestASmallTenantKeepsItsP99` are expected to fail. No test shows the false wait.
+Its run of reference with seed 70211 and `TestASmallTenantKeepsItsP99` are expected to fail. No test shows the false wait.

@@ -28,8 +28,8 @@ func TestWorkloadsMeetTheirTimingGates(t *testing.T) {
 	// In these, most trees are not timed.
 	t.Run("large", func(t *testing.T) { run(t, "messy --seed 77001 --rate 150000 --services 800 --no-profiles") })
 	t.Run("large fleet", func(t *testing.T) { run(t, "fleet --seed 77002 --rate 150000 --services 800 --no-profiles") })
-	t.Run("slow calls under a consumer", func(t *testing.T) {
+	t.Run("two regions", func(t *testing.T) {
 		testenv.KnownBugWithin(t, time.Hour, "H6", `missed gates: .*after_root`)
-		run(t, "incident --seed 70211 --regions 2 --rate 70000 --services 400 --no-profiles")
+		run(t, "reference --seed 70211 --regions 2 --rate 70000 --services 400 --no-profiles")
 	})
 }
