@@ -61,9 +61,8 @@ func (src *source) counter(ctx context.Context, s *selector, m *metric, g *grid,
 	turn := make(chan struct{})
 	close(turn)
 	groups := src.groups(s, g, regions)
-	if err := src.warnOfDoubts(ctx, m, rows, groups); err != nil {
-		return nil, err
-	}
+	whole := overStretches(rows.SumsQuery, groups)
+	reading.Go(func() error { return src.warnOfDoubts(ctx, m, whole) })
 	for _, group := range groups {
 		mine, next := turn, make(chan struct{})
 		turn = next

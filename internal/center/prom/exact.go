@@ -41,10 +41,8 @@ func (g *group) withoutExactCounts(tracks []*track) {
 	}
 }
 
-// warnOfDoubts names the edges of a selector's counters whose number of calls the exact counts do not bear out.
-func (src *source) warnOfDoubts(ctx context.Context, m *metric, rows *rows, groups []group) error {
-	const named = 3
-	q := rows.SumsQuery
+// overStretches returns a query for the range that the stretches of some groups cover.
+func overStretches(q query.SumsQuery, groups []group) query.SumsQuery {
 	q.From, q.To = time.Time{}, time.Time{}
 	for _, g := range groups {
 		if len(g.list) == 0 {
@@ -55,6 +53,12 @@ func (src *source) warnOfDoubts(ctx context.Context, m *metric, rows *rows, grou
 		}
 		q.From, q.To = clock.Earlier(q.From, g.list[0].from), clock.Later(q.To, g.list[len(g.list)-1].to)
 	}
+	return q
+}
+
+// warnOfDoubts names the edges of a counter's query whose number of calls the exact counts do not bear out.
+func (src *source) warnOfDoubts(ctx context.Context, m *metric, q query.SumsQuery) error {
+	const named = 3
 	if !m.edges || m.spansAtEnd != 0 || m.kind != "counter" || !q.From.Before(q.To) {
 		return nil
 	}

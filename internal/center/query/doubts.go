@@ -3,11 +3,10 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
@@ -69,145 +68,52 @@ func (e *Engine) doubts(ctx context.Context, s *selection, q SumsQuery) (Doubts,
 		}
 	}
 	e.ledger.Learn(ctx, s.view)
-	all, err := e.evidence(ctx, q, joinedScopes(s.view, q.Filter, 0), &s.usage)
-	if err == nil && slices.ContainsFunc(slices.Collect(maps.Values(all)), (*evidence).servedMore) {
-		err = all.addNearbyClients(ctx, e, q, joinedScopes(s.view, q.Filter, 1), &s.usage)
+	inRange, nearby := joinedPieces(s.view, q.Filter, 0), joinedPieces(s.view, q.Filter, 1)
+	judge := func() (Doubts, int64, error) {
+		all, err := e.evidence(ctx, &q, inRange, nearby, &s.usage)
+		doubts := all.judge()
+		return doubts, seriesBytes * int64(len(doubts)), err
 	}
-	doubts := all.judge()
+	var doubts Doubts
+	var err error
+	if q.Unshared || q.MatchService != nil && q.MatchKey == "" {
+		doubts, _, err = judge()
+	} else {
+		var pieces []ledger.Piece
+		for _, h := range slices.Concat(inRange, nearby) {
+			pieces = append(pieces, *h.piece)
+		}
+		question := fmt.Sprintf("doubts %q %d %d %d", q.Service, q.Table, len(inRange), e.ledger.Known().Version())
+		if q.MatchService != nil {
+			question += q.MatchKey
+		}
+		doubts, err = cached(ctx, e.answers, answerKey(question, pieces), judge)
+	}
 	caller, callee := q.ends()
+	doubts = maps.Clone(doubts)
 	maps.DeleteFunc(doubts, func(edge Edge, _ []mark.Code) bool { return !caller(edge.Caller) || !callee(edge.Callee) })
 	return doubts, err
 }
 
-// joinedScopes returns every region's part of a filter's range and of so many windows on each side, as far as its calls are joined.
+// joinedPieces returns every region's sums of a filter's range and of so many windows on each side, as far as its calls are joined.
 // The later windows are marked anyway.
-func joinedScopes(v *ledger.View, f Filter, around time.Duration) (scopes []scope) {
+func joinedPieces(v *ledger.View, f Filter, around time.Duration) (all []heldBy) {
 	for _, r := range v.Regions {
-		sc := scope{Region: r}
-		sc.from, sc.to = r.Align(clamp(f.From.Add(-around*r.Length)), clamp(cmp.Or(f.To, end).Add(around*r.Length)))
-		if sc.to = clock.Earlier(sc.to, v.Joined(r)); sc.from.Before(sc.to) {
-			scopes = append(scopes, sc)
+		from, to := r.Align(clamp(f.From.Add(-around*r.Length)), clamp(cmp.Or(f.To, end).Add(around*r.Length)))
+		if to = clock.Earlier(to, v.Joined(r)); from.Before(to) {
+			for _, p := range r.JoinedPieces(from, to, 0) {
+				all = append(all, heldBy{r.Name, &p})
+			}
 		}
-	}
-	return scopes
-}
-
-// outcomes is some spans or calls.
-type outcomes struct {
-	n, failed uint64
-	weight    float64 // the greatest, by sampling
-}
-
-func (o *outcomes) add(s *Series) {
-	o.n, o.failed, o.weight = o.n+s.Points[0].Count, o.failed+s.Points[0].Errors, max(o.weight, s.Weight)
-}
-
-// evidence is what is known of an edge.
-type evidence struct {
-	// The number of calls is those that count from the callee's span, and those that no span answered. clients is the callers' spans of both.
-	answered, open, clients outcomes
-	// The spans that name the callee are nested, or indirect, or plainly sent. The number has those that are counted, on this edge or another.
-	sent, sentIndirect, sentNested, counted outcomes
-	// The spans that are received, and not nested, are indirect or else served under a client.
-	served, receivedIndirect outcomes
-	fullPolls                outcomes
-	nearbyClients            outcomes // clients, with those of the windows beside the range. It is read only if some edge has servedMore
-}
-
-type evidenceByEdge map[Edge]*evidence
-
-// allCalls returns a query of every edge of q's services.
-func (q *SumsQuery) allCalls() SumsQuery {
-	all := SumsQuery{Filter: Filter{Service: q.Service}, Table: q.Table, By: ByService | ByName | ByKind | ByWeight, CountsOnly: true, Peers: true, AsPeer: true, Unshared: q.Unshared}
-	if q.MatchService != nil {
-		all.MatchService, all.MatchKey = q.MatchService, q.MatchKey
 	}
 	return all
 }
 
-// allClients is allCalls for the callers' spans of calls between services.
-func (q *SumsQuery) allClients() SumsQuery {
-	all := q.allCalls()
-	all.CallerSide, all.Peers, all.AsPeer = true, false, false
-	return all
-}
-
-// addNearbyClients reads those of some wider scopes. A burst of calls whose clients end just outside the range is then not taken for too many servers.
-func (all evidenceByEdge) addNearbyClients(ctx context.Context, e *Engine, q SumsQuery, scopes []scope, u *usage) error {
-	found, err := e.addUp(ctx, q.allClients(), scopes, u)
-	for _, s := range found {
-		if v := all[EdgeOf(q.Table, s.Labels)]; v != nil && !s.Unjudged {
-			v.nearbyClients.add(s)
-		}
-	}
-	return err
-}
-
-// evidence reads that of the edges of q's services. It has none if the range lacks exact counts.
-func (e *Engine) evidence(ctx context.Context, q SumsQuery, scopes []scope, u *usage) (evidenceByEdge, error) {
-	calls, clients := q.allCalls(), q.allClients()
-	exact := calls
-	calls.By |= byOpen
-	exact.By, exact.Exact = exact.By|ByStatus|ByNested|ByRefused, []span.Status{sums.Sent, sums.Received, sums.Polled, sums.Counted}
-	var found [3][]*Series
-	var err error
-	if found[0], err = e.addUp(ctx, exact, scopes, u); err != nil || slices.ContainsFunc(found[0], func(s *Series) bool { return s.Lacks.Code == mark.NoExactCounts }) {
-		return nil, err
-	}
-	g, reading := errgroup.WithContext(ctx)
-	g.Go(func() (err error) { found[1], err = e.addUp(reading, calls, scopes, u); return err })
-	g.Go(func() (err error) { found[2], err = e.addUp(reading, clients, scopes, u); return err })
-	if err := g.Wait(); err != nil {
-		return nil, err
-	}
-	all := evidenceByEdge{}
-	for i, part := range [...]func(*evidence, Labels) *outcomes{(*evidence).ofExact, (*evidence).ofCalls, func(v *evidence, _ Labels) *outcomes { return &v.clients }} {
-		for _, s := range found[i] {
-			if s.Unjudged {
-				continue
-			}
-			edge := EdgeOf(q.Table, s.Labels)
-			if all[edge] == nil {
-				all[edge] = new(evidence)
-			}
-			part(all[edge], s.Labels).add(s)
-		}
-	}
-	return all, nil
-}
-
-func (v *evidence) ofCalls(l Labels) *outcomes {
-	if l.Kind == sums.ToHost || l.Kind == sums.ToDatabase || l.Kind == sums.ToTopic {
-		return &v.open
-	}
-	return &v.answered
-}
-
-func (v *evidence) ofExact(l Labels) *outcomes {
-	switch indirect := l.Refused; {
-	case l.Status == sums.Counted:
-		return &v.counted
-	case l.Status == sums.Sent && l.Nested:
-		return &v.sentNested
-	case l.Status == sums.Sent && indirect:
-		return &v.sentIndirect
-	case l.Status == sums.Sent:
-		return &v.sent
-	case l.Status == sums.Polled && indirect:
-		return &v.fullPolls
-	case l.Status == sums.Polled, l.Nested:
-		return new(outcomes)
-	case indirect:
-		return &v.receivedIndirect
-	}
-	return &v.served
-}
-
-func (v *evidence) calls() uint64    { return v.answered.n + v.open.n }
-func (v *evidence) received() uint64 { return v.served.n + v.receivedIndirect.n }
+func (v *evidence) calls() int64    { return v.answered.n + v.open.n }
+func (v *evidence) received() int64 { return v.served.n + v.receivedIndirect.n }
 
 // exceeds reports whether one end has more spans than the other, beyond those whose other end may fall outside the range.
-func exceeds(n, other uint64) bool { return n > other+2+other/10 }
+func exceeds(n, other int64) bool { return n > other+2+other/10 }
 
 // judge returns the doubts about each edge that has any.
 func (all evidenceByEdge) judge() Doubts {

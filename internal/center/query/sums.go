@@ -88,7 +88,7 @@ type SumsQuery struct {
 	// CallerSide adds up the callers' spans in place of the calls. They are in the caller's region and window.
 	CallerSide bool
 	// Exact, if set, adds up the spans at the ends of calls in place of the calls. It has sums.Sent or the like, which ByStatus tells apart.
-	// Each span is in its own region. ByRefused tells those apart that are sums.Indirect.
+	// Each span is in its own region.
 	Exact []span.Status
 	// Withdrawals counts by how much joins have withdrawn more than there is. They can, if ModelsFrom leaves out the model that had the calls.
 	Withdrawals bool

@@ -93,7 +93,13 @@ func BenchmarkMinute(b *testing.B) {
 	})
 	c := querytest.New(b, ledger.Config{})
 	c.Deliver("r1", spool.Window{Start: start, Model: file})
-	time.Sleep(3 * time.Second) // for the joins
+	for joined := false; !joined; time.Sleep(100 * time.Millisecond) {
+		v, err := c.Ledger.View(b.Context())
+		if err != nil {
+			b.Fatal(err)
+		}
+		joined = v.Joined(v.Region("r1")).After(start)
+	}
 	for name, q := range map[string]query.SumsQuery{
 		"services": {By: query.ByService | query.ByServed}, "operations": {By: query.ByService | query.ByName},
 		"edges":  {Table: sums.Calls, By: query.ByService | query.ByName},
