@@ -1,6 +1,6 @@
 # Three rules for the service graph
 
-Since this was written, a failed call can again count for the service at its address ([V2](bugs/V2-dead-callee-by-address.md)), and a call is joined past a silent proxy ([V3](bugs/V3-silent-proxy-doubles-calls.md)). See also [testing against what happened](true-calls.md).
+Since this was written, a failed call can again count for the service at its address ([V2](bugs/V2-dead-callee-by-address.md)), and a call is joined past a silent proxy ([V3](bugs/V3-silent-proxy-doubles-calls.md)). See also [testing against what happened](true-calls.md), and the [exact counts](exact-counts.md) that now stand beside this number.
 
 ## The problem
 

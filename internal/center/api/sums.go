@@ -184,7 +184,9 @@ var (
 )
 
 // EdgesOf returns what answers /edges.
-func EdgesOf(e *query.Engine) func(*http.Request, query.Filter) (any, error) { return server{Engine: e}.edges }
+func EdgesOf(e *query.Engine) func(*http.Request, query.Filter) (any, error) {
+	return server{Engine: e}.edges
+}
 
 // edges lists the calls that a service makes, or with callers=true, those it gets.
 func (s server) edges(r *http.Request, f query.Filter) (any, error) {

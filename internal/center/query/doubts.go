@@ -95,12 +95,18 @@ func (e *Engine) doubts(ctx context.Context, s *selection, q SumsQuery) (Doubts,
 	return doubts, err
 }
 
-// joinedPieces returns every region's sums of a filter's range and of so many windows on each side, as far as its calls are joined.
-// The later windows are marked anyway.
+// joinedPieces returns every region's sums of a filter's range and of so many windows on each side, as far as all regions have joined their calls.
+// Each end's region joins a call by itself, and until both have, the ends disagree. The later windows are marked anyway.
 func joinedPieces(v *ledger.View, f Filter, around time.Duration) (all []heldBy) {
+	joined := end
+	for _, r := range v.Regions {
+		if until := v.Joined(r); until.Before(r.Next) {
+			joined = clock.Earlier(joined, until)
+		}
+	}
 	for _, r := range v.Regions {
 		from, to := r.Align(clamp(f.From.Add(-around*r.Length)), clamp(cmp.Or(f.To, end).Add(around*r.Length)))
-		if to = clock.Earlier(to, v.Joined(r)); from.Before(to) {
+		if to = clock.Earlier(to, ledger.Floor(joined, r.Length)); from.Before(to) {
 			for _, p := range r.JoinedPieces(from, to, 0) {
 				all = append(all, heldBy{r.Name, &p})
 			}
