@@ -3,6 +3,7 @@ package values_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tracefold/internal/span"
@@ -73,5 +74,35 @@ func TestATraceHasOneTenant(t *testing.T) {
 				t.Errorf("%d of %d traces have several tenants", mixed, len(assigned))
 			}
 		})
+	}
+}
+
+// Most tenants come too seldom to be kept. The few that are kept stay with their traces, though they are counted together with a pod.
+func TestAKeptTenantStaysWithItsTraceAmongThoseThatAreNot(t *testing.T) {
+	sent := repeat(2000, func(rng *rand.Rand, i int) (tr trace) {
+		tenant, pod := str("tenant", rng.Int()), span.NewResource([]*span.Pair{str("pod", rng.IntN(3))})
+		if rng.IntN(10) == 0 {
+			tenant = str("tenant", fmt.Sprint("large", rng.IntN(8)))
+		}
+		for place := range 4 {
+			s := made(rng, "s", fmt.Sprint("op", place), 1000/float64(1+9*place*place), tenant)
+			if s.Resource = pod; i%5 == 0 {
+				s.Attrs = nil
+			}
+			if place > 0 {
+				s.Parent = tr[place-1].ID
+			}
+			tr = append(tr, s)
+		}
+		return tr
+	})
+	f := fit(t, sent, fitOptions{})
+	assigned := f.export()
+	wantExact(t, f, sent, assigned)
+	if !slices.ContainsFunc(assigned, func(tr trace) bool { return len(tr[0].Attrs) > 0 && tr[0].Attrs[0].Opaque }) {
+		t.Fatal("all tenants are kept")
+	}
+	if share := agreement(assigned, "tenant", false); share < 0.99 {
+		t.Errorf("%.3f of the spans have their parent's tenant", share)
 	}
 }

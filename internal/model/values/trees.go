@@ -33,9 +33,13 @@ const (
 // MaxBands is the most that a class has.
 const MaxBands = 254
 
-// find returns the column and the value that a table has for a shared one. The value is absent if it has none.
+// find returns the column and the value that a table has for a shared one. A value that it did not keep is its key's remainder,
+// or else the span would be free to take a kept value that another span needs. The value is absent if there is neither.
 func (t *Table) find(key shared.Key, v shared.Value) (column int, value uint32) {
 	both := t.byShared.Find(uint64(key)<<32 | uint64(v))
+	if both == 0 && key != shared.Resources {
+		both = t.byShared.Find(uint64(key) << 32)
+	}
 	return int(both % maxColumns), both / maxColumns
 }
 
@@ -49,6 +53,9 @@ func (t *Table) numberShared() {
 				t.byShared.Add(uint64(shared.ResourceOf(col.hashes[v])), uint32(v*maxColumns))
 			} else if i >= bundles {
 				t.byShared.Add(uint64(col.key)<<32|uint64(shared.ValueOf(col.hashes[v])), uint32(v*maxColumns+i))
+				if p := col.only[v]; p != nil && isRemainder(p) {
+					t.byShared.Add(uint64(col.key)<<32, uint32(v*maxColumns+i)) // no Value is 0
+				}
 			}
 		}
 	}
@@ -66,13 +73,15 @@ func (t *Table) SharesAs(original *Table) {
 func (t *Table) sharedTuple(f *factor, home *Home) int32 {
 	wanted, width := make([]uint32, 0, 8), len(f.columns)
 	for _, column := range f.columns {
-		key, v := t.columns[column].key, home.Resource
+		key, value := t.columns[column].key, uint32(absent)
+		if key == shared.Resources {
+			_, value = t.find(key, home.Resource)
+		}
 		for _, p := range home.Shared {
 			if p.Key == key {
-				v = p.Value
+				_, value = t.find(key, p.Value)
 			}
 		}
-		_, value := t.find(key, v)
 		wanted = append(wanted, value)
 	}
 	// A busy class has every value of its first column, so the tuple is mostly where that value's number says.
@@ -162,11 +171,13 @@ func (r *treeReader) count(columns []int) factor {
 	return c.factor(r.table, &c.room, columns, cols, c.group(r.table, cols, 1<<len(cols)-1, len(r.occupants)))
 }
 
-// EachShared calls fn with the key and the hash of each value that a tree could have.
+// EachShared calls fn with the key and the hash of each value that a tree could have. A resource of one pair counts as that pair too.
 func (t *Table) EachShared(fn func(shared.Key, uint64)) {
 	for i, col := range t.columns {
 		for v := 1; v < len(col.hashes) && (i == resourceColumn || i >= bundles); v++ {
-			fn(col.key, col.hashes[v])
+			if fn(col.key, col.hashes[v]); i == resourceColumn && col.only[v] != nil {
+				fn(shared.KeyOf(col.only[v].KeyHash), col.hashes[v])
+			}
 		}
 	}
 }
