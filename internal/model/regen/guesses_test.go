@@ -165,3 +165,21 @@ func TestAMissingGuessIsNotMarkedIfOnlyOneEndHasItsKey(t *testing.T) {
 		t.Errorf("%d traces regenerate as %d, or some are flagged", busyLone, len(got))
 	}
 }
+
+// Without shared values, a small model's values are assigned all at once, and none of them follows a guess.
+func TestAModelWithoutSharedValuesMarksTheTenantsThatDifferAcrossACut(t *testing.T) {
+	const n = 300
+	c := cutter{Rand: rand.New(rand.NewPCG(1, 2)), budget: model.Budget{NoShared: true}}
+	for range n {
+		c.add(c.chain(tenantOf(c.IntN(20)), link{"web", span.KindClient}, link{"back", span.KindServer}), func(i int) (region, model int) { return i, 0 })
+	}
+	got := traces(t, c.sources(t), regen.Query{})
+	for _, tr := range got {
+		if tenantIn(tr.Spans[0].Attrs).Value != tenantIn(tr.Spans[len(tr.Spans)-1].Attrs).Value && !anyFlagged(tr) {
+			t.Fatal("a trace has two tenants, and no mark")
+		}
+	}
+	if len(got) != n {
+		t.Errorf("%d traces regenerate as %d", n, len(got))
+	}
+}

@@ -24,8 +24,11 @@ func (h *ValueSet) Tuples() Tuples { return h.tuples }
 
 // ValueSet returns the ValueSet of a class that held some tuples.
 func (t *Table) ValueSet(class int, tuples Tuples) *ValueSet {
-	h := t.Assign(class, nil, nil, nil)
-	h.tuples = tuples
+	if class < 0 {
+		return &ValueSet{table: t, class: noClass}
+	}
+	h := &ValueSet{table: t, class: &t.classes[class], tuples: tuples}
+	h.noteChances(nil)
 	return h
 }
 
