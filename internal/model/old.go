@@ -27,12 +27,12 @@ func (m *Model) findTraitKeys() (legacy.Keys, error) {
 	var services []*Service
 	for s, err := range m.services("") {
 		if err != nil {
-			return nil, err
+			return legacy.Keys{}, err
 		}
 		services = append(services, s)
 	}
 	var mu sync.Mutex
-	keys := legacy.Keys{}
+	keys := legacy.NewKeys()
 	return keys, background.Each(len(services), func(_, i int) error {
 		block, words, err := services[i].valueBlock()
 		if err != nil {
@@ -45,9 +45,7 @@ func (m *Model) findTraitKeys() (legacy.Keys, error) {
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		table.EachShared(func(key shared.Key, hash uint64) { // the greater of two keys, so that the result is always the same
-			keys[shared.ValueOf(hash)] = max(key, keys[shared.ValueOf(hash)])
-		})
+		table.EachShared(func(key shared.Key, hash uint64) { keys.Add(uint64(services[i].FirstRow), key, hash) })
 		return nil
 	})
 }

@@ -19,8 +19,28 @@ var (
 	colNewValue = entropy.NewColumn("traits/hashes", 1)
 )
 
-// Keys has the key of each pair and resource in a model's tables, by the low 32 bits of its hash.
-type Keys map[shared.Value]shared.Key
+// Keys has the pairs and the resources of a model's tables, by the low 32 bits of their hashes.
+type Keys struct {
+	ofPairs   map[shared.Value]shared.Key
+	resources map[serviceResource]bool
+}
+
+type serviceResource struct {
+	service uint64
+	hash    shared.Value
+}
+
+// NewKeys returns empty Keys.
+func NewKeys() Keys { return Keys{map[shared.Value]shared.Key{}, map[serviceResource]bool{}} }
+
+// Add adds a pair or a resource of a service. Of two keys with one hash it keeps the greater, so that the order of calls does not matter.
+func (k Keys) Add(service uint64, key shared.Key, hash uint64) {
+	if v := shared.ValueOf(hash); key == shared.Resources {
+		k.resources[serviceResource{service, v}] = true
+	} else {
+		k.ofPairs[v] = max(key, k.ofPairs[v])
+	}
+}
 
 // TraitReader reads the traits of one chunk, and converts them to shared values.
 type TraitReader struct {
@@ -55,14 +75,26 @@ type slot struct{ family, idle int }
 type family struct {
 	traits []trait
 	key    int // the number of its last known key in the dictionary, or -1
+	kind   familyKind
 }
 
+// familyKind is what a family's values have shown it to be. A resource of one pair has that pair's hash, so a value may be either.
+type familyKind uint8
+
+const (
+	undecided familyKind = iota
+	ofEither
+	ofKey
+	ofResources
+)
+
 type trait struct {
-	hash shared.Value
-	key  int // its number in the dictionary, or -1 if the trait is left out
-	// Its number among the values of that key. A resource's holds only for the service, which counts from 1.
-	number  uint32
-	service uint64
+	hash   shared.Value
+	key    int    // its number in the dictionary, or -1 if it has none
+	number uint32 // among the values of that key
+	// Its number among the resources of a service, which counts from 1.
+	resource uint32
+	service  uint64
 }
 
 // NewTraitReader returns a reader for the chunk that r has just begun. service tells the services of rows apart.
@@ -136,12 +168,10 @@ func (t *TraitReader) readChanges(g *group.Group) (all shared.Numbered) {
 				symbol = len(f.traits) + 1
 			}
 			v := &f.traits[symbol-2]
-			if v.key == 0 {
-				if service := t.service(g.Paths[path].Row); v.service != service+1 {
-					v.number, v.service = t.number(t.dictionary.Of(service), shared.ResourceOf(uint64(v.hash))), service+1
-				}
+			if f.kind != ofKey && t.isResource(f, v, t.service(g.Paths[path].Row)) {
+				numbers[0], changed = v.resource, changed|1
 			}
-			if v.key >= 0 {
+			if f.kind != ofResources && v.key > 0 {
 				numbers[v.key], changed = v.number, changed|1<<v.key
 			}
 		}
@@ -155,7 +185,7 @@ func (t *TraitReader) readChanges(g *group.Group) (all shared.Numbered) {
 // add adds a value to a family. No table has one that was trimmed, so that takes the key of the family's others.
 // It must not be left out, or its spans would seem to share the value of a span above them.
 func (t *TraitReader) add(f *family, hash shared.Value) {
-	if key, ok := t.keys[hash]; ok {
+	if key, ok := t.keys.ofPairs[hash]; ok && f.kind != ofResources {
 		f.key = t.dictionary.Number(key)
 	}
 	v := trait{hash: hash, key: f.key}
@@ -163,6 +193,29 @@ func (t *TraitReader) add(f *family, hash shared.Value) {
 		v.number = t.number(&t.dictionary.Values[v.key], hash)
 	}
 	f.traits = append(f.traits, v)
+}
+
+// isResource reports whether a value may be the resource of a span of some service. If so, it gives the value its number there.
+func (t *TraitReader) isResource(f *family, v *trait, service uint64) bool {
+	if v.service == service+1 {
+		return true
+	}
+	if f.kind != ofResources {
+		_, pair := t.keys.ofPairs[v.hash]
+		switch resource := t.keys.resources[serviceResource{service, v.hash}]; {
+		case pair && resource:
+			f.kind = ofEither
+		case pair:
+			f.kind = ofKey
+		case resource:
+			f.kind = ofResources
+		}
+	}
+	if f.kind == undecided || f.kind == ofKey {
+		return false
+	}
+	v.resource, v.service = t.number(t.dictionary.Of(service), shared.ResourceOf(uint64(v.hash))), service+1
+	return true
 }
 
 func (t *TraitReader) number(list *[]shared.Value, v shared.Value) uint32 {

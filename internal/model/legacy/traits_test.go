@@ -2,11 +2,13 @@ package legacy_test
 
 import (
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/legacy"
+	"tracefold/internal/model/regen"
 	"tracefold/internal/model/shared"
 )
 
@@ -26,7 +28,7 @@ func TestDamagedTraitsAreRefusedOrMakeSense(t *testing.T) {
 				}
 			})
 			g.Shared = nil
-			if err := legacy.NewTraitReader(entropy.NewReader(block), nil, func(uint32) uint64 { return 0 }).Read(g); err != nil {
+			if err := legacy.NewTraitReader(entropy.NewReader(block), legacy.Keys{}, func(uint32) uint64 { return 0 }).Read(g); err != nil {
 				refused++
 				continue
 			}
@@ -38,5 +40,23 @@ func TestDamagedTraitsAreRefusedOrMakeSense(t *testing.T) {
 	}
 	if refused == 0 || withValues == 0 {
 		t.Errorf("%d were refused, and %d blocks had values", refused, withValues)
+	}
+}
+
+// A resource of one pair has the same trait as that pair does on a span.
+func TestAResourceOfOnePairIsToldFromThatPair(t *testing.T) {
+	m := must(model.Open(must(os.ReadFile("testdata/resource-of-one-pair.model"))(t)))(t)
+	var traces, mixed int
+	err := regen.Traces(t.Context(), []regen.Source{{Model: m}}, regen.Query{}, func(trace *regen.Trace) error {
+		s := trace.Spans
+		tenant := s[3].Resource.Attrs[0]
+		agree := s[0].Resource == s[1].Resource && s[2].Resource == s[3].Resource && s[0].Attrs[0].Pair == s[1].Attrs[0].Pair
+		if traces++; !agree || !s[0].Attrs[0].Opaque && s[0].Attrs[0].Value != tenant.Value {
+			mixed++
+		}
+		return nil
+	})
+	if err != nil || traces != 400 || mixed > 0 {
+		t.Errorf("%d of %d traces have several tenants or pods: %v", mixed, traces, err)
 	}
 }
