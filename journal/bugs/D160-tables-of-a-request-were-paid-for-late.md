@@ -17,4 +17,8 @@ That was so in 1672ed94 too. The faster walk added a table of names, which took 
 
 Eight runs shared a busy 32-vCPU VM at a time. The test is unchanged.
 
-**Tests.** `TestARequestPaysForItsTablesWhileTheyGrow` in `internal/span/record`.
+**What that missed.** A walk pays between spans, and one span could hold two million attributes before the surplus was left out. An independent test, run by a model, found that.
+A span or a resource is now thinned whenever it has 16,384. An edge with `memory_bytes` of 512 MiB got twelve requests at once, each of 8 KB, with one span of four million empty attributes.
+It peaked at 514 MiB in 1672ed94, at 1,007 MiB before this change, and at 498 MiB after it, in one run each.
+
+**Tests.** `TestARequestPaysForItsTablesWhileTheyGrow` and `TestOneSpansAttributesTakeLittleMemory` in `internal/span/record`.

@@ -22,7 +22,7 @@ func (w *walk) attributes(tag byte, pos, end int) int {
 		if pos = w.takeShort(buf, pos, tag, w.owner); w.dropLengths != 0 {
 			w.dropWaiting(first)
 		}
-		if pos+2 > end || buf[pos] != tag {
+		if pos+2 > end || buf[pos] != tag || w.crowded() {
 			break
 		}
 		from, to := pos+2, pos+2+int(buf[pos+1])
@@ -103,7 +103,13 @@ func (w *walk) endAttributes(first int) extent {
 	return between(first, w.count())
 }
 
-func (w *walk) crowded() bool { return w.count()-w.madeAttrs > MaxAttributes }
+// mostWaiting bounds the attributes of one span or resource that are held while it is read, and so the memory that is not yet charged.
+const mostWaiting = 16 * MaxSpanAttributes
+
+// crowded reports whether the span or resource at hand must be thinned before it gets another attribute.
+func (w *walk) crowded() bool {
+	return len(w.waiting) > mostWaiting || w.count()-w.madeAttrs > MaxAttributes
+}
 
 // distinct leaves out those of the attributes from first on that do not count, and returns the first whose key found no room.
 // It screens those, as no later step sees them.

@@ -9,11 +9,13 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
+// in returns a message as a field.
+func in(number protowire.Number, body []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), body)
+}
+
 // D160: these requests have a few megabytes, and their tables take tens.
 func TestARequestPaysForItsTablesWhileTheyGrow(t *testing.T) {
-	in := func(number protowire.Number, body []byte) []byte {
-		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), body)
-	}
 	var withAttributes []byte
 	for i := range 5000 {
 		var attrs []byte
@@ -35,6 +37,18 @@ func TestARequestPaysForItsTablesWhileTheyGrow(t *testing.T) {
 		errFull := errors.New("no memory")
 		if _, err := NewParser(nil).TracesCharged(request, func(int) error { return errFull }); !errors.Is(err, errFull) {
 			t.Errorf("%s: without memory: %v", name, err)
+		}
+	}
+}
+
+// D160: a walk pays after a span or a resource has ended, and these have a megabyte of attributes that count for nothing.
+func TestOneSpansAttributesTakeLittleMemory(t *testing.T) {
+	for name, request := range map[string][]byte{
+		"span":     in(1, in(2, in(2, bytes.Repeat(in(9, nil), 500_000)))),
+		"resource": in(1, append(in(1, bytes.Repeat(in(1, nil), 500_000)), in(2, in(2, nil))...)),
+	} {
+		if size := sizeOf(must(NewParser(nil).Traces(request)).waiting); size > unpaidBytes {
+			t.Errorf("the attributes of a %s took %d bytes", name, size)
 		}
 	}
 }

@@ -256,11 +256,12 @@ func (w *walk) resource(g *group, first, pos, end int) {
 		field := pos
 		switch num, from, pos = w.next(msgResource, pos, end); num {
 		case 1:
-			if w.attribute(field, from, pos); w.crowded() {
+			if w.crowded() {
 				w.screenAttributes(w.waiting)
 				w.takeService(g)
 				w.thin(first)
 			}
+			w.attribute(field, from, pos)
 		case 3:
 			w.check(msgEntityRef, 0, from, pos)
 		}
@@ -408,9 +409,10 @@ func (w *walk) span(pos, end int) {
 		case 8:
 			s.end = binary.LittleEndian.Uint64(w.buf[from:])
 		case 9:
-			if w.attribute(field, from, pos); w.crowded() {
+			if w.crowded() {
 				w.thin(first)
 			}
+			w.attribute(field, from, pos)
 		case 11:
 			w.event(from, pos)
 		case 13:
