@@ -127,6 +127,7 @@ The plan counted 640 lines to delete, but a center must still take deliveries fr
 - **Judging a refused model again lost fresh data,** as Spin showed once the model had that rule (`TOGETHER`, 390,090 states). The region gave the model up, read its grace again, and let those segments go. The model then came to count, and the new one was refused. So giving up a model now makes all earlier data contested. With that, five searches of 0.7 to 3.9 million states pass. None of 450 simulations had found it.
 - **We deleted the setting aside of late spans during a replay,** and every simulation passed. On real processes, `restore/late_spans_beside_replayed` then counted 0 of 300: it loses etcd's data at an upgrade, so the center still guesses. That code is back, for segments without coverage.
 - **At first every segment of an earlier epoch waited for the answer,** even if a backup had its record. With the link cut, it then counted beside new data, in a model that the region's newer disks could not replace. Only a segment whose record was made again waits now.
+- **With the limit of 32 records gone, they piled up** while any range waited, since each listed it. That was [L310](bugs/L310-records-pile-up-while-data-waits.md).
 
 ## What stays wrong
 

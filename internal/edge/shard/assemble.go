@@ -68,6 +68,7 @@ type assembler struct {
 	noted    []origin // by source: the last one that writers has
 
 	took    []position.ByteRange // the stretches of which the open window has dealt with anything
+	counted []position.ByteRange // those of which it has counted anything
 	dropped bool                 // it has dropped a duplicate
 	taken   labels               // what the open window has taken since its end
 
@@ -195,13 +196,13 @@ func (a *assembler) addProfile(p heldProfile) {
 
 func (a *assembler) passProfile(p heldProfile) {
 	a.noteTakenProfile(p)
-	a.noteTook(p.stretch)
 	verdict := dedup.Unknown
 	if !a.postpones(p.stretch, p.end) {
 		if verdict = a.judge(p); verdict == dedup.Unknown && p.resends.has(profileHash(p.identity, p.sent, p.body)) {
 			verdict = dedup.Duplicate
 		}
 	}
+	a.noteTook(p.stretch, verdict)
 	switch verdict {
 	case dedup.New:
 		a.writers.Add(a.writersOf(p.stretch, p.since, p.stamp))

@@ -6,6 +6,7 @@ import (
 
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/position"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/span/record"
 )
 
@@ -60,10 +61,26 @@ func (w *worker) madeUp(s position.ByteRange) {
 }
 
 // noteTook notes that the open window has dealt with something of a stretch, which is nil for records that were set aside.
-func (a *assembler) noteTook(s *stretch) {
-	if end := a.schedule.End(a.window); s != nil && s.tookBy != end {
-		s.tookBy, a.took = end, append(a.took, position.ByteRange{Segment: s.Segment, From: s.From, To: s.to})
+func (a *assembler) noteTook(s *stretch, verdicts ...dedup.Verdict) {
+	end := a.schedule.End(a.window)
+	if s == nil || s.countedBy == end {
+		return
 	}
+	r := position.ByteRange{Segment: s.Segment, From: s.From, To: s.to}
+	if s.tookBy != end {
+		s.tookBy, a.took = end, append(a.took, r)
+	}
+	if slices.Contains(verdicts, dedup.New) {
+		s.countedBy, a.counted = end, append(a.counted, r)
+	}
+}
+
+// takeTook returns the open window's Result.Took, and begins the next. What the window leaves in the segments is read again
+// by every window until there is room, so it is listed only where it had something new.
+func (a *assembler) takeTook(left []position.ByteRange) coverage.Ranges {
+	took := coverage.Union(position.Covered(a.took).Without(position.Covered(left)), position.Covered(a.counted))
+	a.took, a.counted = nil, nil
+	return took
 }
 
 // dropsResend reports whether a run or a profile that is being read is of a request that an earlier window has counted.

@@ -125,7 +125,7 @@ func (a *assembler) unpack() {
 func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 	spans, verdicts := a.batch.Spans, a.verdicts
 	for _, r := range runs {
-		a.noteTook(r.source.stretch)
+		a.noteTook(r.source.stretch, verdicts[r.from:r.to]...)
 		a.noteWriter(r.source, verdicts[r.from:r.to])
 		resent := slices.Contains(verdicts[r.from:r.to], dedup.Unknown) && r.source.resends.has(runHash(t.ID, r.data))
 		for i := r.from; i < r.to; i++ {

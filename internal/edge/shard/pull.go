@@ -35,8 +35,9 @@ type Skip struct {
 // stretch is a range of a segment that is being read.
 type stretch struct {
 	Skip
-	to     int64
-	tookBy int64 // the end of the last window that dealt with any of it
+	to int64
+	// The ends of the last window that dealt with any of it, and of the last that counted any.
+	tookBy, countedBy int64
 }
 
 var errWaits = errors.New("the center has yet to say what it has counted of it")

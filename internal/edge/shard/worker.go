@@ -337,19 +337,20 @@ func (w *worker) seal() {
 	s.result.Blind = s.fingerprints.Failure != nil
 	s.result.Writers = a.takeWriters()
 	a.moveTo(&s.result, a.window, w.assignment.Share())
+	var left []position.ByteRange
 	if writers := a.deferred.writers; w.noRoom {
-		left := a.deferred.leave()
-		w.vague = w.vague || len(left) > 0
-		for _, skip := range left {
-			w.leftOut(position.ByteRange{Segment: skip.Segment, From: skip.From, To: math.MaxInt64})
+		for _, skip := range a.deferred.leave() {
+			rest := position.ByteRange{Segment: skip.Segment, From: skip.From, To: math.MaxInt64}
+			w.leftOut(rest)
+			left, s.result.Skipped = append(left, rest), append(s.result.Skipped, skip)
 		}
-		s.result.Skipped, w.noRoom = append(s.result.Skipped, left...), false
+		w.vague, w.noRoom = w.vague || len(left) > 0, false
 	} else if file, arrivals := a.deferred.take(); file != nil {
 		s.deferred, s.result.Deferred = file, &position.Deferred{Partitions: w.assignment.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits, Writers: writers}
 	}
 	s.bytes, s.scratch = w.fit.fitter.Bytes(), w.fit.scratch
-	s.result.Consumed, s.result.Took, s.result.Dropped = w.consumedBy(), position.Covered(a.took), a.dropped
-	a.took, a.dropped, w.vague = nil, false, false
+	s.result.Consumed, s.result.Took, s.result.Dropped = w.consumedBy(), a.takeTook(left), a.dropped
+	a.dropped, w.vague = false, false
 	w.fit.seal(func(chunks [][]*chunk, load []int) {
 		s.chunks, s.load = chunks, load
 		w.mu.Lock()
