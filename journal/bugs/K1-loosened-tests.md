@@ -132,6 +132,19 @@ Every deleted or changed line of a test, of a harness and of `scripts/test` was 
 - `TestRealCapturesThroughCollectorsWhileNodesAreKilled` is new. Its first draft denied every flag, which was wrong: `docs/internals/model.md` says that a shard that restarts flags `joins of cut trees`. It allows that flag alone, and wants exact counts.
   It would not notice that flag in a window before the first kill, and `check` skips the edges of a flagged service.
 
+## Changes since 1672ed94
+
+A model that wrote none of these read them, and ran the first three against code that it had broken on purpose.
+
+| | Test | Verdict |
+|---|---|---|
+| T59 | `TestRecordsThatWereSetAsideOutliveTheRegionsEtcd`, whose span is now set aside because fingerprints are away | As strict. It still wants an exact count, and now waits until the span's segment has gone. If a receipt's files are not taken over, it fails 3 runs of 3. It has one loss of etcd's data, where the old set-up needed two |
+| T60 | `TestADrainCountsNoCopyOnANodeThatHasJustStopped`, which now stops the node before the drain ([L184](L184-drain-counts-a-stopped-node.md)) | As strict. The old order asked a node to stay that rightly held nothing. If `custody.running` asks nobody, it fails 200 runs of 200. Otherwise it passed 600 of 600 |
+| T61 | `TestADrainThatWasOverBeginsAgainIfItsCopyIsNeeded`, which keeps the old order | Right, and no weaker than the old test was true. The same break failed it in 195 runs of 200. In the others the node had given up its copy, so T60 is the guard that always bites |
+| T62 | `TestARecordOfConsumedBytesStaysWhileTheyMayBeReadAgain` | It follows the design: the center now keeps the records of lost segments. Its check of `AwaitLost` went with that. No test had guarded the limit of 32 records, whose removal was [L310](L310-records-pile-up-while-data-waits.md) |
+| T63 | `TestEveryWriterOfABackupIsReplayed`, deleted with coverage | Back, line for line |
+| T64 | Seven simulations of L30, L93, L210 and L211 | Stricter. They were expected to fail, and must now pass with the same steps. The edits to `spoilNextModel` and to two tests of `internal/edge/shard` only follow a version and names |
+
 ## What became limits
 
 The same model was asked whether any system could fix these.
