@@ -120,6 +120,18 @@ The plan counted 640 lines to delete, but a center must still take deliveries fr
 | `TestRecordsThatWereSetAsideOutliveTheRegionsEtcd` | It relied on a late span being set aside during a replay, which now happens only without coverage | Itself. The span is now set aside because fingerprints are away, and the test waits until its segment has gone |
 | `TestARecordOfConsumedBytesStaysWhileTheyMayBeReadAgain` | Records no longer stay in case a lost segment returns | Itself, and `TestSpansThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost` |
 
+### What the simulation shows
+
+All runs were on a busy 32-vCPU VM. "Before" is the commit that this design was built on, with the same tests.
+
+| Test in `test/sim/histories_test.go` | Before | With coverage |
+|---|---|---|
+| Five random restores, snapshots, power cuts and losses of etcd's data: seeds with a wrong count | 9 of 100 | RANDOM |
+| Two disks are lost, and the third has old records: seeds in which an applied window's count fell | 2 of 300 | 0 of 300 |
+
+An earlier simulation had shown such a fall in 5 of 300 seeds, and nobody had traced it. In both of our seeds the third disk was a snapshot that started late. The count fell because the early spans of the last model before the break gave way to a model that replayed only some of them.
+So it was the documented guess, and it also lost spans, as a case of L30. Those two seeds failed 5 runs of 5 before, and passed 20 of 20 with coverage.
+
 ### What went wrong in building it
 
 - **The record was too large for a quiet region.** With three writers it took 560 to 620 bytes, and the simulated center of 1 MiB expired 31 of 209 windows. With a dictionary for zstd, and without the gaps that probes leave in `Took`, it takes 340 to 370.

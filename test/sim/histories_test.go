@@ -148,11 +148,11 @@ func drawHistories(w *world) {
 	}
 }
 
-// The senders resend and retry throughout. Two edges lose their disks, and the third has its files but only older records of etcd.
+// The senders resend and retry throughout. Two edges lose their disks, and the third has only older records of etcd. Its files are present, as old, or without the stored ones.
 func TestNoCountFallsWhenOneDiskIsLeftWithOldRecords(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	for _, seed := range someSeeds(*seeds / 16) {
+	for _, seed := range append(someSeeds(*seeds/16), 55, 223) { // in those two, early spans once gave way to a model that replayed others
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 3, nil, func(w *world) {
 				w.oracle.lossy = true
@@ -168,6 +168,13 @@ func TestNoCountFallsWhenOneDiskIsLeftWithOldRecords(t *testing.T) {
 				w.edges[0].etcd.Preload(old.records...)
 				for _, m := range w.edges[1:] {
 					m.replaceDisk(vfs.NewMem())
+				}
+				switch seed / 4 % 3 {
+				case 1:
+					w.edges[0].disk = old.disks[0]
+				case 2:
+					w.edges[0].disk.OnRemoval(nil) // until it starts
+					w.deleteStoredFiles(w.edges[0])
 				}
 				w.center.heal()
 				w.startAllBut(w.edges[:seed/2%2]...)
