@@ -28,6 +28,24 @@ Refusing would mean that the pace of intake counts each request as 180 spans, si
 with large requests, and four fifths with small ones. Senders drop what is refused for minutes, so it trades a certain loss for a rare double count that is marked.
 So digests give way, but last: only when no old fingerprint is left to go, and never within a twentieth of the disk budget.
 
+## The center's copy
+
+This was first built in b28d206d. The wrong guess below is of that build.
+
+| Question | Chosen | The others |
+|---|---|---|
+| What does the region ask? | For a whole file, which the shipper caches. The file's record stays in etcd, so fresh requests still cost nothing | A question for each request is a round trip of 150 ms. A Collector's queue of 1,250 requests a second would need batching, on a lane that carries five calls at once |
+| When is a file sent? | Once the spool is empty, no older data is unread or set aside, and no model [waits to be judged](counted-bytes.md) | With its own model, as first proposed, or after the next window's, as in b28d206d. But one shard may have left a request's spans unread. If the region were then lost, its resend would be acknowledged and never counted |
+| What if the link is cut? | The request is taken, and its windows are marked | Refusing is what we do while a holder in the region is away. But a sender whose clock stands still matches the oldest files for ever, and would be refused for as long as the link is cut |
+| How much of the center's disks? | At most a tenth, and what they take comes off the models' half of the limit | A share of their own let third copies fill more of each disk, and a center at its limit then stopped when one node of four died. Two hundredths was the first bound. That is ample beside real models, but the test's center has 1 MiB, and kept too few |
+| How does a rebuilt region list the files? | By one question | b28d206d took a round trip for each, which is seven minutes for two days at 150 ms |
+| Which requests wait for that list? | After the group opens, those that ended over a grace earlier | b28d206d held all that ended before a node's start, at every start of any node. No later request can be in a model at the center |
+
+**A wrong guess.** At first, any moment without a connection counted as a cut link. An independent check then counted 20 spans for 10 when a sender was already retrying as the rebuilt edges started, which is what a Collector does.
+It counted 15 to 19 just after the shipper or a center node was killed. A link now counts as cut only after 20 s of silence, and old requests are held for up to 7 s after an opening. They are not refused, since some senders never retry.
+
+So after a rebuild, the requests of the last two or three windows are not recognised. Those windows are marked.
+
 ## Marks for bad clocks
 
 A resend can change sides between its arrivals. The table says what finds it once its fingerprints have gone.

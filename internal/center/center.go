@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/digests"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/runs"
@@ -24,6 +25,7 @@ import (
 type center struct {
 	node.Env
 	ledger  *ledger.Ledger
+	digests *digests.Keeper
 	engine  *query.Engine
 	runs    *runs.Log
 	link    *link.Server
@@ -73,6 +75,7 @@ func newCenter(env node.Env) *center {
 	cfg := env.Config
 	c := &center{Env: env, offered: make(chan struct{}), clock: newSharedClock(env), runs: runs.New(cfg.Window)}
 	c.scratch = scratch.New(env.FS, int64(cfg.MemoryBytes)/32, func() int64 { return c.freeBytes.Load()/2 - c.scratch.OnDisk() })
+	c.digests = digests.New(env.Cluster, env.Store, c.clock.now, c.digestRoom)
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
 		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now,
 		MemoryBytes: int64(cfg.MemoryBytes) / 2, Scratch: c.scratch,
@@ -86,6 +89,7 @@ func newCenter(env node.Env) *center {
 	c.link.Busy, c.link.First = c.ledger.Summing, c.ledger.First
 	c.link.HandleAsks(c.ledger)
 	c.link.HandleCoverage(c.ledger.Coverage)
+	c.link.HandleDigests(c.digests)
 	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys, Allow: signin.UseRealTraces, Known: c.known}, env.Cluster, env.Store, env.Peer, c.link)
 	return c
 }

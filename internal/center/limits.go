@@ -20,8 +20,8 @@ const (
 	defaultRetainSums   = 14 * 24 * time.Hour
 )
 
-// realShare is the percentage of a disk that real traces may take.
-const realShare = 5
+// The percentages of a disk that real traces may take, and the digests of requests.
+const realShare, digestShare = 5, 10
 
 const offerPrefix = "center-offer/"
 
@@ -153,7 +153,8 @@ const unlimited = math.MaxInt64 >> 12
 func (c *center) ledgerLimits(ctx context.Context) (ledger.Limits, error) {
 	all, before, err := c.agreed(ctx)
 	part := func(o offer) int64 { return dataBytes(o.Room) }
-	return ledger.Limits{RetainModels: all.RetainModels, RetainSums: all.RetainSums, Bytes: max(all.capacity(part), before.capacity(part), 1)}, err
+	bytes := max(all.capacity(part), before.capacity(part), 1)
+	return ledger.Limits{RetainModels: all.RetainModels, RetainSums: all.RetainSums, Bytes: bytes, Digests: c.digests.Bytes(ctx)}, err
 }
 
 func (c *center) archiveLimits(ctx context.Context) (bytes int64, oldest time.Time, err error) {
@@ -162,7 +163,14 @@ func (c *center) archiveLimits(ctx context.Context) (bytes int64, oldest time.Ti
 	return max(all.capacity(part), before.capacity(part)), c.ledger.Cached().Present().Add(-all.RetainModels), err
 }
 
-// dataBytes is the part of a disk for models and sums. The rest is for etcd, and
+// digestRoom returns the bytes that each region's digests of requests may take.
+func (c *center) digestRoom(ctx context.Context) (int64, error) {
+	all, before, err := c.agreed(ctx)
+	part := func(o offer) int64 { return o.Room / 100 * digestShare }
+	return max(all.capacity(part), before.capacity(part)) / int64(max(len(c.regionNames()), 1)), err
+}
+
+// dataBytes is the part of a disk for models, sums and digests. The rest is for etcd, and
 // for files that are staged or wait to be deleted.
 func dataBytes(disk int64) int64 { return max(disk/2, disk/10*8-1<<30) }
 

@@ -107,7 +107,8 @@ func (e *Edge) Encode(b *record.Batch) error {
 
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) error {
-	snap, came := e.view.Current(), cmp.Or(t.Admitted, time.Now())
+	came := cmp.Or(t.Admitted, time.Now())
+	snap := e.awaitCentersDigests(ctx, b)
 	unrouted := e.digests.routeProfiles(ctx, snap, e.schedule, b.Profiles())
 	counted, refusal := e.digests.counted(ctx, snap, b)
 	if counted && !e.pauses.stale(came) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"tracefold/internal/base/codec"
@@ -25,6 +25,7 @@ const sureDigestFiles, mostDigestFiles, digestFilesPerSecond = 32, 3000, 200
 // A fresh request has an end that no old file has, and so costs no read.
 type digests struct {
 	store   *store.Store
+	center  func(context.Context, fileRange) ([]byte, error)
 	finder  *dedup.Finder
 	holders *lru.Cache[digestSearch, []*position.Digests]
 	further *rate.Limiter // of the files past sureDigestFiles
@@ -38,9 +39,9 @@ type digestSearch struct {
 	files  int // a region may take over older ones
 }
 
-func newDigests(s *store.Store) digests {
+func newDigests(s *store.Store, center func(context.Context, fileRange) ([]byte, error)) digests {
 	holders, _ := lru.New[digestSearch, []*position.Digests](1024) // fails only for a size of zero
-	return digests{s, dedup.NewFinder(), holders, rate.NewLimiter(digestFilesPerSecond, 4*mostDigestFiles), &absentFingerprints{store: s}}
+	return digests{s, center, dedup.NewFinder(), holders, rate.NewLimiter(digestFilesPerSecond, 4*mostDigestFiles), &absentFingerprints{store: s}}
 }
 
 // counted reports whether the region has counted a batch. It fails if only a file that is away can tell, and the batch cannot wait for it.
@@ -57,18 +58,17 @@ func (r digests) counted(ctx context.Context, snap *position.Snapshot, b *record
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
 	defer cancel()
-	read := r.reader(ctx)
 	for i, f := range files {
 		// It stops in time, or a request that is in no file would be refused at every try.
 		if i >= sureDigestFiles && (time.Since(began) > lookUpWithin/2 || !r.further.Allow()) {
 			break
 		}
 		for _, d := range b.Digests() {
-			found, err := r.finder.Has(read, &f.File, dedup.SpanKey(d.End, d.Fingerprint))
+			found, err := r.finder.Has(r.readerOf(ctx, f), &f.File, dedup.SpanKey(d.End, d.Fingerprint))
 			if found {
 				return true, nil
 			}
-			if err != nil && !isLost(err) && f.Window < snap.State.Forgotten { // or else the shards still have the fingerprints
+			if err != nil && !isLost(err) && (f.AtCenter || f.Window < snap.State.Forgotten) { // or else the shards still have the fingerprints
 				away = errDigestsAway
 			}
 		}
@@ -86,9 +86,21 @@ func (r digests) reader(ctx context.Context) dedup.ReadFunc {
 	}
 }
 
+// readerOf reads the center's copy of a file that the region no longer has.
+func (r digests) readerOf(ctx context.Context, f *position.Digests) dedup.ReadFunc {
+	return func(name string, offset int64, size int) ([]byte, error) {
+		if !f.AtCenter {
+			if data, err := r.reader(ctx)(name, offset, size); !isLost(err) {
+				return data, err
+			}
+		}
+		return r.center(ctx, fileRange{name, offset, int64(size)})
+	}
+}
+
 // isLost reports whether a read failed because its file is gone for good.
 func isLost(err error) bool {
-	return errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
+	return errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, errNoCenterCopy)
 }
 
 // mayHold returns the oldest of the files that may have a request with that end. A request is first sent soon after its end.

@@ -14,7 +14,7 @@ func TestARequestIsLookedForInTwoDaysOfLateRequests(t *testing.T) {
 	for minute := range int64(2 * 24 * 60) {
 		old = append(old, &position.Digests{Window: minute, File: file})
 	}
-	if files := newDigests(nil).mayHold(old, 7); len(files) != len(old) {
+	if files := newDigests(nil, nil).mayHold(old, 7); len(files) != len(old) {
 		t.Errorf("it is looked for in %d of %d files", len(files), len(old))
 	}
 }

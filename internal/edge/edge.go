@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/lru"
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/merge"
@@ -50,6 +51,7 @@ type Edge struct {
 	admission    admission
 	resends      resends
 	digests      digests
+	atCenter     centerDigests
 	pauses       pauses
 	refusals     refusals
 	availability *leader.AvailabilityLog
@@ -67,8 +69,9 @@ func New(env node.Env) *Edge {
 	e := &Edge{
 		env: env, budget: newBudget(cfg), schedule: position.Schedule{Window: cfg.Window, Grace: cfg.Grace},
 		started: time.Now(), encoder: record.NewEncoder(), view: position.NewView(), availability: leader.NewAvailabilityLog(env.Now),
-		resends: newResends(env.Store, newBudget(cfg)), digests: newDigests(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
+		resends: newResends(env.Store, newBudget(cfg)), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
+	e.digests = newDigests(env.Store, e.readAtCenter)
 	if env.Asleep != nil {
 		e.view.Asleep = env.Asleep
 	}
@@ -102,6 +105,8 @@ func New(env node.Env) *Edge {
 		Remake:   func(ctx context.Context, start time.Time) error { return leader.Remake(ctx, e.region(), start) },
 		Lane:     e.useLane,
 	})
+	e.atCenter.cut, e.atCenter.files = e.shipper.Cut, lru.New[string, []byte](int(cfg.MemoryBytes/64))
+	peer.HandleBytes(env.Peer, centerDigestsPath, e.atCenter.serve)
 	e.admission.backfill.hasRoom = e.askForBackfill
 	peer.HandleJSON(env.Peer, backfillPath, new(cellUnion).hasRoom)
 	leader.ServeReports(env.Peer, func(p leader.Poll) leader.Report {
@@ -154,7 +159,13 @@ func (e *Edge) Run(ctx context.Context) error {
 // useLane runs while this node is the shipper and a center answers.
 func (e *Edge) useLane(ctx context.Context, lane *link.Lane) {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { leader.Reconcile(ctx, e.region(), lane.AskCoverage) })
+	tasks.Go(func() {
+		shared := e.adoptDigests(ctx, lane) // first, since intake takes the center's answer as the sign that they are listed
+		tasks.Go(func() { e.shareDigests(ctx, lane, shared) })
+		leader.Reconcile(ctx, e.region(), lane.AskCoverage)
+	})
+	e.atCenter.lane.Store(lane)
+	defer e.atCenter.lane.CompareAndSwap(lane, nil)
 	e.real.Ship(ctx, lane)
 	tasks.Wait()
 }

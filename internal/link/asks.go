@@ -107,7 +107,7 @@ func (s *Server) HandleAsks(a Asker) {
 		}
 		return r.pack()
 	})
-	s.handleFetch(routeAsk, func(ctx context.Context, name []byte) ([]byte, error) {
+	s.handleFetch(routeAsk, func(ctx context.Context, _ string, name []byte) ([]byte, error) {
 		var ask askName
 		if err := unpackJSON(name, &ask); err != nil {
 			return nil, err

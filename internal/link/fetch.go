@@ -18,15 +18,15 @@ const (
 )
 
 // fetchHandler returns all the bytes that have a name. They must be the same each time.
-type fetchHandler func(ctx context.Context, name []byte) ([]byte, error)
+type fetchHandler func(ctx context.Context, region string, name []byte) ([]byte, error)
 
 func (s *Server) handleFetch(route string, h fetchHandler) { s.fetches[fetchPrefix+route] = h }
 
 // servePart answers a request of an offset, a length and a name with the whole's size and that part.
-func (h fetchHandler) servePart(ctx context.Context, request []byte) ([]byte, error) {
+func (h fetchHandler) servePart(ctx context.Context, region string, request []byte) ([]byte, error) {
 	in := codec.NewReader(request)
 	offset, n := in.Uvarint(), min(in.Uvarint(), maxChunk)
-	b, err := h(ctx, in.Take(in.Len()))
+	b, err := h(ctx, region, in.Take(in.Len()))
 	part := b[min(offset, uint64(len(b))):]
 	return append(binary.AppendUvarint(nil, uint64(len(b))), part[:min(n, uint64(len(part)))]...), err
 }

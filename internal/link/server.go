@@ -195,7 +195,7 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 		})
 	}
 	if h := s.fetches[route]; h != nil {
-		return h.servePart(call, body)
+		return h.servePart(call, region, body)
 	}
 	h := s.lanes[strings.TrimPrefix(route, lanePrefix)]
 	if h == nil {

@@ -90,16 +90,17 @@ type Config struct {
 // Shipper moves a spool to the center. Every edge node runs one, and one of
 // them at a time holds the role.
 type Shipper struct {
-	cfg     Config
-	spool   *spool.Spool
-	cluster *coord.Cluster
-	network peer.Network
-	creds   *pki.Credentials
-	pacer   *pacer
-	moves   *rate.Limiter // see betweenWindows; they are bounded since no node may be better
-	gaveWay atomic.Int64  // times since this node last had a window confirmed
-	reading atomic.Pointer[reading]
-	since   atomic.Pointer[time.Time] // see Status
+	cfg      Config
+	spool    *spool.Spool
+	cluster  *coord.Cluster
+	network  peer.Network
+	creds    *pki.Credentials
+	pacer    *pacer
+	moves    *rate.Limiter // see betweenWindows; they are bounded since no node may be better
+	gaveWay  atomic.Int64  // times since this node last had a window confirmed
+	reading  atomic.Pointer[reading]
+	inOffice atomic.Pointer[term]
+	since    atomic.Pointer[time.Time] // see Status
 
 	chunk    int // bytes
 	maxWidth int // chunks in flight
@@ -149,6 +150,8 @@ func (s *Shipper) Run(ctx context.Context) {
 func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 	ctx, end := context.WithCancel(ctx)
 	t := s.newTerm(ctx)
+	s.inOffice.Store(t)
+	defer s.inOffice.Store(nil)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { t.checkLease(ctx, fence) })
 	tasks.Go(func() { s.consult(ctx) })

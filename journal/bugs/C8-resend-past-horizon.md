@@ -2,7 +2,7 @@
 
 It was also reported as V1, S1 and M7.
 
-**Status:** partly fixed. On disks too small for two days of digests, a resend of the same request still counts twice, and is marked.
+**Status:** fixed.
 
 **Found by** a model's reading of this journal ([bad-clock-arrival](../bad-clock-arrival.md)).
 
@@ -19,9 +19,9 @@ For other resends, each shard is given all forgotten times, good and bad, and ma
 **Cost.** About 16 ns a span at intake, 25 bytes in each frame, and about 9 bytes of disk for each request and copy.
 A sender whose clock stands still, or is behind by a time in which the region was running, now marks its windows once fingerprints of those times have gone. Its spans cannot be told from resends.
 
-**What is left.** A resend in another batch after its fingerprints have gone counts twice, and so does any resend after two days. Those are limits, and are marked.
+**What is left.** A resend in another batch after its fingerprints have gone counts twice, and so does any resend after two days. So does one that only the center remembers while the link is cut, or that came in the last windows before the region lost every disk. Those are limits, and are marked.
 
-The open part is that digests give way on short disks once they take over 5% of the budget, which is 429 MB of 8 GiB. By arithmetic, at 500,000 spans/s, 9 bytes a request and three copies:
+At first, digests still gave way on short disks once they took over 5% of the budget, which is 429 MB of 8 GiB. By arithmetic, at 500,000 spans/s, 9 bytes a request and three copies:
 
 | Disks of 8 GiB | Requests of 400 spans | Requests of 50 |
 |---|---|---|
@@ -29,11 +29,11 @@ The open part is that digests give way on short disks once they take over 5% of 
 | 6 | 21 hours | 2.7 hours |
 | 14 | Two days | 6.2 hours |
 
-We first listed that as a limit, because [a region alone must either refuse or forget](../request-digests.md#when-even-digests-do-not-fit). But the region is not alone. It could ship each window's digests with its model,
-for about 0.1 Mbit/s with requests of 400, and ask the center for those that it no longer has. The center would then have a digest whenever it has the count. That is not built.
+We first listed that as a limit, because [a region alone must either refuse or forget](../request-digests.md#when-even-digests-do-not-fit). But the region is not alone. The center now [holds one more copy](../request-digests.md#the-centers-copy) of each file,
+for about 0.1 Mbit/s with requests of 400.
 
 **Tests.** In `test/sim`, `TestAResendCountsOnceAfterItsFingerprintHadToGo`, `TestTheSameRequestCountsOnceWithAnyClockAfterItsFingerprintsHadToGo`, `TestALateRequestIsNotTakenForAResendOfOneLikeIt`
 and `TestAResendInAnotherBatchIsMarkedWhateverItsClock` failed before. `TestDigestsGoAfterTwoDaysOrPastTheirOwnRoom` and `TestNoBadTimeIsLostHoweverManyClocksThereAre` cover the bounds.
-`TestAResendCountsOnceOnDisksTooSmallForItsDigest` shows the open part: after 8,000 other requests on disks of 1 MiB, one span counts as two. After 80 it counts once.
+`TestAResendCountsOnceOnDisksTooSmallForItsDigest` counted one span as two after 8,000 other requests on disks of 1 MiB, until the center had its copy. `TestTheSameRequestCountsOnceAfterItsRegionLostEveryDisk` covers a rebuild.
 Two tests of the mark used to resend the same request. That now counts once, so they resend its spans in other batches.
 The first fix has `TestAResendPastTheHorizonCountsOnce`, `TestOldResendsCountOnceInAnyBatchAndWithAnyClock`, `TestOldFingerprintsGiveWayToNewData` and `TestOneFullDiskMakesNoRegionForget`.

@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
@@ -174,5 +175,57 @@ func TestAnOldRequestWaitsWhileOnlyAbsentNodesKnowIt(t *testing.T) {
 		}
 		w.oracle.resend(request)
 		w.settle()
+	})
+}
+
+func TestTheSameRequestCountsOnceAfterItsRegionLostEveryDisk(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	quietly(t, 93, func(w *world) {
+		now := time.Now()
+		first := spanAt(1, now)
+		w.oracle.add(first)
+		for range 2 { // the second time, the region has only heard of the request from the center
+			time.Sleep(4 * time.Minute)
+			w.refound()
+			w.edges[2].replaceDisk(vfs.NewMem())
+			w.edges[2].start()
+			w.oracle.resend([]*sentSpan{first}) // as soon as an edge takes it
+			time.Sleep(30 * time.Second)
+			w.oracle.resend([]*sentSpan{first})
+		}
+		shipper := w.holder("shipper")
+		crashAll(shipper, w.center)
+		shipper.start()
+		w.center.start()
+		w.oracle.resend([]*sentSpan{first})
+		shipper = w.holder("shipper") // so that the next has not fetched the file
+		shipper.crash()
+		shipper.start()
+		w.cutLink()
+		time.Sleep(45 * time.Second)
+		if !w.oracle.offer(w.t.Context(), w.edges[1], []*sentSpan{spanAt(2, now)}) {
+			w.t.Error("a late request of that time was refused while the link was cut")
+		}
+		w.center.heal()
+		if time.Sleep(4 * time.Minute); w.windowAt(now).Spans != 2 {
+			w.t.Errorf("two spans came for %+v", w.windowAt(now))
+		}
+	})
+}
+
+// The center has the request's window, but one of its spans was set aside, and goes with the region.
+func TestTheResendOfARequestThatWasNeverCountedWholeCountsAfterARebuild(t *testing.T) {
+	exactly(t, 6, nil, func(w *world) {
+		w.setALateSpanAside()
+		time.Sleep(time.Minute)
+		crashAll(w.edges...)
+		emptyEtcd(w.edges...)
+		for _, m := range w.edges {
+			m.replaceDisk(vfs.NewMem())
+		}
+		w.startAllBut()
+		time.Sleep(30 * time.Second)
+		w.oracle.resend(w.oracle.spans[1:])
 	})
 }

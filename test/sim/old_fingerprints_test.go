@@ -156,7 +156,6 @@ func TestOldFingerprintsDoNotStopAModelFromBeingHeld(t *testing.T) {
 func TestAResendCountsOnceOnDisksTooSmallForItsDigest(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	testenv.KnownRace(t, "C8", `one span was acknowledged, and its window is .*Spans:2 `)
 	simulateNow(t, 76, 3, func(c *config.Node) { minuteWindows(c); c.DiskBytes, c.RecallBytes = 1<<20, 1 }, func(w *world) {
 		w.oracle.lossy = true
 		w.oracle.finish()

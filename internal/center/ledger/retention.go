@@ -35,6 +35,8 @@ func Reach(regions int, window time.Duration) time.Duration {
 type Limits struct {
 	RetainModels, RetainSums time.Duration
 	Bytes                    int64
+	// Digests is what the regions' digests of requests take of the models' part of Bytes.
+	Digests int64
 }
 
 // use is bytes that can be freed once nothing before a time is shown.
@@ -141,8 +143,8 @@ func (v *View) target(limits Limits, records int64) (h Horizon, full time.Time) 
 	models, sums := u.models, u.sums
 	limit := cmp.Or(limits.Bytes, math.MaxInt64)
 	h = Horizon{
-		Models: models.cutoff(max(limit/2, limit-sums.total())),
-		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), u.lasting.cutoff(records+min(u.unmergeable, records))),
+		Models: models.cutoff(max(max(limit/2, limit-sums.total())-limits.Digests, 0)),
+		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total()-limits.Digests)), u.lasting.cutoff(records+min(u.unmergeable, records))),
 	}
 	if full = h.Models; limits.RetainModels > 0 {
 		h.Models = clock.Later(h.Models, v.Present().Add(-limits.RetainModels))

@@ -143,8 +143,7 @@ func (h *heritage) file(records []position.Fingerprints, latest int64) {
 	}
 }
 
-// fileDigests puts them before all of the region's own, where intake looks in them. It leaves out those of the
-// latest window, which has read some requests that only the next would have counted.
+// fileDigests takes over the digests. It leaves out those of the latest window, which has read some requests that only the next would have counted.
 func (h *heritage) fileDigests(latest int64) {
 	var records []*position.Digests
 	for _, o := range h.files {
@@ -152,6 +151,14 @@ func (h *heritage) fileDigests(latest int64) {
 			records = append(records, d)
 		}
 	}
+	h.placeDigests(records, latest)
+	for _, d := range records {
+		h.records = append(h.records, []coord.Op{d.Put(), h.files[d.File.Name].Op()})
+	}
+}
+
+// placeDigests puts records of another history before all of the region's own, where intake looks in them. Their ages count from a window.
+func (h *heritage) placeDigests(records []*position.Digests, latest int64) {
 	slices.SortFunc(records, func(a, b *position.Digests) int { return cmp.Compare(b.Window, a.Window) })
 	first := h.pastHorizon()
 	if own := h.snap.Digests; len(own) > 0 {
@@ -160,7 +167,6 @@ func (h *heritage) fileDigests(latest int64) {
 	for _, d := range records {
 		first = h.before(first, place{d.Window, h.snap.Positions[0].Accepting - time.Duration(latest-d.Window)})
 		d.Window, d.Accepting, d.TakenOver = first.window, first.accepting, true
-		h.records = append(h.records, []coord.Op{d.Put(), h.files[d.File.Name].Op()})
 	}
 }
 

@@ -13,10 +13,12 @@ import (
 
 // keepReplayedApart tells the shards of any more position.Replayed data before a commit. It returns errOutdated if that changes the State.
 func (l *leader) keepReplayedApart(ctx context.Context, snap *position.Snapshot) error {
-	st, more := *snap.State, false
-	if st.Replayed, more = replayed(l.Schedule, snap, l.Segments.OfThisEpoch); !more {
+	all, more := replayed(l.Schedule, snap, l.Segments.OfThisEpoch)
+	if !more {
 		return nil
 	}
+	st := *snap.State
+	st.Replayed = all
 	reissue(&st, func(position.Assignment) bool { return true })
 	return errors.Join(errOutdated, l.write(ctx, snap, nil, []coord.Op{st.Put()}))
 }

@@ -23,14 +23,24 @@ type Digests struct {
 	LabelBytes int64         `json:"label_bytes,omitempty"`
 	// TakenOver says that the file is of another history. Window is then only its place.
 	TakenOver bool `json:"taken_over,omitempty"`
+	// AtCenter means that the region's disks do not have the file, and the center's should.
+	AtCenter bool `json:"at_center,omitempty"`
 }
 
 func (d *Digests) key() string { return fmt.Sprintf("%s%020d", digestPrefix, d.Window) }
 
 func (d *Digests) decode(value []byte) error { return format.UnwrapJSON(value, d) }
 
-// Bytes is the size of one copy of the file.
-func (d *Digests) Bytes() int64 { return d.File.Size + d.LabelBytes }
+// Bytes is what one copy of the file takes of the region's disks.
+func (d *Digests) Bytes() int64 {
+	if d.AtCenter {
+		return 0
+	}
+	return d.File.Size + d.LabelBytes
+}
+
+// Absent holds if no record has d's window.
+func (d *Digests) Absent() coord.Cond { return coord.Unchanged(d.key(), 0) }
 
 // Put returns the write of d.
 func (d *Digests) Put() coord.Op { return coord.Put(d.key(), format.WrapJSON(d)) }

@@ -2,6 +2,7 @@ package position
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -106,3 +107,16 @@ func (f *Fingerprints) Put() coord.Op { return coord.Put(f.key(), format.WrapJSO
 
 // Delete returns the removal of f, but not of its files.
 func (f *Fingerprints) Delete() coord.Op { return coord.Delete(f.key()) }
+
+// WholeBefore returns a time, no later than since, before which all that arrived is in committed models.
+// The digests of the windows that end by then are of requests that were counted whole, and that came before since.
+func (s *State) WholeBefore(since int64) int64 {
+	times := []int64{since, s.Next}
+	for _, skip := range s.Skipped {
+		times = append(times, skip.Since)
+	}
+	for _, f := range s.Deferred {
+		times = append(times, f.Arrivals...)
+	}
+	return slices.Min(times)
+}

@@ -81,7 +81,7 @@ func (a *absence) began(after int64) bool {
 func (p *puller) resendsIn(ctx context.Context, r position.Range, since int64) *resends {
 	return &resends{always: p.absence.began(since), ask: func() map[uint64]bool {
 		hashes, snap := map[uint64]bool{}, p.node.view.Current()
-		req := sliceRequest{Range: rangeKey{r.Segment, r.From, r.To}, CountedBy: wholeBefore(snap.State, since)}
+		req := sliceRequest{Range: rangeKey{r.Segment, r.From, r.To}, CountedBy: snap.State.WholeBefore(since)}
 		if !slices.ContainsFunc(snap.Digests, endsBy(p.node.cfg.Schedule, req.CountedBy)) {
 			return nil
 		}
@@ -92,23 +92,12 @@ func (p *puller) resendsIn(ctx context.Context, r position.Range, since int64) *
 	}}
 }
 
-// wholeBefore returns a time, no later than since, before which all that arrived is in committed models.
-// The digests of the windows that end by then are of requests that were counted whole, and that came before since.
-func wholeBefore(st *position.State, since int64) int64 {
-	times := []int64{since, st.Next}
-	for _, skip := range st.Skipped {
-		times = append(times, skip.Since)
-	}
-	for _, f := range st.Deferred {
-		times = append(times, f.Arrivals...)
-	}
-	return slices.Min(times)
-}
-
 // endsBy returns a test for the files that have only requests from before a time. That is not known of those from another
 // history, or of those without a label, as releases up to c298602d put the requests of a window's grace into its file.
 func endsBy(s position.Schedule, t int64) func(*position.Digests) bool {
-	return func(d *position.Digests) bool { return s.End(d.Window) <= t && d.LabelBytes > 0 && !d.TakenOver }
+	return func(d *position.Digests) bool {
+		return s.End(d.Window) <= t && d.LabelBytes > 0 && !d.TakenOver && !d.AtCenter
+	}
 }
 
 // askAny returns the first answer of some holders, or nil. The spans then wait for their fingerprints like any others.

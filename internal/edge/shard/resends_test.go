@@ -26,7 +26,7 @@ func TestOnlyTheDigestsOfEarlierAndWholeRequestsShowAResend(t *testing.T) {
 		"with a part set aside":      {own, position.State{Deferred: []position.Deferred{{Arrivals: []int64{end - 1}}}}, end, false},
 	} {
 		c.state.Next = 3 * end
-		if got := endsBy(position.Schedule{Window: time.Minute}, wholeBefore(&c.state, c.since))(&c.file); got != c.want {
+		if got := endsBy(position.Schedule{Window: time.Minute}, c.state.WholeBefore(c.since))(&c.file); got != c.want {
 			t.Errorf("a file %s is trusted: %v", name, got)
 		}
 	}
