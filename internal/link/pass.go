@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/node/store"
 )
 
 // While one region is cut off, the others keep their span indexes for its asks. One that runs out of room passes
@@ -55,6 +56,9 @@ func (a *answerer) passOn(lane *Lane, room func() int64) {
 			return true, a.thin(ctx, kept[i], stitch.NoAnswered, kept)
 		}
 		oldest := kept[0]
+		if oldest.Bytes > store.MaxLabelled { // the center stores it as one file, so it must be thinned first
+			return false, nil
+		}
 		// The center keeps a span index with its model, so that goes first.
 		if waiting, _, err := a.spool.Find(ctx, cmp.Or(oldest.Place, oldest.Start)); err != nil || waiting != nil {
 			return false, err

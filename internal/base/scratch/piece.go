@@ -125,6 +125,18 @@ func (c Content) Len() (n int64) {
 	return n
 }
 
+// Slice returns the content between two offsets, which may be past its end.
+func (c Content) Slice(from, to int64) (part Content) {
+	for _, p := range c {
+		n := int64(p.Len())
+		if max(from, 0) < min(to, n) {
+			part = append(part, p.Slice(int(max(from, 0)), int(min(to, n))))
+		}
+		from, to = from-n, to-n
+	}
+	return part
+}
+
 // Bytes returns a copy of all the pieces. Its only error is ErrLost.
 func (c Content) Bytes() ([]byte, error) {
 	all := make([]byte, 0, c.Len())

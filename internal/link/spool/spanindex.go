@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -32,6 +31,7 @@ type SpanIndex struct {
 	ModelHash string
 	File      string
 	Bytes     int64
+	PartBytes int64           `json:",omitempty"` // if it is stored in parts, the size of each but the last
 	Thinning  stitch.Thinning `json:",omitempty"`
 	Yielding  int64           `json:",omitempty"` // about how many of the Bytes more thinning would free
 	Sealer    string          `json:",omitempty"` // of its model
@@ -48,9 +48,24 @@ func (r SpanIndex) key() string {
 	return key
 }
 
-func (r SpanIndex) deletion() []coord.Op {
-	return []coord.Op{coord.Delete(r.key()), store.DeleteOp(r.File)}
+// parts returns the names of its files, and the size of each but the last. A very busy window has more keys than one file of the store holds.
+func (r SpanIndex) parts() (names []string, bytes int64) {
+	names, bytes = []string{r.File}, cmp.Or(r.PartBytes, r.Bytes)
+	for at := bytes; at < r.Bytes; at += bytes {
+		names = append(names, fmt.Sprintf("%s-%d", r.File, len(names)))
+	}
+	return names, bytes
 }
+
+func (r SpanIndex) deletionOfFiles() (ops []coord.Op) {
+	names, _ := r.parts()
+	for _, name := range names {
+		ops = append(ops, store.DeleteOp(name))
+	}
+	return ops
+}
+
+func (r SpanIndex) deletion() []coord.Op { return append(r.deletionOfFiles(), coord.Delete(r.key())) }
 
 // SpanIndexes returns all that are kept, the oldest first.
 func (s *Spool) SpanIndexes(ctx context.Context) ([]SpanIndex, error) {
@@ -73,15 +88,19 @@ func (s *Spool) stageKeys(ctx context.Context, r SpanIndex, head []byte, rest sc
 	keys := append(scratch.Content{scratch.Of(head)}, rest...)
 	r.File, r.Bytes = fmt.Sprintf("%s%s-%d-%s", ReserveFilePrefix, s.region, r.Start.Unix(), rand.Text()), keys.Len()
 	r.Yielding = r.Bytes - model.ThinnestBytes(head, r.Bytes)
-	if r.Bytes > store.MaxSize { // the center learns of that when it asks
-		slog.Warn("A window's keys are too many to store, so its calls to other regions will not be joined", "window", r.Start, "bytes", r.Bytes)
-		return nil, nil
+	if r.PartBytes = 0; r.Bytes > s.partBytes {
+		r.PartBytes = s.partBytes
 	}
-	ref, err := s.files.StageContent(ctx, r.File, keys, format.WrapJSON(r))
-	if err != nil {
-		return nil, fmt.Errorf("store the keys of window %s: %w", r.Start, err)
+	ops := []coord.Op{coord.Put(r.key(), format.WrapJSON(r))}
+	names, size := r.parts()
+	for i, name := range names {
+		ref, err := s.files.StageContent(ctx, name, keys.Slice(int64(i)*size, int64(i+1)*size), format.WrapJSON(r))
+		if err != nil {
+			return nil, fmt.Errorf("store the keys of window %s: %w", r.Start, err)
+		}
+		ops = append(ops, ref.Op())
 	}
-	return []coord.Op{ref.Op(), coord.Put(r.key(), format.WrapJSON(r))}, nil
+	return ops, nil
 }
 
 // takeOverReserves returns the operations that name the span indexes of some models again, for each that still has its own.
@@ -105,14 +124,17 @@ func (s *Spool) takeOverReserves(ctx context.Context, models []*Orphan) (pieces 
 	for _, r := range kept {
 		delete(wanted, name{r.Start.UnixNano(), r.ModelHash})
 	}
+	found := map[string][]coord.Op{} // by SpanIndex.File, for the parts so far
 	for _, f := range files {
 		var r SpanIndex
 		if format.UnwrapJSON(f.Label, &r) != nil {
 			continue
 		}
-		if of := (name{r.Start.UnixNano(), r.ModelHash}); wanted[of] != nil {
+		found[r.File] = append(found[r.File], f.Op())
+		parts, _ := r.parts()
+		if of := (name{r.Start.UnixNano(), r.ModelHash}); wanted[of] != nil && len(found[r.File]) == len(parts) {
 			r.Place = wanted[of].Place()
-			pieces = append(pieces, []coord.Op{f.Op(), coord.Put(r.key(), format.WrapJSON(r))})
+			pieces = append(pieces, append(found[r.File], coord.Put(r.key(), format.WrapJSON(r))))
 			delete(wanted, of)
 		}
 	}
@@ -201,18 +223,30 @@ func keyBytes(file []byte) (int64, error) {
 	return int64(m.Summary().Bytes["links"]), nil
 }
 
-// ReadSpanIndex returns a span index's file.
+// ReadSpanIndex returns all bytes of a span index.
 func (s *Spool) ReadSpanIndex(ctx context.Context, r SpanIndex) ([]byte, error) {
-	b, err := s.files.Get(ctx, r.File)
-	return b, s.unlessReplaced(ctx, r, err)
+	return s.readSpanIndex(ctx, r, 0, r.Bytes)
 }
 
 // OpenSpanIndex opens a span index, which reads under ctx.
 func (s *Spool) OpenSpanIndex(ctx context.Context, r SpanIndex) (*model.SpanIndex, error) {
-	return model.OpenSpanIndex(r.Bytes, func(offset, n int64) ([]byte, error) {
-		b, err := s.files.ReadAt(ctx, r.File, offset, n)
-		return b, s.unlessReplaced(ctx, r, err)
-	})
+	return model.OpenSpanIndex(r.Bytes, func(offset, n int64) ([]byte, error) { return s.readSpanIndex(ctx, r, offset, n) })
+}
+
+func (s *Spool) readSpanIndex(ctx context.Context, r SpanIndex, offset, n int64) (all []byte, _ error) {
+	names, size := r.parts()
+	for i, name := range names {
+		from, to := max(offset-int64(i)*size, 0), min(offset+n-int64(i)*size, size)
+		if from >= to {
+			continue
+		}
+		b, err := s.files.ReadAt(ctx, name, from, to-from)
+		if err != nil || to-from == n {
+			return b, s.unlessReplaced(ctx, r, err)
+		}
+		all = append(all, b...)
+	}
+	return all, nil
 }
 
 // unlessReplaced returns the error of reading a span index's file, or ErrChanged if that is no longer its file.
@@ -229,7 +263,7 @@ func (s *Spool) unlessReplaced(ctx context.Context, r SpanIndex, failure error) 
 
 // Thinned records that a span index has taken a step. file replaces its own, unless it is nil.
 func (s *Spool) Thinned(ctx context.Context, r SpanIndex, step stitch.Thinning, file []byte) (err error) {
-	if r.Thinning = step; step == stitch.Thinnest && file == nil { // as for a file that an earlier release wrote
+	if r.Thinning = step; step == stitch.Thinnest && file == nil { // the estimate was too high
 		r.Yielding = 0
 	}
 	ops := []coord.Op{coord.Put(r.key(), format.WrapJSON(r))}
@@ -237,7 +271,7 @@ func (s *Spool) Thinned(ctx context.Context, r SpanIndex, step stitch.Thinning, 
 		if ops, err = s.stageKeys(ctx, r, file, nil); err != nil {
 			return err
 		}
-		ops = append(ops, store.DeleteOp(r.File))
+		ops = append(ops, r.deletionOfFiles()...)
 	}
 	return s.changeReserves(ctx, []SpanIndex{r}, ops)
 }
@@ -264,7 +298,11 @@ func (s *Spool) Release(ctx context.Context, to time.Time) error {
 	for {
 		due, err := s.SpanIndexes(ctx)
 		due = slices.DeleteFunc(due, func(r SpanIndex) bool { return !r.Start.Before(to) })
-		for some := range slices.Chunk(due, coord.BatchOps/2) {
+		most := 1
+		for _, r := range due {
+			most = max(most, len(r.deletion()))
+		}
+		for some := range slices.Chunk(due, max(coord.BatchOps/most, 1)) {
 			var ops []coord.Op
 			for _, r := range some {
 				ops = append(ops, r.deletion()...)

@@ -103,6 +103,8 @@ type Spool struct {
 	window  time.Duration
 	sealer  string
 	started time.Time
+	// partBytes is the most of a span index that goes in one file.
+	partBytes int64
 
 	mu        sync.Mutex
 	items     []*Item     // by Place
@@ -117,7 +119,7 @@ type Spool struct {
 
 // New returns the spool of a region whose windows have the given length.
 func New(kv coord.KV, files *store.Store, region string, window time.Duration) *Spool {
-	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], started: time.Now(), changed: make(chan struct{})}
+	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], started: time.Now(), partBytes: store.MaxLabelled, changed: make(chan struct{})}
 }
 
 // Window returns the length of the region's windows.
