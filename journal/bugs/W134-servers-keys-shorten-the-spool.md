@@ -15,10 +15,21 @@ The keys of the other root servers, among them every true root of Zipkin's trace
 in their own region and in the one that answered. The step comes only where the region would otherwise refuse spans, or drop whole span indexes.
 
 **What is left.** A root server with tags, no scope, no span flags and another id than its trace ships its key in its model, to find a client that did not tell it its parent ([F6](F6-shared-ids.md)).
-A spooled model is never rewritten, so those keys cannot go. The simulated region pushes back after 13 minutes of a cut.
+A spooled model is never rewritten, so those keys cannot go. The simulated region pushes back after 14 minutes of a cut, as with 1672ed94.
+
+[Asks by trace](../one-index.md) gave each of those keys 16 more bits, which brought the push-back sooner. The links now code a process's sign by its rank among the last ones, and a stamp against the one before, which wins most of that back:
+
+| Bytes of links for each lone root server | 1672ed94 | With asks by trace | With the new coding |
+|---|---|---|---|
+| 600 a second, from one process | 14.4 | 16.1 | 14.6 |
+| The same from 20 processes | 14.4 | 16.1 | 15.1 |
+| 25 a second, from one process | 14.4 | 16.2 | 15.1 |
+| The same from 20 processes | 14.4 | 16.2 | 15.7 |
+
+The stamps' part is 0.4 bytes at 600 a second, and nothing at 25. The links of the reference workload at 10,000 spans/s grew by 0.4%, and shrank by 3% if no span has flags.
 
 We thought at first that the third step would cover these too, and the test showed that it cannot. Keeping such a key in the span index instead would bring back F6's fourth case for good, with no cut and no mark.
 To ship it only once the link is back needs asks that come after their model, and the center takes a window's ask to be final.
 
-**Tests.** `TestServersOfOlderSDKsDoNotShortenTheSpool` and `TestZipkinsRootsDoNotShortenTheSpool` in `test/sim`, and `TestACallBetweenRootsIsJoinedOrMarkedWhenKeysAreThinned` in `internal/center/query`.
+**Tests.** `TestServersOfOlderSDKsDoNotShortenTheSpool` and `TestZipkinsRootsDoNotShortenTheSpool` in `test/sim`, and `TestACallBetweenRootsIsJoinedOrMarkedWhenKeysAreThinned` in `internal/center/query`. `TestTheKeysOfRootServersAreSmall` in `internal/model/stitch` bounds the bytes.
 Expected to fail: `TestServersWithoutSpanFlagsDoNotShortenTheSpool` in `test/sim`.

@@ -33,8 +33,9 @@ type endCoder struct {
 	entropy.Stream
 	last   End
 	asking Check            // the last that any end had of those bits
-	time   int64            // of the last exact stamp, in its steps
+	time   int64            // of the last stamp, in the steps of an exact one
 	pieces [endKinds]uint32 // the last of each kind
+	signs  []uint16         // those so far, the latest first
 }
 
 func (c *endCoder) follow(e End) {
@@ -43,6 +44,8 @@ func (c *endCoder) follow(e End) {
 	}
 	if e.Stamp&message != 0 {
 		c.time = e.Stamp.inSteps()
+	} else {
+		c.time += (int64(e.Stamp%dial) - c.time/steps%dial) * steps
 	}
 }
 
@@ -82,7 +85,7 @@ func (c *endCoder) rest(kind int, e End) End {
 func (e End) traceBits() uint64 { return uint64(e.Key.Tag())<<8 | uint64(uint8(e.Check)) }
 func (e End) spanBits() uint64  { return uint64(e.Key>>tagBits)<<16 | uint64(uint16(e.Check>>8)) }
 
-// stamp codes one by its distance from the last exact one, the shorter way round.
+// stamp codes one by its distance from the last one, the shorter way round.
 func (c *endCoder) stamp(context int, s Stamp) Stamp {
 	around := func(col entropy.Column, v, guess, round int64) int64 {
 		return (guess + c.Int(col, (v-guess+round/2)&(round-1)-round/2)) & (round - 1)
@@ -99,17 +102,28 @@ func (c *endCoder) details(kind int, s, time Stamp) Stamp {
 	if !c.Bool(in(int(bit(time&message != 0))), s != s.time()) {
 		return time
 	}
-	optional := func(column entropy.Column, v uint64, bits int) Stamp {
-		if !c.Bool(column, v != 0) {
-			return 0
-		}
-		return Stamp(c.Bits(colMore, v, bits))
-	}
 	bucket, _ := s.Bucket()
 	if n := c.Below(in(2), int(bucket+1), 1<<16); n > 0 {
 		time = time.Lasting(uint16(n - 1))
 	}
-	return time | optional(in(3), s.part(), signAt-partAt)<<partAt | optional(in(4), s.sign(), signBits)<<signAt
+	if c.Bool(in(3), s.part() != 0) {
+		time |= Stamp(c.Bits(colMore, s.part(), signAt-partAt)) << partAt
+	}
+	return time | Stamp(c.sign(in(4), uint16(s.sign())))<<signAt
+}
+
+// sign codes one by how many others have come since it last did, as neighbouring pieces are mostly of the same few processes.
+func (c *endCoder) sign(column entropy.Column, sign uint16) uint16 {
+	const remembered = 32
+	at := c.Below(column, slices.Index(c.signs, sign)+1, remembered+1) - 1
+	if at >= 0 && c.Check(at < len(c.signs), "a sign that has not come") {
+		sign = c.signs[at]
+		c.signs = slices.Delete(c.signs, at, at+1)
+	} else {
+		sign = uint16(c.Bits(colMore, uint64(sign), signBits))
+	}
+	c.signs = slices.Insert(c.signs[:min(len(c.signs), remembered-1)], 0, sign)
+	return sign
 }
 
 // code codes the ends of some links, which must be in order of key. A reader's are empty, and get their ends in no order.

@@ -61,6 +61,22 @@ func TestEveryFieldOfAnEndComesBack(t *testing.T) {
 	}
 }
 
+// W134. A region that is cut off must keep these, which took 14.4 bytes each in 1672ed94. Pieces that are alike are in order of time.
+func TestTheKeysOfRootServersAreSmall(t *testing.T) {
+	const roots, alike, minute = 6000, 100, 60e9
+	rng := rand.New(rand.NewPCG(7, 8))
+	var l Links
+	for piece := range uint32(roots) {
+		trace, id := TraceOf(span.TraceID{byte(piece), byte(piece >> 8)}), rng.Uint64()
+		end := int64(piece%alike)*minute/alike + rng.Int64N(minute/alike)
+		l.Anchors = append(l.Anchors, End{Key: KeyOf(trace.Hash, id), Check: trace.AskingCheck(id), Piece: piece,
+			Stamp: AnchorStamp(span.KindServer, end).Detailed(end, uint64(1+piece/1000))})
+	}
+	if each := float64(len(l.Encode(nil))) / roots; each > 14.5 {
+		t.Errorf("each takes %.2f bytes", each)
+	}
+}
+
 func TestReorderedKeysAreThoseThatWerePackedInThatOrder(t *testing.T) {
 	rng, trace := rand.New(rand.NewPCG(5, 6)), TraceOf(span.TraceID{1})
 	var o Reorderer
