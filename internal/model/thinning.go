@@ -21,10 +21,10 @@ func (r *SpanIndex) OwnAsk() (stitch.Ask, error) {
 }
 
 // Thin returns the span index's file without the keys that go at a step or before it, or nil if it has none of those.
-// It keeps those that some asks mean. A file that an earlier release wrote is left as it is.
+// It keeps those that some asks mean, unless an earlier release wrote the file.
 func (r *SpanIndex) Thin(step stitch.Thinning, asks ...stitch.Ask) ([]byte, error) {
 	if !r.ByTrace() {
-		return nil, nil
+		return r.thinOld(step)
 	}
 	wanted, err := r.Answer(asks...)
 	if err != nil {
