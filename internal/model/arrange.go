@@ -24,7 +24,7 @@ import (
 // occupier lists what a chunk's trees say of their spans.
 type occupier struct {
 	sets      shared.Sets
-	occupants []values.Occupant // path by path, but for those without a class
+	occupants []values.Occupant // path by path
 
 	// Of the group at hand, by path.
 	services []uint64
@@ -39,6 +39,7 @@ type occupier struct {
 type occupiedCell struct {
 	*group.Cell
 	next  int // where its next occupant goes
+	end   int // of its path's occupants
 	left  []uint32
 	band  uint8 // the first with any place left
 	flags uint8 // of its next occupant
@@ -50,7 +51,9 @@ func (s *seats) occupy(g *group.Group, p *placer) {
 	s.cells, s.services, s.left = reuse.Resize(s.cells, len(paths)), reuse.Resize(s.services, len(paths)), reuse.Resize(s.left, len(s.counts))
 	next := len(s.occupants)
 	for i := range paths {
-		s.cells[i].next, s.services[i], next = next, uint64(p.rows[g.Paths[i].Row].service), next+paths[i].spans(s.counts)
+		c := &s.cells[i]
+		c.next, c.end = next, next+paths[i].occupied(s.counts)
+		s.services[i], next = uint64(p.rows[g.Paths[i].Row].service), c.end
 	}
 	s.occupants = slices.Grow(s.occupants, next-len(s.occupants))[:next]
 	for i := range g.Blocks {
@@ -70,6 +73,9 @@ func (s *seats) occupy(g *group.Group, p *placer) {
 				}
 				for end := site + int(g.Shapes[run.Shape].Size); site < end; site++ {
 					c := &s.cells[s.sites[site].Path]
+					if c.next == c.end {
+						continue
+					}
 					if o.Scope, o.Band, o.Flags = s.scopes[site], c.band, c.flags; c.left != nil && b.KnowsDurations() {
 						at := &paths[s.sites[site].Path]
 						o.Band = uint8(TakeBand(c.left, at.Band(at.class, g.Least(b, c.Cell, site))))
@@ -86,7 +92,7 @@ func (s *seats) occupy(g *group.Group, p *placer) {
 
 func (s *seats) beginCell(g *group.Group, b *group.Block, cell *group.Cell, at *placedPath) {
 	c := &s.cells[cell.Path]
-	if *c = (occupiedCell{Cell: cell, next: c.next, flags: values.Sure}); at.to == at.from+1 {
+	if *c = (occupiedCell{Cell: cell, next: c.next, end: c.end, flags: values.Sure}); at.to == at.from+1 {
 		return
 	}
 	left := s.left[at.from:at.to]
@@ -108,9 +114,13 @@ func TakeBand(left []uint32, band int) int {
 	return band
 }
 
-func (at *placedPath) spans(counts []uint32) (n int) {
+// occupied returns how many of a path's spans are occupants. Where all spans of a class have the same values, one stands for the others.
+func (at *placedPath) occupied(counts []uint32) (n int) {
 	for _, count := range counts[at.from:at.to] {
 		n += int(count)
+	}
+	if at.Bands(at.class) == 0 {
+		return min(n, 1)
 	}
 	return n
 }
@@ -121,7 +131,7 @@ func (p *placer) keep(s *seats) {
 	rest := s.occupants
 	for i := range s.paths {
 		at := &s.paths[i]
-		own := rest[:at.spans(s.counts)]
+		own := rest[:at.occupied(s.counts)]
 		if rest = rest[len(own):]; at.class < 0 {
 			continue
 		}
@@ -129,7 +139,7 @@ func (p *placer) keep(s *seats) {
 			at.occupants = make([][]values.Occupant, at.AllClasses())
 		}
 		list := at.occupants[at.class]
-		if list == nil {
+		if list == nil && at.Bands(at.class) > 0 {
 			const trusted = 1 << 10 // times as many as have come, since a damaged layout may say any number
 			list = make([]values.Occupant, 0, min(int(at.ClassSpans(at.class)), trusted*len(own)))
 		}

@@ -44,13 +44,16 @@ type Tally struct {
 
 // TallyBytes estimates the memory that it takes to make the model's Tally and guide, and to add them up. It reads only the index.
 // The file's size says little: a row that is alike in many windows takes bits for each there, and hundreds of bytes here.
+// Likewise a span of a common shape takes under a bit there.
 func (m *Model) TallyBytes() int64 {
-	const perByte, perCell, perSpan = 16, 512, 24
+	const perByte, perCell, perSpan = 16, 512, 28
 	var cells, spans int64
 	for _, w := range m.summary.Windows {
 		cells, spans = cells+int64(min(w.Spans, uint64(m.rows))), spans+int64(w.Spans)
 	}
-	spans = min(spans, m.bare) // any more are mostly counted flat, and have no shared values to arrange
+	if m.groups == 0 { // flat spans have no shared values to arrange. The index does not say how many are flat, unless all are
+		spans = 0
+	}
 	return perByte*m.bare + perCell*max(cells, int64(m.groups)) + perSpan*spans
 }
 

@@ -473,8 +473,8 @@ func (c *coder) class(number int) {
 	context := min((bits.Len32(n)-1)/2, 3) * 3
 	set = c.set(set)
 	if c.derivedColumns(class, set); c.trees != nil && class.derived != 0 {
-		if number < len(c.forest.Occupants) && len(c.forest.Occupants[number]) == int(n) {
-			c.trees.turnTo(c.forest.Occupants[number])
+		if all := c.forest.Occupants; number < len(all) && (len(all[number]) == int(n) || !class.varies && len(all[number]) > 0) {
+			c.trees.turnTo(all[number])
 		} else {
 			c.r.Fail("a class whose spans are not all in trees")
 		}

@@ -11,7 +11,7 @@ import (
 // Trees is what a model's trees say of one service's spans.
 type Trees struct {
 	Sets      *shared.Sets
-	Occupants [][]Occupant // by class: cell by cell, in the order in which they take their ordinals
+	Occupants [][]Occupant // by class: cell by cell, in the order in which they take their ordinals. One that does not vary may lack all but one
 }
 
 // Occupant is one span of a tree.
