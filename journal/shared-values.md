@@ -140,3 +140,17 @@ A server's class and its calls' class so pin their slow durations to different t
 | A piece ranks for timing by its longest span, not its top ([patch](shared-values.longest-span.patch)) | The run passes with 4.41. But another, at 250,000 spans/s, went from 1.71 to 2.65, and in a larger region such trees would again be dealt. Not kept |
 
 Next we would keep grades for the small blocks whose cells have a far outlier, since the model lacks only which tree had it.
+
+## An independent test with random workloads
+
+A model generated workloads with up to 70 keys. Each key had its own type, number of values, scope, share of spans and rate of change. It compared what was sent with what regenerated, row by row:
+about 370 workloads through `fit` and `regenerate` of both builds, and about 90 on real processes with small links, spools and memory, late spans, dropped keys and upgrades.
+
+It found [D170](bugs/D170-export-ends-at-a-cut.md), [W320](bugs/W320-kept-tenants-among-trimmed-ones.md) and [W321](bugs/W321-old-resource-of-one-pair.md). It also caught our first fix of W320, which gave a placeholder to spans that lacked the key, though all tests of the package passed.
+
+Two kinds of disagreement within a trace are in both builds, and have no flag. One run each:
+
+| Children with another value than their parent | 1672ed94 | Now |
+|---|---|---|
+| Their zone, where a short link trimmed their pods, of 10,807 | 2,057 | 1,153 |
+| A key with 150 values that goes with the trace, in services with up to 70 keys, of 6,647 | 272 | 376 |

@@ -16,3 +16,6 @@ The center would have to keep the guide and the notes on disk.
 **Tried, and not kept.** A model of 300,000 rows in 15 windows, with one span in each, is 3.1 MB. Summing it on three cores peaked at 2,463 MB of heap, against an estimate of 2,354 MB.
 The largest part was the classes of values that the guide needs, at 1,069 MB. The guide itself was 264 MB. A prototype kept no classes for services whose values do not vary, and discarded the guide as if it went to disk.
 It still peaked at 833 MB, of which the outlines were 398 MB and the notes 271 MB. To fit 512 MiB, those two must be read in parts as well, which is a redesign of the tally.
+
+**Measured again with version 7 of the model.** The query index of 100,000 rows in 15 windows peaked at 607 MiB of live heap, against an estimate of 781; 1672ed94 took 555. That was one run each, without the sums.
+The classes of values took about 310 MiB, the outlines 150, and the index itself, which this run kept in memory, 100. So the parts that must be read piece by piece are the same as before.
