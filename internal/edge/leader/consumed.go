@@ -48,7 +48,9 @@ func (c *commit) describe(id coverage.ID) {
 	}
 	if c.coverage, record.Leaned = record, c.leaned(); len(record.Took) > 0 {
 		// A range that waits is cut again in every window. If each record had it, all would stay, and each would be shipped with all before it.
-		untouched := func(r position.ByteRange) bool { return !record.Took.Overlaps(position.Covered([]position.ByteRange{r})) }
+		untouched := func(r position.ByteRange) bool {
+			return !record.Took.Overlaps(position.Covered([]position.ByteRange{r}))
+		}
 		own.Whole, own.Partly = slices.DeleteFunc(own.Whole, untouched), slices.DeleteFunc(own.Partly, untouched)
 		c.consumed, c.added.Coverage = own, id
 		record.Detail, _ = json.Marshal(withSkipped(own, near)) // they have only numbers and texts
