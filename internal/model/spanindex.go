@@ -30,6 +30,7 @@ type slotKeys struct {
 	// Of the last page.
 	from            int
 	entries, pieces uint64
+	page            stitch.Page
 }
 
 func (w *slotKeys) reset() {
@@ -43,7 +44,7 @@ func (w *slotKeys) add(piece uint32, k stitch.Packed) {
 	}
 	w.firm += k.ThinnestBytes()
 	step := (piece - w.piece) * uint32(bit(piece != stitch.Flat))
-	w.traces, w.pages = append(w.traces, k[:stitch.PrefixBytes]...), append(binary.AppendUvarint(w.pages, uint64(step)), k[stitch.PrefixBytes:]...)
+	w.traces, w.pages = append(w.traces, k[:stitch.PrefixBytes]...), w.page.Append(w.pages, step, k)
 	if w.entries, w.pieces, w.piece = w.entries+1, w.pieces+uint64(step), w.piece+step; len(w.pages)-w.from >= spanIndexPageBytes {
 		w.endPage()
 	}
@@ -52,7 +53,7 @@ func (w *slotKeys) add(piece uint32, k stitch.Packed) {
 func (w *slotKeys) endPage() {
 	if w.entries > 0 {
 		w.index = reference(binary.AppendUvarint(binary.AppendUvarint(w.index, w.entries), w.pieces), w.pages[w.from:])
-		w.from, w.entries, w.pieces = len(w.pages), 0, 0
+		w.from, w.entries, w.pieces, w.page = len(w.pages), 0, 0, stitch.Page{}
 	}
 }
 
@@ -222,9 +223,11 @@ func (r *SpanIndex) eachPage(entries []int, fn func(p keyPage, in *codec.Reader,
 func (r *SpanIndex) eachEntry(column []byte, entries []int, fn func(piece uint32, keys *stitch.Keys)) error {
 	var keys stitch.Keys
 	return r.eachPage(entries, func(p keyPage, in *codec.Reader, entries []int) {
+		var page stitch.Page
 		for at, piece := p.from, p.firstPiece; len(entries) > 0 && in.Err() == nil; at++ {
-			piece += uint32(in.Uvarint())
-			if keys.Read(in, stitch.TracePrefix(stitch.PrefixAt(column, at))); at == entries[0] {
+			step, packed := page.Next(in)
+			if piece += step; at == entries[0] && in.Err() == nil {
+				keys.Read(codec.NewReader(packed), stitch.TracePrefix(stitch.PrefixAt(column, at)))
 				fn(piece, &keys)
 				entries = entries[1:]
 			}
