@@ -126,7 +126,7 @@ All runs were on a busy 32-vCPU VM. "Before" is the commit that this design was 
 
 | Test in `test/sim/histories_test.go` | Before | With coverage |
 |---|---|---|
-| Five random restores, snapshots, power cuts and losses of etcd's data: seeds with a wrong count | 9 of 100 | RANDOM |
+| Five random restores, snapshots, power cuts and losses of etcd's data: seeds with a wrong count | 9 of 100 | 1 of 600, probably by [L311](bugs/L311-model-taken-over-twice.md), which is fixed |
 | Two disks are lost, and the third has old records: seeds in which an applied window's count fell | 2 of 300 | 0 of 300 |
 
 An earlier simulation had shown such a fall in 5 of 300 seeds, and nobody had traced it. In both of our seeds the third disk was a snapshot that started late. The count fell because the early spans of the last model before the break gave way to a model that replayed only some of them.

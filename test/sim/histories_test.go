@@ -146,6 +146,9 @@ func drawHistories(w *world) {
 			w.t.Logf("%s has %d spans, and only %d count, in marked windows", name, sent, counted[name])
 		}
 	}
+	if status := w.edges[0].edge.Load().Status(); w.t.Failed() {
+		w.t.Logf("the region is at %+v with %d bytes in its spool, and the center has %+v", status.Progress, status.SpoolBytes, w.windowsNow())
+	}
 }
 
 // The senders resend and retry throughout. Two edges lose their disks, and the third has only older records of etcd. Its files are present, as old, or without the stored ones.

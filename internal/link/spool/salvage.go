@@ -60,6 +60,14 @@ func regionOf(file string) string {
 // TakeOver spools models that the region has forgotten, with their reserves. Before a chain has begun, they are shipped first. Later they go behind
 // those that it has sealed, and the center counts them unless it has their data. It must not overlap Stage, or the commit of what that returned.
 func (s *Spool) TakeOver(ctx context.Context, list []*Orphan, conds []coord.Cond) error {
+	spooled, err := s.List(ctx)
+	if err != nil {
+		return err
+	}
+	// A holder offers a file until it has seen its name. Of two entries with one file, the second could never be shipped.
+	list = slices.DeleteFunc(slices.Clone(list), func(o *Orphan) bool {
+		return slices.ContainsFunc(spooled, func(it *Item) bool { return it.File == o.File })
+	})
 	h, err := s.head(ctx)
 	if list = Lineage(list, func(o *Orphan) *Entry { return &o.Entry }); err != nil || len(list) == 0 {
 		return err

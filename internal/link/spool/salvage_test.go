@@ -89,3 +89,26 @@ func TestAModelIsTakenOverWithItsReserve(t *testing.T) {
 		}
 	})
 }
+
+// A holder offers a file until it has seen its name, so a leader that tries again at once may find the model a second time.
+func TestAModelThatIsTakenOverTwiceStopsNoDelivery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, ctx := vfs.NewMem(), t.Context()
+		it := &Item{Entry: Entry{Start: time.Now().UTC(), Length: time.Minute}, Inline: make([]byte, 2*inlineBytes)}
+		_, err := onEmptyEtcd(t, disk, "eu").stage(ctx, nil, it, Window{})
+		s := onEmptyEtcd(t, disk.Clone(), "eu")
+		files, listErr := s.files.Orphans(ctx, FilePrefix)
+		err = cmp.Or(err, listErr, s.TakeOver(ctx, s.ReadOrphans(files), nil), s.TakeOver(ctx, s.ReadOrphans(files), nil))
+		items, listErr := s.List(ctx)
+		if err = cmp.Or(err, listErr); err != nil || len(items) == 0 {
+			t.Fatalf("%d models are spooled: %v", len(items), err)
+		}
+		for i, it := range items {
+			_, err := s.Model(ctx, it)
+			if err = cmp.Or(err, s.Confirm(ctx, items[i:i+1])); err != nil {
+				t.Fatalf("model %d of %d: %v", i+1, len(items), err)
+			}
+			synctest.Wait()
+		}
+	})
+}
