@@ -144,7 +144,7 @@ Two regions of real processes began on 1672ed94, with the messy workload. The ce
 A model that had not written this sent random traces to two regions of real processes, with windows of 5 s, and compared calls, failures, requests served and exported shapes with its own count. Between 15% and half of the spans came up to four windows late.
 The traces had calls with and without client spans, two layers of servers, nested consumers, and in one run about 80,000 spans each. It killed edges and the center, cut links, added dropped keys, and upgraded one region of two from 1672ed94.
 
-All of that was exact, but for thinned or deleted keys ([Z7+](bugs/Z7+-thinned-keys-lose-some-calls.md)) and for Zipkin's shared ids when half of the spans were late. There, 14 to 21 of 1,200 traces had a span under the wrong parent, against 12 to 22 with 1672ed94, all in marked windows.
+All of that was exact, but for thinned or deleted keys ([Z7+](bugs/Z7+-thinned-keys-lose-some-calls.md)) and for Zipkin's shared ids when half of the spans were late. There, 14 to 21 of 1,200 traces had a span under the wrong parent, against 12 to 21 with 1672ed94, all in marked windows.
 
 It led to three changes that the figures above lack: [W300](bugs/W300-upgraded-region-cannot-thin.md), [W301](bugs/W301-too-many-keys-for-a-file.md) and [W302](bugs/W302-keys-of-lone-spans-grew.md). [W134](bugs/W134-servers-keys-shorten-the-spool.md) has a smaller coding of the links.
 

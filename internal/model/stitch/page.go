@@ -60,9 +60,10 @@ func (p *Page) Next(r *codec.Reader) (step uint32, piece []byte) {
 		left = topBytes(words)
 		b = binary.LittleEndian.AppendUint32(b, p.topAt(base))[:len(b)+left]
 	}
-	p.packed = append(b, r.Take(bytesOfStamps(words)-left)...)
-	p.base, p.top = base, topOf(words, p.packed[len(b)-left:])
-	return 1, p.packed
+	stampsAt := len(b) - left
+	b = append(b, r.Take(bytesOfStamps(words)-left)...)
+	p.base, p.top, p.packed = base, topOf(words, b[stampsAt:]), b
+	return 1, b
 }
 
 // follow reads what Keys.Append wrote, as the last entry.
