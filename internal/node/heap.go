@@ -20,7 +20,7 @@ import (
 func tuneHeap(ctx context.Context, bytes int64) {
 	// Only for the low part of the heap, which Go fills first: a huge page stays
 	// resident when Go has given back part of it, and the limit does not count that.
-	useHugePages(min(bytes/8*5, 4<<30))
+	useHugePages(min(bytes/8*5, 8<<30))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		limit := bytes / 8 * 7 // the rest is for what Go does not count
 		debug.SetMemoryLimit(limit)
@@ -61,7 +61,7 @@ func limitFor(limit, kept int64) int64 { return max(limit, kept+limit/10) }
 // holdHeapSteady gives the heap as much room as the most that was live in recent collections, not in
 // the last one, from 256 MiB up to 1 GiB. What is live swings with each window, and Go would give
 // memory back to the system only to fault it in again within a minute.
-// A collection costs by what has pointers, so a heap with more than that of them gets as much room.
+// A collection costs by what has pointers, so a heap with many of those gets eight times their size, if it has had that much live.
 func holdHeapSteady(ctx context.Context) {
 	const remember = 150 // seconds
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
@@ -71,7 +71,7 @@ func holdHeapSteady(ctx context.Context) {
 		live := max(sample[0].Value.Uint64(), 1)
 		recent[second%remember] = live
 		most := slices.Max(recent[:])
-		goal := most + max(min(3*most, 256<<20), min(most, max(1<<30, sample[1].Value.Uint64())))
+		goal := most + max(min(3*most, 256<<20), min(most, max(1<<30, 8*sample[1].Value.Uint64())))
 		if want := int(100*goal/live) - 100; want != percent {
 			percent = want
 			debug.SetGCPercent(percent)
