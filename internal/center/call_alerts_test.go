@@ -8,6 +8,7 @@ import (
 )
 
 // bank is down in a region that is cut off, an RPC to maps fails above its request, and a quarter of the messages fail. The calls to auth are healthy.
+// So are those to search, of which 1% fail, though a tail sampler keeps every failure and one good trace in 256 (W353).
 func TestTheShippedAlertsSeeFailuresAtEitherEnd(t *testing.T) {
 	var file struct {
 		Groups []struct {
@@ -29,6 +30,8 @@ func TestTheShippedAlertsSeeFailuresAtEitherEnd(t *testing.T) {
 			s.send(10, "shop GET client 5ms peer.service=bank failed")
 			s.send(10, "shop Route client 9ms peer.service=maps.example failed", "shop POST client 8ms peer.service=maps.example http.request.method=POST")
 			s.send(10, "shop GET client 5ms peer.service=auth", "auth check server 4ms")
+			s.send(1, "shop GET client 5ms peer.service=search sampling.threshold=ff", "search find server 4ms sampling.threshold=ff")
+			s.send(3, "shop GET client 5ms peer.service=search failed", "search find server 4ms failed")
 			s.send(3, process)
 			s.send(1, process+" failed")
 			s.deliver("r1")
