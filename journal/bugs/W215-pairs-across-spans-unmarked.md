@@ -16,9 +16,9 @@ If the trace crosses regions, it also has `tracefold.unpaired` on its top span, 
 
 **Wrong at first.** The attribute was on the top of every such trace. That changed what the frozen data of earlier releases regenerates, which an upgrade must keep.
 
-A single trace that is unpaired has a warning of its own in Jaeger's API.
+A single trace that is unpaired has a warning of its own in Jaeger's API and on the UI's page.
 
-**What is left.** Within one region an export warns only in its trailer, which a proxy can drop. The UI's page of a trace says that the request never happened, and nothing of pairs.
+**What is left.** Within one region an export warns only in its trailer, which a proxy can drop.
 
 | Option | Verdict |
 |---|---|
@@ -28,4 +28,4 @@ A single trace that is unpaired has a warning of its own in Jaeger's API.
 
 **What the mark overstates.** It says "may". Where traits happen to keep a pair, as between two spans that are each alone in their region, the trace is still marked.
 
-**Tests.** `TestATraceThatMayPairValuesOfTwoSpansIsMarked` in `internal/model/regen` fails on 1672ed94. `TestAWarningAfterTheTracesIsPassedOn` is in `internal/tools/export`, and `TestATraceThatMayPairValuesSaysSo` in `internal/center/viewer`.
+**Tests.** `TestATraceThatMayPairValuesOfTwoSpansIsMarked` in `internal/model/regen` fails on 1672ed94. `TestAWarningAfterTheTracesIsPassedOn` is in `internal/tools/export`, `TestATraceThatMayPairValuesSaysSo` in `internal/center/viewer`, and `TestThePageOfATraceThatMayPairValuesSaysSo` in `internal/center/webui`.

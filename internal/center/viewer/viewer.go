@@ -42,6 +42,9 @@ type Trace struct {
 	Through   time.Time // see archive.Summary.CompleteThrough
 }
 
+// MayPairValues is the warning of a regenerated trace that is regen.Trace.Unpaired.
+const MayPairValues = "It may combine values of different spans that no real trace had together."
+
 // FromModel returns a regenerated trace as OTLP.
 func FromModel(t *regen.Trace) *Trace {
 	td := ptrace.NewTraces()
@@ -54,7 +57,7 @@ func FromModel(t *regen.Trace) *Trace {
 		out.Warnings = append(out.Warnings, "Its spans with the tag "+regen.KeyCoarsened+" are from a coarsened model.")
 	}
 	if t.Unpaired {
-		out.Warnings = append(out.Warnings, "It may combine values of different spans that no real trace had together.")
+		out.Warnings = append(out.Warnings, MayPairValues)
 	}
 	return out
 }

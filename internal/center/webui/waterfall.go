@@ -12,6 +12,7 @@ import (
 
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/viewer"
 	"tracefold/internal/model/calltree"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
@@ -100,7 +101,11 @@ func text(m pcommon.Map, key string) string {
 func regenerated(t *regen.Trace) *waterfall {
 	td := ptrace.NewTraces()
 	regen.OTLP(t, td)
-	return newWaterfall(t.ID, archive.Part{Traces: td})
+	w := newWaterfall(t.ID, archive.Part{Traces: td})
+	if t.Unpaired {
+		w.Notes = append(w.Notes, viewer.MayPairValues)
+	}
+	return w
 }
 
 func recorded(t *archive.Trace) *waterfall {

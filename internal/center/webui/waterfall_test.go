@@ -10,7 +10,11 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/center/viewer"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
 )
 
@@ -142,6 +146,23 @@ func TestAWaterfallMarksWhatASearchMatched(t *testing.T) {
 		w := recorded(&archive.Trace{Parts: []archive.Part{{Region: "r1", Traces: td}}}).filtered(query.Filter{}, sought)
 		if w.Spans[0].Filtered == want {
 			t.Errorf("%+v matches: %t", sought, !want)
+		}
+	}
+}
+
+// W215.
+func TestThePageOfATraceThatMayPairValuesSaysSo(t *testing.T) {
+	c := querytest.New(t, ledger.Config{})
+	start := time.Unix(1_800_000_000, 0)
+	c.Deliver("r1", spool.Window{Start: start, Model: querytest.Fit(t, time.Minute, querytest.Call(1, "get", start.Add(time.Second), time.Millisecond, span.StatusOK))})
+	found, err := c.Search(t.Context(), query.TraceQuery{})
+	if err != nil || len(found.Traces) != 1 {
+		t.Fatal(found, err)
+	}
+	for _, unpaired := range []bool{false, true} {
+		found.Traces[0].Unpaired = unpaired
+		if notes := regenerated(found.Traces[0]).Notes; slices.Contains(notes, viewer.MayPairValues) != unpaired {
+			t.Errorf("with Unpaired %v, the notes are %q", unpaired, notes)
 		}
 	}
 }
