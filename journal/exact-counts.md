@@ -33,7 +33,9 @@ So each count is held against the part of the number that comes from the same sp
 |---|---|
 | A doubt whenever spans that name nobody are fewer in the number than were sent | It marked `datamgmt` in the Zipkin capture, and would mark any wrapper that states no peer. Taken out, which leaves one cut instrumentation wrong with no mark ([W31](bugs/W31-layers-in-different-pieces.md)) |
 | Taking every client that is in no call for a doubt | 36 of `datamgmt`'s 37 were in none. A client that its own service answers now counts as explained |
-| Comparing servers with clients within the range, with a tenth to spare | One window of the shop capture had 98 servers for 87 clients, though all three windows together had no doubt. The clients of the windows on each side now count too |
+| Comparing servers with clients within the range, with a tenth to spare | One window of the shop capture had 98 servers for 87 clients, though all three windows together had no doubt. The wider range, with a window on each side, must now show it too |
+| Comparing the range's servers with the wider range's clients | It hid even a doubled edge in a range of one or two windows ([W351](bugs/W351-steady-retries-unmarked.md)) |
+| Comparing the greatest sampling weight at each end | It marked 6 to 12 rows of a window of the fleet workload, whose traces each have one rate ([W350](bugs/W350-sampled-apart-on-ordinary-edges.md)). Now each server is compared with its own parent |
 | Judging each region as far as it had joined its calls | For a moment the callee's region has a call that the caller's lacks. A test saw a false doubt in 3 of 40 runs. Now all regions are judged up to one time |
 | Reading the evidence as three queries of series | 389 and 422 ms for the whole graph of one region's minute, where the graph itself takes about 90 |
 | One pass over each table's rows, straight into their edges | 122 to 136 ms. It runs beside the query in PromQL, and the verdict is cached |

@@ -121,10 +121,69 @@ func TestCallsThatStraddleARangeRaiseNoDoubt(t *testing.T) {
 		s.send(11, "page GET client 60s peer.service=bank", "bank serve server 20ms")
 		s.send(1, "page GET client 30ms peer.service=bank", "bank serve server 20ms")
 		s.deliver("r1")
+		s.requireDoubts(first, "") // W352: the clients' window is still to come
 		s.deliver("r1")
 		s.requireDoubts(first, "")
 		s.requireDoubts(first.Add(time.Minute), "")
 		s.requireExactTotals("sent", "page bank 12", "shop bank 41", "shop maps 41", "shop maps true 41")
+	})
+}
+
+// W350. Each trace has one rate, so no call's two spans differ. But the greatest rate at one end is not that at the other.
+func TestTracesOfSeveralRatesRaiseNoDoubt(t *testing.T) {
+	const rare = " sampling.threshold=f"
+	for name, chain := range map[string][]string{
+		"a call that never arrived":    {"shop GET client 30ms peer.service=bank failed" + rare},
+		"a client in the next window":  {"shop GET client 60s peer.service=bank" + rare, "bank serve server 20ms" + rare},
+		"a message beside the calls":   {"shop send producer 1ms" + rare, "bank process consumer 20ms" + rare},
+		"a server in another region":   {"shop GET client 60s peer.service=bank" + rare, "bank serve server 20ms @r2" + rare},
+		"a rate of one beside no rate": {"shop GET client 30ms peer.service=bank sampling.threshold=0", "bank serve server 20ms"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				first := s.window
+				s.send(10, "shop GET client 30ms peer.service=bank", "bank serve server 20ms")
+				s.send(1, chain...)
+				for range 3 {
+					s.deliver("r1", "r2")
+				}
+				s.requireDoubts(first, "")
+			})
+		})
+	}
+}
+
+// W350. The greatest rate is the same at both ends, but the callee keeps fewer of the other traces than the caller.
+func TestACallWhoseEndsDifferIsMarkedBesideOneWhoseEndsAgree(t *testing.T) {
+	for _, region := range []string{" @r1", " @r2"} {
+		withSite(t, func(s *site) {
+			s.send(1, "shop GET client 30ms peer.service=bank sampling.threshold=f", "bank serve server 20ms sampling.threshold=f"+region)
+			s.send(5, "shop GET client 30ms peer.service=bank", "bank serve server 20ms sampling.threshold=8"+region)
+			s.send(5, "shop GET client 30ms peer.service=bank")
+			for range 3 {
+				s.deliver("r1", "r2")
+			}
+			s.requireDoubt("shop>bank", mark.SampledApart)
+		})
+	}
+}
+
+// W351.
+func TestSteadyRetriesOfAProxyAreMarkedInEveryWindow(t *testing.T) {
+	withSite(t, func(s *site) {
+		first := s.window
+		for range 3 {
+			s.send(20, "shop GET client 30ms peer.service=bank", "bank serve server 10ms")
+			for i, trace := range s.pending["r1"][:10] {
+				again := trace.Spans[1]
+				again.ID, again.Start, again.End = 3, again.Start+15e6, again.End+15e6
+				s.pending["r1"][i].Spans = append(trace.Spans, again)
+			}
+			s.deliver("r1")
+		}
+		for i := range time.Duration(3) {
+			s.requireDoubts(first.Add(i*time.Minute), "shop>bank")
+		}
 	})
 }
 

@@ -52,6 +52,7 @@ type rowFacts struct {
 	call.Span
 	coarsened bool    // see Service.CallsCoarsened
 	place     outcome // of the calls that it answers: the first row with its service, namespace and environment
+	weight    float64 // by sampling
 }
 
 func (m *Model) graph() (graph, error) {
@@ -74,7 +75,7 @@ func (m *Model) graph() (graph, error) {
 			g.rows[n], g.owners[n] = row, s
 			where := [...]string{row.Value(span.DimNamespace), row.Value(span.DimEnvironment)}
 			places[where] = cmp.Or(places[where], answeredBy+outcome(n))
-			g.facts[n] = rowFacts{call.Of(row), s.CallsCoarsened(n), places[where]}
+			g.facts[n] = rowFacts{call.Of(row), s.CallsCoarsened(n), places[where], span.Weight(row.Value(span.DimSampling))}
 		}
 		return nil
 	})

@@ -46,7 +46,7 @@ func (a *Adder) AddLabelled(s *Service, fn func(*Labelled)) {
 
 // label returns the label of a child's row under its parent's. It also returns the number of Labelled.Parent, if there is one.
 func (g graph) label(parent, child uint32, above call.Above) (_ call.Label, from uint32) {
-	label := call.LabelUnder(g.span(parent), g.span(child), above)
+	label := call.LabelUnder(g.span(parent), g.span(child), above).WithRates(g.span(child).Own, g.facts[parent].weight, g.facts[child].weight)
 	if label&call.FromParent != 0 {
 		from = uint32(g.facts[parent].place - answeredBy)
 	} else if label == call.FromOwn {

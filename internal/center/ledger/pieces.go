@@ -39,6 +39,16 @@ func (r *Region) JoinedPieces(from, to time.Time, step time.Duration) []Piece {
 	return r.pieces(from, to, step, r.Next.Add(1))
 }
 
+// EarlyPieces returns what the delivered models and their joins have of those windows of an aligned range that are still to come.
+func (r *Region) EarlyPieces(from, to time.Time) []Piece {
+	if from = clock.Later(from, r.Next); !from.Before(to) {
+		return nil
+	}
+	later := *r
+	later.Next = to
+	return later.around(nil, from, to, r.Next.Add(1))
+}
+
 // ProfilePieces is Pieces for profiles. A piece is a roll-up of them, or else its Record's model.
 func (r *Region) ProfilePieces(from, to time.Time) []Piece {
 	from = clock.Later(from, r.horizon(true))

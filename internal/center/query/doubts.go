@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
@@ -35,6 +34,14 @@ func EdgeOf(table sums.Table, l Labels) Edge {
 		e.Kind = sums.ToService
 	}
 	return e
+}
+
+// serviceIn returns the end by which a table of calls has the edge.
+func (e Edge) serviceIn(table sums.Table) string {
+	if table == sums.Callers {
+		return e.Callee
+	}
+	return e.Caller
 }
 
 // Doubts has the reasons for which each edge's number of calls may be wrong.
@@ -68,7 +75,7 @@ func (e *Engine) doubts(ctx context.Context, s *selection, q SumsQuery) (Doubts,
 		}
 	}
 	e.ledger.Learn(ctx, s.view)
-	inRange, nearby := joinedPieces(s.view, q.Filter, 0), joinedPieces(s.view, q.Filter, 1)
+	inRange, nearby := joinedPieces(s.view, q.Filter)
 	judge := func() (Doubts, int64, error) {
 		all, err := e.evidence(ctx, &q, inRange, nearby, &s.usage)
 		doubts := all.judge()
@@ -95,9 +102,10 @@ func (e *Engine) doubts(ctx context.Context, s *selection, q SumsQuery) (Doubts,
 	return doubts, err
 }
 
-// joinedPieces returns every region's sums of a filter's range and of so many windows on each side, as far as all regions have joined their calls.
+// joinedPieces returns every region's sums of a filter's range, as far as all regions have joined their calls.
 // Each end's region joins a call by itself, and until both have, the ends disagree. The later windows are marked anyway.
-func joinedPieces(v *ledger.View, f Filter, around time.Duration) (all []heldBy) {
+// nearby has a window more on each side. If the later one is not delivered, it has those of its spans that came with the rest of their traces.
+func joinedPieces(v *ledger.View, f Filter) (inRange, nearby []heldBy) {
 	joined := end
 	for _, r := range v.Regions {
 		if until := v.Joined(r); until.Before(r.Next) {
@@ -105,14 +113,18 @@ func joinedPieces(v *ledger.View, f Filter, around time.Duration) (all []heldBy)
 		}
 	}
 	for _, r := range v.Regions {
-		from, to := r.Align(clamp(f.From.Add(-around*r.Length)), clamp(cmp.Or(f.To, end).Add(around*r.Length)))
+		from, to := r.Align(clamp(f.From), clamp(cmp.Or(f.To, end)))
 		if to = clock.Earlier(to, ledger.Floor(joined, r.Length)); from.Before(to) {
 			for _, p := range r.JoinedPieces(from, to, 0) {
-				all = append(all, heldBy{r.Name, &p})
+				inRange = append(inRange, heldBy{r.Name, &p})
 			}
 		}
+		from, to = from.Add(-r.Length), to.Add(r.Length)
+		for _, p := range slices.Concat(r.JoinedPieces(from, to, 0), r.EarlyPieces(from, to)) {
+			nearby = append(nearby, heldBy{r.Name, &p})
+		}
 	}
-	return all
+	return inRange, nearby
 }
 
 func (v *evidence) calls() int64    { return v.answered.n + v.open.n }
@@ -126,9 +138,10 @@ func (all evidenceByEdge) judge() Doubts {
 	// Where the two ends of an edge are sampled differently, the spans that lack their other end are on another edge.
 	thinCallers, thinCallees := map[string]bool{}, map[string]bool{}
 	for e, v := range all {
-		if v.sampledApart() && v.clients.weight > v.answered.weight {
+		if v.fromThinner.n > 0 {
 			thinCallers[e.Callee] = true
-		} else if v.sampledApart() {
+		}
+		if v.fromThicker.n > 0 {
 			thinCallees[e.Caller] = true
 		}
 	}
@@ -145,7 +158,7 @@ func (all evidenceByEdge) judge() Doubts {
 			{mark.SentDiffers, bySent && v.sentDiffers()},
 			{mark.SentFailedMore, bySent && v.sent.failed > max(v.counted.failed, v.answered.failed+v.open.failed)},
 			{mark.ReceivedDiffers, v.calls() > 0 && v.answered.n != v.received() && !v.matchesClients()},
-			{mark.ReceivedMore, v.servedMore()},
+			{mark.ReceivedMore, v.servedMore() && v.wider != nil && v.wider.servedMore()},
 			{mark.PolledMore, v.calls() > 0 && exceeds(v.fullPolls.n, v.calls())},
 			{mark.FailedAtAddress, address && v.open.failed > 0 && e.Callee != sums.CalleeNotSeen},
 			{mark.SampledApart, v.sampledApart() || address && thinCallees[e.Caller] || e.Kind == sums.FromUnseen && v.calls() > 0 && thinCallers[e.Callee]},
@@ -168,7 +181,7 @@ func (v *evidence) sentDiffers() bool {
 
 // servedMore reports whether the number has more servers that are directly under a client than there are such clients.
 func (v *evidence) servedMore() bool {
-	return v.clients.n > 0 && exceeds(min(v.served.n, v.calls()), max(v.clients.n, v.nearbyClients.n))
+	return v.clients.n > 0 && exceeds(min(v.served.n, v.calls()), v.clients.n)
 }
 
 // matchesClients reports whether the callers have a span for each call.
@@ -176,6 +189,5 @@ func (v *evidence) matchesClients() bool {
 	return v.clients.n > 0 && !exceeds(v.calls(), v.clients.n) && !exceeds(v.clients.n, v.calls())
 }
 
-func (v *evidence) sampledApart() bool {
-	return v.answered.n > 0 && v.clients.n > 0 && v.answered.weight != v.clients.weight
-}
+// sampledApart reports whether the two spans of some call state different sampling rates. Calls that differ only from each other do not count.
+func (v *evidence) sampledApart() bool { return v.fromThinner.n > 0 || v.fromThicker.n > 0 }

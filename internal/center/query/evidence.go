@@ -15,28 +15,21 @@ import (
 // as the graph itself. So this adds up the rows of each table in one pass, straight into their edges.
 
 // outcomes is some spans or calls.
-type outcomes struct {
-	n, failed int64
-	weight    float64 // the greatest, by sampling
-}
+type outcomes struct{ n, failed int64 }
 
 func (o *outcomes) add(r *sums.Row) {
-	v, weight := r.Value(false), 1.0
+	v, sign := r.Value(false), int64(1)
 	if r.Marks&sums.Withdrawn != 0 {
-		o.n, o.failed = o.n-int64(v.Count), o.failed-int64(v.Errors)
-		return
+		sign = -1
 	}
-	if v.Sampled {
-		weight = r.Key().Dimensions.Weight()
-	}
-	o.n, o.failed, o.weight = o.n+int64(v.Count), o.failed+int64(v.Errors), max(o.weight, weight)
+	o.n, o.failed = o.n+sign*int64(v.Count), o.failed+sign*int64(v.Errors)
 }
 
 // evidence is what is known of an edge.
 type evidence struct {
 	callCounts
 	endCounts
-	nearbyClients outcomes // clients, with those of the windows beside the range. It is read only if some edge has servedMore
+	wider *evidence // with the windows beside the range. It is read only if the edge has servedMore
 }
 
 // callCounts is an edge's number of calls: those that count from the callee's span, and those that no span answered. clients is the callers' spans of both.
@@ -49,6 +42,8 @@ type endCounts struct {
 	// The spans that are received, and not nested, are indirect or else served under a client.
 	served, receivedIndirect outcomes
 	fullPolls                outcomes
+	// These servers state another sampling rate than their parents.
+	fromThinner, fromThicker outcomes
 }
 
 type evidenceByEdge map[Edge]*evidence
@@ -59,31 +54,42 @@ func (e *Engine) evidence(ctx context.Context, q *SumsQuery, inRange, nearby []h
 	if lacking, err := ends.withoutExactCounts(ctx, inRange); len(lacking) > 0 || err != nil {
 		return nil, err
 	}
+	all, err := e.scanBoth(ctx, q, inRange, u)
+	services := map[string]bool{}
+	for edge, v := range all {
+		if v.servedMore() {
+			services[edge.serviceIn(q.Table)] = true
+		}
+	}
+	if len(services) == 0 || err != nil {
+		return all, err
+	}
+	// A burst of calls whose clients end just outside the range must not be taken for too many servers.
+	few := *q
+	few.MatchService = func(service string) bool { return services[service] }
+	wider, err := e.scanBoth(ctx, &few, nearby, u)
+	for edge, v := range all {
+		v.wider = wider[edge]
+	}
+	return all, err
+}
+
+// scanBoth returns the callCounts and the endCounts of the edges of q's services in some pieces.
+func (e *Engine) scanBoth(ctx context.Context, q *SumsQuery, pieces []heldBy, u *usage) (evidenceByEdge, error) {
 	var all, exact evidenceByEdge
 	g, reading := errgroup.WithContext(ctx)
-	g.Go(func() (err error) { all, err = e.scanEdges(reading, q, inRange, false, u); return err })
-	g.Go(func() (err error) { exact, err = e.scanEdges(reading, q, inRange, true, u); return err })
+	g.Go(func() (err error) { all, err = e.scanEdges(reading, q, pieces, false, u); return err })
+	g.Go(func() (err error) { exact, err = e.scanEdges(reading, q, pieces, true, u); return err })
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
-	var servedMore bool
 	for edge, v := range exact {
 		if calls := all[edge]; calls != nil {
 			v.callCounts = calls.callCounts
 		}
-		all[edge], servedMore = v, servedMore || v.servedMore()
+		all[edge] = v
 	}
-	if !servedMore {
-		return all, nil
-	}
-	// A burst of calls whose clients end just outside the range must not be taken for too many servers.
-	wider, err := e.scanEdges(ctx, q, nearby, false, u)
-	for edge, v := range wider {
-		if all[edge] != nil {
-			all[edge].nearbyClients = v.clients
-		}
-	}
-	return all, err
+	return all, nil
 }
 
 // scanEdges returns the callCounts of the edges of q's services in some pieces, or their endCounts.
@@ -148,6 +154,10 @@ func (v *evidence) countOf(r *sums.Row, exact bool) *outcomes {
 		return &v.answered
 	case r.Status == sums.Counted:
 		return &v.counted
+	case r.Status == sums.FromThinner:
+		return &v.fromThinner
+	case r.Status == sums.FromThicker:
+		return &v.fromThicker
 	case r.Status == sums.Sent && nested:
 		return &v.sentNested
 	case r.Status == sums.Sent && indirect:

@@ -22,6 +22,9 @@ const (
 	Polled                          // receive spans, as from their topic
 	// Counted is those of the spans Sent that the table Calls has on any edge, or that their own service answered. It has no durations, and shows whether that table left some out.
 	Counted
+	// These are the servers Received whose parent's service keeps fewer of its spans than theirs, or more. They have no durations.
+	FromThinner
+	FromThicker
 )
 
 // Indirect marks the rows of the exact tables whose spans are call.Indirect, and those of polls that say that they brought a message.
@@ -50,7 +53,7 @@ func (cs exactCalls) add(what span.Status, c edge, v *Value) {
 }
 
 func (cs exactCalls) rows(s *scratch) (all []callRow) {
-	for what := Sent; what <= Counted; what++ {
+	for what := Sent; what <= FromThicker; what++ {
 		for _, r := range cs[what].rows(s) {
 			r.Status = what
 			all = append(all, r)
@@ -97,6 +100,11 @@ func (cs exactCalls) addLabelled(at spanAt, label call.Label, marks Marks, v *Va
 			in.marks |= Indirect
 		}
 		cs.add(Received, in, v)
+		if label&call.ParentKeepsFewer != 0 {
+			cs.add(FromThinner, in, &Value{Count: v.Count})
+		} else if label&call.ParentKeepsMore != 0 {
+			cs.add(FromThicker, in, &Value{Count: v.Count})
+		}
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *settling) relabel(f *fragment) {
 // labelOf returns the label of a fragment's top or of one of its exposed spans, given the top's parent and what the top has above it.
 func (f *fragment) labelOf(e, parent *end, above call.Above) call.Label {
 	if e == f.top {
-		return call.LabelUnder(&parent.Span, &e.Span, above)
+		return call.LabelUnder(&parent.Span, &e.Span, above).WithRates(e.Span.Own, parent.sampling.Weight(), e.sampling.Weight())
 	}
 	return e.Span.Own.Label(above)
 }

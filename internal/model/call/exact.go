@@ -69,7 +69,7 @@ func (a Above) Enter(parent, child *Span) Above {
 }
 
 // Label says in which of the exact counts a span is. A client span whose parent is in another service is in two.
-type Label uint8
+type Label uint16
 
 // The bits of a Label.
 const (
@@ -85,7 +85,21 @@ const (
 	Indirect
 	// FromOwn is a server directly under a client of its own service. It is in no count, but explains why that client is no call.
 	FromOwn
+	// A server that is FromParent has one of these if it states another sampling rate than its parent.
+	ParentKeepsFewer
+	ParentKeepsMore
 )
+
+// WithRates adds to a span's label how its sampling compares with its parent's, given how many spans each of the two stands for.
+func (l Label) WithRates(own Own, parentWeight, weight float64) Label {
+	switch {
+	case l&FromParent == 0 || own.Kind != span.KindServer || parentWeight == weight:
+		return l
+	case parentWeight > weight:
+		return l | ParentKeepsFewer
+	}
+	return l | ParentKeepsMore
+}
 
 // Label returns that of a span whose parent is in its own service, or is missing, or which has none.
 func (o Own) Label(above Above) Label {
