@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/api"
+	"tracefold/internal/model"
 	"tracefold/internal/span"
 	"tracefold/internal/testenv"
 )
@@ -284,4 +285,31 @@ func TestRollUpsKeepTheExactCounts(t *testing.T) {
 			t.Errorf("got %v", got)
 		}
 	})
+}
+
+// W354. The parents come late. Those of the slow requests turn out to be clients, so they are nested, and the quick ones are not.
+func TestDurationsThatAJoinMovesAreRightOrFlagged(t *testing.T) {
+	for name, between := range map[string][]string{"at a fragment's top": nil, "under an internal top": {"shop work internal 2s"}} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				first := s.window
+				for range 10 {
+					for _, ends := range [][2]string{{"shop Route client 59s peer.service=maps @late", "1s"}, {"shop serve server 59s @late", "10ms"}} {
+						s.send(1, slices.Concat(ends[:1], between, []string{"shop GET client " + ends[1] + " peer.service=maps http.request.method=GET"})...)
+					}
+				}
+				s.deliverApart(model.Config{CrossRegion: true})
+				sent := s.edgesIn(first).Edges[0].Sent
+				if sent.Count != 10 || sent.Nested.Count != 10 {
+					t.Fatalf("%+v were sent, and %+v are nested", sent.Spans, sent.Nested)
+				}
+				for spans, took := range map[*api.Spans]float64{&sent.Spans: 10e6, sent.Nested: 1e9} {
+					right := math.Abs(float64(spans.P50)/took-1) < 0.012 && math.Abs(float64(spans.P99)/took-1) < 0.012
+					if !right && !spans.Coarsened || between == nil && spans.Coarsened {
+						t.Errorf("spans of %v ns are %+v", took, spans)
+					}
+				}
+			})
+		})
+	}
 }

@@ -363,12 +363,13 @@ func (f *endFinder) assign(path int32) uint16 {
 type dealing struct {
 	bins     []group.Bin
 	assigned uint32 // of the first
+	varied   bool   // it began with several
 }
 
 func innerCells(b *group.Block) map[int32]*dealing {
 	cells := map[int32]*dealing{}
 	for i := range b.Cells {
-		cells[b.Cells[i].Path] = &dealing{bins: b.Cells[i].Bins}
+		cells[b.Cells[i].Path] = &dealing{bins: b.Cells[i].Bins, varied: len(b.Cells[i].Bins) > 1}
 	}
 	return cells
 }

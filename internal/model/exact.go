@@ -79,8 +79,11 @@ func (f *endFinder) addExposed(c Boundary, root uint32) {
 					if f.exposed == nil {
 						f.exposed = innerCells(f.block)
 					}
-					c.Bucket = f.unpacked.Grid(path).Index(f.exposed[path].next())
-					f.Callees = append(f.Callees, f.at(c, Exposed, path))
+					// The model does not say which piece has which of the path's durations, so if they vary, a span that becomes nested is flagged.
+					// A server can only leave the count, as all of them do once their callers are found.
+					e, durations := f.at(c, Exposed, path), f.exposed[path]
+					e.Bucket, e.Coarsened = f.unpacked.Grid(path).Index(durations.next()), e.Coarsened || durations.varied && own.Kind != span.KindServer
+					f.Callees = append(f.Callees, e)
 				}
 			}
 		}
