@@ -174,10 +174,11 @@ func TestSteadyRetriesOfAProxyAreMarkedInEveryWindow(t *testing.T) {
 		first := s.window
 		for range 3 {
 			s.send(20, "shop GET client 30ms peer.service=bank", "bank serve server 10ms")
-			for i, trace := range s.pending["r1"][:10] {
+			for i := range 10 {
+				trace := &s.pending["r1"][i]
 				again := trace.Spans[1]
 				again.ID, again.Start, again.End = 3, again.Start+15e6, again.End+15e6
-				s.pending["r1"][i].Spans = append(trace.Spans, again)
+				trace.Spans = append(trace.Spans, again)
 			}
 			s.deliver("r1")
 		}
