@@ -49,6 +49,7 @@ So each count is held against the part of the number that comes from the same sp
 | Those whose number is right | 36 have a doubt, as retries under a wrapper do. `rightButDoubted` in `internal/center/doubts_test.go` lists them, and no other may have one |
 | The four public captures, in two regions, with one span in ten late | 1 of 135 edges has a doubt. `bouncer` has two client spans and `pusher` ten servers under them. The counts are exact, but for two spans that a service sent to itself with shared ids, which are flagged and count as nested |
 | The reference workload, at 30,000 spans/s | No edge has a doubt |
+| The fleet workload, with 300 services in two regions | None of 10,269 rows has a doubt, in the whole run or in any window |
 
 ## Cost
 
@@ -61,6 +62,16 @@ One region's minute of the reference workload at 30,000 spans/s, with 12 regions
 | CPU to make them | 13.5 to 13.7 s | 12.7 to 13.4 s |
 | The whole graph's number | 90 to 101 ms | 84 to 146 ms |
 | Both exact counts of the whole graph | | 179 to 294 ms |
+
+On running clusters, with the fleet workload of 300 services in two regions and about 10,000 rows, the center had two threads on an overloaded machine. Each query was of a new range of 80 to 100 s.
+
+| | 1672ed94 | With the exact counts |
+|---|---|---|
+| `edges` of the whole graph | 406 to 635 ms, 1.2 MB | 884 to 1,217 ms, 1.8 MB |
+| `edges` of one service | 6 to 10 ms | 10 to 15 ms |
+| The whole graph's rate in PromQL, which also judges doubts | 99 to 173 ms | 158 to 325 ms |
+
+Reading the exact counts beside the number in `edges`, and not after it, took 936 to 2,185 ms there, so it was not kept.
 
 ## What was not deleted
 
