@@ -107,6 +107,7 @@ func New(env node.Env) *Edge {
 	})
 	e.atCenter.cut, e.atCenter.files = e.shipper.Cut, lru.New[string, []byte](int(cfg.MemoryBytes/64))
 	peer.HandleBytes(env.Peer, centerDigestsPath, e.atCenter.serve)
+	e.merge.OnTrees = e.shipper.TakeEarlyParts(env.Peer)
 	e.admission.backfill.hasRoom = e.askForBackfill
 	peer.HandleJSON(env.Peer, backfillPath, new(cellUnion).hasRoom)
 	leader.ServeReports(env.Peer, func(p leader.Poll) leader.Report {

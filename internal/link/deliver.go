@@ -85,18 +85,7 @@ func (s *session) ship() {
 	})
 	stages.Go(func() {
 		defer close(ready)
-		for b := range packed {
-			s.paused.Store(nil)
-			err := s.uploadBatch(b, func(call func() ([]byte, error)) {
-				s.paused.Store(new(time.Now()))
-				ready <- uploaded{b, call}
-				s.paused.Store(nil)
-			})
-			if s.paused.Store(new(time.Now())); err != nil {
-				s.end(err)
-				return
-			}
-		}
+		s.end(s.uploadAll(packed, func(b *batch, call func() ([]byte, error)) { ready <- uploaded{b, call} }))
 	})
 	for u := range ready {
 		if s.ctx.Err() != nil {
@@ -113,6 +102,34 @@ func (s *session) ship() {
 			s.end(err)
 		}
 	}
+}
+
+// uploadAll uploads each batch, and early parts between batches, until the session ends. See uploadBatch for handOver.
+func (s *session) uploadAll(packed <-chan *batch, handOver func(b *batch, call func() ([]byte, error))) (err error) {
+	early := s.newHeadStart()
+	s.headStart.Store(early)
+	defer s.headStart.CompareAndSwap(early, nil)
+	var sendingEarly sync.WaitGroup
+	for err == nil {
+		select {
+		case <-early.ready:
+			err = s.sendEarly(early, &sendingEarly)
+		case b, more := <-packed:
+			if !more {
+				return context.Cause(s.ctx)
+			}
+			early.end(b.items[len(b.items)-1].Place())
+			s.paused.Store(nil)
+			sendingEarly.Wait() // so that the center lists those chunks too
+			err = s.uploadBatch(b, func(call func() ([]byte, error)) {
+				s.paused.Store(new(time.Now()))
+				handOver(b, call)
+				s.paused.Store(nil)
+			})
+			s.paused.Store(new(time.Now()))
+		}
+	}
+	return err
 }
 
 // skipTo confirms the windows up to the one whose hash is tip. The center has
@@ -179,11 +196,18 @@ func (s *session) packAll(out chan<- *batch) {
 	}
 }
 
+// keysToDrop returns those of the region's dropped keys that data may still hold, given the ones that intake removed from it.
+func keysToDrop(dropped, atIntake []string) []string {
+	return slices.DeleteFunc(slices.Clone(dropped), func(key string) bool { return slices.Contains(atIntake, key) })
+}
+
+// batchBytes is about a second of the link. A larger model goes by itself.
+func (s *Shipper) batchBytes() int64 { return min(s.cfg.BitsPerSecond/8, 8<<20) }
+
 // withoutDroppedKeys is model.Without, for the keys that intake may have let in.
 // A model that cannot be decoded goes as it is, so that the center refuses it and it is made again.
 func withoutDroppedKeys(it *spool.Item, file []byte, dropped []string) (without []byte) {
-	keys := slices.DeleteFunc(slices.Clone(dropped), func(key string) bool { return slices.Contains(it.Dropped, key) })
-	if len(keys) > 0 {
+	if keys := keysToDrop(dropped, it.Dropped); len(keys) > 0 {
 		background.Do(func() {
 			if err := model.Guard(func() (err error) { without, err = model.Without(file, keys); return err }); err != nil {
 				slog.Error("cannot take the dropped keys out of a spooled model", "window", it.Start, "err", err)
@@ -204,7 +228,7 @@ func (s *session) pack() (*batch, error) {
 	var headings []heading
 	var payloads [][]byte
 	base, baseHash := q.base, q.baseHash
-	room := min(s.cfg.BitsPerSecond/8, 8<<20)
+	room := s.batchBytes()
 	for i, it := range items {
 		if room -= it.ModelBytes; room < 0 && i > 0 {
 			break
@@ -239,7 +263,7 @@ func (s *session) pack() (*batch, error) {
 		if room < 0 && (!q.whole || q.resumes) {
 			if b := s.split(it, h, file, base, baseHash); b != nil {
 				q.cursor, q.base, q.baseHash = it.Place(), file, it.ModelHash
-				b.rest.begun, q.whole = q.whole, false
+				b.rest.begun, q.whole = q.whole || len(it.Cuts) > 0, false // some parts may have crossed early
 				return b, nil
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,29 +24,64 @@ func isStall(idle time.Duration) bool { return idle > stallLimit }
 type restRef struct {
 	Name         string
 	Bytes, Chunk int
+	Parts        []restPart `json:",omitempty"` // releases up to 1672ed94 send one, from chunk 0 on, and do not list it
+}
+
+// restPart is a part of a model in its upload. It has chunks of its own, numbered from First on.
+type restPart struct {
+	First uint64
+	Bytes int
+}
+
+func (r *restRef) chunks(p restPart) int { return (p.Bytes + r.Chunk - 1) / r.Chunk }
+
+// restChunk is one chunk of an upload, and where it begins among the bytes of all parts.
+type restChunk struct {
+	number   uint64
+	at, size int
+	filled   bool
+}
+
+// list returns the upload's chunks in the order of the model.
+func (r *restRef) list() (all []restChunk, _ error) {
+	parts, end := r.Parts, 0
+	if parts == nil {
+		parts = []restPart{{0, r.Bytes}}
+	}
+	sound := minChunk <= r.Chunk && r.Chunk <= maxChunk && r.Bytes <= MaxMessage
+	for _, p := range parts {
+		sound = sound && 0 <= p.Bytes && p.Bytes <= r.Bytes-end
+		for n := 0; sound && n < r.chunks(p); n++ {
+			all = append(all, restChunk{number: p.First + uint64(n), at: end + n*r.Chunk, size: min(r.Chunk, p.Bytes-n*r.Chunk)})
+		}
+		end += p.Bytes
+	}
+	if !sound || end != r.Bytes {
+		return nil, fmt.Errorf("%w: an upload of %d bytes in chunks of %d", codec.ErrCorrupt, r.Bytes, r.Chunk)
+	}
+	return all, nil
 }
 
 // incoming is a model that has its names, and whose rest is still on the link.
 type incoming struct {
-	draft      *text.Draft
-	chunkBytes int
-	chunk      func(n int) []byte
+	draft *text.Draft
+	chunk func(n uint64) []byte
 
 	mu     sync.Mutex
-	filled []bool // by chunk
+	chunks []restChunk
 	latest time.Time
 }
 
 // complete has the receiver prepare a model while its rest comes, and returns it when it is whole. It is not checked yet.
 func (s *Server) complete(ctx context.Context, region string, p *SentWindow, base, names []byte, rest restRef) ([]byte, error) {
-	if rest.Chunk < minChunk || rest.Chunk > maxChunk || rest.Bytes < 0 || rest.Bytes > MaxMessage {
-		return nil, fmt.Errorf("%w: an upload of %d bytes in chunks of %d", codec.ErrCorrupt, rest.Bytes, rest.Chunk)
+	chunks, err := rest.list()
+	if err != nil {
+		return nil, err
 	}
-	in := &incoming{chunkBytes: rest.Chunk, chunk: s.uploads.follow(region, rest.Name), filled: make([]bool, (rest.Bytes+rest.Chunk-1)/rest.Chunk)}
+	in := &incoming{chunk: s.uploads.follow(region, rest.Name), chunks: chunks, latest: time.Now()}
 	if in.chunk == nil {
 		return nil, errMissing
 	}
-	var err error
 	if in.draft, err = model.PatchNames(base, names, rest.Bytes); err != nil || int64(len(in.draft.Bytes)) != p.ModelBytes {
 		return nil, errNoBase
 	}
@@ -72,7 +108,9 @@ func (s *Server) complete(ctx context.Context, region string, p *SentWindow, bas
 
 // await fills in a stretch of the model. It gives up when no chunk has come for too long.
 func (in *incoming) await(ctx context.Context, from, to int, tooLong func(idle time.Duration) bool) bool {
-	first, end := in.draft.InRest(from)/in.chunkBytes, (in.draft.InRest(to)+in.chunkBytes-1)/in.chunkBytes
+	from, to = in.draft.InRest(from), in.draft.InRest(to)
+	first := sort.Search(len(in.chunks), func(i int) bool { return in.chunks[i].at+in.chunks[i].size > from })
+	end := sort.Search(len(in.chunks), func(i int) bool { return in.chunks[i].at >= to })
 	for {
 		done, latest := in.fill(first, end)
 		if done || tooLong(time.Since(latest)) || !clock.Sleep(ctx, 20*time.Millisecond) {
@@ -85,17 +123,18 @@ func (in *incoming) await(ctx context.Context, from, to int, tooLong func(idle t
 func (in *incoming) fill(first, end int) (done bool, latest time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	missing := func() bool { return slices.Contains(in.filled[first:end], false) }
+	missing := func() bool {
+		return slices.ContainsFunc(in.chunks[first:end], func(c restChunk) bool { return !c.filled })
+	}
 	if !missing() {
 		return true, in.latest
 	}
-	for n, filled := range in.filled {
-		if filled {
-			continue
-		}
-		if b := in.chunk(n); b != nil {
-			in.draft.Fill(n*in.chunkBytes, b[:min(len(b), in.chunkBytes)])
-			in.filled[n], in.latest = true, time.Now()
+	for i := range in.chunks {
+		if c := &in.chunks[i]; !c.filled {
+			if b := in.chunk(c.number); b != nil {
+				in.draft.Fill(c.at, b[:min(len(b), c.size)])
+				c.filled, in.latest = true, time.Now()
+			}
 		}
 	}
 	return !missing(), in.latest

@@ -97,6 +97,9 @@ func (l *Lane) admitBulk(_ int, send func() error) error {
 
 // modelsWait reports whether a model needs the link. One that has crossed does not, however long the center takes to apply it.
 func (l *Lane) modelsWait() bool {
+	if early := l.s.sentEarly.Load(); early != nil && time.Since(*early) < time.Second {
+		return true
+	}
 	paused := l.s.paused.Load()
 	return (paused == nil || time.Since(*paused) < time.Second) && len(l.s.queue.list()) > 0
 }

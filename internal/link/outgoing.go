@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/link/spool"
@@ -18,8 +21,26 @@ const splitChunks = 4
 // outgoing is the rest of a large model. It starts to cross while the difference of the
 // names is made, and the center works on the model while the end of it crosses.
 type outgoing struct {
-	message
-	named chan struct{} // closed once the batch's body is made
+	message               // names the upload, and has no body
+	chunks  []frame       // in the order of the model
+	named   chan struct{} // closed once the batch's body is made
+}
+
+// uploadName names the upload of the item at a place. Its chunks' numbers say which bytes they are.
+func (s *Shipper) uploadName(place time.Time) string {
+	return fmt.Sprint(place.UnixNano(), "/", s.chunk)
+}
+
+// firstChunk returns the number of a part's first chunk. So the same bytes have the same numbers, whoever sends them and
+// when. A part has far fewer than a million chunks. Should two parts share a number, the model's hash fails.
+func firstChunk(part []byte) uint64 { return xxh3.Hash(part) >> 21 << 20 }
+
+func (s *Shipper) chunksOfPart(upload string, part []byte) (chunks []frame) {
+	first := firstChunk(part)
+	for b := range slices.Chunk(part, s.chunk) {
+		chunks = append(chunks, frame{kindChunk, upload, first + uint64(len(chunks)), b})
+	}
+	return chunks
 }
 
 // split returns the batch of one large model, or nil if that is small or damaged.
@@ -28,11 +49,17 @@ func (s *session) split(it *spool.Item, whole heading, file, base []byte, baseHa
 	if err != nil || names.RestBytes(0, len(file)) <= splitChunks*s.chunk {
 		return nil
 	}
-	name := fmt.Sprint(it.Hash(), whole.Sent, "/", s.chunk) // two windows may have the same bytes
-	rest := &outgoing{message: message{route: routeDeliver, body: names.Rest(0, file), name: name}, named: make(chan struct{})}
+	rest := &outgoing{message: message{route: routeDeliver, name: s.uploadName(it.Place())}, named: make(chan struct{})}
 	b := &batch{message: message{route: routeDeliver}, items: []*spool.Item{it}, rest: rest}
-	h := whole
-	h.Base, h.Rest = baseHash, &restRef{name, len(rest.body), s.chunk}
+	h, body, from := whole, names.Rest(0, file), 0
+	h.Base, h.Rest = baseHash, &restRef{Name: rest.name, Bytes: len(body), Chunk: s.chunk}
+	for _, cut := range append(slices.Clone(it.Cuts), int64(len(file))) { // if keys were taken out, any cuts will do
+		if to := names.RestBytes(0, min(int(cut), len(file))); to > from {
+			chunks := s.chunksOfPart(rest.name, body[from:to])
+			rest.chunks, h.Rest.Parts = append(rest.chunks, chunks...), append(h.Rest.Parts, restPart{chunks[0].n, to - from})
+			from = to
+		}
+	}
 	go background.Do(func() {
 		defer close(rest.named)
 		began := time.Now()
@@ -41,7 +68,7 @@ func (s *session) split(it *spool.Item, whole heading, file, base []byte, baseHa
 			h, payload = whole, file
 		}
 		b.body, _ = packDelivery([]heading{h}, [][]byte{payload}) // the entry came from JSON
-		slog.Debug("Made the difference of a model's names", "window", it.Start, "took", time.Since(began), "bytes", len(payload), "rest_bytes", len(rest.body))
+		slog.Debug("Made the difference of a model's names", "window", it.Start, "took", time.Since(began), "bytes", len(payload), "rest_bytes", len(body))
 	})
 	return b
 }
@@ -50,19 +77,15 @@ func (s *session) split(it *spool.Item, whole heading, file, base []byte, baseHa
 // For a split model that happens before the last chunks are sent, and the center waits for those.
 func (s *session) uploadBatch(b *batch, handOver func(call func() ([]byte, error))) error {
 	var before, after sync.WaitGroup
-	var todo []int
+	var todo []frame
 	if b.rest != nil {
-		held, err := s.resume(&b.rest.message, s.chunks(&b.rest.message))
+		held, err := s.resume(&b.rest.message, len(b.rest.chunks))
 		if err != nil {
 			return err
 		}
-		for i := range s.chunks(&b.rest.message) {
-			if !held[uint64(i)] {
-				todo = append(todo, i)
-			}
-		}
+		todo = slices.DeleteFunc(slices.Clone(b.rest.chunks), func(c frame) bool { return held[c.n] })
 		for first := true; len(todo) > 0 && (first || !s.nearlyThere(b.rest, len(todo))); first, todo = false, todo[1:] {
-			if err := s.sendChunk(&before, &b.rest.message, todo[0]); err != nil {
+			if err := s.sendChunk(&before, routeDeliver, todo[0]); err != nil {
 				return err
 			}
 		}
@@ -77,8 +100,8 @@ func (s *session) uploadBatch(b *batch, handOver func(call func() ([]byte, error
 		return err
 	}
 	handOver(func() ([]byte, error) { before.Wait(); return call() })
-	for _, i := range todo {
-		if err := s.sendChunk(&after, &b.rest.message, i); err != nil {
+	for _, chunk := range todo {
+		if err := s.sendChunk(&after, routeDeliver, chunk); err != nil {
 			return err
 		}
 	}

@@ -40,6 +40,8 @@ type session struct {
 	isBusy   atomic.Bool // the center node said so when it was last asked
 	// paused is since when no model has needed the link, or nil.
 	paused atomic.Pointer[time.Time]
+	// sentEarly is when a part of an uncommitted model last needed it, or nil.
+	sentEarly atomic.Pointer[time.Time]
 
 	mu        sync.Mutex
 	idle      []*conn // the most recently used last

@@ -102,6 +102,8 @@ type Shipper struct {
 	inOffice atomic.Pointer[term]
 	since    atomic.Pointer[time.Time] // see Status
 
+	headStart atomic.Pointer[headStart] // that of the session, while there is one
+
 	chunk    int // bytes
 	maxWidth int // chunks in flight
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -44,7 +45,7 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 		if held[uint64(i)] {
 			continue
 		}
-		if err := admit(len(s.chunkOf(m, i).body), func() error { return s.sendChunk(&sending, m, i) }); err != nil {
+		if err := admit(len(s.chunkOf(m, i).body), func() error { return s.sendChunk(&sending, m.route, s.chunkOf(m, i)) }); err != nil {
 			return nil, err
 		}
 	}
@@ -72,7 +73,7 @@ func (s *session) resume(m *message, chunks int) (map[uint64]bool, error) {
 		m.begun = true
 		return nil, nil
 	}
-	body, err := s.exchange(frame{kind: kindHave, name: m.name}, min(3*chunks, s.chunk), s.chunkLimit())
+	body, err := s.exchange(frame{kind: kindHave, name: m.name}, min(binary.MaxVarintLen64*chunks, s.chunk), s.chunkLimit())
 	held := map[uint64]bool{}
 	for in := codec.NewReader(body); in.Len() > 0; {
 		held[in.Uvarint()] = true
@@ -80,14 +81,14 @@ func (s *session) resume(m *message, chunks int) (map[uint64]bool, error) {
 	return held, err
 }
 
-// sendChunk waits for a slot and for the pacer, and sends the ith chunk of m in the background.
-func (s *session) sendChunk(sending *sync.WaitGroup, m *message, i int) error {
+// sendChunk waits for a slot and for the pacer, and sends a chunk in the background.
+func (s *session) sendChunk(sending *sync.WaitGroup, route string, chunk frame) error {
 	select {
 	case <-s.slots:
 	case <-s.ctx.Done():
 		return context.Cause(s.ctx)
 	}
-	req := s.chunkOf(m, i).encode()
+	req := chunk.encode()
 	cost := wireBytes(len(req))
 	if err := s.pacer.take(s.ctx, cost); err != nil {
 		return err
@@ -99,7 +100,7 @@ func (s *session) sendChunk(sending *sync.WaitGroup, m *message, i int) error {
 		if err != nil {
 			s.end(err)
 		} else {
-			if m.route == routeDeliver {
+			if route == routeDeliver {
 				s.moved()
 			}
 			s.flight.landed.Add(int64(len(req)))

@@ -106,13 +106,13 @@ func (u *uploads) remove(region, hash string) {
 
 // follow returns a function that gives an upload's chunks, or nil for one that has not come.
 // It still works once the upload is removed. follow returns nil if there is no such upload.
-func (u *uploads) follow(region, hash string) (chunk func(n int) []byte) {
+func (u *uploads) follow(region, hash string) (chunk func(n uint64) []byte) {
 	u.with(region, hash, func(p *partial) {
 		if len(p.chunks) > 0 {
-			chunk = func(n int) []byte {
+			chunk = func(n uint64) []byte {
 				u.mu.Lock()
 				defer u.mu.Unlock()
-				return p.chunks[uint64(n)]
+				return p.chunks[n]
 			}
 		}
 	})

@@ -23,19 +23,14 @@ const (
 type Body struct {
 	Report []byte            // all that AssembleHeads needs of the slot
 	Parts  [PartKinds][]byte // which go into the files as they are
-	// AsOffered says that its trees and keys are those that TakeOffered returned, and are not in Parts.
-	AsOffered bool
 }
 
-// TakeOffered hands over the trees and keys that Offer has encoded, which most plans leave as they are.
-// They can then be stored while other slots are merged. Only its first call reports true.
-func (m *Merger) TakeOffered() (parts [PartKinds][]byte, ok bool) {
-	if m.finest == nil || m.finest.encoded.AsOffered {
-		return parts, false
+// OfferedTrees returns the TreesPart that Offer has encoded, if any. Most plans leave it as it is.
+func (m *Merger) OfferedTrees() []byte {
+	if m.finest == nil {
+		return nil
 	}
-	b := &m.finest.encoded
-	parts, b.Parts, b.AsOffered = b.Parts, parts, true
-	return parts, true
+	return m.finest.encoded.Parts[TreesPart]
 }
 
 // PartRef names one of a Body's Parts.

@@ -110,12 +110,12 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	began := time.Now()
 	var steps progress
 	defer merges.Release()
-	file, reserve, results, err := l.gather(attempt, snap, merges, &steps)
+	made, results, err := l.gather(attempt, snap, merges, &steps)
 	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
 	}
 
-	w := spool.Window{Model: file, SpanIndex: reserve.Head, MoreReserve: reserve.Rest, Origin: origin(results)}
+	w := spool.Window{Model: made.File, Cuts: made.Cuts, SpanIndex: made.IndexHead, MoreReserve: made.IndexRest, Origin: origin(results)}
 	for _, r := range results {
 		w.Taken.Add(r.Taken)
 	}
@@ -143,7 +143,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	if err := l.write(ctx, snap, nil, append(ops, c.ops()...)); err != nil {
 		return err
 	}
-	slog.Info("Committed a window", "window", time.Unix(0, c.window).UTC(), "model_bytes", len(file), "notes", len(c.marks.Notes),
+	slog.Info("Committed a window", "window", time.Unix(0, c.window).UTC(), "model_bytes", len(made.File), "notes", len(c.marks.Notes),
 		"sealed_in", steps.sealed, "shards_stored_in", steps.stored, "merged_in", steps.merged, "took", time.Since(began).Round(time.Millisecond))
 	l.awaitChange(ctx, snap)
 	return ctx.Err()
@@ -233,8 +233,8 @@ func (l *leader) owners() (list []merge.Worker) {
 // progress is when the shards had sealed a window, when their own files were durable, and when the model was made.
 type progress struct{ sealed, stored, merged time.Duration }
 
-// gather returns the next window's model, its reserve, and the result of each tenure.
-func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *merge.Merges, steps *progress) (file []byte, reserve merge.SpanIndex, results []shard.Result, err error) {
+// gather returns the next window's model, and the result of each tenure.
+func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *merge.Merges, steps *progress) (made merge.Made, results []shard.Result, err error) {
 	st, began := snap.State, time.Now()
 	note := func(step *time.Duration) { *step = time.Since(began).Round(time.Millisecond) }
 	manifest := shard.ChunkList{Window: st.Next}
@@ -251,11 +251,11 @@ func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *me
 		return share, nil
 	})
 	if err != nil {
-		return nil, reserve, nil, err
+		return made, nil, err
 	}
 	note(&steps.sealed)
 	if err = l.beginMerge(ctx, st.Next, merges); err != nil {
-		return nil, reserve, nil, err
+		return made, nil, err
 	}
 	g, both := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
@@ -265,14 +265,15 @@ func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *me
 	})
 	g.Go(func() (err error) {
 		defer note(&steps.merged)
-		file, err = l.link.FitFile(l.Budget(), func(budget model.Budget) (made []byte, err error) {
-			made, reserve, err = merges.Model(both, manifest, budget)
-			return made, err
+		to := spool.Target{Start: time.Unix(0, st.Next).UTC(), Dropped: droppedAtIntake(snap)}
+		_, err = l.link.FitFile(l.Budget(), func(budget model.Budget) (_ []byte, err error) {
+			made, err = merges.Model(both, manifest, budget, to)
+			return made.File, err
 		})
 		return err
 	})
 	err = g.Wait()
-	return file, reserve, results, err
+	return made, results, err
 }
 
 // askAssignments returns each assignment's answer about the next window. It excludes a node that keeps failing.

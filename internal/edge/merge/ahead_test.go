@@ -39,7 +39,7 @@ func TestTheSealLeavesOnlyTheLastChunksToFetch(t *testing.T) {
 		}
 
 		clear(r.asked)
-		file, _, err := r.merges.Model(r.t.Context(), shard.ChunkList{Window: next, Shares: []shard.Share{share}}, model.Budget{})
+		file, err := r.within(shard.ChunkList{Window: next, Shares: []shard.Share{share}}, model.Budget{})
 		if err != nil || model.Check(file, model.Totals{Spans: 600}, model.Whole) != nil {
 			r.t.Fatal("the model is wrong", err)
 		}
@@ -83,7 +83,7 @@ func TestAnOwnerWithoutMemoryHoldsNoChunkAndCanStillCoarsen(t *testing.T) {
 		}
 		manifest, last := shard.ChunkList{Window: window, Shares: []shard.Share{r.assignment(1, 500, 500)}}, 1<<30
 		for _, budget := range []model.Budget{{}, {Soft: 1, Hard: 1}} {
-			file, _, err := r.merges.Model(r.t.Context(), manifest, budget)
+			file, err := r.within(manifest, budget)
 			if err != nil || model.Check(file, model.Totals{Spans: 1000}, model.Whole) != nil || len(file) >= last {
 				r.t.Fatalf("%+v gives %d bytes after %d: %v", budget, len(file), last, err)
 			}
@@ -107,7 +107,7 @@ func TestAnOwnerOverItsBudgetKeepsNoMergedSlot(t *testing.T) {
 			n.memory = budget.Open(memory.Merge)
 			budget.Measure(1)
 		}
-		file, _, err := r.merges.Model(r.t.Context(), manifest, model.Budget{})
+		file, err := r.within(manifest, model.Budget{})
 		if err != nil || model.Check(file, model.Totals{Spans: 1000}, model.Whole) != nil || r.fetchedAgain(1) == 0 {
 			t.Errorf("%d chunks were fetched again: %v", r.fetchedAgain(1), err)
 		}

@@ -52,26 +52,36 @@ func (b *bodies) after(head model.Head) (rest scratch.Content, _ error) {
 	return rest, nil
 }
 
-// SpanIndex is the file of a model.SpanIndex, which is several times as large as its model. Head is nil if the model has none.
-type SpanIndex struct {
-	Head []byte
-	Rest scratch.Content
+// Made is a model and its span index.
+type Made struct {
+	File []byte
+	Cuts []int64 // see spool.Item
+	// IndexHead and IndexRest are the file of the model.SpanIndex, which is several times as large as the model. IndexHead is nil if there is none.
+	IndexHead []byte
+	IndexRest scratch.Content
 }
 
-// assemble returns the model's file and its span index.
-func (b *bodies) assemble(cfg model.Config) (file []byte, index SpanIndex, _ error) {
+// assemble puts the bodies together. It cuts the model around each slot's trees that have at least large bytes.
+func (b *bodies) assemble(cfg model.Config, large int) (made Made, _ error) {
 	heads, err := model.AssembleHeads(cfg, b.reports)
 	if err != nil {
-		return nil, index, err
+		return made, err
 	}
 	rest, err := b.after(heads.Model)
 	if err != nil {
-		return nil, index, err
+		return made, err
 	}
-	if file, err = append(scratch.Content{scratch.Of(heads.Model.Bytes)}, rest...).Bytes(); err != nil {
-		return nil, index, err
+	if made.File, err = append(scratch.Content{scratch.Of(heads.Model.Bytes)}, rest...).Bytes(); err != nil {
+		return made, err
 	}
-	index.Head = heads.SpanIndex.Bytes
-	index.Rest, err = b.after(heads.SpanIndex)
-	return file, index, err
+	at := int64(len(heads.Model.Bytes))
+	for _, p := range heads.Model.Parts {
+		if p.Kind == model.TreesPart && p.Bytes >= int64(large) {
+			made.Cuts = append(made.Cuts, at, at+p.Bytes)
+		}
+		at += p.Bytes
+	}
+	made.Cuts, made.IndexHead = slices.Compact(made.Cuts), heads.SpanIndex.Bytes
+	made.IndexRest, err = b.after(heads.SpanIndex)
+	return made, err
 }

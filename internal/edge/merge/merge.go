@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/shard"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
 )
@@ -61,8 +62,8 @@ func (n *Node) Merges(owners func() []Worker) *Merges {
 	return &Merges{node: n, workers: owners, placed: map[int]string{}}
 }
 
-// Model returns the file of the chunks that a manifest names, and its span index, which can be read until the next call or Release.
-func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget model.Budget) (file []byte, none SpanIndex, _ error) {
+// Model merges the chunks that a manifest names. The span index can be read until the next call or Release.
+func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget model.Budget, to spool.Target) (none Made, _ error) {
 	m.Release()
 	m.bodies = m.node.Scratch.NewFile()
 	m.turnTo(manifest.Window)
@@ -73,35 +74,34 @@ func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget mod
 	offers, bodies := make([][]byte, len(a.load)), newBodies(len(a.load))
 
 	err := a.spread(ctx, true, func(ctx context.Context, addr string, slot int) (err error) {
-		offers[slot], err = peer.CallBytes(ctx, m.node.peer, addr, offerPath, jobOf(manifest, slot, m.coarser(slot)))
+		offers[slot], err = peer.CallBytes(ctx, m.node.peer, addr, offerPath, jobOf(manifest, slot, m.coarser(slot), to))
 		return err
 	})
 	if err != nil {
-		return nil, none, err
+		return none, err
 	}
 	plan, err := m.node.compute(ctx, func() ([]byte, error) { return model.Plan(offers, budget) })
 	if err != nil {
-		return nil, none, err
+		return none, err
 	}
 	err = a.spread(ctx, false, func(ctx context.Context, addr string, slot int) error {
-		body, err := peer.CallData(ctx, m.node.peer, addr, encodePath, jobOf(manifest, slot, m.coarser(slot)), plan)
+		body, err := peer.CallData(ctx, m.node.peer, addr, encodePath, jobOf(manifest, slot, m.coarser(slot), to), plan)
 		if err != nil {
 			return err
 		}
 		return bodies.put(slot, body, m.bodies)
 	})
 	if err != nil {
-		return nil, none, err
+		return none, err
 	}
-	made := new(SpanIndex) // which a call that outlives ctx may still write
-	file, err = m.node.compute(ctx, func() (file []byte, err error) {
-		file, *made, err = bodies.assemble(m.node.cfg)
-		return file, err
-	})
-	if err != nil {
-		return nil, none, err
+	made := new(Made) // which a call that outlives ctx may still write
+	if _, err = m.node.compute(ctx, func() (_ []byte, err error) {
+		*made, err = bodies.assemble(m.node.cfg, m.node.largePart)
+		return nil, err
+	}); err != nil {
+		return none, err
 	}
-	return file, *made, nil
+	return *made, nil
 }
 
 // Release gives up the last model's span index.

@@ -16,6 +16,7 @@ import (
 	"tracefold/internal/base/memory"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/span"
@@ -106,8 +107,12 @@ func (r *region) assignment(id uint64, spans ...int) shard.Share {
 }
 
 func (r *region) model(shares ...shard.Share) ([]byte, error) {
-	file, _, err := r.merges.Model(r.t.Context(), shard.ChunkList{Window: window, Shares: shares}, model.Budget{})
-	return file, err
+	return r.within(shard.ChunkList{Window: window, Shares: shares}, model.Budget{})
+}
+
+func (r *region) within(list shard.ChunkList, budget model.Budget) ([]byte, error) {
+	made, err := r.merges.Model(r.t.Context(), list, budget, spool.Target{})
+	return made.File, err
 }
 
 func (r *region) want(spans uint64, shares ...shard.Share) {

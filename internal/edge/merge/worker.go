@@ -16,6 +16,7 @@ import (
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
 )
@@ -26,13 +27,16 @@ const (
 	starvedPath = "/merge/starved"
 	mostFetches = 4 // on one node; more would only lengthen the queue that acknowledgements wait in
 	expansion   = 2 // the memory that a slot takes while it is merged, in units of its chunks
+	// largePart is the fewest bytes of trees that are worth sending by themselves.
+	largePart = 32 << 10
 )
 
 // job is one slot's part of a manifest.
 type job struct {
 	slotID
-	Sources []source `json:"sources"`
-	Coarser int      `json:"coarser,omitempty"` // see model.Config
+	Sources []source     `json:"sources"`
+	Coarser int          `json:"coarser,omitempty"` // see model.Config
+	Target  spool.Target `json:"target"`
 }
 
 type slotID struct {
@@ -46,8 +50,8 @@ type source struct {
 	Chunks     int    `json:"chunks"`
 }
 
-func jobOf(m shard.ChunkList, slot, coarser int) job {
-	j := job{slotID: slotID{m.Window, slot}, Coarser: coarser}
+func jobOf(m shard.ChunkList, slot, coarser int, to spool.Target) job {
+	j := job{slotID: slotID{m.Window, slot}, Coarser: coarser, Target: to}
 	for _, s := range m.Shares {
 		if slot < len(s.Chunks) {
 			j.Sources = append(j.Sources, source{s.Addr, s.Assignment, s.Chunks[slot]})
@@ -64,9 +68,12 @@ type Node struct {
 	Stored func(context.Context, shard.ChunkID) ([]byte, error)
 	// Scratch, if set, holds the slots' bodies while this node leads.
 	Scratch *scratch.Space
+	// OnTrees, if set, is given the trees of each large slot as soon as it is merged. It must not change them.
+	OnTrees func(context.Context, spool.Target, []byte)
 
-	cfg  model.Config
-	peer *peer.Node
+	cfg       model.Config
+	peer      *peer.Node
+	largePart int
 	// Fetching ahead has turns of its own, so that a shard that hangs then cannot hold up a merge.
 	fetches, ahead *semaphore.Weighted
 
@@ -93,7 +100,7 @@ type merged struct {
 // New returns a node that serves its peers, and holds as many of their chunks as its share of the budget allows.
 func New(cfg model.Config, p *peer.Node, budget *memory.Budget) *Node {
 	n := &Node{
-		cfg: cfg, peer: p, fetches: semaphore.NewWeighted(mostFetches), ahead: semaphore.NewWeighted(mostFetches / 2),
+		cfg: cfg, peer: p, largePart: largePart, fetches: semaphore.NewWeighted(mostFetches), ahead: semaphore.NewWeighted(mostFetches / 2),
 		held: map[shard.ChunkID][]byte{}, memory: budget.Open(memory.Merge), merged: map[slotID]*merged{},
 	}
 	n.workingBytes = n.memory.Sure()
@@ -247,6 +254,9 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 		out, err := s.answer(plan, chunks)
 		if m.waiting.Store(0); plan == nil && s.merger != nil {
 			m.waiting.Store(s.merger.Bytes())
+			if trees := s.merger.OfferedTrees(); len(trees) >= n.largePart && n.OnTrees != nil {
+				go n.OnTrees(context.WithoutCancel(ctx), j.Target, trees) // which has its own time limit
+			}
 		}
 		if n.memory.Short() && n.waitingBytes() > n.memory.Sure()/2 {
 			s.merger = nil

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/pki"
@@ -65,8 +66,11 @@ type Node struct {
 	Creds   *pki.Credentials
 	Cluster *coord.Cluster
 	Store   *store.Store
+	Peer    *peer.Node
 	Tasks   sync.WaitGroup
 	Value   any // for the group's owner
+	// HandEarly hands a part to the shipper, on an edge of a Region.
+	HandEarly func(context.Context, spool.Target, []byte)
 
 	kill context.CancelFunc
 }
@@ -97,10 +101,10 @@ func (g *Group) Start(name string) {
 	id.Name = name
 	n := &Node{Name: name, Disk: g.Disks[name], Creds: g.Credentials(id)}
 	n.Ctx, n.kill = context.WithCancel(context.Background())
-	port := peer.New(g.Net.Host(name), nil)
-	n.Tasks.Go(func() { _ = port.Serve(n.Ctx, name) })
+	n.Peer = peer.New(g.Net.Host(name), nil)
+	n.Tasks.Go(func() { _ = n.Peer.Serve(n.Ctx, name) })
 	n.Cluster = g.Coord.Join(n.Ctx, coord.Member{Name: name, ID: fmt.Sprintf("%s/%d", name, g.wiped[name])})
-	n.Store = store.New(n.Disk, n.Cluster, port)
+	n.Store = store.New(n.Disk, n.Cluster, n.Peer)
 	n.Tasks.Go(func() { _ = n.Store.Run(n.Ctx) })
 	g.serve(n)
 	g.mu.Lock()

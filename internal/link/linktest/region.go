@@ -23,7 +23,7 @@ func (w *World) NewRegion(name string, size int, window time.Duration, wan *WAN,
 	return Region{w.NewGroup(pki.Identity{Role: pki.Edge, Region: name, Name: name}, size, func(n *Node) {
 		sp := spool.New(n.Cluster, n.Store, name, window)
 		shipper := link.NewShipper(sp, n.Cluster, wan.Over(w.Net, n.Name), n.Creds, cfg)
-		n.Value = sp
+		n.Value, n.HandEarly = sp, shipper.TakeEarlyParts(n.Peer)
 		shippers.Store(n.Name, shipper)
 		n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
 		n.Tasks.Go(func() { shipper.Run(n.Ctx) })

@@ -93,10 +93,17 @@ type Origin struct {
 	Arrived time.Time `json:",omitzero"`
 }
 
+// Target is a window whose model is being made.
+type Target struct {
+	Start   time.Time
+	Dropped []string `json:",omitempty"` // see Item
+}
+
 // Window is what one seal delivers.
 type Window struct {
 	Start time.Time
-	Model []byte // a whole model file, also for an idle window
+	Model []byte  // a whole model file, also for an idle window
+	Cuts  []int64 // see Item
 	// SpanIndex is the file of its model.Reserve, if any. MoreReserve continues that, and need not be in memory.
 	SpanIndex   []byte `json:"Reserve"`
 	MoreReserve scratch.Content

@@ -44,6 +44,8 @@ type Item struct {
 	Inline []byte `json:",omitempty"` // or the model itself
 	// KeyBytes is the part of the model that is keys.
 	KeyBytes int64 `json:",omitempty"`
+	// Cuts has the offsets in the model at which its large parts begin and end. Those may have crossed the link before the commit.
+	Cuts []int64 `json:",omitempty"`
 	// Dropped is the keys that intake is known to have dropped from everything in the model.
 	Dropped []string `json:",omitempty"`
 	// Queued is set for a model that was taken over from another history. It is a moment in the last window that was sealed then.
@@ -154,7 +156,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if w.Start.Before(h.Next) || w.Start.After(h.Next) && !w.MaySkip {
 			return nil, fmt.Errorf("cannot spool window %s: the next one is %s", w.Start.UTC(), h.Next)
 		}
-		it := &Item{Inline: w.Model, Dropped: w.Dropped}
+		it := &Item{Inline: w.Model, Cuts: w.Cuts, Dropped: w.Dropped}
 		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
 			return nil, err
 		}
