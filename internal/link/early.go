@@ -65,7 +65,8 @@ func (h *headStart) next() (to spool.Target, part []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.waiting) > 0 && h.bytes > h.least {
-		part, h.waiting = h.waiting[0], slices.Delete(h.waiting, 0, 1)
+		part = h.waiting[0]
+		h.waiting = slices.Delete(h.waiting, 0, 1)
 		h.signal()
 	}
 	return h.target, part

@@ -221,6 +221,7 @@ type window struct {
 	Coarsened  bool      `json:"coarsened"`
 	Spans      int       `json:"spans"`
 	AppliedAt  time.Time `json:"applied_at"`
+	ModelBytes int64     `json:"model_bytes"`
 	BadClocks  []string  `json:"bad_clocks"`
 
 	Services []model.Coarsened `json:"coarsened_services"`
