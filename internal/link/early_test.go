@@ -167,3 +167,14 @@ func TestEarlyPartsCrossThroughFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestTheCenterDecodesFromTheFirstPartOn(t *testing.T) {
+	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+		file := fragments(t, 70_000) // 20 s of the link
+		sealed := time.Now()
+		r.seal(file)
+		if took := r.Drain(time.Minute); r.sentWindows("r1")[0].Prepared == nil || r.prepared[0].Sub(sealed) > took/6 {
+			t.Errorf("it began after %v of %v", r.prepared[0].Sub(sealed), took)
+		}
+	})
+}

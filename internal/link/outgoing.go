@@ -84,7 +84,8 @@ func (s *session) uploadBatch(b *batch, handOver func(call func() ([]byte, error
 			return err
 		}
 		todo = slices.DeleteFunc(slices.Clone(b.rest.chunks), func(c frame) bool { return held[c.n] })
-		for first := true; len(todo) > 0 && (first || !s.nearlyThere(b.rest, len(todo))); first, todo = false, todo[1:] {
+		began, landed := time.Now(), s.flight.landed.Load()
+		for first := true; len(todo) > 0 && (first || !b.rest.nearlyThere(len(todo)*s.chunk, s.flight.landed.Load()-landed, time.Since(began))); first, todo = false, todo[1:] {
 			if err := s.sendChunk(&before, routeDeliver, todo[0]); err != nil {
 				return err
 			}
@@ -108,11 +109,11 @@ func (s *session) uploadBatch(b *batch, handOver func(call func() ([]byte, error
 	return nil
 }
 
-// nearlyThere reports whether the names are ready, and the chunks that are left will cross well within callLimit.
-func (s *session) nearlyThere(rest *outgoing, left int) bool {
+// nearlyThere reports whether the names are ready, and the bytes that are left will cross well within callLimit, given how many have in some time.
+func (o *outgoing) nearlyThere(left int, crossed int64, in time.Duration) bool {
 	select {
-	case <-rest.named:
-		return float64(left*s.chunk*8) <= float64(s.pacer.bitsPerSecond())*callLimit.Seconds()/2
+	case <-o.named: // the first few chunks may only have filled a buffer, so they count as if they took a second
+		return float64(left) <= float64(crossed)/max(in.Seconds(), 1)*callLimit.Seconds()/2
 	default:
 		return false
 	}
