@@ -81,26 +81,16 @@ func NamesIn(file []byte) (Names, error) {
 // those that several services share only once. base may be nil. The result is
 // the file itself if that is no larger.
 func Diff(base, file []byte) []byte {
-	old, err := NamesIn(base)
+	own, err := NamesIn(file)
 	if err != nil {
 		return file
 	}
-	diff, _ := DiffFrom(old, file)
-	return diff
-}
-
-// DiffFrom is Diff for a sender that has kept only the Names of the base. It also returns those of the file, unless that is damaged.
-func DiffFrom(base Names, file []byte) ([]byte, Names) {
-	own, err := NamesIn(file)
-	if err != nil {
-		return file, Names{}
-	}
-	names, err := text.Diff(base, own)
+	names, err := DiffNames(base, own)
 	diff := binary.LittleEndian.AppendUint32(nil, codec.Checksum(file))
 	if diff = append(codec.AppendBytes(diff, names), own.Rest(0, file)...); err != nil || len(diff)+codec.Overhead >= len(file) {
-		return file, own
+		return file
 	}
-	return diffFormat.Wrap(make([]byte, 0, len(diff)+codec.Overhead), diff), own
+	return diffFormat.Wrap(make([]byte, 0, len(diff)+codec.Overhead), diff)
 }
 
 // Patch returns the file that Diff was given. If it fails, the sender should
