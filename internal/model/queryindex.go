@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"iter"
-	"maps"
-	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -45,9 +43,8 @@ type queryIndex struct {
 
 // queryIndexChunk is what a query index has for one of the model's chunks.
 type queryIndexChunk struct {
-	dictionaryBlob, preface blob
-	dictionary              lazy[*shared.Dictionary]
-	groups                  spare[[][]byte] // see storedGroup
+	dictionaryBlob blob
+	dictionary     lazy[*shared.Dictionary]
 }
 
 // linkPage is one page of links.
@@ -110,7 +107,6 @@ func (h *Heading) Bytes() int64 { return h.blob.size }
 type Catalog struct {
 	Groups    []Heading
 	byService map[uint32][]byte // by its FirstRow: the steps from each of its groups to the next
-	firstRows []uint32          // those, in order
 }
 
 // GroupOf returns the group that has a piece, or -1.
@@ -154,10 +150,7 @@ func (m *Model) Catalog() (*Catalog, error) {
 		if err != nil {
 			return nil, err
 		}
-		in := &cursor{codec.NewReader(b), x.groupsAt(), x.size}
-		if x.size == x.groupsAt() {
-			in.end = math.MaxInt64
-		}
+		in := &cursor{codec.NewReader(b), x.catalogBlob.offset + x.catalogBlob.size, x.size}
 		c, piece, window := &Catalog{Groups: make([]Heading, in.Count()), byService: map[uint32][]byte{}}, uint32(0), int64(0)
 		for g := range c.Groups {
 			window += in.Varint()
@@ -170,7 +163,6 @@ func (m *Model) Catalog() (*Catalog, error) {
 			op := uint32(in.Uvarint())
 			c.byService[op] = in.Bytes()
 		}
-		c.firstRows = slices.Sorted(maps.Keys(c.byService))
 		m.held.Add(int64(len(b) + 64*(len(c.Groups)+len(c.byService))))
 		return c, in.Err()
 	})
@@ -182,7 +174,7 @@ func (m *Model) Group(g int) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, err := m.storedGroup(c, g)
+	b, err := m.queryIndex.value.load(c.Groups[g].blob)
 	places := codec.NewReader(b)
 	if !m.old {
 		b = places.Bytes()
@@ -346,7 +338,7 @@ func (m *Model) readQueryIndex(f file, offset int64) (*queryIndex, error) {
 	if version > 1 {
 		x.chunks = make([]queryIndexChunk, len(m.chunks))
 		for i := range x.chunks {
-			x.chunks[i].dictionaryBlob, x.chunks[i].preface = in.blob(), in.blob()
+			x.chunks[i].dictionaryBlob = in.blob()
 		}
 	}
 	if !m.old {

@@ -19,15 +19,14 @@ type packedChunk struct {
 	timed       bool // see Model.HasTimelines
 	groups      []packedGroup
 	data, plain []byte
-	preface     []byte // the outline of each group
 	dictionary  *shared.Dictionary
 	seats
 }
 
 type packedGroup struct {
 	*group.Outline
-	oldest, newest  int64 // windows
-	end, prefaceEnd int   // in data, and in preface
+	oldest, newest int64 // windows
+	end            int   // in data
 }
 
 var packedChunks reuse.Pool[packedChunk]
@@ -35,7 +34,7 @@ var packedChunks reuse.Pool[packedChunk]
 func (c *packedChunk) reset(compress, timed bool) {
 	c.timed = timed
 	c.compress, c.groups, c.data, c.paths, c.counts = compress, c.groups[:0], c.data[:0], c.paths[:0], c.counts[:0]
-	c.occupants, c.preface, c.dictionary = c.occupants[:0], c.preface[:0], nil
+	c.occupants, c.dictionary = c.occupants[:0], nil
 	c.sets.Reset()
 }
 
@@ -47,15 +46,12 @@ func (g *Group) appendPlain(dst []byte, timed bool) []byte {
 }
 
 func (c *packedChunk) add(g *unpacked, places *placer) {
-	if c.timed && c.compress {
-		c.preface = g.AppendPlainOutline(c.preface)
-	}
 	if c.plain = g.appendPlain(c.plain[:0], c.timed); c.compress {
 		c.data = compressor.EncodeAll(c.plain, c.data)
 	} else {
 		c.data = append(c.data, c.plain...)
 	}
-	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data), len(c.preface)})
+	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data)})
 	if !g.Old {
 		places.count(&c.seats, g.Group.Group)
 		c.occupy(g.Group.Group, places)
@@ -78,7 +74,7 @@ type queryIndexWriter struct {
 	// A model with millions of fragments has an index of hundreds of MB, so its large parts go to a file as they are made.
 	file    *scratch.File
 	links   blobList
-	byChunk blobList // the dictionary and the preface of each
+	byChunk blobList // the dictionary of each
 	chunks  scratch.Content
 }
 
@@ -108,31 +104,26 @@ type groupList struct {
 func (w *queryIndexWriter) add(c *packedChunk) {
 	out, paths, from := make([]byte, 0, len(c.data)+4*len(c.groups)+4*len(c.paths)), c.paths, 0
 	w.places.keep(&c.seats)
-	var dictionary, preface []byte
+	var dictionary []byte
 	if c.dictionary != nil {
 		dictionary = c.dictionary.Append(nil)
 	}
-	prefaceFrom := 0
 	for _, g := range c.groups {
 		start := len(out)
 		if w.old {
 			out = append(out, c.data[from:g.end]...)
 		} else {
 			out = codec.AppendBytes(out, c.data[from:g.end])
-			places := len(out)
 			for _, at := range paths[:len(g.Paths)] {
 				out = at.take(out, c.counts[at.from:at.to])
 			}
-			if paths = paths[len(g.Paths):]; len(c.preface) > 0 {
-				preface, prefaceFrom = codec.AppendBytes(append(preface, c.preface[prefaceFrom:g.prefaceEnd]...), out[places:]), g.prefaceEnd
-			}
+			paths = paths[len(g.Paths):]
 		}
 		from = g.end
 		w.list(g, out[start:])
 	}
 	w.chunks = append(w.chunks, w.file.Put(out))
 	w.byChunk.add(w.file, dictionary)
-	w.byChunk.add(w.file, compressor.EncodeAll(preface, nil))
 }
 
 // list adds a group to the catalog.
