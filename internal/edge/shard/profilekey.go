@@ -13,8 +13,9 @@ func ProfileKey(identity uint64, end int64, body []byte) dedup.Key {
 
 // EveryProfileKey returns the keys under which any release may have stored a profile.
 func EveryProfileKey(p record.Profile) (keys []dedup.Key) {
+	content := stacks.ContentOf(p.Body)
 	for _, identity := range p.Identities() {
-		for _, hash := range []uint64{stacks.Fingerprint(identity, p.End, p.Body), stacks.Outline(identity, p.End), identity} {
+		for _, hash := range []uint64{content.Fingerprint(identity, p.End), stacks.Outline(identity, p.End), identity} {
 			keys = append(keys, dedup.ProfileKey(p.End, identity, hash))
 		}
 	}
@@ -28,6 +29,7 @@ func (a *assembler) judge(p heldProfile) dedup.Verdict {
 	if p.end != p.sent {
 		end = anyTime
 	}
+	content := stacks.ContentOf(p.body)
 	var own dedup.Key
 	var marks []dedup.Key
 	for i, identity := range append([]uint64{p.identity}, p.former...) {
@@ -36,7 +38,7 @@ func (a *assembler) judge(p heldProfile) dedup.Verdict {
 		if verdict := a.index.FindLegacy(key(identity), end, arrival); verdict != dedup.New {
 			return verdict
 		}
-		hash := stacks.Fingerprint(identity, p.sent, p.body)
+		hash := content.Fingerprint(identity, p.sent)
 		others := []dedup.Key{key(hash)}
 		if i == 0 {
 			own, others[0] = key(hash), key(^hash)

@@ -84,17 +84,19 @@ func benchMinutes(b *testing.B, services [][][]byte) {
 				lap("1:gunzip-ns")
 				body := must(Compact(raw, Meta{})).Body
 				lap("2:read-ns")
+				Fingerprint(1, 2, body)
+				lap("3:fingerprint-ns")
 				must(0, shard.Add("s", 0, body))
-				lap("3:shard-ns")
+				lap("4:shard-ns")
 				sums["record-B"] += len(body)
 			}
 			shard.all = light // as among a region's other services
 			partial := shard.AppendPartial(nil, "s")
-			lap("4:seal-ns")
+			lap("5:seal-ns")
 			must(0, merged.Merge("s", partial))
 			merged.Cost("s")
 			block := merged.Encode("s", 0, light)
-			lap("5:model-ns")
+			lap("6:model-ns")
 			sums["partial-B"] += len(partial)
 			sums["model-B"] += len(block.Symbols) + len(block.Data)
 		}

@@ -16,7 +16,7 @@ type builder struct {
 	byName    reuse.Numbers // each plus one, under its hash, or the next that is free
 	names     []string
 	raw       bool     // the names are as they were sent: not normalized, and perhaps not distinct
-	verbatim  bool     // names are only normalized, as a Fingerprint needs them
+	unmerged  bool     // it holds one draft as a Fingerprint needs it: names and nodes may repeat
 	isPruned  bool     // a draft is to have all of it, though operations may take it past the limits of a series
 	countedAs []uint32 // by name: the name that it has once normalized
 	folded    []times  // by name, as far as any has some
@@ -71,7 +71,7 @@ func (b *builder) release() {
 		return
 	}
 	clear(b.names)
-	b.names, b.countedAs, b.folded, b.text, b.raw, b.verbatim = b.names[:0], b.countedAs[:0], b.folded[:0], nil, false, false
+	b.names, b.countedAs, b.folded, b.text, b.raw, b.unmerged = b.names[:0], b.countedAs[:0], b.folded[:0], nil, false, false
 	b.isPruned = false
 	builders.Put(b)
 }

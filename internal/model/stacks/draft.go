@@ -190,6 +190,9 @@ var errBadDraft = fmt.Errorf("%w: a profile's call tree", codec.ErrCorrupt)
 
 // addNames returns the builder's numbers for a draft's names. A name is rewritten only the first time that it comes.
 func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
+	if b.unmerged {
+		return b.addBareNames(text, ends, raw)
+	}
 	b.rank = reuse.Resize(b.rank, len(ends)-1)
 	numbers, first := b.rank, len(b.names)
 	for i := range numbers {
@@ -206,10 +209,7 @@ func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
 			if raw {
 				name = Normalize(name)
 			}
-			if !b.verbatim {
-				name = invariant(name)
-			}
-			if name != b.names[fn] {
+			if name = invariant(name); name != b.names[fn] {
 				counted = b.name(name)
 			}
 		}
@@ -240,7 +240,11 @@ func (b *builder) addNodes(flags, references []byte, count int, numbers []uint32
 		if at = second + known*width; parent >= i || place-1 >= uint32(len(numbers)) {
 			return false
 		}
-		b.b[i] = b.child(b.b[parent], numbers[place-1])
+		if b.unmerged {
+			b.b[i], b.vertices = i, append(b.vertices, vertex{link: link{parent, place - 1}})
+		} else {
+			b.b[i] = b.child(b.b[parent], numbers[place-1])
+		}
 	}
 	return true
 }

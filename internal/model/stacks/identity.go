@@ -9,22 +9,42 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 )
 
 // Fingerprint is equal for a profile and its duplicates. It adds the end, the samples and each stack's time in a Compacted's Body
 // to the identity from intake, as some senders give every profile the same push id. It leaves out the version, which only some
 // edges may drop, and the files and parts, which bodies of version 2 lack. Those of version 1 have other stacks than a resend might, so they have only an Outline.
 func Fingerprint(identity uint64, end int64, body []byte) uint64 {
+	return ContentOf(body).Fingerprint(identity, end)
+}
+
+// Content is the costly part of a Fingerprint. A profile with several identities needs it only once.
+type Content struct {
+	sum   uint64
+	known bool
+}
+
+// ContentOf reads a Compacted's Body.
+func ContentOf(body []byte) Content {
 	r, err := entriesOf(body)
 	if err != nil || codec.VersionOf(body) == 1 {
-		return Outline(identity, end)
+		return Content{}
 	}
-	var sum uint64
+	c := Content{known: true}
 	for r.Len() > 0 && r.Err() == nil {
 		key, _, draft := readEntry(r)
-		sum += sumOf(key, draft)
+		c.sum += sumOf(key, draft)
 	}
-	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(end)), sum), identity)
+	return c
+}
+
+// Fingerprint returns that of the body which c is of.
+func (c Content) Fingerprint(identity uint64, end int64) uint64 {
+	if !c.known {
+		return Outline(identity, end)
+	}
+	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(end)), c.sum), identity)
 }
 
 // Outline is a Fingerprint without the content.
@@ -33,25 +53,41 @@ func Outline(identity uint64, end int64) uint64 {
 }
 
 // sumOf adds up a draft's samples and times, each multiplied by a hash of what it belongs to.
+// The sum is the same whether or not equal stacks were merged, so the draft is read without looking up any name or node.
 func sumOf(key Key, draft []byte) uint64 {
 	b := newBuilder()
 	defer b.release()
-	b.verbatim = true
+	b.unmerged = true
 	if b.addDraft(draft) != nil {
 		return 0
 	}
-	paths := append(make([]uint64, 0, len(b.vertices)), xxh3.HashString(key.Type))
+	b.hashes = reuse.Resize(b.hashes, len(b.vertices))
+	paths := b.hashes
+	paths[0] = xxh3.HashString(key.Type)
 	sum := b.samples * (paths[0]>>1 | 1)
 	for i := 0; i < len(b.vertices) && key.Part != SamplesOnly; i++ {
 		v := &b.vertices[i]
 		if i > 0 && isOperation(b.names[v.fn]) {
-			paths = append(paths, paths[v.parent])
+			paths[i] = paths[v.parent]
 		} else if i > 0 {
-			paths = append(paths, xxh3.HashStringSeed(startOf(sourceOf(b.names[v.fn]).name), paths[v.parent]))
+			paths[i] = xxh3.HashStringSeed(startOf(b.names[v.fn]), paths[v.parent])
 		}
 		sum += (v.self + v.pruned) * (paths[i] | 1)
 	}
 	return sum
+}
+
+// addBareNames is addNames for sumOf's empty builder. It leaves out the files, and keeps the text, which lasts until the builder's release.
+func (b *builder) addBareNames(text string, ends []uint32, raw bool) []uint32 {
+	b.rank = reuse.Resize(b.rank, len(ends)-1)
+	for i := range b.rank {
+		name := nameOf(text[ends[i]:ends[i+1]])
+		if raw {
+			name = normalize(name)
+		}
+		b.names, b.rank[i] = append(b.names, name), uint32(i)
+	}
+	return b.rank
 }
 
 // startOf returns as much of a name as the bodies of every release have.
