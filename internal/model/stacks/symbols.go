@@ -63,11 +63,36 @@ func (s source) symbolIn(text *[]byte) string {
 // needsFile reports whether another function may have the same name. Those of Go, Java and .NET mostly say which package they are from,
 // and one may then come with several files, as with generated code. A compiler's suffix, as in "f.part.0", is no package, and "?" is no function.
 func (s source) needsFile() bool {
-	name := strings.TrimRight(s.name, ".0123456789?")
-	for _, suffix := range []string{".part.", ".isra.", ".constprop.", ".lto_priv.", ".<locals>."} {
-		name, _, _ = strings.Cut(name, suffix)
+	name := s.name
+	for name != "" && (name[len(name)-1] == '.' || name[len(name)-1] == '?' || name[len(name)-1]-'0' <= 9) {
+		name = name[:len(name)-1]
 	}
-	return name != "" && strings.Count(name, ".") < 2 && !strings.Contains(name, "/")
+	if hasEarlySuffix(name) {
+		for _, suffix := range compilerSuffixes {
+			name, _, _ = strings.Cut(name, suffix)
+		}
+	}
+	return name != "" && strings.IndexByte(name, '/') < 0 && strings.Count(name, ".") < 2
+}
+
+var compilerSuffixes = [...]string{".part.", ".isra.", ".constprop.", ".lto_priv.", ".<locals>."}
+
+// hasEarlySuffix reports whether one of compilerSuffixes starts at a name's first or second dot.
+// A later one leaves two dots in the name anyway, and searching every name for each is slow.
+func hasEarlySuffix(name string) bool {
+	for range 2 {
+		dot := strings.IndexByte(name, '.')
+		if dot < 0 || dot+1 == len(name) {
+			return false
+		}
+		for _, suffix := range &compilerSuffixes {
+			if name[dot+1] == suffix[1] && strings.HasPrefix(name[dot:], suffix) {
+				return true
+			}
+		}
+		name = name[dot+1:]
+	}
+	return false
 }
 
 // isScript reports whether a file is in a language whose names do not say their module, however many dots they have.
