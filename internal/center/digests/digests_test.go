@@ -38,6 +38,7 @@ func TestEachRegionKeepsItsNewestFilesWithinItsRoomAndTwoDays(t *testing.T) {
 		if size := k.Bytes(ctx); size != 300 {
 			t.Errorf("the files take %d bytes", size)
 		}
+		synctest.Wait() // the store learns of a removal from its watch of etcd
 		for name, size := range map[string]int{"1": 0, "2": 100, "9": 0} {
 			if file, err := k.File(ctx, "r1", name); err != nil || !bytes.Equal(file, bytes.Repeat([]byte(name), size)) {
 				t.Errorf("file %s of r1 is %q: %v", name, file, err)

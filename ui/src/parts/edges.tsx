@@ -107,6 +107,7 @@ function EdgeTable({ rows, exact }: { rows: Rows[]; exact: boolean }) {
         { title: "Edge", kind: "name", by: ([e]) => `${e.caller} ${e.callee}`, cell: (r) => <Ends rows={r} /> },
         {
           title: "Calls",
+          minor: true,
           hint: "How many calls the spans seem to trace, as Callers and Callees have it",
           by: (r) => calls(r).count,
           cell: (r) => <Count {...calls(r)} />,
