@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -99,6 +100,20 @@ func (s *session) watchSilence() error {
 	}
 }
 
+// learnRestore reads Status.Restored, which is written before any node joins. It fails only if ctx ends.
+func (s *Shipper) learnRestore(ctx context.Context) bool {
+	for {
+		if e, err := s.cluster.Get(ctx, coord.RestoredKey); err == nil {
+			at, _ := time.Parse(time.RFC3339Nano, string(e.Value)) // zero if there was none
+			s.restored.Store(&at)
+			return true
+		}
+		if !clock.Sleep(ctx, heartbeatInterval/8) {
+			return false
+		}
+	}
+}
+
 func (s *Shipper) status() Status {
 	st := Status{
 		Shipper: s.cluster.Self().Name, Size: s.cluster.Size(),
@@ -106,6 +121,7 @@ func (s *Shipper) status() Status {
 	}
 	st.DropKeys = RegionDrops(s.cluster, s.cfg.DropKeys)
 	st.Confirmed, st.Since = s.spool.EverConfirmed().UTC(), *cmp.Or(s.since.Load(), new(time.Time))
+	st.Restored = *cmp.Or(s.restored.Load(), new(time.Time))
 	st.Size = max(st.Size, len(st.Nodes))
 	st.SpoolBytes, st.SpoolWindows = s.spool.Usage()
 	if s.cfg.SpoolLimit != nil {

@@ -32,6 +32,8 @@ type Status struct {
 
 	// Confirmed is the start of the last window that a center confirmed. It is zero if the shipper's node has seen none go, and started with windows in the spool.
 	Confirmed time.Time `json:"confirmed,omitzero"`
+	// Restored is when the region last started from copies of its data. Releases up to 1672ed94 do not send it.
+	Restored time.Time `json:"restored,omitzero"`
 	// Since is the start of the first window that any center has listed for the region.
 	Since time.Time `json:"since,omitzero"`
 

@@ -101,6 +101,7 @@ type Shipper struct {
 	reading  atomic.Pointer[reading]
 	inOffice atomic.Pointer[term]
 	since    atomic.Pointer[time.Time] // see Status
+	restored atomic.Pointer[time.Time] // likewise
 
 	headStart atomic.Pointer[headStart] // that of the session, while there is one
 
@@ -160,7 +161,7 @@ func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		if clock.Sleep(ctx, handOver) {
+		if clock.Sleep(ctx, handOver) && s.learnRestore(ctx) {
 			t.run(ctx)
 		}
 	}()

@@ -591,6 +591,7 @@ components:
         clock: {type: string, format: date-time, description: "The region's time when it sent the heartbeat. It is absent while the region's log stands still."}
         history: {type: string, description: It changes when the region's etcd may have lost data.}
         confirmed: {type: string, format: date-time, description: The last window that a center confirmed.}
+        restored: {type: string, format: date-time, description: When the region last started from copies of its data.}
         since: {type: string, format: date-time, description: The first window that any center listed.}
         drop_keys: {type: array, items: {type: string}}
         size: {type: integer, description: How many edges the region is meant to have.}

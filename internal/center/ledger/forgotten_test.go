@@ -43,11 +43,11 @@ func TestARestoredCenterMarksItsWindowsBeforeItHearsTheRegion(t *testing.T) {
 		must(t, err)
 		r.turnUp(nil)
 		r.expect("1? p")
-		for i, status := range []link.Status{{}, {Confirmed: at(0)}} { // the center was only moved
+		for i, status := range []link.Status{{}, {Confirmed: at(0), Restored: at(2)}, {Confirmed: at(0), Restored: at(-5)}} { // at last, the center was only moved
 			_, err = r.Ledger.Heard(t.Context(), "r1", status)
 			must(t, err)
 			synctest.Wait()
-			r.expect([]string{"1? p", "1 p"}[i])
+			r.expect([]string{"1? p", "1? p", "1 p"}[i])
 		}
 	})
 }
