@@ -52,6 +52,7 @@ type ask struct {
 	number uint64
 	trace  span.TraceID
 	task   json.RawMessage // in place of the trace
+	within time.Duration
 	sent   bool
 	answer chan []byte
 }
@@ -71,7 +72,7 @@ func (l *line) stir() {
 
 // ask returns a region's Answer, with the pieces of one trace, or its search.Report on a task.
 func (b *longPolls) ask(ctx context.Context, req askRequest) ([]byte, error) {
-	k := &ask{number: rand.Uint64(), trace: req.Trace, task: req.Task, answer: make(chan []byte, 1)}
+	k := &ask{number: rand.Uint64(), trace: req.Trace, task: req.Task, within: req.Within, answer: make(chan []byte, 1)}
 	l, err := b.post(req.Region, k)
 	if err != nil {
 		return nil, err
@@ -131,7 +132,7 @@ func (b *longPolls) serveAsks(ctx context.Context, region string, _ []byte) ([]b
 				continue
 			}
 			if k.sent, room = true, room-askBytes-len(k.task); k.task != nil {
-				asks.Jobs = append(asks.Jobs, exact.Job{Number: k.number, Within: askLimit, Task: k.task})
+				asks.Jobs = append(asks.Jobs, exact.Job{Number: k.number, Within: k.within, Task: k.task})
 			} else {
 				asks.Numbers = append(asks.Numbers, k.number)
 				wanted = append(wanted, exact.Piece{Trace: k.trace, Kinds: exact.Recalled})

@@ -106,10 +106,10 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 
 // askRegion asks through every center node, of which one has the region's link.
 func (a *Archive) askRegion(ctx context.Context, ask askRequest, held *query.Reservation) reply {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	ask.Within = max(ask.Within, askLimit)
+	ctx, cancel := context.WithTimeout(ctx, ask.Within)
 	defer cancel()
 	region := ask.Region
-	ask.Within = askLimit
 	live := a.cluster.Live()
 	replies := make(chan reply, len(live))
 	admit := func(bytes int64) error { return held.Add(2 * bytes) } // the node with the link has a copy

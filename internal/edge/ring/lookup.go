@@ -10,11 +10,20 @@ import (
 
 // candidates returns the offsets of a file's records that may have a span in one of some sets, in order.
 // Without a good index of terms, as in a file of an earlier release, those are all.
-func (f *file) candidates(disk vfs.FS, p *search.Program, among search.Sets) (offsets []int64, err error) {
+func (f *file) candidates(disk vfs.FS, p *search.Program, among search.Sets) (offsets []int64, _ error) {
+	requests, err := f.summaries(disk, p, among)
+	for _, s := range requests {
+		offsets = append(offsets, s.offset)
+	}
+	return offsets, err
+}
+
+// summaries is candidates with the summary of each. One that the index lacks is made up, and differs from all others.
+func (f *file) summaries(disk vfs.FS, p *search.Program, among search.Sets) (requests []summary, err error) {
 	x := &f.terms
 	use := func(index vfs.File, _ int64) error {
 		l := lookup{termIndex: x, index: index, loaded: x.summaries}
-		offsets = l.offsets(p, p.Plan(among))
+		requests = l.requestsFor(p, p.Plan(among))
 		return l.err
 	}
 	switch {
@@ -23,11 +32,16 @@ func (f *file) candidates(disk vfs.FS, p *search.Program, among search.Sets) (of
 		return nil, nil
 	case x.bucketEnds == nil:
 		err = use(nil, 0)
-		return offsets, err
+		return requests, err
 	case withFile(disk, f.name(termsSuffix), use) == nil:
-		return offsets, nil
+		return requests, nil
 	}
-	return f.allRecords(disk)
+	offsets, err := f.allRecords(disk)
+	requests = nil
+	for _, offset := range offsets {
+		requests = append(requests, summary{offset: offset, first: f.first, last: offset})
+	}
+	return requests, err
 }
 
 // allRecords returns the offset of each record, by the index of traces.
@@ -52,16 +66,16 @@ type lookup struct {
 	err    error
 }
 
-func (l *lookup) offsets(p *search.Program, plan search.Plan) (offsets []int64) {
+func (l *lookup) requestsFor(p *search.Program, plan search.Plan) (requests []summary) {
 	for request, meets := range l.meeting(plan) {
 		if !meets && !l.partial {
 			continue
 		}
 		if s := l.summary(request); (meets || s.partial) && s.last >= p.From && s.first < p.To {
-			offsets = append(offsets, s.offset)
+			requests = append(requests, s)
 		}
 	}
-	return offsets
+	return requests
 }
 
 func (l *lookup) summary(request int) summary {

@@ -100,6 +100,7 @@ func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 	peer.HandleBytes(p, scanPath, n.serveScan)
 	peer.HandleBytes(p, siftPath, n.serveSift)
 	peer.HandleBytes(p, estimatePath, n.serveEstimate)
+	peer.HandleBytes(p, listPath, n.serveList)
 	peer.HandleData(p, mirrorPath, n.serveMirror)
 	return n
 }

@@ -83,7 +83,11 @@ type reply[H any] struct {
 // gather calls every node of the region, and waits for at most searchTime and
 // slack. request is given the node, and its share of regionBytes. If it returns nil, the node is not called, and counts as silent.
 func gather[H any](ctx context.Context, n *Node, path string, request func(m coord.Member, bytes int) any) []reply[H] {
-	ctx, cancel := context.WithTimeout(ctx, searchTime+slack)
+	return gatherWithin[H](ctx, searchTime+slack, n, path, request)
+}
+
+func gatherWithin[H any](ctx context.Context, limit time.Duration, n *Node, path string, request func(m coord.Member, bytes int) any) []reply[H] {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	members, live := n.cluster.Known(), n.cluster.Live()
 	replies, done := make([]reply[H], len(members)), make(chan func(), len(members))

@@ -34,9 +34,9 @@ const (
 // tasks does a region's part of the center's searches, on the node that ships, for as long as one connection lasts.
 type tasks struct {
 	*Node
-	lane                         Caller
-	working, fetching, reporting chan struct{}
-	searches                     *lru.Cache[uint64, *regionSearch]
+	lane                                   Caller
+	working, fetching, counting, reporting chan struct{}
+	searches                               *lru.Cache[uint64, *regionSearch]
 	// silent has the nodes that have failed to answer a search, which does not wait for them again.
 	silent *lru.Cache[silence, struct{}]
 }
@@ -49,7 +49,7 @@ type silence struct {
 func newTasks(n *Node, lane Caller) *tasks {
 	searches, _ := lru.New[uint64, *regionSearch](2 * maxTasks) // the size is positive
 	silent, _ := lru.New[silence, struct{}](64 * maxTasks)
-	return &tasks{n, lane, make(chan struct{}, maxTasks), make(chan struct{}, fetches), make(chan struct{}, reports), searches, silent}
+	return &tasks{n, lane, make(chan struct{}, maxTasks), make(chan struct{}, fetches), make(chan struct{}, counts), make(chan struct{}, reports), searches, silent}
 }
 
 // enter takes one of some places, unless ctx ends first.
@@ -110,6 +110,12 @@ func (t *tasks) answer(ctx context.Context, text []byte, send func(search.Report
 		defer leave()
 		found := t.fetch(ctx, *task.Fetch)
 		send(search.Report{Gaps: found.gaps}, fitting(found.pieces, max(fetchBytes, len(task.Fetch.IDs)/16*fetchBytesEach)))
+	case task.Count != nil:
+		report, pieces, err := t.count(ctx, *task.Count)
+		if err != nil {
+			return err
+		}
+		send(report, pieces)
 	default:
 		return errors.New("it runs an older version")
 	}

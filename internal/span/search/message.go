@@ -14,6 +14,7 @@ type Task struct {
 	Estimate *Sought `json:",omitempty"` // how common is each of its sets?
 	Step     *Step   `json:",omitempty"`
 	Fetch    *Fetch  `json:",omitempty"`
+	Count    *Count  `json:",omitempty"`
 }
 
 // RouteReport is the call on the link's lane that carries a Report and its pieces.

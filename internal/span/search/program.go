@@ -56,7 +56,6 @@ type node struct {
 
 type compiler struct {
 	*Program
-	dropKeys   []string
 	conditions int
 	growth     patterns.Growth
 }
@@ -66,7 +65,7 @@ func Compile(s Sought, dropKeys []string) (*Program, error) {
 	if text, _ := json.Marshal(s.Query); len(text) > MaxQueryBytes { // plain fields
 		return nil, fmt.Errorf("the query takes %d bytes as JSON, and may take %d", len(text), MaxQueryBytes)
 	}
-	c := compiler{Program: &Program{DropKeys: dropKeys, From: cmp.Or(s.From, math.MinInt64), To: cmp.Or(s.To, math.MaxInt64)}, dropKeys: dropKeys}
+	c := compiler{Program: &Program{DropKeys: dropKeys, From: cmp.Or(s.From, math.MinInt64), To: cmp.Or(s.To, math.MaxInt64)}}
 	var err error
 	c.root, err = c.query(s.Query)
 	return c.Program, err
@@ -90,10 +89,10 @@ func (c *compiler) query(q *Query) (*node, error) {
 	return &node{set: 1 << (len(c.sets) - 1)}, err
 }
 
-func (c *compiler) drops(key string) bool {
-	dropped := key != "" && key != keyService && slices.Contains(c.dropKeys, key)
-	if dropped && !slices.Contains(c.Dropped, key) {
-		c.Dropped = append(c.Dropped, key)
+func (p *Program) drops(key string) bool {
+	dropped := key != "" && key != keyService && slices.Contains(p.DropKeys, key)
+	if dropped && !slices.Contains(p.Dropped, key) {
+		p.Dropped = append(p.Dropped, key)
 	}
 	return dropped
 }
@@ -114,11 +113,7 @@ func (p *Program) Plan(among Sets) Plan {
 
 // Match returns those of some sets that a span is in, given when it arrived.
 func (p *Program) Match(v *record.View, arrived int64, among Sets) (in Sets) {
-	counted := v.End
-	if counted > arrived+int64(span.MaxEarly) || counted < arrived-int64(span.MaxLate) {
-		counted = arrived
-	}
-	if counted < p.From || counted >= p.To || v.Trace == (span.TraceID{}) {
+	if counted := countedAt(v, arrived); counted < p.From || counted >= p.To || v.Trace == (span.TraceID{}) {
 		return 0
 	}
 	for i := range p.sets {
@@ -127,6 +122,14 @@ func (p *Program) Match(v *record.View, arrived int64, among Sets) (in Sets) {
 		}
 	}
 	return in
+}
+
+// countedAt returns the time under which a span is counted.
+func countedAt(v *record.View, arrived int64) int64 {
+	if v.End > arrived+int64(span.MaxEarly) || v.End < arrived-int64(span.MaxLate) {
+		return arrived
+	}
+	return v.End
 }
 
 // Decisive returns the sets of which one span makes its trace match, whatever else that has.

@@ -11,9 +11,15 @@ import (
 // TextTest returns a comparison as a test of a value that is kept as text, as in the center's sums. The text is read
 // as the comparison's Type. The empty text is a value that the span lacks.
 func (c Condition) TextTest() (func(text string) bool, error) {
+	passes, err := c.ScalarTest()
+	return func(text string) bool { return text != "" && passes(scalarOf(text, c.Type)) }, err
+}
+
+// ScalarTest returns a comparison as a test of an attribute's one value.
+func (c Condition) ScalarTest() (func(record.Scalar) bool, error) {
 	c.Op = cmp.Or(c.Op, Equal)
 	want, err := compare(c)
-	return func(text string) bool { return text != "" && want.passes(scalarOf(text, c.Type)) != want.negated }, err
+	return func(s record.Scalar) bool { return want.passes(s) != want.negated }, err
 }
 
 // scalarOf reads a dimension's text as a value of a type, or else as a string. No number is written like 007 or 1.10, so those are strings.

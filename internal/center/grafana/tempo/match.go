@@ -60,6 +60,8 @@ type matcher struct {
 	*traceql.Query
 	spansPerSet int
 	programs    map[string]*search.Program // by the JSON of the query, once it is bound to a trace's facts
+	// nestings are those of the last trace's spans, if the query shows any.
+	nestings map[search.Span]search.Nesting
 }
 
 // maxPrograms bounds the memory of compiled queries. Conditions on a trace's facts can make a new one for nearly every trace.
@@ -79,7 +81,7 @@ func (m *matcher) match(t *viewer.Trace, partial bool) (*foundTrace, error) {
 			numbers[i] = appendNumber(numbers[i], at, a.Of)
 		}
 		if place < len(set.Spans) {
-			set.Spans[place] = m.row(at, t.Synthetic)
+			set.Spans[place] = m.row(at, m.nestings[selected[place]], t.Synthetic)
 		}
 	}
 	for i, a := range m.Aggregates {
@@ -92,15 +94,23 @@ func (m *matcher) match(t *viewer.Trace, partial bool) (*foundTrace, error) {
 }
 
 // row returns a span with the fields that the query names. It leaves out what only stands for a value in a regenerated span.
-func (m *matcher) row(at viewer.Located, synthetic bool) foundSpan {
+func (m *matcher) row(at viewer.Located, nesting search.Nesting, synthetic bool) foundSpan {
 	start, duration := pspan.Times(at.Span)
 	s := foundSpan{ID: fmt.Sprintf("%x", [8]byte(at.Span.SpanID())), Name: record.OperationName(at.Span.Name()), Start: uint64(start), Duration: duration}
 	for _, f := range m.Shown {
-		if values := valuesOf(at, f); len(values) > 0 && (!synthetic || !isPlaceholder(values[0])) {
+		if number := nestedNumbers[f.Field]; number != nil {
+			s.Attributes = append(s.Attributes, pair(f.Label, pcommon.NewValueInt(int64(number(nesting)))))
+		} else if values := valuesOf(at, f); len(values) > 0 && (!synthetic || !isPlaceholder(values[0])) {
 			s.Attributes = append(s.Attributes, pair(f.Label[strings.IndexByte(f.Label, '.')+1:], values[0])) // Tempo leaves the scope out
 		}
 	}
 	return s
+}
+
+var nestedNumbers = map[search.Field]func(search.Nesting) int{
+	traceql.NestedLeft:   func(n search.Nesting) int { return n.Left },
+	traceql.NestedRight:  func(n search.Nesting) int { return n.Right },
+	traceql.NestedParent: func(n search.Nesting) int { return n.Parent },
 }
 
 // noRoot is what Tempo's API gives as the root service of a trace whose root is missing.
@@ -149,6 +159,9 @@ func (m *matcher) selectSpans(t *viewer.Trace, facts traceql.Facts, partial bool
 		for _, otlp := range p.Encoded() {
 			program.Add(&spans, exact.Piece{OTLP: otlp}, search.AllSets)
 		}
+	}
+	if slices.ContainsFunc(m.Shown, func(f traceql.Field) bool { return nestedNumbers[f.Field] != nil }) {
+		m.nestings = spans.Nestings()
 	}
 	return program.Select(&spans), nil
 }

@@ -2,11 +2,14 @@ package tempo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/api"
@@ -43,6 +46,11 @@ type metricsQuery struct {
 	counted map[string]bool // those regions, if any region had an outage
 	// instant is set if the query has one step, which has a value even if it lacks windows.
 	instant bool
+
+	// notInSums, if set, is why the sums cannot answer. The models then do if the filter has a key, and else the rings.
+	notInSums string
+	rings     *ringCount
+	aside     string // a line of the verdict that is no lack of data
 	verdict
 }
 
@@ -52,39 +60,95 @@ type group struct {
 	region string              // if that is among them
 	sums   map[int]*sums.Value // by step
 	counts map[string]uint64   // by region, for an instant rate
+
+	keys []pcommon.Value // those of its values that are of the query's modelKey
+
+	// These are set if its spans were counted in the rings.
+	labels    []keyValue
+	estimates map[point]*estimate
 }
 
-// prepare reads a request for metrics. It returns the range that was asked for.
-func (s *server) prepare(r *request) (m *metricsQuery, from, to time.Time, err error) {
-	q := r.query()
-	switch from, to = r.period(s.data.Now()); {
-	case r.err != nil:
-		return nil, from, to, r.err
-	case q.Metric == nil:
-		return nil, from, to, invalid("a query for metrics ends with a function, like {} | rate()")
-	case q.Spans.Spans == nil || len(q.Aggregates) > 0:
-		return nil, from, to, invalid("metrics come from sums, which count each span by itself; so they take one set of spans, and no aggregate")
+func newMetricsQuery(q *traceql.Query, dimensions []string) *metricsQuery {
+	return &metricsQuery{Metric: q.Metric, rowFilter: newRowFilter(dimensions), by: make([]column, len(q.Metric.By)), groups: map[string]*group{}, counted: map[string]bool{}}
+}
+
+// plan turns the query's conditions and groups into tests and columns of rows, or says why rows cannot answer it.
+func (m *metricsQuery) plan(q *traceql.Query) (err error) {
+	if m.Compare != nil {
+		return invalid("the sums do not have every attribute")
 	}
-	dimensions, err := s.data.Dimensions(r.Context(), query.Filter{From: from, To: to})
-	m = &metricsQuery{Metric: q.Metric, rowFilter: newRowFilter(dimensions), by: make([]column, len(q.Metric.By)), groups: map[string]*group{}, counted: map[string]bool{}}
 	for _, term := range traceql.Terms(*q.Spans.Spans) {
 		if err == nil {
 			err = m.add(term)
 		}
 	}
 	for i := 0; i < len(m.by) && err == nil; i++ {
-		m.by[i], err = columnOf(m.By[i], dimensions)
+		if m.by[i] = keyColumn; !m.key.takes(m.By[i]) {
+			m.by[i], err = columnOf(m.By[i], m.dimensions)
+		}
 	}
-	if err == nil {
-		m.Range, err = s.data.Delivered(r.Context(), from, to, m.takesRegion)
+	return err
+}
+
+// answerer reads a query for a range from the source that the query is made for, and returns the answer.
+type answerer func(m *metricsQuery, from, to time.Time) (any, error)
+
+// metrics answers a request from the first source that can do so: the sums, the models' counts of one key, or else the regions' rings.
+func (s *server) metrics(r *request, answer answerer) (any, error) {
+	q := r.query()
+	from, to := r.period(s.data.Now())
+	switch {
+	case r.err != nil:
+		return nil, r.err
+	case q.Metric == nil:
+		return nil, invalid("a query for metrics ends with a function, like {} | rate()")
+	case q.Spans.Spans == nil || len(q.Aggregates) > 0:
+		return nil, invalid("metrics count each span by itself; so they take one set of spans, and no aggregate")
+	}
+	dimensions, err := s.data.Dimensions(r.Context(), query.Filter{From: from, To: to})
+	if err != nil {
+		return nil, err
+	}
+	m := newMetricsQuery(q, dimensions)
+	if err = m.plan(q); err == nil {
+		return s.fromWindows(r.Context(), m, from, to, answer)
+	}
+	why := strings.TrimPrefix(err.Error(), query.ErrInvalid.Error()+": ")
+	if m = forModels(q); m != nil {
+		m.notInSums = why
+		found, err := s.fromWindows(r.Context(), m, from, to, answer)
+		if !errors.Is(err, query.ErrInexact) {
+			return found, err
+		}
+		why = "the models do not have every value of " + m.key.key + " for this range"
+	}
+	m = newMetricsQuery(q, dimensions)
+	m.notInSums, m.First = why, s.data.Now()
+	if m.rings, err = newRingCount(q, dimensions); err != nil {
+		return nil, err
+	}
+	return answer(m, from, to)
+}
+
+// fromWindows answers from the delivered windows of a range.
+func (s *server) fromWindows(ctx context.Context, m *metricsQuery, from, to time.Time, answer answerer) (_ any, err error) {
+	m.Range, err = s.data.Delivered(ctx, from, to, m.takesRegion)
+	if err == nil && m.key != nil {
+		var drops bool
+		if drops, err = s.dropsKey(ctx, m); err == nil && (drops || m.Empty()) {
+			err = query.ErrInexact
+		}
 	}
 	if err == nil && !m.Empty() {
-		m.coverage.Incomplete, err = s.filling(r.Context(), m)
+		m.coverage.Incomplete, err = s.filling(ctx, m)
 	}
 	if err == nil && !m.Empty() {
-		m.outages, err = s.data.Outages(r.Context(), m.Filter())
+		m.outages, err = s.data.Outages(ctx, m.Filter())
 	}
-	return m, from, to, err
+	if err != nil {
+		return nil, err
+	}
+	return answer(m, from, to)
 }
 
 // filling marks the newest windows of the range, as far back as the query's spans usually come late.
@@ -118,14 +182,22 @@ type rangeAnswer struct {
 
 func (s *server) metricsRange(r *request) (any, error) {
 	length, exemplars := r.duration("step"), r.count("exemplars", maxExemplars)
-	m, from, to, err := s.prepare(r)
-	if err != nil {
-		return nil, err
-	}
+	return s.metrics(r, func(m *metricsQuery, from, to time.Time) (any, error) {
+		return s.graph(r, m, from, to, length, exemplars)
+	})
+}
+
+func (s *server) graph(r *request, m *metricsQuery, from, to time.Time, length time.Duration, exemplars int) (_ any, err error) {
 	if length == 0 {
 		length = to.Sub(from) / defaultSteps
 	}
-	if !m.Empty() {
+	switch {
+	case m.Compare != nil:
+		length, err = 0, s.readRings(r.Context(), m, from, to, 0)
+	case m.rings != nil:
+		length = roundUp(length, time.Second)
+		err = s.readRings(r.Context(), m, from, to, length)
+	case !m.Empty():
 		length = roundUp(length, m.shortestStep())
 		err = s.readSteps(r.Context(), m, length)
 	}
@@ -137,7 +209,11 @@ func (s *server) metricsRange(r *request) (any, error) {
 		return nil, err
 	}
 	var lacks []string
-	lacks, r.warnings = m.judge(to, slices.ContainsFunc(m.steps, func(s step) bool { return !s.at.Equal(s.end) }))
+	var estimates string
+	if m.estimated() {
+		all, estimates = m.withBounds(all)
+	}
+	lacks, r.warnings = m.judge(to, slices.ContainsFunc(m.steps, func(s step) bool { return !s.at.Equal(s.end) }), estimates)
 	if len(all) == 0 && m.missesAny() {
 		return nil, grafana.ErrNoPoints(lacks)
 	}
@@ -160,10 +236,15 @@ type instantAnswer struct {
 
 // metricsInstant gives one value for the whole range. If that lacks data, the value is of the rest, and a label says so.
 func (s *server) metricsInstant(r *request) (any, error) {
-	m, _, to, err := s.prepare(r)
-	if err != nil {
-		return nil, err
-	}
+	return s.metrics(r, func(m *metricsQuery, from, to time.Time) (any, error) {
+		if m.instant = true; m.rings != nil {
+			return s.instantOfRings(r, m, from, to)
+		}
+		return s.instantOfWindows(r, m, to)
+	})
+}
+
+func (s *server) instantOfWindows(r *request, m *metricsQuery, to time.Time) (any, error) {
 	if !m.Empty() {
 		whole := step{start: m.From, end: m.To}
 		for _, region := range m.Regions {
@@ -171,13 +252,13 @@ func (s *server) metricsInstant(r *request) (any, error) {
 				whole.start, whole.end = clock.Earlier(whole.start, start), clock.Later(whole.end, end)
 			}
 		}
-		m.steps, m.instant = []step{whole}, true
+		m.steps = []step{whole}
 		if err := s.read(r.Context(), m, 0, 0); err != nil {
 			return nil, err
 		}
 	}
 	var lacks []string
-	lacks, r.warnings = m.judge(to, to.After(m.Last))
+	lacks, r.warnings = m.judge(to, to.After(m.Last), "")
 	missing, warning := m.missesAny(), []keyValue{}
 	if missing {
 		warning = append(warning, textPair(keyWarning, "some windows are missing"))
@@ -199,6 +280,39 @@ func (s *server) metricsInstant(r *request) (any, error) {
 		answer.Series = append(answer.Series, instantSeries{slices.Concat(one.Labels, warning), value})
 	}
 	return answer, err
+}
+
+func (s *server) instantOfRings(r *request, m *metricsQuery, from, to time.Time) (any, error) {
+	if err := s.readRings(r.Context(), m, from, to, 0); err != nil {
+		return nil, err
+	}
+	all, err := m.series(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	var lacks []string
+	estimates, warning := "", []keyValue{}
+	if m.estimated() {
+		all, estimates = m.withBounds(all)
+	}
+	lacks, r.warnings = m.judge(to, to.After(m.Last), estimates)
+	switch {
+	case len(all) == 0 && m.missesAny():
+		return nil, grafana.ErrNoPoints(lacks)
+	case m.estimated() && len(lacks) == 1:
+		warning = append(warning, textPair(keyWarning, "an estimate"))
+	case m.estimated():
+		warning = append(warning, textPair(keyWarning, "an estimate, and some spans are missing"))
+	case len(lacks) > 0:
+		warning = append(warning, textPair(keyWarning, "some spans are missing"))
+	}
+	answer := instantAnswer{[]instantSeries{}, m.verdict}
+	for _, one := range all {
+		for _, p := range one.Samples { // a bound may have none
+			answer.Series = append(answer.Series, instantSeries{slices.Concat(one.Labels, warning), p.Value})
+		}
+	}
+	return answer, nil
 }
 
 // rateOutside returns a group's rate in a step that lacks some windows. Dividing by the whole step would take those for
@@ -263,7 +377,9 @@ func (s *server) read(ctx context.Context, m *metricsQuery, first int, length ti
 	q := m.question(m.Filter(), m.by)
 	q.From, q.To, q.Step, q.CountsOnly = m.steps[first].start, m.steps[len(m.steps)-1].end, length, !m.readsDurations()
 	q.WithoutLost = m.instant && m.Function == traceql.Rate // see rateOutside
-	if len(m.outages) > 0 || q.WithoutLost {
+	if m.key != nil {
+		return s.readModels(ctx, m, q, first)
+	} else if len(m.outages) > 0 || q.WithoutLost {
 		q.By |= query.ByRegion
 	}
 	found, err := s.data.Sums(ctx, q)
@@ -294,16 +410,24 @@ func (s *server) read(ctx context.Context, m *metricsQuery, first int, length ti
 const noValue, unknownValue = "nil", "(unknown)"
 
 func (m *metricsQuery) groupOf(l *query.Labels) *group {
-	g := &group{}
-	for _, col := range m.by {
+	g := &group{keys: make([]pcommon.Value, len(m.by))}
+	for i, col := range m.by {
 		value := col.of(l)
-		if value == "" && l.Unknown {
+		if col == keyColumn {
+			v, has := m.key.value(m.By[i].Field)
+			g.keys[i], value = v, fmt.Sprint(v.AsString(), " ", v.Type(), has)
+		} else if value == "" && l.Unknown {
 			value = unknownValue
 		} else if col.by == query.ByRegion {
 			g.region = value
 		}
 		g.values = append(g.values, value)
 	}
+	return m.existing(g)
+}
+
+// existing returns the query's group that has the values of g. That is g, if there was none.
+func (m *metricsQuery) existing(g *group) *group {
 	key := fmt.Sprintf("%q", g.values)
 	if m.groups[key] == nil {
 		m.groups[key], g.sums, g.counts = g, map[int]*sums.Value{}, map[string]uint64{}
@@ -336,15 +460,21 @@ func (m *metricsQuery) withinDurations(v sums.Value) sums.Value {
 }
 
 // judge sets the verdict on a query that asked up to a time. It returns what is amiss with the delivered windows, and all the verdict's lines.
-// cut means that a value lacks windows that are still on their way.
-func (m *metricsQuery) judge(to time.Time, cut bool) (lacks, lines []string) {
+// cut means that a value lacks windows that are still on their way. estimates, if set, says how good those are.
+func (m *metricsQuery) judge(to time.Time, cut bool, estimates string) (lacks, lines []string) {
 	var all sums.Value
 	for _, g := range m.groups {
 		for _, v := range g.sums {
 			all.Error, all.Coarsened, all.MayBeLow = max(all.Error, v.Error), all.Coarsened || v.Coarsened, all.MayBeLow || v.MayBeLow
 		}
 	}
-	lines = api.Warnings(m.coverage)
+	if estimates != "" {
+		lines = append(lines, estimates)
+	}
+	if m.rings != nil {
+		lines = append(lines, m.rings.notes...)
+	}
+	lines = append(lines, api.Warnings(m.coverage)...)
 	if all.MayBeLow {
 		lines = append(lines, "a model gave up some names or values, so some counts may be too low")
 	}
@@ -352,12 +482,17 @@ func (m *metricsQuery) judge(to time.Time, cut bool) (lacks, lines []string) {
 	if inexact {
 		lines = append(lines, fmt.Sprintf("a model was coarsened, so durations may be off by %.1f%%", 100*all.Error))
 	}
-	if lacks = slices.Clip(lines); to.After(m.Last) {
+	if lacks = slices.Clip(lines); m.aside != "" {
+		lines = append(lines, m.aside)
+	}
+	if to.After(m.Last) && m.rings != nil {
+		lines = append(lines, "the spans that ended after "+m.Last.UTC().Format(time.RFC3339)+" may not have arrived yet, and are left out")
+	} else if to.After(m.Last) {
 		lines = append(lines, "the windows after "+m.Last.UTC().Format(time.RFC3339)+" are not delivered yet")
 	} else if m.Empty() {
 		lines = append(lines, "the regions that the query selects have no history in this range")
 	}
-	if m.Message = strings.Join(lines, "; "); cut || inexact || all.MayBeLow || m.Empty() || len(m.coverage.Gaps)+len(m.coverage.Incomplete) > 0 {
+	if m.Message = strings.Join(lines, "; "); cut || m.rings != nil && len(lacks) > 0 || inexact || all.MayBeLow || m.Empty() || len(m.coverage.Gaps)+len(m.coverage.Incomplete) > 0 {
 		m.Status = partial
 	}
 	return lacks, lines

@@ -21,7 +21,7 @@ func TestAFoundTraceSaysWhatItMayLack(t *testing.T) {
 		t.Fatal(err)
 	}
 	const why = "r2 did not answer"
-	s := &traceSearch{limit: 2, found: map[span.TraceID]*foundTrace{}, matcher: matcher{q, 1, map[string]*search.Program{}}}
+	s := &traceSearch{limit: 2, found: map[span.TraceID]*foundTrace{}, matcher: matcher{Query: q, spansPerSet: 1, programs: map[string]*search.Program{}}}
 	for id, warnings := range map[byte][]string{1: nil, 2: {why}} {
 		td := ptrace.NewTraces()
 		pay := td.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
@@ -78,7 +78,7 @@ func TestAPartialTraceMatchesOnlyIfItsOtherSpansCannotMatter(t *testing.T) {
 		}
 		began := time.Unix(100, 0)
 		for through, want := range map[time.Time]bool{began: true, began.Add(-time.Second): sure} {
-			s := &traceSearch{limit: 1, began: began, found: map[span.TraceID]*foundTrace{}, matcher: matcher{q, 1, map[string]*search.Program{}}}
+			s := &traceSearch{limit: 1, began: began, found: map[span.TraceID]*foundTrace{}, matcher: matcher{Query: q, spansPerSet: 1, programs: map[string]*search.Program{}}}
 			td := ptrace.NewTraces()
 			for id := range byte(2) {
 				pay := td.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()

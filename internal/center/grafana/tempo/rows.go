@@ -21,6 +21,9 @@ type column struct {
 	dimension string
 }
 
+// keyColumn stands for the key of a rowFilter.
+var keyColumn = column{dimension: "the key"}
+
 var labelColumns = map[search.Field]query.By{
 	traceql.Region: query.ByRegion, search.Service: query.ByService, search.Name: query.ByName, search.Kind: query.ByKind, search.Status: query.ByStatus,
 }
@@ -54,13 +57,13 @@ func columnOf(f traceql.Field, dimensions []string) (column, error) {
 		return column{dimension: key}, nil
 	}
 	if f.Field == search.ParentID {
-		return column{}, invalid("metrics come from sums, which do not know a span's parent or whether it is a root; for the requests that services take, use kind = server")
+		return column{}, invalid("the sums do not know a span's parent or whether it is a root; for the requests that services take, use kind = server")
 	}
 	known := []string{"resource.service.name", "resource." + traceql.KeyRegion, "name", "kind", "status"}
 	for _, key := range dimensions {
 		known = append(known, dimensionField(key).Label)
 	}
-	return column{}, invalid("metrics come from sums, which are not kept by %.80s; they are kept by %s, and an edge's setting dimensions adds more", f.Label, strings.Join(known, ", "))
+	return column{}, invalid("the sums are not kept by %.80s; they are kept by %s, and an edge's setting dimensions adds more", f.Label, strings.Join(known, ", "))
 }
 
 func (c column) of(l *query.Labels) string {
@@ -98,6 +101,8 @@ type rowFilter struct {
 	apart  []column
 	// Durations in (longer, atMost] pass. Both are ends of histogram buckets, or else no bound.
 	longer, atMost time.Duration
+	// key is set if the rows are those of the models, which have one attribute more.
+	key *modelKey
 }
 
 const noBound = -1
@@ -129,7 +134,7 @@ func (f *rowFilter) add(term search.Condition) error {
 	return nil
 }
 
-var errDurations = invalid("the sums count durations in buckets, so metrics can test one only with > or <=, a round bound such as 100ms or 2.5s, and && around it")
+var errDurations = invalid("the sums count durations in buckets, so they can test one only with > or <=, a round bound such as 100ms or 2.5s, and && around it")
 
 func (f *rowFilter) addDuration(term search.Condition) error {
 	d, _ := time.ParseDuration(term.Value) // the parser has checked it
@@ -177,6 +182,10 @@ func (f *rowFilter) compile(c search.Condition, columns *[]column) (rowTest, err
 }
 
 func (f *rowFilter) comparison(c search.Condition, columns *[]column) (rowTest, error) {
+	if f.key.takes(traceql.FieldOf(c)) {
+		*columns = append(*columns, keyColumn)
+		return f.key.test(c)
+	}
 	col, err := columnOf(traceql.FieldOf(c), f.dimensions)
 	if err != nil {
 		return nil, err
@@ -186,7 +195,7 @@ func (f *rowFilter) comparison(c search.Condition, columns *[]column) (rowTest, 
 	}
 	if col.dimension != "" && (c.Op == search.Equal || c.Op == search.NotEqual) {
 		if c.Value == "" && c.Op == search.Equal {
-			return nil, invalid("metrics come from sums, which count an empty value of %.80s as none; write = nil", c.Key)
+			return nil, invalid("the sums count an empty value of %.80s as none; write = nil", c.Key)
 		}
 		c.Value = span.Shorten(c.Value, span.MaxDimensionBytes)
 	}
@@ -215,6 +224,9 @@ func (f *rowFilter) question(within query.Filter, by []column) query.SumsQuery {
 		case query.ByKind, query.ByStatus:
 			q.MatchSpan = f.spanTest()
 		case 0:
+			if col == keyColumn { // the sums cannot test it
+				continue
+			}
 			q.MatchDimensions[col.dimension] = func(value string) bool {
 				var l query.Labels
 				l.Dimensions = l.Dimensions.With(col.dimension, value)
@@ -223,7 +235,7 @@ func (f *rowFilter) question(within query.Filter, by []column) query.SumsQuery {
 		}
 	}
 	for _, col := range slices.Concat(by, f.apart) {
-		if q.By |= col.by; col.by == 0 && !slices.Contains(q.ByDimensions, col.dimension) {
+		if q.By |= col.by; col.by == 0 && col != keyColumn && !slices.Contains(q.ByDimensions, col.dimension) {
 			q.ByDimensions = append(q.ByDimensions, col.dimension)
 		}
 	}
@@ -252,9 +264,14 @@ func (f *rowFilter) labelsOf(e archive.Example, by []column) (*query.Labels, boo
 			l.Dimensions = l.Dimensions.With(key, archive.Dimension(e.Resource, e.Scope, e.Span, key))
 		}
 	}
-	takes := f.mixed.pass(l) && f.takesDuration(e.Duration())
+	return l, f.passes(l) && f.takesDuration(e.Duration())
+}
+
+func (f *rowFilter) passes(l *query.Labels) bool {
 	for _, tests := range f.single {
-		takes = takes && tests.pass(l)
+		if !tests.pass(l) {
+			return false
+		}
 	}
-	return l, takes
+	return f.mixed.pass(l)
 }

@@ -52,7 +52,7 @@ type traceSearch struct {
 func (s *server) search(r *request) (any, error) {
 	t := &traceSearch{
 		server: s, began: time.Now(), from: r.time("start"), to: r.time("end"), limit: cmp.Or(r.count("limit", 0), query.DefaultTraces), found: map[span.TraceID]*foundTrace{},
-		matcher: matcher{r.query(), cmp.Or(r.count("spss", defaultSpansPerSet), math.MaxInt), map[string]*search.Program{}},
+		matcher: matcher{Query: r.query(), spansPerSet: cmp.Or(r.count("spss", defaultSpansPerSet), math.MaxInt), programs: map[string]*search.Program{}},
 	}
 	for _, name := range []string{"tags", "minDuration", "maxDuration"} {
 		if r.text(name) != "" {

@@ -35,6 +35,7 @@ type series struct {
 
 	group *group
 	part  float64 // its quantile, or the end of its bucket
+	steps []int   // of its samples
 }
 
 type sample struct {
@@ -53,7 +54,7 @@ func (m *metricsQuery) evaluate(v *sums.Value, s step, fn func(part, value float
 	switch m.Function {
 	case traceql.Rate:
 		fn(0, float64(v.Count)/s.end.Sub(s.start).Seconds())
-	case traceql.Count:
+	case traceql.Count, traceql.Compare:
 		fn(0, float64(v.Count))
 	case traceql.Min:
 		fn(0, quantile(0))
@@ -105,7 +106,7 @@ func (m *metricsQuery) series(ctx context.Context) ([]*series, error) {
 			for i, value := range parts[part] {
 				measured := g.sums[i] != nil && (!counts || value > 0)
 				if state := known[g.region][i]; !state.missing && (measured || counts && state.whole) {
-					s.Samples = append(s.Samples, sample{m.steps[i].at.UnixMilli(), value})
+					s.Samples, s.steps = append(s.Samples, sample{m.steps[i].at.UnixMilli(), value}), append(s.steps, i)
 				}
 			}
 			if len(s.Samples) > 0 {
@@ -126,6 +127,9 @@ func (m *metricsQuery) states(region string) (all []stepState) {
 			known.Gaps = append(slices.Clip(known.Gaps), outage)
 		}
 	}
+	if m.rings != nil {
+		known.Gaps, known.Incomplete = slices.Concat(known.Gaps, m.rings.absent), slices.Concat(known.Incomplete, m.rings.doubted)
+	}
 	// A total of the last step would look like a fall while some of its windows are still to come. It is drawn only if no other step has spans.
 	totals := m.Function == traceql.Count || m.Function == traceql.Sum || m.Function == traceql.Histogram
 	totals = totals && slices.ContainsFunc(slices.Collect(maps.Values(m.groups)), func(g *group) bool {
@@ -134,19 +138,27 @@ func (m *metricsQuery) states(region string) (all []stepState) {
 	for _, s := range m.steps {
 		ended := s.at.Equal(s.end)
 		missing := grafana.Missing(known, region, s.start, s.end) || totals && !ended
-		all = append(all, stepState{missing, ended && grafana.Whole(known, region, s.start, s.end)})
+		if m.rings != nil && (m.instant || m.Compare != nil) { // its one value is of what there is, and has a warning
+			missing = false
+		}
+		all = append(all, stepState{missing, ended && s.end.After(m.First) && grafana.Whole(known, region, s.start, s.end)})
 	}
 	return all
 }
 
-// missesAny reports whether some step lacks a whole window of some region, or is in an outage of one.
+// missesAny reports whether some step lacks a whole window of some region, or is in an outage of one, or the rings may lack spans.
 func (m *metricsQuery) missesAny() bool {
-	return len(m.outages) > 0 || len(m.steps) > 0 && grafana.Missing(m.coverage, "", m.steps[0].start, m.steps[len(m.steps)-1].end)
+	return m.rings != nil && len(m.rings.absent)+len(m.rings.doubted) > 0 || len(m.outages) > 0 || len(m.steps) > 0 && grafana.Missing(m.coverage, "", m.steps[0].start, m.steps[len(m.steps)-1].end)
 }
 
 func (m *metricsQuery) labels(g *group, part float64) (labels []keyValue) {
-	for i, f := range m.By {
-		labels = append(labels, pair(f.Label, m.by[i].typed(cmp.Or(g.values[i], noValue))))
+	labels = slices.Clip(g.labels)
+	for i := 0; i < len(g.keys); i++ {
+		value := g.keys[i]
+		if m.by[i] != keyColumn {
+			value = m.by[i].typed(cmp.Or(g.values[i], noValue))
+		}
+		labels = append(labels, pair(m.By[i].Label, value))
 	}
 	switch {
 	case m.Function == traceql.Quantile:
@@ -169,7 +181,7 @@ func (c column) typed(text string) pcommon.Value {
 
 // addExemplars gives some series up to so many real spans in all.
 func (s *server) addExemplars(ctx context.Context, m *metricsQuery, all []*series, most int) error {
-	if len(all) == 0 || most == 0 {
+	if len(all) == 0 || most == 0 || m.notInSums != "" {
 		return nil
 	}
 	takesStatus := func(status span.Status) bool { return m.takes(query.ByStatus, query.Labels{Status: status}) }

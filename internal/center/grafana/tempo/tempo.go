@@ -20,6 +20,7 @@ import (
 	"tracefold/internal/center/grafana"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/viewer"
+	"tracefold/internal/span/search"
 	"tracefold/internal/span/search/traceql"
 )
 
@@ -30,6 +31,7 @@ const compatibleVersion = "2.8.0"
 type Archive interface {
 	viewer.Archive
 	Examples(context.Context, archive.ExampleQuery) ([]archive.Example, error)
+	CountRings(context.Context, map[string]search.Count) ([]archive.RegionCounts, error)
 }
 
 type server struct {

@@ -23,9 +23,11 @@ import (
 	"tracefold/internal/center/grafana/tempo/tempotest"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/prom"
+	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
+	"tracefold/internal/span/search"
 )
 
 var realID = span.TraceID{1: 0x8e, 15: 0xef}
@@ -38,6 +40,11 @@ type oneTrace struct {
 	lacks    []string            // the notes of its trace
 	asked    []archive.RingQuery
 	rootless bool // the part of r1 is missing
+}
+
+// CountRings refuses, as it does for a viewer.
+func (*oneTrace) CountRings(context.Context, map[string]search.Count) ([]archive.RegionCounts, error) {
+	return nil, query.ErrForbidden
 }
 
 // trace has the root "order" of shop in r1. Its children are "stock", and in r2 the failed "pay" of bank, whose child is "query".
@@ -166,6 +173,7 @@ func TestEachPartOfTraceQLSelectsItsSpans(t *testing.T) {
 			`{ name =~ "pa" }`: "", `{ name =~ "pa.|stock" }`: "stock pay", `{ span:name !~ ".*r.*" }`: "stock pay", `{ .n = 1 || .n = 2 && .n = 3 }`: "order",
 			`{ status = error }`: "pay", `{ kind != server }`: "stock pay query", `{ statusMessage = "declined" && event:name = "retry" && instrumentation:name = "lib" }`: "pay",
 			`{ duration >= 70ms && duration < 0.1s }`: "pay query", `{ duration < 1d }`: all, `{ .service.name = "bank" }`: "pay query", `{ resource.service.name != nil }`: all,
+			`({nestedSetParent<0} &>> {status = error}) || ({name = "stock"})`: "order stock pay", `{name = "query"} &< {}`: "pay query", `{name = "pay"} &~ {}`: "stock pay",
 			`{nestedSetParent<0 && true}`: "order", `{ span:parentID = "0000000000000001" }`: "stock pay", `{ span:id = "4" }`: "query",
 			`{ rootName = "order" && .n = 4 }`: "query", `{ rootServiceName = "bank" }`: "", `{ trace:rootService = "bank" || .n = 2 }`: "stock",
 			`{ traceDuration > 149ms }`: all, `{ traceDuration > 150ms }`: "", `{ !(traceDuration > 1s) && .n = 1 }`: "order", `{ trace:id = "8E00000000000000000000000000EF" && .n = 2 }`: "stock",
@@ -359,13 +367,15 @@ func TestWhatCannotBeAnsweredGetsAPlainError(t *testing.T) {
 			{"v2/search/tags", "scope", "spam", 400, "no scope"},
 			{"metrics/query_range", "q", "{}", 400, "ends with a function"},
 			{"metrics/query_range", "step", "often", 400, "write step"},
-			{"metrics/query_range", "q", `{ span.tenant = "acme" } | rate()`, 400, "not kept by span.tenant"},
-			{"metrics/query_range", "q", `{} | rate() by (resource.http.route)`, 400, "not kept by resource.http.route"},
-			{"metrics/query_range", "q", `{ rootName = "a" } | rate()`, 400, "not kept by rootName"},
-			{"metrics/query_range", "q", "{nestedSetParent<0} | rate()", 400, "use kind = server"},
+			{"metrics/query_range", "q", `{ span.tenant = "acme" } | rate()`, 403, "not kept by span.tenant"},
+			{"metrics/query_range", "q", `{} | rate() by (resource.http.route)`, 403, "not kept by resource.http.route"},
+			{"metrics/query_range", "q", `{ rootName = "a" } | rate()`, 400, "only of roots"},
+			{"metrics/query_range", "q", `{ traceDuration > 1s } | rate()`, 400, "cannot use the field traceDuration"},
+			{"metrics/query_range", "q", `{} | rate() by (duration)`, 400, "cannot be grouped by duration"},
+			{"metrics/query_range", "q", "{nestedSetParent<0} | rate()", 403, "use kind = server"},
 			{"metrics/query", "q", "{} >> {} | rate()", 400, "one set of spans"},
-			{"metrics/query", "q", "{ duration > 123456us } | rate()", 400, "round bound"},
-			{"metrics/query", "q", "{ duration > 1s || status = error } | rate()", 400, "round bound"},
+			{"metrics/query", "q", "{ duration > 123456us } | rate()", 403, "round bound"},
+			{"metrics/query", "q", "{ duration > 1s || status = error } | rate()", 403, "round bound"},
 		} {
 			if status, body := c.Ask(test.route, "", test.name, test.value); status != test.status || !strings.Contains(string(body), test.want) {
 				t.Errorf("%+v: %d %s", test, status, body)

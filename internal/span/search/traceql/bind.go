@@ -72,6 +72,27 @@ func Comparisons(c search.Condition) (all []search.Condition) {
 	return all
 }
 
+// WithFields returns a condition in which each comparison has the field that a function gives for its own.
+func WithFields(c search.Condition, change func(search.Field) search.Field) search.Condition {
+	if c.Field != "" {
+		field := change(c.Field)
+		if field != c.Field && c.Op == search.Exists { // every span has a name and a service
+			return constant(true)
+		}
+		return on(field, c)
+	} else if c.Not != nil {
+		return not(WithFields(*c.Not, change))
+	}
+	parts := slices.Concat(c.All, c.Any)
+	for i := range parts {
+		parts[i] = WithFields(parts[i], change)
+	}
+	if len(c.Any) > 0 {
+		return anyOf(parts...)
+	}
+	return allOf(parts...)
+}
+
 // Tests reports whether a query has a condition on a field.
 func Tests(q *search.Query, field search.Field) bool {
 	if q.Spans == nil {

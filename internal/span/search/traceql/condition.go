@@ -84,7 +84,7 @@ func isValue(t token) bool {
 var intrinsicNames = strings.Join(slices.Sorted(maps.Keys(Intrinsics)), ", ")
 
 // unsupported are the other intrinsics of TraceQL whose names have no colon. No hint may send their users to an attribute of that name, which would match nothing.
-var unsupported = []string{"childCount", "nestedSetLeft", "nestedSetRight", string(nestedSetParent), "parent"}
+var unsupported = []string{"childCount", string(NestedLeft), string(NestedRight), string(NestedParent), "parent"}
 
 func (p *parser) field(t token) Field {
 	f, ok := Intrinsics[t.text]
@@ -141,7 +141,7 @@ func ParseDuration(text string) (time.Duration, error) {
 }
 
 func (p *parser) comparison(name token, op search.Comparison, value token) search.Condition {
-	if name.text == string(nestedSetParent) {
+	if name.text == string(NestedParent) {
 		return p.isRoot(op, value)
 	}
 	f := p.field(name)
@@ -230,7 +230,7 @@ func (p *parser) isRoot(op search.Comparison, value token) search.Condition {
 		return IsRoot
 	case ">=0", ">-1", "!=-1", ">0":
 	default:
-		p.fail(value, "tracefold supports only %s < 0, for roots, and %[1]s >= 0", nestedSetParent)
+		p.fail(value, "tracefold supports only %s < 0, for roots, and %[1]s >= 0", NestedParent)
 	}
 	return not(IsRoot)
 }

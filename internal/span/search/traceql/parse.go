@@ -14,6 +14,9 @@ import (
 // MaxBytes is the longest query. It also bounds how deep the parser recurses.
 const MaxBytes = 8 << 10
 
+// leastSample is the smallest share that a hint can ask for.
+const leastSample = 1e-6
+
 // maxQuantiles is the most that one query may ask for.
 const maxQuantiles = 16
 
@@ -21,7 +24,7 @@ const maxQuantiles = 16
 //
 //	query     = sets {"|" stage} ["with" "(" hints ")"]
 //	sets      = related {("&&" | "||") related}
-//	related   = set {(">" | ">>" | "<" | "<<" | "~") set}
+//	related   = set {["&"](">" | ">>" | "<" | "<<" | "~") set}
 //	set       = "{" [condition] "}" | "(" sets ")"
 //	condition = term {("&&" | "||") term}
 //	term      = "!" term | "(" condition ")" | operand [comparison operand]
@@ -86,12 +89,39 @@ func (p *parser) sets() *search.Query {
 	return p.joined(func() *search.Query { return p.joined(p.related, search.Both) }, search.Either)
 }
 
+// converse has for each relation the one that selects the spans at its other end.
+var converse = map[search.SetOp]search.SetOp{
+	search.Child: search.Parent, search.Parent: search.Child, search.Descendant: search.Ancestor, search.Ancestor: search.Descendant, search.Sibling: search.Sibling,
+}
+
+// related reads sets with relations between them. With & in front, a relation selects the spans at both its ends.
 func (p *parser) related() *search.Query {
-	q := p.joined(p.set, search.Child, search.Descendant, search.Parent, search.Ancestor, search.Sibling)
-	if t := p.next; t.kind == symbol && strings.ContainsAny(t.text, "!&") && strings.ContainsAny(t.text, "<>~") {
-		p.fail(t, "tracefold does not support the operator %s; between sets of spans it takes &&, ||, >, >>, <, << and ~", t.text)
+	q := p.set()
+	for {
+		t := p.next
+		text, both := strings.CutPrefix(t.text, "&")
+		op := search.SetOp(text)
+		if converse[op] == "" {
+			if t.kind == symbol && converse[search.SetOp(strings.TrimPrefix(t.text, "!"))] != "" {
+				p.fail(t, "tracefold does not support the operator %s; between sets of spans it takes &&, ||, >, >>, <, << and ~, and the last five also with & in front", t.text)
+			}
+			return q
+		}
+		p.take()
+		left, right := q, p.set()
+		if q = search.Join(left, op, right); both {
+			if q = search.Join(q, search.Either, search.Join(right, converse[op], left)); countSets(q) > search.MaxSets {
+				p.fail(t, "a query may have %d sets of spans, and those on both sides of %s count twice", search.MaxSets, t.text)
+			}
+		}
 	}
-	return q
+}
+
+func countSets(q *search.Query) int {
+	if q.Spans != nil {
+		return 1
+	}
+	return countSets(q.Left) + countSets(q.Right)
 }
 
 func (p *parser) set() *search.Query {
@@ -135,7 +165,9 @@ func (p *parser) stage() {
 	case t.text == "{":
 		p.fail(t, "tracefold does not support a set of spans after |; join the conditions with && in one set")
 	case t.text == "select":
-		p.list(func() { p.show(p.field(p.take())) })
+		p.list(func() { p.show(p.selected(p.take())) })
+	case Function(t.text) == Compare:
+		p.compare()
 	case slices.Contains([]string{"count", "avg", "min", "max", "sum"}, t.text):
 		p.aggregate(t)
 	case slices.Contains([]Function{Rate, Count, Quantile, Histogram, Min, Max, Avg, Sum}, Function(t.text)):
@@ -143,6 +175,46 @@ func (p *parser) stage() {
 	default:
 		p.fail(t, "tracefold does not support the function %.60s", t.text)
 	}
+}
+
+// selected reads a field of select.
+func (p *parser) selected(t token) Field {
+	if f := search.Field(t.text); f == NestedLeft || f == NestedRight || f == NestedParent {
+		return Field{Field: f, Label: t.text}
+	}
+	return p.field(t)
+}
+
+// compare reads "(set [, top [, start, end]])".
+func (p *parser) compare() {
+	const defaultTop = 10
+	c := &Comparison{Top: defaultTop}
+	whole := func() int64 {
+		t := p.take()
+		n, err := strconv.ParseInt(t.text, 10, 64)
+		if err != nil || n <= 0 {
+			p.unexpected(t, "a whole number above 0")
+		}
+		return n
+	}
+	p.expect("(")
+	first := p.next
+	if c.Selection.Query = p.set(); c.Selection.Query.Spans == nil {
+		p.fail(first, "compare takes one set of spans, like compare({ status = error })")
+	}
+	if p.accept(",") {
+		c.Top = int(min(whole(), search.MaxCompared))
+	}
+	if p.accept(",") {
+		c.Selection.From = whole()
+		p.expect(",")
+		end := p.next
+		if c.Selection.To = whole(); c.Selection.To <= c.Selection.From {
+			p.fail(end, "the selection of compare ends before its start")
+		}
+	}
+	p.expect(")")
+	p.Metric = &Metric{Function: Compare, Compare: c}
 }
 
 func (p *parser) aggregate(name token) {
@@ -201,15 +273,23 @@ func (p *parser) metric(function Function) {
 	p.Metric = m
 }
 
-// hints reads those that ask Tempo to sample or to order its work. They change nothing here: counts are exact, and searches go from new to old.
+// hints reads a list of them. It passes over all but those that a Metric has.
 func (p *parser) hints() {
 	p.list(func() {
-		if t := p.take(); t.kind != word {
-			p.unexpected(t, "a hint, like most_recent=true")
+		name := p.take()
+		if name.kind != word {
+			p.unexpected(name, "a hint, like most_recent=true")
 		}
 		p.expect("=")
-		if t := p.operand(); !isValue(t) {
+		t := p.operand()
+		switch share, _ := strconv.ParseFloat(t.text, 64); {
+		case !isValue(t):
 			p.unexpected(t, "a value")
+		case p.Metric == nil:
+		case name.text == "bounds":
+			p.Metric.Bounds = t.text == "true"
+		case name.text == "sample" && share > 0 && share < 1:
+			p.Metric.Sample = max(share, leastSample)
 		}
 	})
 }

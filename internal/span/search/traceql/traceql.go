@@ -37,6 +37,17 @@ type Metric struct {
 	Function  Function
 	Quantiles []float64 // rising
 	By        []Field
+	Compare   *Comparison // for the function Compare
+
+	// These are hints, which matter only to a count of real spans. Sample is the largest share to read, and Bounds asks for each estimate's.
+	Sample float64
+	Bounds bool
+}
+
+// Comparison is the arguments of compare.
+type Comparison struct {
+	Selection search.Sought
+	Top       int // how many values of each attribute are shown
 }
 
 // Function is what a Metric computes for each step.
@@ -52,6 +63,7 @@ const (
 	Max       Function = "max_over_time"
 	Avg       Function = "avg_over_time"
 	Sum       Function = "sum_over_time"
+	Compare   Function = "compare"
 )
 
 // Field is an attribute, or what TraceQL calls an intrinsic: a part of a span that is no attribute.
@@ -81,8 +93,12 @@ const (
 	KeyCloudRegion = "cloud.region"
 )
 
-// nestedSetParent is Tempo's number for a span's parent. Only its sign can be asked for, which tells roots from other spans.
-const nestedSetParent search.Field = "nestedSetParent"
+// The numbers of a search.Nesting, which select can show. A condition can only ask for the sign of NestedParent, which tells roots from other spans.
+const (
+	NestedLeft   search.Field = "nestedSetLeft"
+	NestedRight  search.Field = "nestedSetRight"
+	NestedParent search.Field = "nestedSetParent"
+)
 
 var scopes = map[string]search.Field{
 	"": Unscoped, "span": search.OfSpan, "resource": search.OfProcess, "instrumentation": search.OfLibrary, "event": search.OfEvent, "link": search.OfLink,

@@ -17,7 +17,7 @@ var mistakes = map[string]string{
 	`{ .a =~ "(" }`: "regexp", `{ rootName =~ "(" }`: "regexp", `{ .a =~ 1 }`: "in quotes", `{ .a > nil }`: "nil takes", `{ 1 = 1 }`: "needs a field", `{ .id = 12ab }`: "a string needs quotes",
 	`{ status = server }`: "one of unset, ok, error", `{ kind > client }`: "takes = or !=", `{ name = 1 }`: "with a string", `{ duration > "1s" }`: "like 250ms", `{ traceDuration > -1s }`: "like 250ms",
 	`{ trace:id = "xyz" }`: "trace id", `{ span:id = "xyz" }`: "hex digits", `{ .a + 1 > 2 }`: "arithmetic", `{ parent.name = "a" }`: "scope parent", `{ nestedSetLeft > 1 }`: "support the field",
-	`{ nestedSetParent = 4 }`: "for roots", `{} &>> {}`: "the operator &>>", `{} !> {}`: "the operator !>", `{} | by(name)`: "the function by", `{} | compare({})`: "the function compare",
+	`{ nestedSetParent = 4 }`: "for roots", "{}" + strings.Repeat(" &>> {}", 100): "count twice", `{} !> {}`: "the operator !>", `{} | by(name)`: "the function by", `{} | compare(({} > {}))`: "one set of spans", `{} | compare({}, 1, 5, 4)`: "ends before", `{} | compare({}, 0)`: "above 0",
 	`({} | count() > 1) && {}`: "pipeline in parentheses", `{} | {}`: "after |", `{} | rate() | topk(3)`: "after a metrics function", `{} | count()`: "needs a comparison", `{} | avg(name) > 1`: "takes the duration",
 	`{} | quantile_over_time(duration, 99)`: "from 0 to 1", `{} | quantile_over_time(duration)`: "needs ,", `{} | max_over_time(.size)`: "only of the duration", `{} {}`: "an operator", `{} with (a)`: "needs =",
 	`{ link:traceID = "1" }`: "link:traceID. Besides attributes", `{ childCount > 1 }`: "childCount. Besides attributes", `{ span.link:traceID = "1" }`: "not an attribute",
