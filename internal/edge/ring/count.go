@@ -96,7 +96,7 @@ func (l *lister) draw(ctx context.Context, p *search.Program) (all []drawn, _ er
 				all = append(all, drawn{lot, uint32(i), s.offset})
 			}
 		}
-		for len(all) > maxDrawn {
+		for len(all) > min(maxDrawn, l.most) {
 			l.Below /= 2
 			all = slices.DeleteFunc(all, func(d drawn) bool { return uint64(d.lot) >= l.Below })
 		}

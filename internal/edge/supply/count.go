@@ -16,10 +16,10 @@ import (
 
 const (
 	listPath = "/real/list"
-	// A count has up to regionRows, of which one node gives up to nodeRows. With more spans than that it reads a sample.
-	regionRows, nodeRows = 4 << 20, 2 << 20
-	// counts is how many run in a region at once, as their rows take memory. The others wait, for up to three quarters of their time.
-	counts = 4
+	// Rows take memory, so a region has a few places for counts with many and more for counts with few. With more spans than rows, a count reads a sample.
+	// A dashboard asks many at once, and they share the cores anyway. One that finds no place waits, for up to three quarters of its time.
+	largeCounts, largeRows = 2, 4 << 20
+	smallCounts, smallRows = 16, 1 << 19
 )
 
 // listRequest asks a node for ring.Ring.List. The answer is a ring.Listed, with the bytes of its rows as the one piece.
@@ -42,9 +42,9 @@ func (n *Node) serveList(ctx context.Context, l listRequest) ([]byte, error) {
 
 // list asks every node for its rows. A node may not have heard yet of a key that another drops.
 // The rows must then not be used, and it also returns all the keys.
-func (t *tasks) list(ctx context.Context, c search.Count, dropKeys []string) (_ []reply[ring.Listed], all []string) {
+func (t *tasks) list(ctx context.Context, c search.Count, rows int, dropKeys []string) (_ []reply[ring.Listed], all []string) {
 	all = link.RegionDrops(t.cluster, slices.Concat(t.cfg.Ring.DropKeys, dropKeys))
-	request := listRequest{c, min(regionRows/max(len(t.cluster.Live()), 1), nodeRows), all}
+	request := listRequest{c, rows / max(len(t.cluster.Live()), 2), all}
 	replies := gatherWithin[ring.Listed](ctx, c.Within+scanSlack, t.Node, listPath, func(coord.Member, int) any { return request })
 	for _, r := range replies {
 		all = slices.Concat(all, r.header.DropKeys)
@@ -59,18 +59,24 @@ func (t *tasks) list(ctx context.Context, c search.Count, dropKeys []string) (_ 
 // count does a region's part of a search.Count.
 func (t *tasks) count(ctx context.Context, c search.Count) (report search.Report, _ []exact.Piece, _ error) {
 	end := time.Now().Add(c.Within)
-	waiting, cancel := context.WithTimeout(ctx, c.Within*3/4)
-	defer cancel()
-	leave, err := enter(waiting, t.counting)
-	if err != nil {
-		return report, nil, errors.New("too many counts are running in it")
+	place, rows := t.large, largeRows
+	select {
+	case place <- struct{}{}:
+	default:
+		select {
+		case place <- struct{}{}:
+		case t.small <- struct{}{}:
+			place, rows = t.small, smallRows
+		case <-time.After(c.Within * 3 / 4):
+			return report, nil, errors.New("too many counts are running in it")
+		}
 	}
-	defer leave()
+	defer func() { <-place }()
 	c.Within = time.Until(end)
-	replies, dropKeys := t.list(ctx, c, nil)
+	replies, dropKeys := t.list(ctx, c, rows, nil)
 	if dropKeys != nil {
 		c.Within = max(time.Until(end), time.Second)
-		if replies, dropKeys = t.list(ctx, c, dropKeys); dropKeys != nil {
+		if replies, dropKeys = t.list(ctx, c, rows, dropKeys); dropKeys != nil {
 			return report, nil, errors.New("the keys that it drops are changing")
 		}
 	}

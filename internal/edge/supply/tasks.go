@@ -34,9 +34,10 @@ const (
 // tasks does a region's part of the center's searches, on the node that ships, for as long as one connection lasts.
 type tasks struct {
 	*Node
-	lane                                   Caller
-	working, fetching, counting, reporting chan struct{}
-	searches                               *lru.Cache[uint64, *regionSearch]
+	lane                         Caller
+	working, fetching, reporting chan struct{}
+	large, small                 chan struct{} // the places of counts
+	searches                     *lru.Cache[uint64, *regionSearch]
 	// silent has the nodes that have failed to answer a search, which does not wait for them again.
 	silent *lru.Cache[silence, struct{}]
 }
@@ -49,7 +50,10 @@ type silence struct {
 func newTasks(n *Node, lane Caller) *tasks {
 	searches, _ := lru.New[uint64, *regionSearch](2 * maxTasks) // the size is positive
 	silent, _ := lru.New[silence, struct{}](64 * maxTasks)
-	return &tasks{n, lane, make(chan struct{}, maxTasks), make(chan struct{}, fetches), make(chan struct{}, counts), make(chan struct{}, reports), searches, silent}
+	return &tasks{
+		n, lane, make(chan struct{}, maxTasks), make(chan struct{}, fetches), make(chan struct{}, reports),
+		make(chan struct{}, largeCounts), make(chan struct{}, smallCounts), searches, silent,
+	}
 }
 
 // enter takes one of some places, unless ctx ends first.

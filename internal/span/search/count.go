@@ -16,6 +16,7 @@ const (
 	// MaxSteps fits into a row.
 	MaxSteps = 1 << 16
 	// MaxCompared is the most values that a key may have in a comparison. One with more, such as an id, is left out.
+	// So are those with the most values, if all together have more than MaxGroups.
 	MaxCompared = 1000
 )
 

@@ -1,7 +1,9 @@
 package search
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -43,6 +45,9 @@ type Rows struct {
 	Bytes   []byte `json:"-"`
 }
 
+// maxLabelBytes bounds the labels of one node's groups.
+const maxLabelBytes = 4 << 20
+
 // labelEnd is in no label.
 const labelEnd = "\x00"
 
@@ -55,10 +60,11 @@ type Lister struct {
 	count   *Count
 	program *Program
 
-	groups map[string]uint16
-	values map[string]int // how many groups each compared attribute has, by the start of their key
-	key    []byte
-	found  []attribute
+	groups     map[string]uint16
+	values     map[string]int // how many groups each compared attribute has; more than MaxCompared once it is Wide
+	labelBytes int            // of all groups
+	key        []byte
+	found      []attribute
 }
 
 // attribute is one of a span's, while the span is being read.
@@ -181,7 +187,7 @@ func labelText(text string) string {
 func (l *Lister) put(r row) bool {
 	group, known := l.groups[string(l.key)]
 	if !known {
-		if len(l.Groups) == MaxGroups {
+		if l.labelBytes += len(l.key); len(l.Groups) == MaxGroups || l.labelBytes > maxLabelBytes {
 			l.TooMany = true
 			return false
 		}
@@ -191,6 +197,32 @@ func (l *Lister) put(r row) bool {
 	le.PutUint16(r[12:], group)
 	l.Bytes = append(l.Bytes, r...)
 	return !known
+}
+
+// makeRoom gives up the compared attributes that have the most values, until at most half of the groups are left.
+func (l *Lister) makeRoom() {
+	names := slices.SortedFunc(maps.Keys(l.values), func(a, b string) int { return cmp.Or(l.values[a]-l.values[b], strings.Compare(a, b)) })
+	room := len(l.Groups) / 2
+	for _, name := range names {
+		if n := l.values[name]; n <= MaxCompared && n > room {
+			l.values[name], l.Wide = MaxCompared+1, append(l.Wide, name)
+		} else if n <= MaxCompared {
+			room -= n
+		}
+	}
+	groups, rows, numbers := l.Groups, l.Bytes, make([]int, len(l.Groups))
+	l.Groups, l.Bytes, l.labelBytes, l.groups, l.TooMany = nil, rows[:0], 0, map[string]uint16{}, l.TooMany || len(l.Wide) > MaxCompared
+	for i, key := range groups {
+		if numbers[i] = leftOut; l.values[Label(strings.Split(key, labelEnd)[1]).Text()] <= MaxCompared {
+			numbers[i], l.groups[key], l.Groups, l.labelBytes = len(l.Groups), uint16(len(l.Groups)), append(l.Groups, key), l.labelBytes+len(key)
+		}
+	}
+	for r := range slices.Chunk(rows, rowBytes) {
+		if number := numbers[row(r).group()]; number != leftOut {
+			le.PutUint16(r[12:], uint16(number))
+			l.Bytes = append(l.Bytes, r...)
+		}
+	}
 }
 
 // compare lists a span once for each of its fields.
@@ -206,6 +238,10 @@ func (l *Lister) compare(v *record.View, at int64, r row) {
 		end := len(l.key)
 		if l.values[string(l.key[start:end])] > MaxCompared {
 			return
+		} else if len(l.Groups) == MaxGroups || l.labelBytes+len(l.key)+2*span.MaxDimensionBytes > maxLabelBytes {
+			if l.makeRoom(); l.values[string(l.key[start:end])] > MaxCompared {
+				return
+			}
 		}
 		le.PutUint64(r, xxh3.HashSeed(l.key[start:end], identity))
 		if l.key = appendLabel(append(l.key, labelEnd...), values); l.put(r) {

@@ -177,8 +177,13 @@ func (t *tally) add(node int, r row, lots uint8) (*Cell, float64) {
 		cell.Durations[r.bucket()] += weight
 		t.buckets += len(cell.Durations) - before
 	}
-	t.TooMany = len(t.cells)+t.buckets > MaxCells || len(t.Groups) > MaxGroups
+	t.TooMany = len(t.cells)+t.buckets > MaxCells || len(t.Groups) > MaxGroups && t.count.Compare == nil
 	return cell, weight
+}
+
+func (t *tally) isWide(attribute string) bool {
+	_, found := slices.BinarySearch(t.Wide, attribute)
+	return found
 }
 
 // groupOf returns the region's number for one of a node's groups.
@@ -199,7 +204,7 @@ func (t *tally) groupOf(node, group int) int {
 	}
 	if known, ok := t.numbers[key]; ok {
 		*number = known
-	} else if len(labels) > 1 && slices.Contains(t.Wide, labels[1].Text()) {
+	} else if len(labels) > 1 && t.isWide(labels[1].Text()) {
 		*number = leftOut
 	} else {
 		*number, t.numbers[key], t.Groups = len(t.Groups), len(t.Groups), append(t.Groups, labels)

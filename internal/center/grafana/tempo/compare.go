@@ -48,7 +48,7 @@ func (m *metricsQuery) keepCompared(wide []string) {
 		sum.variance = deviation * deviation
 		m.settle(total)
 	}
-	if slices.Sort(wide); len(wide) > 0 {
-		m.aside = fmt.Sprintf("these attributes have too many values to compare: %.1000s", strings.Join(slices.Compact(wide), ", "))
+	if len(wide) > 0 {
+		m.aside = fmt.Sprintf("these attributes have too many values to compare: %.1000s", strings.Join(wide, ", "))
 	}
 }

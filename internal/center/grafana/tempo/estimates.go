@@ -15,9 +15,9 @@ import (
 	"tracefold/internal/span/search/traceql"
 )
 
-// deviations is how many standard deviations a bound is from its estimate. 1.96 would give 95 in 100 if the variance were known,
-// but it is itself estimated, often from few requests. journal/counting-in-rings.md has the shares that were measured.
-const deviations = 2.5
+// deviations is how many standard deviations a bound is from its estimate, for 95 times in 100.
+// journal/counting-in-rings.md has the shares that were measured.
+const deviations = 1.96
 
 // keyBound is the label of the series that have the bounds of an estimate.
 const keyBound = "tracefold.bound"
@@ -114,11 +114,11 @@ func (e *estimate) counts() (low, high float64) {
 }
 
 // ranks returns the bounds of the share of all spans that are below a quantile of the sample. All spans of a request count as one draw,
-// since they may be alike. The second is over 1 if the sample is too small to bound the quantile, and the first may be below 0.
+// since they may be alike. The second is 1 or more if the sample is too small to bound the quantile, and the first may be below 0.
 func (e *estimate) ranks(q float64) (low, high float64) {
 	perDraw := deviations * deviations * e.clump / e.spans
 	spread := math.Sqrt(perDraw * q * (1 - q))
-	return q - spread - perDraw*q/2, q + spread + perDraw*(1-q)/2 + math.SmallestNonzeroFloat64
+	return q - spread - perDraw*q/2, q + spread + perDraw*(1-q)/2
 }
 
 // bounds returns those of one point of a series. The upper is infinite if there is none.

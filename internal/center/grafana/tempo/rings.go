@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -123,9 +124,11 @@ func (s *server) readRings(ctx context.Context, m *metricsQuery, from, to time.T
 	} else if err != nil {
 		return err
 	}
-	var wide []string
+	wide := map[string]bool{}
 	for _, r := range found {
-		wide = append(wide, r.Wide...)
+		for _, attribute := range r.Wide {
+			wide[attribute] = true
+		}
 	}
 	for _, r := range found {
 		m.noteRings(r)
@@ -140,7 +143,7 @@ func (s *server) readRings(ctx context.Context, m *metricsQuery, from, to time.T
 		return err
 	}
 	if c.count.Compare != nil {
-		m.keepCompared(wide)
+		m.keepCompared(slices.Sorted(maps.Keys(wide)))
 	}
 	return s.noteTurnedAway(ctx, m)
 }
@@ -192,7 +195,7 @@ func (s *server) noteTurnedAway(ctx context.Context, m *metricsQuery) error {
 }
 
 // addCells adds a region's counts to their groups, but for those of some attributes in a comparison.
-func (m *metricsQuery) addCells(r archive.RegionCounts, wide []string) error {
+func (m *metricsQuery) addCells(r archive.RegionCounts, wide map[string]bool) error {
 	c, groups := m.rings, make([]*group, len(r.Groups))
 	width := len(c.count.By)
 	if c.count.Compare != nil {
@@ -203,7 +206,7 @@ func (m *metricsQuery) addCells(r archive.RegionCounts, wide []string) error {
 			return fmt.Errorf("the counts of %s are damaged", r.Region)
 		}
 		labels := r.Groups[cell.Group]
-		if c.count.Compare != nil && slices.Contains(wide, labels[1].Text()) {
+		if c.count.Compare != nil && wide[labels[1].Text()] {
 			continue
 		}
 		if groups[cell.Group] == nil {
