@@ -15,9 +15,9 @@ const (
 	MaxCells = 200_000
 	// MaxSteps fits into a row.
 	MaxSteps = 1 << 16
-	// MaxCompared is the most values that a key may have in a comparison. One with more, such as an id, is left out.
+	// MaxCompared is the most values that a key may have in a comparison, on both sides together. One with more, such as an id, is left out.
 	// So are those with the most values, if all together have more than MaxGroups.
-	MaxCompared = 1000
+	MaxCompared = 8000
 )
 
 // ErrTooManyGroups is the error of a Count past MaxGroups or MaxCells.

@@ -201,7 +201,13 @@ func (l *Lister) put(r row) bool {
 
 // makeRoom gives up the compared attributes that have the most values, until at most half of the groups are left.
 func (l *Lister) makeRoom() {
-	names := slices.SortedFunc(maps.Keys(l.values), func(a, b string) int { return cmp.Or(l.values[a]-l.values[b], strings.Compare(a, b)) })
+	cost := func(name string) int {
+		if name == "resource."+keyService { // no other says as much
+			return 0
+		}
+		return l.values[name]
+	}
+	names := slices.SortedFunc(maps.Keys(l.values), func(a, b string) int { return cmp.Or(cost(a)-cost(b), strings.Compare(a, b)) })
 	room := len(l.Groups) / 2
 	for _, name := range names {
 		if n := l.values[name]; n <= MaxCompared && n > room {

@@ -2,9 +2,7 @@ package tempo
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/grafana"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
@@ -68,111 +65,6 @@ type group struct {
 	estimates map[point]*estimate
 }
 
-func newMetricsQuery(q *traceql.Query, dimensions []string) *metricsQuery {
-	return &metricsQuery{Metric: q.Metric, rowFilter: newRowFilter(dimensions), by: make([]column, len(q.Metric.By)), groups: map[string]*group{}, counted: map[string]bool{}}
-}
-
-// plan turns the query's conditions and groups into tests and columns of rows, or says why rows cannot answer it.
-func (m *metricsQuery) plan(q *traceql.Query) (err error) {
-	if m.Compare != nil {
-		return invalid("the sums do not have every attribute")
-	}
-	for _, term := range traceql.Terms(*q.Spans.Spans) {
-		if err == nil {
-			err = m.add(term)
-		}
-	}
-	for i := 0; i < len(m.by) && err == nil; i++ {
-		if m.by[i] = keyColumn; !m.key.takes(m.By[i]) {
-			m.by[i], err = columnOf(m.By[i], m.dimensions)
-		}
-	}
-	return err
-}
-
-// answerer reads a query for a range from the source that the query is made for, and returns the answer.
-type answerer func(m *metricsQuery, from, to time.Time) (any, error)
-
-// metrics answers a request from the first source that can do so: the sums, the models' counts of one key, or else the regions' rings.
-func (s *server) metrics(r *request, answer answerer) (any, error) {
-	q := r.query()
-	from, to := r.period(s.data.Now())
-	switch {
-	case r.err != nil:
-		return nil, r.err
-	case q.Metric == nil:
-		return nil, invalid("a query for metrics ends with a function, like {} | rate()")
-	case q.Spans.Spans == nil || len(q.Aggregates) > 0:
-		return nil, invalid("metrics count each span by itself; so they take one set of spans, and no aggregate")
-	}
-	dimensions, err := s.data.Dimensions(r.Context(), query.Filter{From: from, To: to})
-	if err != nil {
-		return nil, err
-	}
-	m := newMetricsQuery(q, dimensions)
-	if err = m.plan(q); err == nil {
-		return s.fromWindows(r.Context(), m, from, to, answer)
-	}
-	why := strings.TrimPrefix(err.Error(), query.ErrInvalid.Error()+": ")
-	if m = forModels(q); m != nil {
-		m.notInSums = why
-		found, err := s.fromWindows(r.Context(), m, from, to, answer)
-		if !errors.Is(err, query.ErrInexact) {
-			return found, err
-		}
-		why = "the models do not have every value of " + m.key.key + " for this range"
-	}
-	m = newMetricsQuery(q, dimensions)
-	m.notInSums, m.First = why, s.data.Now()
-	if m.rings, err = newRingCount(q, dimensions); err != nil {
-		return nil, err
-	}
-	return answer(m, from, to)
-}
-
-// fromWindows answers from the delivered windows of a range.
-func (s *server) fromWindows(ctx context.Context, m *metricsQuery, from, to time.Time, answer answerer) (_ any, err error) {
-	m.Range, err = s.data.Delivered(ctx, from, to, m.takesRegion)
-	if err == nil && m.key != nil {
-		var drops bool
-		if drops, err = s.dropsKey(ctx, m); err == nil && (drops || m.Empty()) {
-			err = query.ErrInexact
-		}
-	}
-	if err == nil && !m.Empty() {
-		m.coverage.Incomplete, err = s.filling(ctx, m)
-	}
-	if err == nil && !m.Empty() {
-		m.outages, err = s.data.Outages(ctx, m.Filter())
-	}
-	if err != nil {
-		return nil, err
-	}
-	return answer(m, from, to)
-}
-
-// filling marks the newest windows of the range, as far back as the query's spans usually come late.
-func (s *server) filling(ctx context.Context, m *metricsQuery) ([]ledger.Range, error) {
-	q := m.question(query.Filter{}, slices.DeleteFunc(slices.Clone(m.by), func(c column) bool { return c.by != query.ByService }))
-	q.By, q.ByDimensions = q.By&query.ByService, nil
-	return query.Read(ctx, s.data.Engine, func(ctx context.Context, n *query.Snapshot) (marks []ledger.Range, _ error) {
-		for _, r := range n.Regions {
-			if r.Epoch == 0 || !m.takesRegion(r.Name) || !m.To.After(r.Next.Add(-query.LateReach)) {
-				continue
-			}
-			byService, err := n.Lateness(r, q).Filling(ctx)
-			if err != nil {
-				return nil, err
-			}
-			late := slices.Max(slices.AppendSeq([]time.Duration{0}, maps.Values(byService)))
-			if late > 0 && m.To.After(r.Next.Add(-late)) {
-				marks = append(marks, ledger.Range{Region: r.Name, Start: r.Next.Add(-late), End: r.Next, State: ledger.Applied, Reason: mark.Filling.Reason()})
-			}
-		}
-		return marks, nil
-	})
-}
-
 type rangeAnswer struct {
 	Series []*series `json:"series"`
 	// Step is in nanoseconds. Without it, Grafana draws a line across the steps that have no point.
@@ -222,115 +114,6 @@ func (s *server) graph(r *request, m *metricsQuery, from, to time.Time, length t
 		all = append(all, &series{Labels: []keyValue{textPair(keyWarning, grafana.Warning(lacks))}, Samples: []sample{}})
 	}
 	return rangeAnswer{all, int64(length), m.verdict}, err
-}
-
-type instantSeries struct {
-	Labels []keyValue `json:"labels"`
-	Value  float64    `json:"value"`
-}
-
-type instantAnswer struct {
-	Series []instantSeries `json:"series"`
-	verdict
-}
-
-// metricsInstant gives one value for the whole range. If that lacks data, the value is of the rest, and a label says so.
-func (s *server) metricsInstant(r *request) (any, error) {
-	return s.metrics(r, func(m *metricsQuery, from, to time.Time) (any, error) {
-		if m.instant = true; m.rings != nil {
-			return s.instantOfRings(r, m, from, to)
-		}
-		return s.instantOfWindows(r, m, to)
-	})
-}
-
-func (s *server) instantOfWindows(r *request, m *metricsQuery, to time.Time) (any, error) {
-	if !m.Empty() {
-		whole := step{start: m.From, end: m.To}
-		for _, region := range m.Regions {
-			if start, end := region.Align(m.From, m.To); region.Epoch > 0 {
-				whole.start, whole.end = clock.Earlier(whole.start, start), clock.Later(whole.end, end)
-			}
-		}
-		m.steps = []step{whole}
-		if err := s.read(r.Context(), m, 0, 0); err != nil {
-			return nil, err
-		}
-	}
-	var lacks []string
-	lacks, r.warnings = m.judge(to, to.After(m.Last), "")
-	missing, warning := m.missesAny(), []keyValue{}
-	if missing {
-		warning = append(warning, textPair(keyWarning, "some windows are missing"))
-	} else if len(lacks) > 0 { // without the reasons, whose times would give an alert a new identity at each run
-		warning = append(warning, textPair(keyWarning, "some windows have marks"))
-	}
-	absent := slices.Concat(m.coverage.Gaps, m.outages)
-	m.coverage.Incomplete, m.coverage.Gaps, m.outages = append(m.coverage.Incomplete, m.coverage.Gaps...), nil, nil
-	all, err := m.series(r.Context())
-	if err == nil && len(all) == 0 && missing {
-		return nil, grafana.ErrNoPoints(lacks)
-	}
-	answer := instantAnswer{[]instantSeries{}, m.verdict}
-	for _, one := range all {
-		value := one.Samples[0].Value
-		if missing && m.Function == traceql.Rate {
-			value = one.group.rateOutside(absent, m.steps[0])
-		}
-		answer.Series = append(answer.Series, instantSeries{slices.Concat(one.Labels, warning), value})
-	}
-	return answer, err
-}
-
-func (s *server) instantOfRings(r *request, m *metricsQuery, from, to time.Time) (any, error) {
-	if err := s.readRings(r.Context(), m, from, to, 0); err != nil {
-		return nil, err
-	}
-	all, err := m.series(r.Context())
-	if err != nil {
-		return nil, err
-	}
-	var lacks []string
-	estimates, warning := "", []keyValue{}
-	if m.estimated() {
-		all, estimates = m.withBounds(all)
-	}
-	lacks, r.warnings = m.judge(to, to.After(m.Last), estimates)
-	switch {
-	case len(all) == 0 && m.missesAny():
-		return nil, grafana.ErrNoPoints(lacks)
-	case m.estimated() && len(lacks) == 1:
-		warning = append(warning, textPair(keyWarning, "an estimate"))
-	case m.estimated():
-		warning = append(warning, textPair(keyWarning, "an estimate, and some spans are missing"))
-	case len(lacks) > 0:
-		warning = append(warning, textPair(keyWarning, "some spans are missing"))
-	}
-	answer := instantAnswer{[]instantSeries{}, m.verdict}
-	for _, one := range all {
-		for _, p := range one.Samples { // a bound may have none
-			answer.Series = append(answer.Series, instantSeries{slices.Concat(one.Labels, warning), p.Value})
-		}
-	}
-	return answer, nil
-}
-
-// rateOutside returns a group's rate in a step that lacks some windows. Dividing by the whole step would take those for
-// windows without traffic. So it adds up each region's rate in the windows that the region has.
-func (g *group) rateOutside(absent []ledger.Range, s step) (rate float64) {
-	slices.SortFunc(absent, func(a, b ledger.Range) int { return a.Start.Compare(b.Start) })
-	for _, region := range slices.Sorted(maps.Keys(g.counts)) {
-		present, done := s.end.Sub(s.start), s.start
-		for _, r := range absent {
-			if from, to := clock.Later(r.Start, done), clock.Earlier(r.End, s.end); r.Region == region && from.Before(to) {
-				present, done = present-to.Sub(from), to
-			}
-		}
-		if present > 0 {
-			rate += float64(g.counts[region]) / present.Seconds()
-		}
-	}
-	return rate
 }
 
 func roundUp(d, unit time.Duration) time.Duration {
@@ -413,12 +196,13 @@ func (m *metricsQuery) groupOf(l *query.Labels) *group {
 	g := &group{keys: make([]pcommon.Value, len(m.by))}
 	for i, col := range m.by {
 		value := col.of(l)
-		if col == keyColumn {
+		switch {
+		case col == keyColumn:
 			v, has := m.key.value(m.By[i].Field)
 			g.keys[i], value = v, fmt.Sprint(v.AsString(), " ", v.Type(), has)
-		} else if value == "" && l.Unknown {
+		case value == "" && l.Unknown:
 			value = unknownValue
-		} else if col.by == query.ByRegion {
+		case col.by == query.ByRegion:
 			g.region = value
 		}
 		g.values = append(g.values, value)
@@ -485,11 +269,12 @@ func (m *metricsQuery) judge(to time.Time, cut bool, estimates string) (lacks, l
 	if lacks = slices.Clip(lines); m.aside != "" {
 		lines = append(lines, m.aside)
 	}
-	if to.After(m.Last) && m.rings != nil {
+	switch {
+	case to.After(m.Last) && m.rings != nil:
 		lines = append(lines, "the spans that ended after "+m.Last.UTC().Format(time.RFC3339)+" may not have arrived yet, and are left out")
-	} else if to.After(m.Last) {
+	case to.After(m.Last):
 		lines = append(lines, "the windows after "+m.Last.UTC().Format(time.RFC3339)+" are not delivered yet")
-	} else if m.Empty() {
+	case m.Empty():
 		lines = append(lines, "the regions that the query selects have no history in this range")
 	}
 	if m.Message = strings.Join(lines, "; "); cut || m.rings != nil && len(lacks) > 0 || inexact || all.MayBeLow || m.Empty() || len(m.coverage.Gaps)+len(m.coverage.Incomplete) > 0 {

@@ -70,7 +70,7 @@ func forModels(q *traceql.Query) *metricsQuery {
 
 // readModels is read for such a query. It fails with query.ErrInexact if a model has given up something that the answer needs.
 func (s *server) readModels(ctx context.Context, m *metricsQuery, q query.SumsQuery, first int) error {
-	q.Filter.Service = m.service
+	q.Service = m.service
 	totals, err := s.data.Sums(ctx, query.SumsQuery{Filter: q.Filter, CountsOnly: true})
 	if err != nil {
 		return err
@@ -78,7 +78,7 @@ func (s *server) readModels(ctx context.Context, m *metricsQuery, q query.SumsQu
 	var left uint64 // the spans of the sums that no model has given yet
 	for _, series := range totals.Series {
 		for _, p := range series.Points {
-			if left += p.Value.Count; p.Value.MayBeLow {
+			if left += p.Count; p.MayBeLow {
 				return query.ErrInexact
 			}
 		}
