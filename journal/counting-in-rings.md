@@ -62,7 +62,8 @@ Two regions of three edges, each with two processors, ran on a machine whose loa
 | Acknowledgement p99 of a trickle meanwhile, in four runs | 18 to 25 ms, against 15 to 18 ms just before |
 
 On the fleet workload at 4,000 spans/s, the rings equalled the sums for all 1,758 services. Of 185 queries by one key that the sums or the models answered, 165 equalled the rings.
-The other 20 were of dimensions that have an old and a new name. The sums take those as one, and the rings, like a search, do not. So adding a condition can change what such a key means. That is not solved.
+The other 20 were of dimensions that have an old and a new name. The sums took those as one, and the rings did not, which was [W370](bugs/W370-dimension-names-in-rings.md).
+Values that the sums derive, such as a route from a path, still exist only there.
 
 Nothing was measured at 500,000 spans/s.
 
@@ -71,6 +72,14 @@ Nothing was measured at 500,000 spans/s.
 - At first four counts ran at once, and of six the other two were refused. Drilldown asks one for each attribute on its screen. Now two get many rows and sixteen get few, in the same memory.
 - A comparison gave up any attribute with over 1,000 values, which on the fleet workload included the service's name. The limit is now 8,000, and the service goes last.
 - A node that had not heard of a newly dropped key listed its values. The node that ships now compares the nodes' lists of keys, and asks again if they differ.
+
+## An independent test
+
+It ran on real processes, against its own count of what it sent: resends whole and in part, late spans, odd values and ids, 5,000 and 22,000 groups, a ring that had wrapped, nodes that were killed or wiped, and a region of 1672ed94.
+The counts were right or said what they lacked. Credentials, and a key that one edge of each region dropped later, were in no label, filter or comparison. It found W370 and [W371](bugs/W371-marks-missing-in-ring-counts.md).
+
+One difference was left. For a range that begins before a region's first window, the sums divide a rate by the time since that window, and the rings by the whole range.
+The rings may hold spans that ended before that window, so the shorter time could make their rate too high.
 
 ## Roles
 

@@ -120,6 +120,17 @@ func DimensionOf(key string) string {
 	return Feeds(key)
 }
 
+// NamesOf returns the keys for which DimensionOf gives a default dimension, but for those whose values are written otherwise. The first that a span has counts.
+func NamesOf(dimension string) (names []string) {
+	for key, s := range sources {
+		if DimensionOf(key) == dimension && (dimension != DimRPCStatus || reducers[s] == nil) {
+			names = append(names, key)
+		}
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(sources[a], sources[b]) })
+	return names
+}
+
 // AsDimension returns a filter on an attribute as one on DimensionOf its key, whose values may be written otherwise.
 func AsDimension(key, value string) (dimension, itsValue string) {
 	if reduce := reducers[sources[key]]; reduce != nil && DimensionOf(key) == DimRPCStatus {

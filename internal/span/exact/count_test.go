@@ -34,6 +34,8 @@ type sale struct {
 	took                  time.Duration
 }
 
+func (x sale) code() int { return 200 + 100*x.items }
+
 // till sends sales, and asks for their metrics.
 type till struct {
 	*world
@@ -42,6 +44,7 @@ type till struct {
 	from, to time.Time
 	// One request in five is sent again. If rebatched is set, so are some spans in other requests.
 	rebatched bool
+	coded     bool // spans have an HTTP status code
 }
 
 func newTill(w *world, seed uint64) *till {
@@ -66,6 +69,16 @@ func (s *till) store(sales []sale) {
 		sp.SetEndTimestamp(pcommon.NewTimestampFromTime(x.end))
 		if sp.Attributes().PutInt("items", int64(x.items)); x.tenant != "" {
 			sp.Attributes().PutStr("tenant", x.tenant)
+		}
+		switch { // a dimension under its old name, both, or its new one
+		case !s.coded:
+		case x.id%3 == 0:
+			sp.Attributes().PutInt("http.status_code", int64(x.code()))
+		case x.id%3 == 1:
+			sp.Attributes().PutInt("http.status_code", 200)
+			fallthrough
+		default:
+			sp.Attributes().PutInt("http.response.status_code", int64(x.code()))
 		}
 		if !x.root {
 			sp.SetParentSpanID(pcommon.SpanID{1})
@@ -224,6 +237,30 @@ func TestMetricsByAnyAttributeEqualACountOfWhatWasSent(t *testing.T) {
 		one := tempotest.Get[tempotest.Instant](s.Client, "metrics/query", "q", `{ .pod != nil } | count_over_time()`, "start", s.from.Unix(), "end", s.to.Unix())
 		if len(one.Series) != 1 || one.Series[0].Value != float64(len(s.sales)) || one.Status != "" {
 			w.t.Errorf("of %d spans it counts %+v", len(s.sales), one)
+		}
+	})
+}
+
+func TestADimensionStandsForAllItsNamesInTheRingsToo(t *testing.T) {
+	simulate(t, searched, func(w *world) {
+		s := newTill(w, 1)
+		s.coded = true
+		s.sell(60, 2)
+		for _, key := range []string{"span.http.status_code", ".http.response.status_code"} {
+			for test, takes := range map[string]func(int) bool{
+				"= 200": func(code int) bool { return code == 200 }, "!= 300": func(code int) bool { return code != 300 }, "!= nil": func(int) bool { return true },
+			} {
+				want := map[at]float64{}
+				for _, x := range s.sales {
+					if x.root && takes(x.code()) {
+						want[at{fmt.Sprint(key, "=", x.code()), s.to.UnixMilli()}]++
+					}
+				}
+				q := fmt.Sprintf("{ nestedSetParent < 0 && %s %s } | count_over_time() by (%[1]s)", key, test)
+				if got, _ := s.points(q, time.Minute); !maps.Equal(got, want) {
+					w.t.Errorf("%s gives %v, want %v", q, got, want)
+				}
+			}
 		}
 	})
 }

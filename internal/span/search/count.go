@@ -41,9 +41,10 @@ type Count struct {
 
 // Grouping is a field by whose values spans are counted apart: Service, Name, Kind, Status, or an attribute.
 type Grouping struct {
-	Field Field   `json:",omitempty"`
-	Key   string  `json:",omitempty"`
-	In    []Field `json:",omitempty"` // the first of these that has the key counts
+	Field Field `json:",omitempty"`
+	// An attribute may have several names and places. The first name that a span has counts, in the first place that has it.
+	Keys []string `json:",omitempty"`
+	In   []Field  `json:",omitempty"`
 }
 
 // Durations says what a Count keeps of them.
@@ -116,10 +117,12 @@ func (c *Count) Compile(dropKeys []string) (*Program, error) {
 	}
 	p, err := Compile(s, dropKeys)
 	for _, by := range c.By {
-		if err == nil && by.Key == "" && !slices.Contains(intrinsics, by.Field) {
+		if err == nil && len(by.Keys) == 0 && !slices.Contains(intrinsics, by.Field) {
 			err = fmt.Errorf("spans cannot be grouped by %.40q", by.Field)
 		} else if err == nil {
-			p.drops(by.Key)
+			for _, key := range by.Keys {
+				p.drops(key)
+			}
 		}
 	}
 	return p, err

@@ -99,11 +99,13 @@ func (l *Lister) Add(v *record.View, arrived int64, lot Lot) {
 	l.key = l.key[:0]
 	for _, by := range c.By {
 		l.found = l.found[:0]
-		if by.Key == "" {
+		if len(by.Keys) == 0 {
 			l.found = append(l.found, intrinsic(v, by.Field))
 		}
-		for i := 0; i < len(by.In) && len(l.found) == 0; i++ {
-			v.Has(places[by.In[i]], by.Key, l.note)
+		for _, key := range by.Keys {
+			for i := 0; i < len(by.In) && len(l.found) == 0; i++ {
+				v.Has(places[by.In[i]], key, l.note)
+			}
 		}
 		l.key = appendLabel(l.key, l.found)
 	}

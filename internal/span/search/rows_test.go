@@ -68,7 +68,7 @@ func TestAComparisonWithTooManyValuesGivesUpWholeAttributes(t *testing.T) {
 
 func TestASpanIsInOneGroupAndGroupsAreBounded(t *testing.T) {
 	by := func(key string, times int) Count {
-		return Count{By: slices.Repeat([]Grouping{{Key: key, In: []Field{OfSpan}}}, times)}
+		return Count{By: slices.Repeat([]Grouping{{Keys: []string{key}, In: []Field{OfSpan}}}, times)}
 	}
 	if counts := tallied(t, by("list", 1)); len(counts.Cells) != 1 || counts.Cells[0].Spans != 3000 || counts.Groups[0][0] != "s1,a\ufffd" {
 		t.Errorf("an array gives %+v", counts)

@@ -83,15 +83,18 @@ func (s *server) instantOfRings(r *request, m *metricsQuery, from, to time.Time)
 		all, estimates = m.withBounds(all)
 	}
 	lacks, r.warnings = m.judge(to, to.After(m.Last), estimates)
+	missing := len(m.rings.notes)+len(m.coverage.Incomplete) > 0
 	switch {
 	case len(all) == 0 && m.missesAny():
 		return nil, grafana.ErrNoPoints(lacks)
-	case m.estimated() && len(lacks) == 1:
+	case m.estimated() && !missing:
 		warning = append(warning, textPair(keyWarning, "an estimate"))
 	case m.estimated():
 		warning = append(warning, textPair(keyWarning, "an estimate, and some spans are missing"))
-	case len(lacks) > 0:
+	case missing:
 		warning = append(warning, textPair(keyWarning, "some spans are missing"))
+	case len(lacks) > 0:
+		warning = append(warning, textPair(keyWarning, "some windows have marks"))
 	}
 	answer := instantAnswer{[]instantSeries{}, m.verdict}
 	for _, one := range all {

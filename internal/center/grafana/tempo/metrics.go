@@ -270,14 +270,14 @@ func (m *metricsQuery) judge(to time.Time, cut bool, estimates string) (lacks, l
 		lines = append(lines, m.aside)
 	}
 	switch {
-	case to.After(m.Last) && m.rings != nil:
+	case (cut || to.After(m.Last)) && m.rings != nil:
 		lines = append(lines, "the spans that ended after "+m.Last.UTC().Format(time.RFC3339)+" may not have arrived yet, and are left out")
 	case to.After(m.Last):
 		lines = append(lines, "the windows after "+m.Last.UTC().Format(time.RFC3339)+" are not delivered yet")
 	case m.Empty():
 		lines = append(lines, "the regions that the query selects have no history in this range")
 	}
-	if m.Message = strings.Join(lines, "; "); cut || m.rings != nil && len(lacks) > 0 || inexact || all.MayBeLow || m.Empty() || len(m.coverage.Gaps)+len(m.coverage.Incomplete) > 0 {
+	if m.Message = strings.Join(lines, "; "); cut || m.rings != nil && (estimates != "" || len(m.rings.notes) > 0) || inexact || all.MayBeLow || m.Empty() || len(m.coverage.Gaps)+len(m.coverage.Incomplete) > 0 {
 		m.Status = partial
 	}
 	return lacks, lines

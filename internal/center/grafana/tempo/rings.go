@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
+	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/search"
 	"tracefold/internal/span/search/traceql"
@@ -54,19 +55,29 @@ func newRingCount(q *traceql.Query, dimensions []string) (*ringCount, error) {
 		}
 		return f
 	}
-	c.spans = &search.Query{Spans: new(traceql.WithFields(*q.Spans.Spans, own))}
+	names := func(f traceql.Field) []string { // as in the sums, a dimension stands for all its names
+		col, _ := columnOf(f, dimensions)
+		if all := span.NamesOf(col.dimension); len(all) > 0 {
+			return all
+		}
+		return []string{f.Key}
+	}
+	set := func(spans search.Condition) *search.Query {
+		return &search.Query{Spans: new(traceql.WithKeys(traceql.WithFields(spans, own), names))}
+	}
+	c.spans = set(*q.Spans.Spans)
 	if compare := q.Metric.Compare; compare != nil {
 		c.count.Compare = new(compare.Selection)
-		c.count.Compare.Query = &search.Query{Spans: new(traceql.WithFields(*compare.Selection.Query.Spans, own))}
+		c.count.Compare.Query = set(*compare.Selection.Query.Spans)
 	}
 	for _, f := range q.Metric.By {
 		col, _ := columnOf(f, dimensions)
 		switch c.ofRegion = append(c.ofRegion, col.by == query.ByRegion); {
 		case col.by == query.ByRegion:
 		case f.Field == traceql.Unscoped:
-			c.count.By = append(c.count.By, search.Grouping{Key: f.Key, In: []search.Field{search.OfSpan, search.OfProcess}})
+			c.count.By = append(c.count.By, search.Grouping{Keys: names(f), In: []search.Field{search.OfSpan, search.OfProcess}})
 		case f.Key != "":
-			c.count.By = append(c.count.By, search.Grouping{Key: f.Key, In: []search.Field{f.Field}})
+			c.count.By = append(c.count.By, search.Grouping{Keys: names(f), In: []search.Field{f.Field}})
 		case f.Field == search.Duration, f.Field == search.SpanID, f.Field == search.ParentID:
 			err = invalid("metrics cannot be grouped by %s", f.Label)
 		default:
@@ -145,7 +156,7 @@ func (s *server) readRings(ctx context.Context, m *metricsQuery, from, to time.T
 	if c.count.Compare != nil {
 		m.keepCompared(slices.Sorted(maps.Keys(wide)))
 	}
-	return s.noteTurnedAway(ctx, m)
+	return s.noteWindows(ctx, m)
 }
 
 func (m *metricsQuery) wholeRange(region string) ledger.Range {
@@ -181,16 +192,36 @@ func (m *metricsQuery) noteRings(r archive.RegionCounts) {
 	note(&c.absent, cmp.Or(known.First, m.From), r.HeldFrom, "its rings hold every span only since %s", exact.Clock(r.HeldFrom.UnixNano()))
 }
 
-// noteTurnedAway adds the marks of the times in which regions did not take what senders had for them. The rings lack that as the models do.
-func (s *server) noteTurnedAway(ctx context.Context, m *metricsQuery) error {
+// noteWindows adds those marks of the delivered windows that are true of the rings too: spans that the regions did not take,
+// spans that have yet to come, and bad clocks. The windows cannot tell which services meet the other conditions, so each late one counts.
+func (s *server) noteWindows(ctx context.Context, m *metricsQuery) error {
 	if m.Empty() {
 		return nil
 	}
-	found, err := s.data.Sums(ctx, query.SumsQuery{Filter: m.Filter(), CountsOnly: true})
-	if err == nil {
-		m.coverage.Incomplete = slices.DeleteFunc(slices.Clone(found.Incomplete), func(r mark.Mark) bool { return !r.Reason.Code.TurnedAway() })
-		m.outages, err = s.data.Outages(ctx, m.Filter())
+	services := newRowFilter(nil)
+	for _, term := range traceql.Terms(*m.rings.spans.Spans) {
+		if term.Field == search.Service {
+			_ = services.add(term) // a condition that it refuses narrows nothing
+		}
 	}
+	q := services.question(m.Filter(), nil)
+	q.CountsOnly = true
+	found, err := s.data.Sums(ctx, q)
+	if err != nil {
+		return err
+	}
+	filling, err := s.filling(ctx, services.question(query.Filter{}, []column{{by: query.ByService}}), m.To, func(region string) bool {
+		return slices.ContainsFunc(m.Regions, func(r query.Region) bool { return r.Name == region })
+	})
+	if err != nil {
+		return err
+	}
+	for i := range filling { // the rings have newer spans than the delivered windows do
+		filling[i].End = clock.Later(filling[i].End, m.To)
+	}
+	refused := slices.DeleteFunc(slices.Clone(found.Incomplete), func(r mark.Mark) bool { return !r.Reason.Code.TurnedAway() && r.Reason.Code != mark.LateTurnedAway })
+	m.coverage.Incomplete, m.coverage.BadClocks = slices.Concat(refused, filling), found.BadClocks
+	m.outages, err = s.data.Outages(ctx, m.Filter())
 	return err
 }
 

@@ -86,7 +86,9 @@ func (s *server) fromWindows(ctx context.Context, m *metricsQuery, from, to time
 		}
 	}
 	if err == nil && !m.Empty() {
-		m.coverage.Incomplete, err = s.filling(ctx, m)
+		q := m.question(query.Filter{}, slices.DeleteFunc(slices.Clone(m.by), func(c column) bool { return c.by != query.ByService }))
+		q.By, q.ByDimensions = q.By&query.ByService, nil
+		m.coverage.Incomplete, err = s.filling(ctx, q, m.To, m.takesRegion)
 	}
 	if err == nil && !m.Empty() {
 		m.outages, err = s.data.Outages(ctx, m.Filter())
@@ -97,13 +99,11 @@ func (s *server) fromWindows(ctx context.Context, m *metricsQuery, from, to time
 	return answer(m, from, to)
 }
 
-// filling marks the newest windows of the range, as far back as the query's spans usually come late.
-func (s *server) filling(ctx context.Context, m *metricsQuery) ([]ledger.Range, error) {
-	q := m.question(query.Filter{}, slices.DeleteFunc(slices.Clone(m.by), func(c column) bool { return c.by != query.ByService }))
-	q.By, q.ByDimensions = q.By&query.ByService, nil
+// filling marks some regions' newest windows, as far back as the spans of q usually come late, if a range that ends at a time has any of those.
+func (s *server) filling(ctx context.Context, q query.SumsQuery, to time.Time, takesRegion func(string) bool) ([]ledger.Range, error) {
 	return query.Read(ctx, s.data.Engine, func(ctx context.Context, n *query.Snapshot) (marks []ledger.Range, _ error) {
 		for _, r := range n.Regions {
-			if r.Epoch == 0 || !m.takesRegion(r.Name) || !m.To.After(r.Next.Add(-query.LateReach)) {
+			if r.Epoch == 0 || !takesRegion(r.Name) || !to.After(r.Next.Add(-query.LateReach)) {
 				continue
 			}
 			byService, err := n.Lateness(r, q).Filling(ctx)
@@ -111,7 +111,7 @@ func (s *server) filling(ctx context.Context, m *metricsQuery) ([]ledger.Range, 
 				return nil, err
 			}
 			late := slices.Max(slices.AppendSeq([]time.Duration{0}, maps.Values(byService)))
-			if late > 0 && m.To.After(r.Next.Add(-late)) {
+			if late > 0 && to.After(r.Next.Add(-late)) {
 				marks = append(marks, ledger.Range{Region: r.Name, Start: r.Next.Add(-late), End: r.Next, State: ledger.Applied, Reason: mark.Filling.Reason()})
 			}
 		}

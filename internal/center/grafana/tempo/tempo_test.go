@@ -40,11 +40,18 @@ type oneTrace struct {
 	lacks    []string            // the notes of its trace
 	asked    []archive.RingQuery
 	rootless bool // the part of r1 is missing
+	counts   bool
 }
 
-// CountRings refuses, as it does for a viewer.
-func (*oneTrace) CountRings(context.Context, map[string]search.Count) ([]archive.RegionCounts, error) {
-	return nil, query.ErrForbidden
+// CountRings refuses, as it does for a viewer. If counts is set, each region's whole rings have one span, in the first step.
+func (a *oneTrace) CountRings(_ context.Context, counts map[string]search.Count) (all []archive.RegionCounts, _ error) {
+	if !a.counts {
+		return nil, query.ErrForbidden
+	}
+	for region := range counts {
+		all = append(all, archive.RegionCounts{Region: region, Counts: search.Counts{Share: 1, Unbroken: true, Groups: [][]search.Label{{}}, Cells: []search.Cell{{Seen: 1, Spans: 1}}}})
+	}
+	return all, nil
 }
 
 // trace has the root "order" of shop in r1. Its children are "stock", and in r2 the failed "pay" of bank, whose child is "query".

@@ -74,18 +74,39 @@ func Comparisons(c search.Condition) (all []search.Condition) {
 
 // WithFields returns a condition in which each comparison has the field that a function gives for its own.
 func WithFields(c search.Condition, change func(search.Field) search.Field) search.Condition {
-	if c.Field != "" {
+	return rewrite(c, func(c search.Condition) search.Condition {
 		field := change(c.Field)
 		if field != c.Field && c.Op == search.Exists { // every span has a name and a service
 			return constant(true)
 		}
 		return on(field, c)
+	})
+}
+
+// WithKeys returns a condition in which each comparison tests the first key that a span has, of those that a function gives for its field.
+func WithKeys(c search.Condition, keys func(Field) []string) search.Condition {
+	return rewrite(c, func(c search.Condition) search.Condition {
+		var cases, lacks []search.Condition
+		for _, key := range keys(FieldOf(c)) {
+			c.Key = key
+			if cases = append(cases, allOf(append(slices.Clip(lacks), c)...)); c.Op != search.Exists {
+				lacks = append(lacks, not(search.Condition{Field: c.Field, Key: c.Key, Op: search.Exists}))
+			}
+		}
+		return anyOf(cases...)
+	})
+}
+
+// rewrite returns a condition in which a function has replaced each comparison.
+func rewrite(c search.Condition, change func(search.Condition) search.Condition) search.Condition {
+	if c.Field != "" {
+		return change(c)
 	} else if c.Not != nil {
-		return not(WithFields(*c.Not, change))
+		return not(rewrite(*c.Not, change))
 	}
 	parts := slices.Concat(c.All, c.Any)
 	for i := range parts {
-		parts[i] = WithFields(parts[i], change)
+		parts[i] = rewrite(parts[i], change)
 	}
 	if len(c.Any) > 0 {
 		return anyOf(parts...)
