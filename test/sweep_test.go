@@ -16,6 +16,7 @@ import (
 	"tracefold/internal/center/archive"
 	"tracefold/internal/node/config"
 	"tracefold/internal/span"
+	"tracefold/internal/span/exact"
 	"tracefold/internal/tools/cluster"
 	"tracefold/test/routes"
 )
@@ -35,16 +36,16 @@ func (s *system) plant(word, credential string) {
 	put(resource.Resource().Attributes())
 	scope := resource.ScopeSpans().AppendEmpty()
 	put(scope.Scope().Attributes())
-	for trace := range byte(3) {
+	for trace, end := range []time.Time{now, now, now.Add(-2 * exact.Lag)} { // the rings count only spans that are older than Lag
 		for id := range byte(2) {
 			sp := scope.Spans().AppendEmpty()
-			sp.SetTraceID([16]byte{0xab, 15: trace})
+			sp.SetTraceID([16]byte{0xab, 15: byte(trace)})
 			sp.SetSpanID([8]byte{id + 1})
 			sp.SetParentSpanID([8]byte{id})
 			sp.SetName("GET")
 			sp.SetKind(ptrace.SpanKindServer + ptrace.SpanKind(id))
-			sp.SetStartTimestamp(pcommon.NewTimestampFromTime(now.Add(-time.Millisecond)))
-			sp.SetEndTimestamp(pcommon.NewTimestampFromTime(now))
+			sp.SetStartTimestamp(pcommon.NewTimestampFromTime(end.Add(-time.Millisecond)))
+			sp.SetEndTimestamp(pcommon.NewTimestampFromTime(end))
 			sp.Status().SetCode(ptrace.StatusCodeError)
 			sp.Attributes().PutStr("tenant", word)
 			sp.Attributes().PutEmptySlice("users").AppendEmpty().SetEmptyMap().PutStr("email", word)
@@ -96,7 +97,7 @@ func TestNoRouteShowsOrFindsACredentialOrADroppedValue(t *testing.T) {
 		}
 	}
 	requireAmong("shows", showing(word, all...), "POST /api/v1/query ", "/tempo/api/search?", "/tempo/api/v2/traces/", "/tempo/api/v2/search/tag/", "/tempo/api/metrics/query_range",
-		"/LabelValues", "/SelectSeries", "application/grpc", "/api/v3/traces", "/ui/api/")
+		"/LabelValues", "/SelectSeries", "application/grpc", "/api/v3/traces", "/ui/api/", "compare%28", "by+%28span.email")
 	requireAmong("finds", subject.Finding(t, http.DefaultClient, s.center, word), archive.SearchPath+"?value=", archive.SearchPath+"?contains=", "/tempo/api/search?", "/api/traces?", "/ui/api/real")
 	hidden := func(word string, keys ...string) {
 		searched := subject

@@ -36,12 +36,15 @@ func (s Subject) queries() []string {
 		s.traceQL("{} | select(%s)", strings.Join(shown, ", ")),
 		s.traceQL("{ resource.tracefold.synthetic = true } | select(%s)", strings.Join(shown, ", ")),
 		s.traceQL("{} | count_over_time() by (.%s)", strings.Join(dimensions[len(s.Dimensions):], ", .")),
+		s.traceQL("{} | compare({ status = error })"),
 	}
 	for _, key := range s.Dimensions {
 		queries = append(queries, s.traceQL("{} | count_over_time() by (.%s)", key))
 	}
 	for _, key := range s.Keys {
-		queries = append(queries, s.own()+"&key="+key, s.own()+"&by="+key)
+		queries = append(queries, s.own()+"&key="+key, s.own()+"&by="+key,
+			s.traceQL("{ .service.name = %q } | count_over_time() by (.%s)", s.Service, key),
+			s.traceQL("{} | count_over_time() by (span.%s, resource.%[1]s, event.%[1]s, link.%[1]s, instrumentation.%[1]s)", key))
 	}
 	return queries
 }
