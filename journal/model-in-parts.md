@@ -1,6 +1,6 @@
 # Recovering a model that is in many files
 
-**This design is checked in Spin, and not built.** The model is [model-in-parts.pml](model-in-parts.pml). It should replace `test/models/takeover.pml` when owners store their slots.
+**This design is checked in Spin. [A simpler form](stored-slots.md) is built, but is not in the product.** The model is [model-in-parts.pml](model-in-parts.pml). It should replace `test/models/takeover.pml` when owners store their slots.
 
 ```sh
 xargs -L 1 test/models/run < journal/model-in-parts.cases

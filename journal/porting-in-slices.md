@@ -13,7 +13,8 @@
 ## What has come over
 
 The faster walk over spans, JFR and OTLP profiles, sign-in, the chart, search, TraceQL, Tempo's and Pyroscope's APIs, typed marks, the pages and the stable API, [the window's fingerprints on disk](window-on-disk.md), and the guide.
-Shared values, the span index for joins, stored slots, running sums, blocks of history and the bucket have not. `spelledValues` stays off until shared values come, as today's model cannot take such values.
+Then came [shared values](shared-values.md), [the model](porting-the-model.md) with spelled values, [the span index](one-index.md), [lists of ends](lists-of-ends.md), [early trees](early-parts.md), the center's copy of request digests, and the shard's prefetches and shared replays.
+[Stored slots](stored-slots.md) are ported and wait for a measurement. Running sums, blocks of history and the bucket have not come, nor have the loose files of `internal/model` moved into packages.
 
 ## What merged cleanly and was wrong
 
@@ -46,3 +47,9 @@ That renewed 308 declarations, and 80 more comments got their declaration's new 
 | `TestAFileHasWhatCameBeforeAndAfterItWasPrepared` | `TestAFileHasAllItsRuns` |
 | `TestANodeIsFilledOnlyOnceItsNewVoterHasItsFiles` | `TestTheOnlyHolderOfNamelessFilesIsNotReadyHoweverLongItWaits` |
 | `TestLateSpansThatWereNotLookedForEverywhereAreMarked` | `TestAClockThatStandsStillCostsBoundedReads`. No look-up is cut short any more, so the mark is gone |
+| `TestALargeModelWithoutTraits`, `TestASmallModelWithoutTraits` | The same, named `…WithoutSharedValues` |
+| `TestCallsWithASpanThatWasSampledOutAreEstimatedOnTheirEdge` | `TestCallsWithASpanThatWasSampledOutAreEstimatedByTheOther` |
+| `TestFailuresAtANewAddressCountForItsServiceInAnyRegion` | `TestFailuresAtANewAddressAreSentToItAndMarked` |
+| `TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater` | `TestFirstMessagesAreReceivedOnceThoughTheirConsumersAreElsewhereAndLater` |
+
+The last three were expected to fail, and now ask for [the exact counts](exact-counts.md) and a doubt. The entries on values, the model and the span index name the other tests that went with their mechanisms.
