@@ -5,10 +5,13 @@ package center
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/digests"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/runs"
@@ -22,6 +25,7 @@ import (
 type center struct {
 	node.Env
 	ledger  *ledger.Ledger
+	digests *digests.Keeper
 	engine  *query.Engine
 	runs    *runs.Log
 	link    *link.Server
@@ -31,6 +35,9 @@ type center struct {
 	clock *sharedClock
 
 	absences absences
+
+	scratch   *scratch.Space
+	freeBytes atomic.Int64 // on the disk, at the last look
 }
 
 // Serve runs a center node until ctx ends.
@@ -39,6 +46,9 @@ func Serve(ctx context.Context, env node.Env) error { return serve(ctx, ctx, env
 // serve is Serve for a node that turns its clients away once stopping ends.
 func serve(ctx, stopping context.Context, env node.Env) error {
 	c := newCenter(env)
+	if err := c.scratch.Clear(); err != nil {
+		slog.Warn("Cannot delete the scratch files of an earlier run", "error", err)
+	}
 	regions, err := env.Network.Listen(env.Config.Link)
 	if err != nil {
 		return err
@@ -64,9 +74,11 @@ func serve(ctx, stopping context.Context, env node.Env) error {
 func newCenter(env node.Env) *center {
 	cfg := env.Config
 	c := &center{Env: env, offered: make(chan struct{}), clock: newSharedClock(env), runs: runs.New(cfg.Window)}
+	c.scratch = scratch.New(env.FS, int64(cfg.MemoryBytes)/32, func() int64 { return c.freeBytes.Load()/2 - c.scratch.OnDisk() })
+	c.digests = digests.New(env.Cluster, env.Store, c.clock.now, c.digestRoom)
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
 		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now,
-		MemoryBytes: int64(cfg.MemoryBytes) / 2,
+		MemoryBytes: int64(cfg.MemoryBytes) / 2, Scratch: c.scratch,
 	})
 	if reach := ledger.Reach(len(cfg.Regions), cfg.Window); cfg.RetainModels > reach {
 		slog.Warn("Models expire sooner than retain_models asks, as the center holds only so many", "after", reach, "regions", len(cfg.Regions))
@@ -76,6 +88,8 @@ func newCenter(env node.Env) *center {
 	c.link.Now = c.clock.median
 	c.link.Busy, c.link.First = c.ledger.Summing, c.ledger.First
 	c.link.HandleAsks(c.ledger)
+	c.link.HandleCoverage(c.ledger.Coverage)
+	c.link.HandleDigests(c.digests)
 	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys, Allow: signin.UseRealTraces, Known: c.known}, env.Cluster, env.Store, env.Peer, c.link)
 	return c
 }

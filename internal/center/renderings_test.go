@@ -547,7 +547,7 @@ var renderings = map[string]rendering{
 			last = e.span(last, 400*i, 400*i+e.took, e.failed && i == 3, "bank serve server")
 		}
 	}},
-	"a context that leaks between quick requests": {bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
+	"a context that leaks between quick requests": {draw: func(e *event) {
 		e.served("bank", false)
 		e.served("bank", e.failed)
 		e.span(e.span(nil, 0, 5, false, "bank serve server"), 6, 9, e.failed, "bank serve server")
@@ -558,12 +558,16 @@ var renderings = map[string]rendering{
 			last = e.message(last, 400*i, e.failed, "mail process consumer"+onOrders+"=process")
 		}
 	}},
-	"an SDK beside its HTTP library": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
+	"an SDK beside its HTTP library": {unmarked: true, bugs: bugs{"by span": apartInOneProcess}, draw: func(e *event) {
 		e.called("shop>llm.example", e.failed)
 		e.span(e.request(), 10, 90, e.failed, "shop chat client gen_ai.operation.name=chat")
 		e.span(e.spans[0], 11, 89, e.failed, "shop POST client"+httpTo+"llm.example")
 	}},
 
+	"a service that calls itself at an address": {draw: func(e *event) {
+		e.served("shop", e.failed)
+		e.span(e.span(e.request(), 10, 90, e.failed, "shop GET client"+httpTo+"localhost:8080"), 15, 85, e.failed, "shop cart server")
+	}},
 	"namesakes": {draw: func(e *event) {
 		e.arrived("api", "api", e.failed, e.took+10, e.took)
 		c := e.span(nil, 0, e.took+10, e.failed, "api GET client service.namespace=shop"+httpTo+"api.billing.svc")
@@ -610,7 +614,7 @@ var renderings = map[string]rendering{
 	"a query over HTTP to a database that sends spans": {draw: func(e *event) {
 		e.call(e.span(e.request(), 10, 20+e.took, e.failed, "shop SELECT client"+postgres), 10, e.failed, "POST client"+httpTo+"pg", "vtgate")
 	}},
-	"a mapper over its driver": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
+	"a mapper over its driver": {draw: func(e *event) {
 		e.called("shop>app@pg", e.failed)
 		mapper := e.span(e.request(), 10, 90, e.failed, "shop find client"+postgres+scope+"orm")
 		e.span(e.span(mapper, 11, 89, e.failed, "shop execute internal"), 12, 88, e.failed, "shop SELECT client"+postgres+scope+"driver")
@@ -641,7 +645,7 @@ var renderings = map[string]rendering{
 	}},
 	"a token for a query":          underAQuery(11, 300),
 	"a call in a query's callback": underAQuery(25, 20),
-	"a query in another's callback": {bugs: bugs{"by span": onlyMarked}, draw: func(e *event) {
+	"a query in another's callback": {draw: func(e *event) {
 		e.called("shop>app@pg", false)
 		e.called("shop>app@pg", e.failed)
 		e.span(e.span(e.request(), 10, 20, false, "shop SELECT client"+postgres), 22, 30, e.failed, "shop UPDATE client"+postgres)

@@ -2,12 +2,15 @@ package center_test
 
 import (
 	"encoding/binary"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -157,10 +160,11 @@ func TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut(t *testing.T) {
 
 // hardship is what else befalls the events.
 type hardship struct {
-	folds bool // each span has a route of its own, and models have room for few rows
-	thins bool // the regions have no room for spare keys
-	seals bool // a seal falls between the ends of two of a trace's spans
-	drops bool // spans have one of two versions, which the regions take out of their models as they ship them
+	folds bool  // each span has a route of its own, and models have room for few rows
+	paths int64 // if set, models keep only so many paths, and count their other trees flat
+	thins bool  // the regions have no room for spare keys
+	seals bool  // a seal falls between the ends of two of a trace's spans
+	drops bool  // spans have one of two versions, which the regions take out of their models as they ship them
 	// thresholds is how the service of each trace's first span samples, and how all others do.
 	thresholds [2]string
 	after      func(window int, happened *truth)
@@ -226,7 +230,7 @@ func TestFirstPollsAreWithdrawnOnceForTheirLateMessages(t *testing.T) {
 	})
 }
 
-// These still miscount if their spans come in any order, but not in the order in which senders have them.
+// The spans come in the order in which senders have them.
 func TestLayersAreToldApartAcrossASeal(t *testing.T) {
 	for _, name := range []string{"a context that leaks between quick requests", "a mapper over its driver", "a query in another's callback",
 		"a retry in its request's callback", "a traced retry in its request's callback"} {
@@ -256,8 +260,8 @@ func TestALateChildAnswersAQueryThatLostADroppedKey(t *testing.T) {
 	playBySpan(t, "a database that sends spans", hardship{drops: true})
 }
 
-// Pieces that query two databases look alike without their version, and only one of those sends spans.
-func TestAQueryThatALateChildMayAnswerIsFlagged(t *testing.T) {
+// Pieces that query two databases look alike without their version, and only one of those sends spans. A key tells them apart.
+func TestALateChildAnswersItsOwnQueryAmongLikeOnes(t *testing.T) {
 	r := rendering{draw: func(e *event) {
 		if e.failed {
 			e.called("shop>redis", false)
@@ -269,18 +273,39 @@ func TestAQueryThatALateChildMayAnswerIsFlagged(t *testing.T) {
 	}}
 	withSite(t, func(s *site) {
 		window := s.window.Add(time.Minute)
-		want := s.play(r, func(_, own place) place { return place{late: own.late} }, hardship{drops: true})
+		s.requireTruth(window, s.play(r, func(_, own place) place { return place{late: own.late} }, hardship{drops: true}))
+	})
+}
+
+// The fixture is that traffic as release 1672ed94 fitted it, in four windows of two regions. Its late children have claims, which fit either query.
+func TestAQueryThatALateChildMayAnswerIsFlagged(t *testing.T) {
+	var stored []struct{ Model, SpanIndex []byte }
+	text, err := os.ReadFile("testdata/claims-1672ed94.json")
+	if err = errors.Join(err, json.Unmarshal(text, &stored)); err != nil {
+		t.Fatal(err)
+	}
+	want := map[string]uint64{"shop>redis": 20, "shop>vtgate": 40}
+	withSite(t, func(s *site) {
+		window := s.window.Add(time.Minute)
+		for regions := range slices.Chunk(stored, 2) {
+			time.Sleep(time.Until(s.window.Add(85 * time.Second)))
+			for i, w := range regions {
+				s.deliverFiles(fmt.Sprint("r", 1+i), w.Model, w.SpanIndex)
+			}
+			s.window = s.window.Add(time.Minute)
+		}
+		s.settle()
 		check := func() {
 			var answer api.Edges
 			s.get(fmt.Sprintf("/tracefold/v1/edges?peers=true&from=%d&to=%d", window.Unix(), window.Unix()+60), http.StatusOK, &answer)
 			wrong := 0
 			for _, e := range answer.Edges {
 				edge := e.Caller + ">" + e.Callee
-				if e.Calls == want.calls[edge].n {
+				if e.Calls == want[edge] {
 					continue
 				}
 				if wrong++; !e.Coarsened {
-					t.Errorf("%s has %d calls with no flag, not %d", edge, e.Calls, want.calls[edge].n)
+					t.Errorf("%s has %d calls with no flag, not %d", edge, e.Calls, want[edge])
 				}
 			}
 			if wrong != 1 {
@@ -298,7 +323,6 @@ func TestANestedConsumerCountsOnceWithoutSpareKeys(t *testing.T) {
 }
 
 func TestAReceiveKeepsItsFailureWithoutSpareKeys(t *testing.T) {
-	testenv.KnownBug(t, "Z7+", `(?s)given up some keys.*got map\[orders>mail:\{60 `)
 	playBySpan(t, "messages that fail after they are processed", hardship{thins: true})
 }
 
@@ -338,6 +362,7 @@ func TestEachCallOfFoldedRowsCountsOnceOrIsFlagged(t *testing.T) {
 		if !flagged {
 			s.requireSame("edges", got, want.shown())
 		}
+		s.requireExactOrFlagged(window, want.traces)
 	})
 }
 
@@ -361,7 +386,11 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 		}
 		processes, parts := map[string]place{}, map[place][]span.Span{}
 		kept := sampled(e.spans, s.traces, h.thresholds)
-		tr.traces = append(tr.traces, kept)
+		if e.noID { // so nothing ties its spans together
+			tr.traces = slices.AppendSeq(tr.traces, slices.Chunk(kept, 1))
+		} else {
+			tr.traces = append(tr.traces, kept)
+		}
 		for _, sp := range kept {
 			if h.folds {
 				sp.Attrs = append(sp.Attrs, span.Attr{Pair: span.NewPair(span.DimRoute, span.TypeString, fmt.Sprintf("/%c%c", 'a'+s.traces%26, 'a'+s.traces/26))})
@@ -398,6 +427,19 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 			render(r.before, newTruth(), 0)
 		}
 	}
+	s.deliverDue(due, cfg, h, func(window int) {
+		if r.settled {
+			s.settle()
+		}
+		if h.after != nil {
+			h.after(window, happened)
+		}
+	})
+	return happened
+}
+
+// deliverDue delivers four windows from two regions, each with the traces that are due there, and lets the center join them.
+func (s *site) deliverDue(due map[place][]func(*model.Fitter), cfg model.Config, h hardship, after func(window int)) {
 	fitters := []*model.Fitter{model.NewFitter(cfg), model.NewFitter(cfg)}
 	for window := range 4 {
 		time.Sleep(time.Until(s.window.Add(85 * time.Second)))
@@ -408,15 +450,10 @@ func (s *site) play(r rendering, cut func(process, own place) place, h hardship)
 			fitters[region] = f.Next()
 			s.deliverThinned(fmt.Sprint("r", 1+region), cfg, f, h)
 		}
-		if s.window = s.window.Add(time.Minute); r.settled {
-			s.settle()
-		}
-		if h.after != nil {
-			h.after(window, happened)
-		}
+		s.window = s.window.Add(time.Minute)
+		after(window)
 	}
 	s.settle()
-	return happened
 }
 
 // settle lets the center join all that it has.
@@ -443,7 +480,7 @@ func withoutSpares(reserve []byte) ([]byte, error) {
 }
 
 func (s *site) deliverThinned(region string, cfg model.Config, f *model.Fitter, h hardship) {
-	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
+	file, reserve, err := new(model.Link).Finish(cfg, model.Budget{Paths: h.paths}, f.Seal())
 	if err == nil && h.drops {
 		var without []byte
 		if without, err = model.Without(file, []string{span.DimVersion}); without != nil {
@@ -456,6 +493,10 @@ func (s *site) deliverThinned(region string, cfg model.Config, f *model.Fitter, 
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	s.deliverFiles(region, file, reserve)
+}
+
+func (s *site) deliverFiles(region string, file, reserve []byte) {
 	if s.Deliver(region, spool.Window{Start: s.window, Model: file, SpanIndex: reserve}); len(reserve) == 0 {
 		return
 	}

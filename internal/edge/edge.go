@@ -6,12 +6,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/lru"
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/merge"
@@ -49,6 +51,7 @@ type Edge struct {
 	admission    admission
 	resends      resends
 	digests      digests
+	atCenter     centerDigests
 	pauses       pauses
 	refusals     refusals
 	availability *leader.AvailabilityLog
@@ -62,11 +65,13 @@ type Edge struct {
 // New returns a node that answers its peers, and does the rest once it is Run.
 func New(env node.Env) *Edge {
 	cfg := env.Config
+	record.FitMemory(int64(cfg.MemoryBytes))
 	e := &Edge{
 		env: env, budget: newBudget(cfg), schedule: position.Schedule{Window: cfg.Window, Grace: cfg.Grace},
 		started: time.Now(), encoder: record.NewEncoder(), view: position.NewView(), availability: leader.NewAvailabilityLog(env.Now),
-		resends: newResends(env.Store, newBudget(cfg)), digests: newDigests(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
+		resends: newResends(env.Store, newBudget(cfg)), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
+	e.digests = newDigests(env.Store, e.readAtCenter)
 	if env.Asleep != nil {
 		e.view.Asleep = env.Asleep
 	}
@@ -98,8 +103,11 @@ func New(env node.Env) *Edge {
 		DropKeys: cfg.DropKeys, CacheBytes: int(e.budget.keysInUse), OpenWindow: e.openWindow, Clock: e.regionTime,
 		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
 		Remake:   func(ctx context.Context, start time.Time) error { return leader.Remake(ctx, e.region(), start) },
-		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
+		Lane:     e.useLane,
 	})
+	e.atCenter.cut, e.atCenter.files = e.shipper.Cut, lru.New[string, []byte](int(cfg.MemoryBytes/64))
+	peer.HandleBytes(env.Peer, centerDigestsPath, e.atCenter.serve)
+	e.merge.OnTrees = e.shipper.TakeEarlyParts(env.Peer)
 	e.admission.backfill.hasRoom = e.askForBackfill
 	peer.HandleJSON(env.Peer, backfillPath, new(cellUnion).hasRoom)
 	leader.ServeReports(env.Peer, func(p leader.Poll) leader.Report {
@@ -147,6 +155,20 @@ func (e *Edge) Run(ctx context.Context) error {
 		return nil
 	})
 	return g.Wait()
+}
+
+// useLane runs while this node is the shipper and a center answers.
+func (e *Edge) useLane(ctx context.Context, lane *link.Lane) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		shared := e.adoptDigests(ctx, lane) // first, since intake takes the center's answer as the sign that they are listed
+		tasks.Go(func() { e.shareDigests(ctx, lane, shared) })
+		leader.Reconcile(ctx, e.region(), lane.AskCoverage)
+	})
+	e.atCenter.lane.Store(lane)
+	defer e.atCenter.lane.CompareAndSwap(lane, nil)
+	e.real.Ship(ctx, lane)
+	tasks.Wait()
 }
 
 func (e *Edge) region() leader.Region {

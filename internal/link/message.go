@@ -32,6 +32,8 @@ type Status struct {
 
 	// Confirmed is the start of the last window that a center confirmed. It is zero if the shipper's node has seen none go, and started with windows in the spool.
 	Confirmed time.Time `json:"confirmed,omitzero"`
+	// Restored is when the region last started from copies of its data. Releases up to 1672ed94 do not send it.
+	Restored time.Time `json:"restored,omitzero"`
 	// Since is the start of the first window that any center has listed for the region.
 	Since time.Time `json:"since,omitzero"`
 
@@ -57,6 +59,7 @@ type Node struct {
 type SentWindow struct {
 	spool.Entry
 	Model     []byte // the one of Entry.ModelHash, perhaps without some keys; nil if the region lost every copy
+	Coverage  []byte // its encoded coverage.Record, if it has one
 	LinkBytes int64  // what the model took on the link
 	Prepared  any    // what Receiver.Prepare made of these very bytes, if anything
 }
@@ -68,6 +71,8 @@ type heading struct {
 	Sent string   `json:",omitempty"` // the hash of the model as it is sent, if it has lost dropped keys since it was sealed
 	Lost bool     `json:",omitempty"`
 	Rest *restRef `json:",omitempty"` // if set, the payload has only the model's names
+
+	Coverage []byte `json:",omitempty"`
 }
 
 // maxBatch is the most windows in one delivery.
@@ -121,7 +126,7 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), co
 		if h.Length < time.Millisecond {
 			return nil, fmt.Errorf("%w: a window of length %s", codec.ErrCorrupt, h.Length)
 		}
-		parcels[i] = SentWindow{Entry: h.Entry, LinkBytes: int64(len(payload))}
+		parcels[i] = SentWindow{Entry: h.Entry, Coverage: h.Coverage, LinkBytes: int64(len(payload))}
 		if h.Lost {
 			continue
 		}

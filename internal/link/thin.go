@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/link/spool"
@@ -13,15 +14,17 @@ import (
 // A busy region makes keys faster than its link could carry them, and few of them are ever asked for. So when
 // the disks can hold no more, the least likely ones go, and no span is refused for their sake. The center marks what may lack them.
 
-// giveWay keeps the reserves within a limit, with or without a center, until the term ends.
+// giveWay keeps the span indexes within a limit, with or without a center, until the term ends.
 func (a *answerer) giveWay(limit func() int64) {
 	a.keepWithin(a.term, limit, "cannot make room for keys yet", func(kept []spool.SpanIndex) (bool, error) {
 		newest := kept[len(kept)-1].Start
 		recent := slices.IndexFunc(kept, func(r spool.SpanIndex) bool { return a.spool.Near(r, newest) })
-		for _, some := range [][]spool.SpanIndex{kept[:recent], kept[recent:]} { // regions that are in touch still ask for the recent ones
+		// Regions that are in touch still ask for the recent ones, and late spans that are yet to be sealed mostly for the last two.
+		last := max(recent, len(kept)-2)
+		for _, some := range [][]spool.SpanIndex{kept[:recent], kept[recent:last], kept[last:]} {
 			for step := stitch.NoSpares; step <= stitch.Thinnest; step++ {
 				if i := slices.IndexFunc(some, short(step)); i >= 0 {
-					return true, a.thin(a.term, some[i], step)
+					return true, a.thin(a.term, some[i], step, kept)
 				}
 			}
 		}
@@ -33,21 +36,46 @@ func (a *answerer) giveWay(limit func() int64) {
 	})
 }
 
-// short returns whether a reserve has yet to take a step.
+// short returns whether a span index has yet to take a step.
 func short(step stitch.Thinning) func(spool.SpanIndex) bool {
 	return func(r spool.SpanIndex) bool { return r.Thinning < step }
 }
 
-func (a *answerer) thin(ctx context.Context, r spool.SpanIndex, step stitch.Thinning) error {
+// thin has one of the kept span indexes take a step.
+func (a *answerer) thin(ctx context.Context, r spool.SpanIndex, step stitch.Thinning, kept []spool.SpanIndex) error {
 	var file []byte
 	if r.Yielding > 0 {
-		reserve, err := a.spool.OpenSpanIndex(ctx, r)
+		asks, err := a.ownAsks(ctx, r.Start, kept)
+		if err != nil {
+			return err
+		}
+		spanIndex, err := a.spool.OpenSpanIndex(ctx, r)
 		if err == nil {
-			background.Do(func() { file, err = reserve.Thin(step) })
+			background.Do(func() { file, err = spanIndex.Thin(step, asks...) })
 		}
 		if err != nil && !Useless(err) {
 			return err
 		}
 	}
 	return a.spool.Thinned(ctx, r, step, file)
+}
+
+// ownAsks returns those of the region's own models in reach of a window. The center may not have had the chance to send them.
+func (a *answerer) ownAsks(ctx context.Context, window time.Time, kept []spool.SpanIndex) (asks []stitch.Ask, _ error) {
+	for _, r := range kept {
+		if r.Start.Sub(window).Abs() > stitch.Reach+a.spool.Window() {
+			continue
+		}
+		var ask stitch.Ask
+		spanIndex, err := a.spool.OpenSpanIndex(ctx, r)
+		if err == nil {
+			ask, err = spanIndex.OwnAsk()
+		}
+		if err == nil {
+			asks = append(asks, ask)
+		} else if !Useless(err) {
+			return nil, err
+		}
+	}
+	return asks, nil
 }

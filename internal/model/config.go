@@ -10,6 +10,15 @@
 // A slot is the unit of merging. Trees go to the slot of their entry operation. Names, attributes
 // and profiles go to the slot of their service's range. docs/internals/model.md explains the model,
 // and docs/internals/formats/model.md its bytes.
+//
+// # Invariants
+//
+//   - Counts and errors are exact, whatever else a model gives up to fit its budget or an edge's memory.
+//   - Whatever a model gives up is flagged for the services that it touches, and the center turns those flags into marks.
+//   - Open reads the models of every release.
+//
+// The package uses no disk or network itself, and keeps nothing across a crash. Its callers store the files, and fit a
+// window again from the log if they lose its chunks.
 package model
 
 import (
@@ -44,7 +53,6 @@ type Config struct {
 	Window   time.Duration // 60 s
 	MaxError float64       // the declared error of percentiles; 0.05
 	// MemoryBytes bounds one Fitter; 384 MiB, which holds 20 million spans.
-	// Successive Fitters share a third as much again, for joining late spans.
 	// What is counted flat may take half as much again before the Fitter is Full.
 	MemoryBytes int64
 	// SlotBytes is a Fitter's part of the memory of each slot's owner; all of it. See Share.
@@ -56,20 +64,25 @@ type Config struct {
 	// TimedSpans is how many spans of a window's slowest trees keep their own starts; 2,097,152. A negative number means none,
 	// which only tests and trials set, to see on little traffic what becomes of the other trees of a large region.
 	TimedSpans int64
-	// CrossRegion keeps the keys that let the center join calls to other regions, and calls whose shard was lost.
-	// Withhold puts them into a Reserve instead of the model, which only a caller that answers asks can do.
+	// CrossRegion keeps a key for every span, by which the center joins the traces that a border, a seal or late spans cut.
+	// Withhold puts them into a SpanIndex instead of the model, which only a caller that answers asks can do.
 	CrossRegion, Withhold bool
 }
 
-const defaultMemory = 384 << 20
+const (
+	defaultMemory     = 384 << 20
+	defaultMaxError   = 0.05
+	defaultOperations = 1 << 16
+	defaultServices   = 1 << 14
+)
 
 func (c Config) withDefaults() Config {
 	c.Window = cmp.Or(c.Window, time.Minute)
-	c.MaxError = cmp.Or(c.MaxError, 0.05)
+	c.MaxError = cmp.Or(c.MaxError, defaultMaxError)
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, defaultMemory)
 	c.SlotBytes = cmp.Or(c.SlotBytes, c.mergeBytes())
-	c.MaxOperations = cmp.Or(c.MaxOperations, 1<<16)
-	c.MaxServices = cmp.Or(c.MaxServices, 1<<14)
+	c.MaxOperations = cmp.Or(c.MaxOperations, defaultOperations)
+	c.MaxServices = cmp.Or(c.MaxServices, defaultServices)
 	c.TimedSpans = cmp.Or(c.TimedSpans, 1<<21)
 	return c
 }
@@ -107,11 +120,11 @@ type Budget struct {
 	Room int64
 	// Paths is how many call paths the model may have. They take few bytes of the file, and much memory of whoever reads it.
 	Paths int64
-	// NoTraits leaves them all out, and the starts of the slowest trees too, as a link with no room for them does. Only tests set it.
-	NoTraits bool
+	// NoShared leaves all shared values out, and the starts of the slowest trees too, as a link with no room for them does. Only tests set it.
+	NoShared bool
 
 	cached float64 // the share of names and symbols that Soft and Hard do not count; see Link
-	// measured is what the attributes of some services took in an earlier build, by their hash. No rung that keeps any is priced lower.
+	// measured is what the attributes of some services took in an earlier build, by their hash. No level that keeps any is priced lower.
 	measured map[uint64]uint64
 }
 
@@ -122,11 +135,11 @@ func LinkBudget(bitsPerSecond int64, window time.Duration) Budget {
 }
 
 var (
-	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 6}
-	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 5}
-	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 5}
-	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 5}
-	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 6, Oldest: 2}
+	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 7}
+	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 6}
+	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 6}
+	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 6}
+	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 7, Oldest: 2}
 )
 
 // read unwraps b and reads all of it with fn.

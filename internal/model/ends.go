@@ -13,7 +13,17 @@ import (
 )
 
 // Ends is the two sides of the calls that a seal or a region's border cut.
-type Ends struct{ Callers, Callees []Boundary }
+type Ends struct {
+	Callers, Callees []Boundary
+	packed           *PackedEnds // if it is set, it takes them batch by batch
+}
+
+// spill is called between the ends that come together.
+func (e *Ends) spill() {
+	if e.packed != nil && len(e.Callers)+len(e.Callees) >= batchEnds {
+		e.packed.take(e)
+	}
+}
 
 // Boundary is a span that a join bears on. The join is that of its Key, or for a fragment, of its Claim if that is set.
 type Boundary struct {
@@ -52,15 +62,17 @@ const (
 	Below                // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
 	Root                 // a server with no parent, under the key of its own id
 	Placed               // a server under a span of its piece, likewise
-	Seeker               // a top with a key that is only to be asked for: a client's own, or that of a parent on which it has a claim
+	Seeker               // a top with a key that is only to be asked for: a client's own, or that of a parent on which it has a claim in an old model
 	Stray                // a client's child that may be its server's and ends in another window, under the client's key
 	Foster               // a client that is the parent while no Anchor is; see proxies.go
 	Wrapper              // an open call under which the anchor's is made; it is the same call if it names the service that answers
 	Doubtful             // a Foster that the center does not take, as two lost spans are as likely
+	Flat                 // a parent that was counted flat. It has no row, and its Place is the low 16 bits of its service's hash
+	Unplaced             // the top of a stitch.Unplaced. Its row is any of its service
 	Exposed              // a span that has only internal ones above it, up to the top; see call.Above
 )
 
-// Facts is what a piece says of a Cut's span, beyond its row.
+// Facts is what a piece says of a Boundary's span, beyond its row.
 type Facts struct {
 	Role            Role
 	Open, Coarsened bool // see Edge
@@ -80,7 +92,7 @@ type Facts struct {
 	Above call.Above
 }
 
-// Callers returns the cuts that some anchors of the model's Reserve stand for. Those that name no span are left out.
+// Callers returns the cuts that some anchors of the model's SpanIndex stand for. Those that name no span are left out.
 func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
 	c, err := m.Catalog()
 	if err != nil {
@@ -102,15 +114,17 @@ func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
 			ends.add(rows, &unpacked{Group: *g, first: h.First, windows: g.Windows(nil)}, rows.judge(g.Group))
 		}
 	}
+	ends.addFlat(anchors)
 	return append(ends.Callers, ends.Callees...), nil
 }
 
-func joinEnds(all []Ends) Ends {
-	callers, callees := make([][]Boundary, len(all)), make([][]Boundary, len(all))
-	for i, e := range all {
-		callers[i], callees[i] = e.Callers, e.Callees
+// addFlat adds those of some anchors whose spans were counted flat.
+func (e *Ends) addFlat(anchors []stitch.End) {
+	for _, a := range anchors {
+		if e.spill(); a.Piece == stitch.Flat {
+			e.Callers = append(e.Callers, Boundary{Key: a.Key, Check: a.Check, Facts: Facts{Role: Flat, Place: a.Node}, Group: flatGroup(a.Key)})
+		}
 	}
-	return Ends{slices.Concat(callers...), slices.Concat(callees...)}
 }
 
 // add finds the ends in a group.
@@ -127,12 +141,14 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 			own := links.Within(first, first+run.Count)
 			first, f.anchors = first+run.Count, own.Anchors
 			for _, a := range own.Anchors {
+				e.spill()
 				f.addAnchor(a, run.Shape)
 			}
 			if f.cells == nil {
 				continue
 			}
 			for _, end := range own.Fragments {
+				e.spill()
 				c := Boundary{Key: end.Key, Check: end.Check, Stamp: end.Stamp + 1, Facts: Facts{Role: Top, Longest: f.longestTop()}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
 				if end.Node == stitch.Twin {
 					c.Role = Twin
@@ -347,12 +363,13 @@ func (f *endFinder) assign(path int32) uint16 {
 type dealing struct {
 	bins     []group.Bin
 	assigned uint32 // of the first
+	varied   bool   // it began with several
 }
 
 func innerCells(b *group.Block) map[int32]*dealing {
 	cells := map[int32]*dealing{}
 	for i := range b.Cells {
-		cells[b.Cells[i].Path] = &dealing{bins: b.Cells[i].Bins}
+		cells[b.Cells[i].Path] = &dealing{bins: b.Cells[i].Bins, varied: len(b.Cells[i].Bins) > 1}
 	}
 	return cells
 }

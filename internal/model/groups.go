@@ -4,14 +4,17 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/legacy"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -35,25 +38,43 @@ type unpacker struct {
 	*Model
 	outlines   []*group.Outline
 	firstPiece []uint32 // by group
-	links      *stitch.Links
+	serviceOf  []uint32 // by row: the FirstRow of its own
+	traitKeys  legacy.Keys
 	byPiece    *stitch.Links
+	seeLinks   func(*stitch.Links) // may be nil. It gets them in order of key, in which they are not kept
 	decoders   reuse.Pool[chunkDecoder]
 }
 
-// mostPacked is how many of a chunk's groups may wait for the guide. Groups that are alike take so few bytes that a chunk
-// can have millions. One that has more adds them to the guide as it goes, so it is decoded only once those before it are in.
+// mostPacked is how many of a chunk's groups may wait for the query index. Groups that are alike take so few bytes that a chunk
+// can have millions. One that has more adds them to the query index as it goes, so it is decoded only once those before it are in.
 const mostPacked = 1 << 14
 
-// unpack decodes chunks on all cores, calls visit with each, and returns what finishes the guide.
-// visit must range over all of the groups, each of which is valid until the next.
-func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (guide func() ([]byte, error), _ error) {
-	var u *unpacker
-	var places *placer
-	err := background.All(func() (err error) { u, err = g.newUnpacker(); return err }, func() (err error) { places, err = newPlacer(g); return err })
-	if err != nil {
-		return nil, err
+// mostEndsAhead is how many ends the chunks that are decoded side by side may have. Each takes about 150 bytes meanwhile.
+const mostEndsAhead = 1 << 18
+
+// endsIn returns how many ends there are in the chunks from one to another, both included.
+func (u *unpacker) endsIn(first, last int) int {
+	firstPiece := func(group int) uint32 {
+		if group < len(u.firstPiece) {
+			return u.firstPiece[group]
+		}
+		return stitch.Flat
 	}
-	w := queryIndexWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
+	links := u.byPiece.Within(firstPiece(u.chunks[first].first), firstPiece(u.chunks[last].first+u.chunks[last].groups))
+	return len(links.Fragments) + len(links.Anchors)
+}
+
+// unpack decodes chunks on all cores, and calls visit with each. It returns the links in order of piece, and what finishes
+// the query index, whose large parts go into a file.
+// visit must range over all of the groups, each of which is valid until the next.
+func (g graph) unpack(cells *flat.Table, compress bool, into *scratch.File, visit func(chunk int, groups iter.Seq[*unpacked])) (queryIndex func() (scratch.Content, error), _ *stitch.Links, _ error) {
+	w := &queryIndexWriter{graph: g, byService: map[uint32]*groupList{}, file: into}
+	u := &unpacker{Model: g.Model, seeLinks: w.addLinks}
+	err := background.All(u.begin, func() (err error) { w.places, err = newPlacer(g); return err })
+	if err != nil {
+		return nil, nil, err
+	}
+	places := w.places
 	pack := func(number int) (*packedChunk, error) {
 		data, err := u.load(g.chunks[number].blob) // which may wait for the link, so not in a turn
 		if err != nil {
@@ -80,7 +101,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 	defer decoders.Wait() // so that none reads the file after an error
 	for next := 0; next < len(g.chunks) || len(ahead) > 0; ahead = ahead[1:] {
 		for ; next < len(g.chunks) && len(ahead) < 2*min(background.Cores(), 8); next++ {
-			if g.chunks[next].groups > mostPacked && len(ahead) > 0 {
+			if len(ahead) > 0 && (g.chunks[next].groups > mostPacked || u.endsIn(next-len(ahead), next) > mostEndsAhead) {
 				break
 			}
 			number, done := next, make(chan error, 1)
@@ -90,30 +111,47 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		}
 		packed, err := ahead[0]()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		w.add(packed)
 		packedChunks.Put(packed)
 	}
-	links := u.links // so that the outlines are not kept
-	return func() ([]byte, error) {
-		profiles, err := g.largeProfiles()
+	arrange := places.arrangeOnce()
+	if compress {
+		g.arranging.Store(&arrange)
+	}
+	return func() (scratch.Content, error) {
+		var profiles []quickProfiles
+		// Each waits for other parts of the model to cross the link.
+		err := background.All(func() (err error) { profiles, err = g.largeProfiles(); return err },
+			func() error {
+				all, err := arrange()
+				w.arrangements = slices.DeleteFunc(slices.Clone(all), arrangement.empty)
+				return err
+			})
 		if err != nil || g.old {
-			return w.finish(links, profiles), err
+			return w.finish(profiles), err
 		}
-		if w.arrangements, err = places.arrange(); err != nil {
-			return nil, err
-		}
-		return w.finish(links, profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
-	}, nil
+		return w.finish(profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
+	}, u.byPiece, nil
 }
 
 func (m *Model) newUnpacker() (*unpacker, error) {
 	u := &unpacker{Model: m}
-	if m.usage != nil { // which is for one goroutine
-		return u, errors.Join(u.decodeOutlines(), u.decodeLinks())
+	return u, u.begin()
+}
+
+// begin decodes what all chunks need.
+func (u *unpacker) begin() (err error) {
+	if u.format.Sharing == legacy.Traits {
+		if u.traitKeys, err = u.findTraitKeys(); err != nil {
+			return err
+		}
 	}
-	return u, background.All(u.decodeOutlines, u.decodeLinks)
+	if u.usage != nil { // which is for one goroutine
+		return errors.Join(u.decodeOutlines(), u.decodeLinks())
+	}
+	return background.All(u.decodeOutlines, u.decodeLinks)
 }
 
 func (u *unpacker) decodeOutlines() error {
@@ -139,9 +177,9 @@ func (u *unpacker) decodeOutlines() error {
 	return nil
 }
 
-// firstRows returns the number of each operation's first row, and then the number of rows.
-func (m *Model) firstRows() (first []uint32, _ error) {
-	for s, err := range m.services("") {
+// firstRows returns the number of each operation's first row, and then the number of rows. It fills in serviceOf.
+func (u *unpacker) firstRows() (first []uint32, _ error) {
+	for s, err := range u.services("") {
 		var rows []*span.Row
 		if err == nil {
 			rows, err = s.Rows()
@@ -150,24 +188,28 @@ func (m *Model) firstRows() (first []uint32, _ error) {
 			return nil, err
 		}
 		for i, row := range rows {
-			if i == 0 || row.Op != rows[i-1].Op {
+			if u.serviceOf = append(u.serviceOf, s.FirstRow); i == 0 || row.Op != rows[i-1].Op {
 				first = append(first, s.FirstRow+uint32(i))
 			}
 		}
 	}
-	return append(first, uint32(m.rows)), nil
+	return append(first, uint32(u.rows)), nil
 }
 
 func (u *unpacker) decodeLinks() error {
 	b, err := u.load(u.linkBlob)
-	u.links = new(stitch.Links)
+	links := new(stitch.Links)
 	if b != nil {
-		u.links, err = stitch.Decode(b, u.old, u.usage)
+		links, err = stitch.Decode(b, u.old, u.usage)
 	}
-	if err == nil {
-		u.byPiece = u.links.ByPiece()
+	if err != nil {
+		return err
 	}
-	return err
+	if u.seeLinks != nil {
+		u.seeLinks(links)
+	}
+	u.byPiece = links.SortByPiece()
+	return nil
 }
 
 // decode calls fn with each of a chunk's groups, which is valid only during the call.
@@ -179,10 +221,13 @@ func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
 	d.reader.Reset(data)
 	d.reader.Measure(u.usage)
 	decoder, each := d.coder.Reset(), &d.group
+	service := func(row uint32) uint64 { return uint64(u.serviceOf[row]) }
+	decoder.SetServices(service)
+	readShared := u.sharedReader(d, service)
 	for i := c.first; i < c.first+c.groups; i++ {
 		decoded, err := decoder.Decode(u.outlines[i])
-		if err == nil && u.traited {
-			err = decoder.Traits()
+		if err == nil {
+			err = readShared(decoded)
 		}
 		if err != nil {
 			return err
@@ -197,7 +242,7 @@ func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
 
 // withWindow returns a coder, ready for the chunks of the model's version.
 func (m *Model) withWindow(c *group.Coder) *group.Coder {
-	if m.HasTimelines() {
+	if c.SetDialect(m.format.Groups); m.HasTimelines() {
 		c.SetWindow(m.summary.Window)
 	}
 	return c
@@ -234,6 +279,9 @@ func (m *Model) Flat() (*flat.Table, error) {
 func (m *Model) Usage() (entropy.Usage, error) {
 	fresh, err := OpenAt(m.bare, m.read)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := fresh.queryIndex.get(m.openQueryIndex); err != nil { // which must not be measured
 		return nil, err
 	}
 	fresh.usage = entropy.Usage{"index": float64(m.summary.Bytes["index"]), "names": float64(m.summary.Bytes["names"])}

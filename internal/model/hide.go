@@ -33,7 +33,7 @@ func (s *Service) hideRows(rows []*span.Row) error {
 	if len(h.keys) == 0 {
 		return nil
 	}
-	stored, err := s.stored.Without(func(dimension string) names.Blank {
+	stored, err := s.stored.Without(func(dimension, _ string) names.Blank {
 		if h.dropped.Hides(dimension, h.start) {
 			return names.MayBeDropped
 		}
@@ -107,7 +107,11 @@ func (m *Model) hideValues(t *values.Table) (*values.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return values.Decode(again.Blocks[0], m.HasTimelines(), values.NewWords(list), nil)
+	without, err := values.Decode(again.Blocks[0], m.format.Values, values.NewWords(list), nil)
+	if err == nil {
+		without.SharesAs(t)
+	}
+	return without, err
 }
 
 // SharesADimension reports whether a key may give a value to a dimension, or to a profile's version, that other keys give values too.

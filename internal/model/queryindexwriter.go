@@ -1,22 +1,25 @@
 package model
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 )
 
-// packedChunk is a chunk's groups as the guide holds them, but for what depends on the chunks before.
+// packedChunk is a chunk's groups as the query index holds them, but for what depends on the chunks before.
 type packedChunk struct {
 	compress    bool
 	timed       bool // see Model.HasTimelines
 	groups      []packedGroup
 	data, plain []byte
+	dictionary  *shared.Dictionary
 	seats
 }
 
@@ -31,14 +34,19 @@ var packedChunks reuse.Pool[packedChunk]
 func (c *packedChunk) reset(compress, timed bool) {
 	c.timed = timed
 	c.compress, c.groups, c.data, c.paths, c.counts = compress, c.groups[:0], c.data[:0], c.paths[:0], c.counts[:0]
-	c.links, c.scopes = c.links[:0], c.scopes[:0]
+	c.occupants, c.dictionary = c.occupants[:0], nil
+	c.sets.Reset()
+}
+
+func (g *Group) appendPlain(dst []byte, timed bool) []byte {
+	if dst = g.AppendPlain(dst); timed {
+		dst = g.AppendTimes(dst)
+	}
+	return g.AppendCoarseDurations(g.AppendShared(g.Links.Append(dst)))
 }
 
 func (c *packedChunk) add(g *unpacked, places *placer) {
-	if c.plain = g.AppendPlain(c.plain[:0]); c.timed {
-		c.plain = g.AppendTimes(c.plain)
-	}
-	if c.plain = g.AppendGrades(g.Links.Append(c.plain)); c.compress {
+	if c.plain = g.appendPlain(c.plain[:0], c.timed); c.compress {
 		c.data = compressor.EncodeAll(c.plain, c.data)
 	} else {
 		c.data = append(c.data, c.plain...)
@@ -46,22 +54,46 @@ func (c *packedChunk) add(g *unpacked, places *placer) {
 	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data)})
 	if !g.Old {
 		places.count(&c.seats, g.Group.Group)
-		c.addScopes(g.Group.Group)
+		c.occupy(g.Group.Group, places)
+		c.dictionary = cmp.Or(g.Dictionary, c.dictionary)
 	}
 }
 
-// queryIndexWriter makes a guide from a model's chunks, which come in order.
+// queryIndexWriter makes a query index from a model's chunks, which come in order.
 type queryIndexWriter struct {
 	graph
 	places    *placer
 	headings  []byte
-	chunks    [][]byte
 	groups    int
 	window    int64
 	byService map[uint32]*groupList // by its FirstRow
 	services  []uint32              // in order of first use
 
 	arrangements []arrangement
+
+	// A model with millions of fragments has an index of hundreds of MB, so its large parts go to a file as they are made.
+	file    *scratch.File
+	links   blobList
+	byChunk blobList // the dictionary of each
+	chunks  scratch.Content
+}
+
+// blobList is some blobs that follow each other in a query index, and its references to them.
+type blobList struct {
+	references []byte
+	stored     scratch.Content
+	pending    []byte
+}
+
+func (l *blobList) add(file *scratch.File, blob []byte) {
+	const pieceBytes = 1 << 20
+	if l.references = put(l.references, &l.pending, blob); len(l.pending) >= pieceBytes {
+		l.stored, l.pending = l.content(file), nil
+	}
+}
+
+func (l *blobList) content(file *scratch.File) scratch.Content {
+	return append(l.stored, file.Put(l.pending))
 }
 
 type groupList struct {
@@ -71,7 +103,11 @@ type groupList struct {
 
 func (w *queryIndexWriter) add(c *packedChunk) {
 	out, paths, from := make([]byte, 0, len(c.data)+4*len(c.groups)+4*len(c.paths)), c.paths, 0
-	scopes, before := c.scopes, w.places.scopes.Add(slices.Clone(c.links))
+	w.places.keep(&c.seats)
+	var dictionary []byte
+	if c.dictionary != nil {
+		dictionary = c.dictionary.Append(nil)
+	}
 	for _, g := range c.groups {
 		start := len(out)
 		if w.old {
@@ -79,7 +115,6 @@ func (w *queryIndexWriter) add(c *packedChunk) {
 		} else {
 			out = codec.AppendBytes(out, c.data[from:g.end])
 			for _, at := range paths[:len(g.Paths)] {
-				scopes = at.keepScopes(c.counts[at.from:at.to], scopes, before)
 				out = at.take(out, c.counts[at.from:at.to])
 			}
 			paths = paths[len(g.Paths):]
@@ -87,7 +122,8 @@ func (w *queryIndexWriter) add(c *packedChunk) {
 		from = g.end
 		w.list(g, out[start:])
 	}
-	w.chunks = append(w.chunks, out)
+	w.chunks = append(w.chunks, w.file.Put(out))
+	w.byChunk.add(w.file, dictionary)
 }
 
 // list adds a group to the catalog.
@@ -115,35 +151,47 @@ func (w *queryIndexWriter) list(g packedGroup, stored []byte) {
 // pageEnds is about how many ends a page holds.
 const pageEnds = 512
 
-// finish returns the guide. The links are as stitch.Decode gave them. The last blobs come before the catalog.
-func (w *queryIndexWriter) finish(links *stitch.Links, profiles []quickProfiles, last ...[]byte) []byte {
-	var blobs []byte
+// addLinks takes the model's, as stitch.Decode gave them.
+func (w *queryIndexWriter) addLinks(links *stitch.Links) {
+	w.links.add(w.file, (&stitch.Links{Claims: links.Claims}).Append(nil))
 	pages, rest := 1+(len(links.Fragments)+len(links.Anchors))/pageEnds, *links
-	index := binary.AppendUvarint(put(nil, &blobs, (&stitch.Links{Claims: links.Claims}).Append(nil)), uint64(pages))
+	w.links.references = binary.AppendUvarint(w.links.references, uint64(pages))
+	var plain []byte
 	for page := range pages {
 		onPage := func(e stitch.End) bool { return pageOf(e.Key, pages) == page }
 		l := stitch.Links{Fragments: shift(&rest.Fragments, onPage), Anchors: shift(&rest.Anchors, onPage)}
-		index = put(index, &blobs, l.Append(nil))
+		plain = l.Append(plain[:0])
+		w.links.add(w.file, plain)
 	}
+	w.links.add(w.file, encodeKeyFilter(links.Fragments, links.Anchors))
+}
+
+// finish returns the query index. The last blobs come before the catalog.
+func (w *queryIndexWriter) finish(profiles []quickProfiles, last ...[]byte) scratch.Content {
+	var blobs, tail []byte
+	index := w.links.references
 	index = binary.AppendUvarint(index, uint64(len(profiles)))
 	for _, p := range profiles {
 		index = put(codec.AppendBytes(index, p.service), &blobs, p.series)
 	}
-	if w.traited {
-		index = binary.AppendUvarint(index, uint64(len(w.arrangements)))
-		for _, a := range w.arrangements {
-			index = put(binary.AppendUvarint(index, uint64(a.service.FirstRow)), &blobs, a.cards)
+	index = binary.AppendUvarint(index, uint64(len(w.arrangements)))
+	for _, a := range w.arrangements {
+		index = binary.AppendUvarint(index, uint64(a.service.FirstRow))
+		for _, part := range a.parts {
+			index = put(index, &blobs, part)
 		}
 	}
+	index = append(index, w.byChunk.references...)
 	for _, blob := range last {
-		index = put(index, &blobs, blob)
+		index = put(index, &tail, blob)
 	}
 	catalog := append(binary.AppendUvarint(nil, uint64(w.groups)), w.headings...)
 	for _, s := range w.services {
 		catalog = codec.AppendBytes(binary.AppendUvarint(catalog, uint64(s)), w.byService[s].steps)
 	}
-	index = put(index, &blobs, catalog)
-	return bytes.Join(append([][]byte{header(queryIndexFormat, index), index, blobs}, w.chunks...), nil)
+	index = put(index, &tail, catalog)
+	return slices.Concat(scratch.Content{scratch.Of(header(queryIndexFormat, index)), scratch.Of(index)}, w.links.content(w.file),
+		scratch.Content{w.file.Put(blobs)}, w.byChunk.content(w.file), scratch.Content{scratch.Of(tail)}, w.chunks)
 }
 
 // shift removes and returns the elements at a list's start that are wanted.

@@ -4,13 +4,13 @@ import (
 	"iter"
 	"slices"
 	"sort"
-	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/names"
+	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/text"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
@@ -26,10 +26,11 @@ type serviceRangeRef struct {
 }
 
 type openServiceRange struct {
-	services []*Service // by name
-	nameBlob []byte
-	wordBlob blob
-	words    spare[*values.Words]
+	services  []*Service // by name
+	directory []byte
+	nameBlob  []byte
+	wordBlob  blob
+	words     spare[*values.Words]
 }
 
 // Service is one service of a model.
@@ -44,11 +45,13 @@ type Service struct {
 	stored                          names.Stored
 	layout                          []byte // the first half of its values; see values.Halves
 	timeline                        []byte
+	versionLabels                   stacks.VersionLabels // that gave its profiles their versions
 	attrBlob, symbolBlob, stackBlob blob
 	rows                            lazy[[]*span.Row]
 	losses                          []names.Loss // by row, once those are decoded
 	values                          spare[values.Reader]
-	cards                           spare[*values.Table]
+	aims                            spare[*values.Aims]
+	tuples                          spare[*values.Table]
 }
 
 func (m *Model) serviceRange(r int) (*openServiceRange, error) {
@@ -59,7 +62,7 @@ func (m *Model) serviceRange(r int) (*openServiceRange, error) {
 			return &openServiceRange{}, err
 		}
 		c := &cursor{codec.NewReader(directory), ref.offset, ref.offset + ref.size}
-		sh := &openServiceRange{nameBlob: c.Bytes(), wordBlob: c.blob()}
+		sh := &openServiceRange{directory: directory, nameBlob: c.Bytes(), wordBlob: c.blob()}
 		list, err := text.Decode(sh.nameBlob)
 		if err != nil {
 			return nil, err
@@ -72,6 +75,9 @@ func (m *Model) serviceRange(r int) (*openServiceRange, error) {
 			}
 			if m.HasTimelines() {
 				s.timeline = c.Bytes()
+			}
+			if s.versionLabels = stacks.AnyVersionLabel; !m.format.NoVersionLabels {
+				s.versionLabels = stacks.VersionLabels(c.Byte())
 			}
 			s.attrBlob, s.symbolBlob, s.stackBlob = c.blob(), c.blob(), c.blob()
 			row += uint64(s.stored.Rows)
@@ -148,26 +154,4 @@ func (s *Service) Rows() ([]*span.Row, error) {
 		}
 		return rows, err
 	})
-}
-
-// texts yields each blob of package text, in the order of the file, under a key
-// that is the same from window to window. Open must have made m, and the blobs alias its file.
-func (m *Model) texts(yield func(key string, blob []byte)) {
-	for r := range m.shelves {
-		sh, _ := m.serviceRange(r) // Open has read it
-		if len(sh.services) == 0 {
-			continue
-		}
-		yield("services/"+strconv.Itoa(r), sh.nameBlob)
-		for _, s := range sh.services {
-			yield("operations/"+s.Name, s.stored.Names)
-			yield("dimensions/"+s.Name, s.stored.Values)
-		}
-		words, _ := m.load(sh.wordBlob)
-		yield("words/"+strconv.Itoa(r), words)
-		for _, s := range sh.services {
-			symbols, _ := m.load(s.symbolBlob)
-			yield("symbols/"+s.Name, symbols)
-		}
-	}
 }

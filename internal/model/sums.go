@@ -8,7 +8,9 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -31,10 +33,10 @@ type Sum struct {
 
 // Tally is what one pass over a model's groups gives.
 type Tally struct {
-	Ends     Ends
+	Ends     PackedEnds
 	Services []*Service // those that have rows
-	// QueryIndex finishes the guide, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
-	QueryIndex func() ([]byte, error)
+	// QueryIndex finishes the query index, which makes trees quick to read once it is appended to the file. Only that reads the file's end.
+	QueryIndex func() (scratch.Content, error)
 
 	graph
 	sums, edges, labelled noteIndex
@@ -42,17 +44,21 @@ type Tally struct {
 
 // TallyBytes estimates the memory that it takes to make the model's Tally and guide, and to add them up. It reads only the index.
 // The file's size says little: a row that is alike in many windows takes bits for each there, and hundreds of bytes here.
+// Likewise a span of a common shape takes under a bit there.
 func (m *Model) TallyBytes() int64 {
-	const perByte, perCell = 16, 512
-	var cells int64
+	const perByte, perCell, perSpan = 16, 512, 28
+	var cells, spans int64
 	for _, w := range m.summary.Windows {
-		cells += int64(min(w.Spans, uint64(m.rows)))
+		cells, spans = cells+int64(min(w.Spans, uint64(m.rows))), spans+int64(w.Spans)
 	}
-	return perByte*m.bare + perCell*max(cells, int64(m.groups))
+	if m.groups == 0 { // flat spans have no shared values to arrange. The index does not say how many are flat, unless all are
+		spans = 0
+	}
+	return perByte*m.bare + perCell*max(cells, int64(m.groups)) + perSpan*spans
 }
 
-// Tally decodes every group once.
-func (m *Model) Tally() (*Tally, error) {
+// Tally decodes every group once. The large parts of the query index go into a file.
+func (m *Model) Tally(into *scratch.File) (*Tally, error) {
 	g, err := m.graph()
 	if err != nil {
 		return nil, err
@@ -61,18 +67,21 @@ func (m *Model) Tally() (*Tally, error) {
 	if err != nil {
 		return nil, err
 	}
-	logs, ends := make([]noteLog, len(m.chunks)+1), make([]Ends, len(m.chunks))
+	logs, ends := make([]noteLog, len(m.chunks)+1), make([]PackedEnds, len(m.chunks))
 	t := &Tally{graph: g, Services: slices.Compact(slices.Clone(g.owners))}
 	var noters reuse.Pool[noter]
-	t.QueryIndex, err = g.unpack(cells, true, func(chunk int, groups iter.Seq[*unpacked]) {
+	var links *stitch.Links
+	t.QueryIndex, links, err = g.unpack(cells, true, into, func(chunk int, groups iter.Seq[*unpacked]) {
 		w := noters.Get()
 		defer noters.Put(w)
 		w.graph, w.notes, w.bins = g, w.notes[:0], w.bins[:0]
+		found := Ends{packed: &ends[chunk]}
 		for u := range groups {
 			v := g.judge(u.Group.Group)
 			w.add(u, v)
-			ends[chunk].add(g, u, v)
+			found.add(g, u, v)
 		}
+		ends[chunk].take(&found)
 		logs[chunk] = noteLog{slices.Clone(w.notes), slices.Clone(w.bins)}
 	})
 	if err != nil {
@@ -89,8 +98,13 @@ func (m *Model) Tally() (*Tally, error) {
 		t.labelled = indexNotes(logs, len(g.rows), func(n *note) (uint32, bool) { return n.own.Row, n.label != 0 })
 		return nil
 	}, func() error {
-		t.Ends = joinEnds(ends)
-		return nil
+		for _, e := range ends {
+			t.Ends = PackedEnds{append(t.Ends.Callers, e.Callers...), append(t.Ends.Callees, e.Callees...)}
+		}
+		rest := Ends{packed: &t.Ends}
+		defer t.Ends.take(&rest)
+		rest.addFlat(links.Anchors)
+		return rest.addUnplaced(g, links.Unplaced)
 	})
 }
 
@@ -182,7 +196,7 @@ func (a *Adder) total(notes []found) (count uint64, durations hist.Histogram, bo
 
 // eachService adds up every service in turn.
 func (m *Model) eachService(sum func(Sum), edge func(Edge)) error {
-	t, err := m.Tally()
+	t, err := m.Tally(new(scratch.File))
 	if err != nil {
 		return err
 	}

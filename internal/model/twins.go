@@ -30,7 +30,7 @@ func (f *endFinder) addTwins(a stitch.End, root uint32, anchor *Boundary) {
 		if !anchor.Open {
 			f.addStrays(anchor, shape)
 		}
-	case own.Kind != span.KindServer:
+	case own.Kind != span.KindServer || a.Unshared:
 	case parent >= 0:
 		m := f.paths[parent].making
 		c.Caller, c.Led, c.Bucket = f.at(c, Placed, m.Caller(parent)).Row, m.Span != nil, f.tupleOf(a.Piece, path)

@@ -221,14 +221,15 @@ type window struct {
 	Coarsened  bool      `json:"coarsened"`
 	Spans      int       `json:"spans"`
 	AppliedAt  time.Time `json:"applied_at"`
+	ModelBytes int64     `json:"model_bytes"`
 	BadClocks  []string  `json:"bad_clocks"`
 
 	Services []model.Coarsened `json:"coarsened_services"`
 }
 
-// lostOnlyTraits reports whether all that the window gave up, if anything, has no bearing on its percentiles.
-func (w window) lostOnlyTraits() bool {
-	return !slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyTraits() })
+// lostOnlyShared reports whether all that the window gave up, if anything, has no bearing on its percentiles.
+func (w window) lostOnlyShared() bool {
+	return !slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyShared() })
 }
 
 func (w window) marked(reason string) bool {
@@ -406,7 +407,7 @@ func (o *oracle) checkFinal(w window) int {
 		if _, sent := most[op.Operation]; !sent {
 			t.Errorf("%+v: %s was never sent", w, op.Operation)
 		}
-		if !admits && w.lostOnlyTraits() && !o.mayCountTwice(w) {
+		if !admits && w.lostOnlyShared() && !o.mayCountTwice(w) {
 			o.checkPercentiles(w, op.Operation, op.Count, map[float64]float64{0.5: op.P50, 0.99: op.P99})
 		}
 	}

@@ -1,8 +1,8 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -56,6 +56,9 @@ func onlyTrailing(m Range) bool {
 // onlyOrphans reports whether a missed run matters only where there are orphans of any kind.
 func onlyOrphans(m Range) bool { return m.Reason.Code == mark.SomeKeysGone }
 
+// onlyNesting reports whether a missed run is about requests served, and not about calls.
+func onlyNesting(m Range) bool { return m.Reason.Code == mark.NestingUnknown }
+
 // missedKeys returns the windows of some askers, whose asks have not met all keys of r's window. near is the reason for those that are near it.
 func (r *Region) missedKeys(askers []asker, window time.Time, near mark.Code) (ms missed) {
 	for _, by := range askers {
@@ -85,31 +88,37 @@ func (v *View) missedWindows(r *Region) (ms missed) {
 // missedAnchors returns the windows of the fragments that want some anchors of a model that is gone, unless those came before,
 // and those of that model's open calls. rec may be nil.
 func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, askers []asker, anchors []stitch.End) (missed, error) {
-	keys := map[stitch.Key]bool{}
-	for _, a := range anchors {
-		keys[a.Key] = true
-	}
 	if rec != nil {
-		before, err := l.readAnswers(ctx, rec)
+		before, err := l.openAnswers(ctx, rec)
+		if err == nil {
+			anchors, err = before.Lacks(anchors)
+		}
 		if err != nil {
 			return nil, err
 		}
-		for key := range before.Keys() {
-			delete(keys, key)
+	}
+	var keys, nesting []stitch.Key
+	for _, a := range anchors {
+		if keys = append(keys, a.Key); !a.Stamp.Since(a.Stamp).Exact { // it is no client or producer, so a request under it may be nested
+			nesting = append(nesting, a.Key)
 		}
 	}
 	var ms missed
-	for sorted := slices.Sorted(maps.Keys(keys)); len(sorted) > 0 && len(askers) > 0; askers = askers[1:] {
-		ends, err := l.readEnds(ctx, askers[0].region, askers[0].Record)
+	for ; len(keys) > 0 && len(askers) > 0; askers = askers[1:] {
+		ends, err := l.openEnds(ctx, askers[0].region, askers[0].Record)
 		if err != nil {
 			return nil, err
 		}
-		windows, err := ends.Callees.WindowsOfKeys(sorted)
-		if err != nil {
+		windows, err := ends.Callees.WindowsOfKeys(keys)
+		exposed, exposedErr := ends.Callees.WindowsExposedTo(nesting)
+		if err = cmp.Or(err, exposedErr); err != nil {
 			return nil, err
 		}
 		for _, w := range windows {
 			ms = ms.add(r, askers[0].region, w, mark.ModelGone)
+		}
+		for _, w := range exposed {
+			ms = ms.add(r, askers[0].region, w, mark.NestingUnknown)
 		}
 	}
 	if len(ms) == 0 || rec == nil || rec.Sums.Name == "" {

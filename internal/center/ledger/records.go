@@ -14,12 +14,13 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/link"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 5, Oldest: 1}
+var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 6, Oldest: 1}
 
 // A key is ledger/region/<region>/<kind>/<name>.
 const (
@@ -61,7 +62,11 @@ type Head struct {
 	Restarts []time.Time `json:",omitempty"`
 	// Broke is when the center found the last break of any kind in the chain.
 	Broke time.Time `json:",omitzero"`
-	// Writers tells which models replay data. WritersFrom is the first window whose entry named its writers.
+	// Verdicts is by the hashes of entries.
+	Verdicts map[string]Verdict `json:",omitempty"`
+	// Uncovered is a time before which all data had arrived that is counted in models without coverage. It is nil before version 6.
+	Uncovered *time.Time `json:",omitempty"`
+	// Writers tells whether such models replay data. WritersFrom is the first window whose entry named its writers.
 	Writers     writers   `json:",omitzero"`
 	WritersFrom time.Time `json:",omitzero"`
 	// Forgotten is the time before which the region lost, at a restart, the fingerprints of spans that are counted.
@@ -131,11 +136,13 @@ type Record struct {
 	LinkBytes  int64     `json:",omitempty"`
 
 	// A model that holds nothing has no sums.
-	ModelHash string   `json:",omitempty"`
-	Model     File     `json:",omitzero"`
-	ModelLost bool     `json:",omitempty"` // the center lost the model but has its sums
-	Sums      File     `json:",omitzero"`
-	BadClocks []string `json:",omitempty"`
+	ModelHash string `json:",omitempty"`
+	Model     File   `json:",omitzero"`
+	// ModelVersion is that of the model's format, or the lowest of a merged record's. Releases up to 1672ed94 did not keep it.
+	ModelVersion int      `json:",omitempty"`
+	ModelLost    bool     `json:",omitempty"` // the center lost the model but has its sums
+	Sums         File     `json:",omitzero"`
+	BadClocks    []string `json:",omitempty"`
 	// BadWindows is the entry's.
 	BadWindows spool.Times `json:",omitempty"`
 
@@ -148,6 +155,10 @@ type Record struct {
 
 	// Trimmed means that the window has expired, and Sums has only the early spans that it brought for later ones.
 	Trimmed bool `json:",omitempty"`
+
+	// Coverage names the record of what the model has of its region's log, and Outline spans that. See coverage.go.
+	Coverage coverage.ID      `json:",omitempty"`
+	Outline  coverage.Outline `json:",omitempty"`
 
 	// Fresh means that the model is known to replay no data.
 	Fresh bool `json:",omitempty"`
@@ -175,15 +186,14 @@ type Record struct {
 	// LateOpen is the earlier windows to which the model adds calls that lack their callee, and LateUnseen those to which it adds any that lack their caller.
 	LateOpen, LateUnseen spool.Times `json:",omitempty"`
 
-	// Withheld means that the region kept a reserve of the model's anchors. Those that came out of it
-	// are in Anchors for regeneration, and in Answers for the keeper. LastAnswer brought the latest.
-	Withheld   bool   `json:",omitempty"`
-	Anchors    File   `json:",omitzero"`
-	Answers    File   `json:",omitzero"`
-	LastAnswer uint32 `json:",omitempty"`
+	// Withheld means that the model's keys stayed in the region, in a span index. Most of the parents that lookups have
+	// found there are in Answered. The latest are in Later, which is small and so cheap to write again.
+	Withheld bool `json:",omitempty"`
+	Answered
+	Later Answered `json:",omitzero"`
 	// Parents has those that the keeper found for the model's claims.
 	Parents File `json:",omitzero"`
-	// Retained is the model once it has expired, and Reserve the reserve if the region passed it on. Both stay only while joins may need them.
+	// Retained is the model once it has expired, and SpanIndex its span index if the region passed it on. Both stay only while joins may need them.
 	Retained  File `json:"Held,omitzero"`
 	SpanIndex File `json:"Reserve,omitzero"`
 
@@ -260,7 +270,7 @@ func (r *Record) lastUse() time.Time {
 func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
 
 func (r *Record) files() []File {
-	return append([]File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Retained, r.SpanIndex, r.Parents}, r.Joins.partFiles()...)
+	return append([]File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Later.Anchors, r.Later.Answers, r.Retained, r.SpanIndex, r.Parents}, r.Joins.partFiles()...)
 }
 
 // due is the time up to which a region's windows expire with the record.
@@ -282,7 +292,7 @@ type Rollup struct {
 	Profiles bool `json:",omitempty"`
 	// WithLost means that it has the spans of windows whose own model is lost. Releases up to 732badbd left those out.
 	WithLost bool `json:",omitempty"`
-	// Replaced is how many models with data for it had given way to others.
+	// Replaced is how often models with data for it had begun or ceased to count.
 	Replaced int `json:",omitempty"`
 	// TooLarge means that it has no file, as none could hold it. Queries read its pieces.
 	TooLarge bool `json:",omitempty"`

@@ -35,6 +35,8 @@ func Reach(regions int, window time.Duration) time.Duration {
 type Limits struct {
 	RetainModels, RetainSums time.Duration
 	Bytes                    int64
+	// Digests is what the regions' digests of requests take of the models' part of Bytes.
+	Digests int64
 }
 
 // use is bytes that can be freed once nothing before a time is shown.
@@ -88,7 +90,8 @@ func (v *View) uses() usage {
 			if rec.empty() {
 				rec = &Record{Sums: rec.Model, Joins: rec.Joins, Ahead: rec.Ahead} // it goes with the sums
 			}
-			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.SpanIndex.stored()}), append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Parents.stored() + rec.Joins.joinsFile().Bytes + rec.Ahead.joinsFile().Bytes})
+			models = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.Later.Anchors.stored() + rec.SpanIndex.stored()})
+			sums = append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Later.Answers.stored() + rec.Parents.stored() + rec.Joins.joinsFile().Bytes + rec.Ahead.joinsFile().Bytes})
 		}
 		for _, u := range r.rollups {
 			if one := (use{u.Start.Add(r.Length), u.Sums.Bytes}); u.Profiles {
@@ -106,7 +109,7 @@ func (r *Region) weight(rec *Record) int64 {
 	const noteBytes = 200
 	lists := len(rec.Packed) + len(rec.Orphans)
 	if rec.Merged == nil {
-		return int64(recordBytes + 2*lists + 32*len(rec.BadClocks))
+		return int64(recordBytes + 2*lists + base64.StdEncoding.EncodedLen(len(rec.Outline)) + 32*len(rec.BadClocks))
 	}
 	lists += len(rec.Merged.Members)
 	for _, windows := range [...]*Record{rec.Joins, rec.Merged.Ends, rec.Merged.LateCallers} {
@@ -140,8 +143,8 @@ func (v *View) target(limits Limits, records int64) (h Horizon, full time.Time) 
 	models, sums := u.models, u.sums
 	limit := cmp.Or(limits.Bytes, math.MaxInt64)
 	h = Horizon{
-		Models: models.cutoff(max(limit/2, limit-sums.total())),
-		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), u.lasting.cutoff(records+min(u.unmergeable, records))),
+		Models: models.cutoff(max(max(limit/2, limit-sums.total())-limits.Digests, 0)),
+		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total()-limits.Digests)), u.lasting.cutoff(records+min(u.unmergeable, records))),
 	}
 	if full = h.Models; limits.RetainModels > 0 {
 		h.Models = clock.Later(h.Models, v.Present().Add(-limits.RetainModels))

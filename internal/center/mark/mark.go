@@ -90,6 +90,7 @@ const (
 	SecondCounted   Code = "second-model-added"
 	SecondLonger    Code = "second-model-longer"
 	SecondKept      Code = "second-model-kept"
+	ModelRefused    Code = "model-refused"
 	MadeAgain       Code = "model-made-again"
 	JoinsLost       Code = "joins-lost"
 )
@@ -139,6 +140,7 @@ const (
 	TornForNow     Code = "trace-keys-pending"
 	Torn           Code = "trace-keys-gone"
 	NestingHidden  Code = "nesting-hidden"
+	NestingUnknown Code = "nesting-unknown"
 	NestedLater    Code = "nested-later"
 	FoldedAway     Code = "folded"
 	Unjudged       Code = "filter-unknown"

@@ -45,6 +45,7 @@ var sentences = map[Code]string{
 	SecondCounted:   "a second model of {detail} was added, so resends may be counted twice, and calls to other models may be missing",
 	SecondLonger:    "the model of {detail} has longer windows, and the spans of each count at its start",
 	SecondKept:      "the region sealed the window of {detail} a second time, and that model was not applied",
+	ModelRefused:    "the model of {detail} was not applied, as it may share spans with another, and its other spans are not counted",
 	MadeAgain:       "the model of {detail} was applied and also made again, so some spans may be counted twice",
 	JoinsLost:       "the center lost some calls between regions or windows",
 
@@ -82,6 +83,7 @@ var sentences = map[Code]string{
 	TornForNow:     inPieces + "have not come yet",
 	Torn:           inPieces + "are gone",
 	NestingHidden:  "a nested span may be counted as a request" + fittedApart,
+	NestingUnknown: "a nested span may be counted as a request, as the keys or the model of its parent were gone",
 	NestedLater:    "some of these spans are nested in a span of another model, and the timeline counts each of those as a request",
 	FoldedAway:     "some of these spans may be counted under a folded name",
 	Unjudged:       "the filter cannot be applied to spans whose dimensions were folded, or did not yet include its key",

@@ -3,10 +3,9 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
@@ -35,6 +34,14 @@ func EdgeOf(table sums.Table, l Labels) Edge {
 		e.Kind = sums.ToService
 	}
 	return e
+}
+
+// serviceIn returns the end by which a table of calls has the edge.
+func (e Edge) serviceIn(table sums.Table) string {
+	if table == sums.Callers {
+		return e.Callee
+	}
+	return e.Caller
 }
 
 // Doubts has the reasons for which each edge's number of calls may be wrong.
@@ -68,125 +75,73 @@ func (e *Engine) doubts(ctx context.Context, s *selection, q SumsQuery) (Doubts,
 		}
 	}
 	e.ledger.Learn(ctx, s.view)
-	all, err := e.evidence(ctx, q, joinedScopes(s.view, q.Filter), &s.usage)
-	doubts := all.judge()
+	inRange, nearby := joinedPieces(s.view, q.Filter)
+	judge := func() (Doubts, int64, error) {
+		all, err := e.evidence(ctx, &q, inRange, nearby, &s.usage)
+		doubts := all.judge()
+		return doubts, seriesBytes * int64(len(doubts)), err
+	}
+	var doubts Doubts
+	var err error
+	if q.Unshared || q.MatchService != nil && q.MatchKey == "" {
+		doubts, _, err = judge()
+	} else {
+		var pieces []ledger.Piece
+		for _, h := range slices.Concat(inRange, nearby) {
+			pieces = append(pieces, *h.piece)
+		}
+		question := fmt.Sprintf("doubts %q %d %d %d", q.Service, q.Table, len(inRange), e.ledger.Known().Version())
+		if q.MatchService != nil {
+			question += q.MatchKey
+		}
+		doubts, err = cached(ctx, e.answers, answerKey(question, pieces), judge)
+	}
 	caller, callee := q.ends()
+	doubts = maps.Clone(doubts)
 	maps.DeleteFunc(doubts, func(edge Edge, _ []mark.Code) bool { return !caller(edge.Caller) || !callee(edge.Callee) })
 	return doubts, err
 }
 
-// joinedScopes returns every region's part of a filter's range, as far as its calls are joined. The later windows are marked anyway.
-func joinedScopes(v *ledger.View, f Filter) (scopes []scope) {
+// joinedPieces returns every region's sums of a filter's range, as far as all regions have joined their calls.
+// Each end's region joins a call by itself, and until both have, the ends disagree. The later windows are marked anyway.
+// nearby has a window more on each side. If the later one is not delivered, it has those of its spans that came with the rest of their traces.
+func joinedPieces(v *ledger.View, f Filter) (inRange, nearby []heldBy) {
+	joined := end
 	for _, r := range v.Regions {
-		sc := scope{Region: r}
-		sc.from, sc.to = r.Align(clamp(f.From), clamp(cmp.Or(f.To, end)))
-		if sc.to = clock.Earlier(sc.to, v.Joined(r)); sc.from.Before(sc.to) {
-			scopes = append(scopes, sc)
+		if until := v.Joined(r); until.Before(r.Next) {
+			joined = clock.Earlier(joined, until)
 		}
 	}
-	return scopes
-}
-
-// outcomes is some spans or calls.
-type outcomes struct {
-	n, failed uint64
-	weight    float64 // the greatest, by sampling
-}
-
-func (o *outcomes) add(s *Series) {
-	o.n, o.failed, o.weight = o.n+s.Points[0].Count, o.failed+s.Points[0].Errors, max(o.weight, s.Weight)
-}
-
-// evidence is what is known of an edge.
-type evidence struct {
-	// The number of calls is those that count from the callee's span, and those that no span answered. clients is the callers' spans of both.
-	answered, open, clients outcomes
-	// The spans that name the callee are nested, or indirect, or plainly sent. The number has those that are counted, on this edge or another.
-	sent, sentIndirect, sentNested, counted outcomes
-	// The spans that are received, and not nested, are indirect or else served under a client.
-	served, receivedIndirect outcomes
-	fullPolls                outcomes
-}
-
-type evidenceByEdge map[Edge]*evidence
-
-// evidence reads that of the edges of q's services. It has none if the range lacks exact counts.
-func (e *Engine) evidence(ctx context.Context, q SumsQuery, scopes []scope, u *usage) (evidenceByEdge, error) {
-	calls := SumsQuery{Filter: Filter{Service: q.Service}, Table: q.Table, By: ByService | ByName | ByKind | ByWeight, CountsOnly: true, Peers: true, AsPeer: true}
-	if q.MatchService != nil {
-		calls.MatchService, calls.MatchKey = q.MatchService, q.MatchKey
-	}
-	clients, exact := calls, calls
-	calls.By, clients.CallerSide, clients.Peers, clients.AsPeer = calls.By|byOpen, true, false, false
-	exact.By, exact.Exact = exact.By|ByStatus|ByNested|ByRefused, []span.Status{sums.Sent, sums.Received, sums.Polled, sums.Counted}
-	var found [3][]*Series
-	var err error
-	if found[0], err = e.addUp(ctx, exact, scopes, u); err != nil || slices.ContainsFunc(found[0], func(s *Series) bool { return s.Lacks.Code == mark.NoExactCounts }) {
-		return nil, err
-	}
-	g, reading := errgroup.WithContext(ctx)
-	g.Go(func() (err error) { found[1], err = e.addUp(reading, calls, scopes, u); return err })
-	g.Go(func() (err error) { found[2], err = e.addUp(reading, clients, scopes, u); return err })
-	if err := g.Wait(); err != nil {
-		return nil, err
-	}
-	all := evidenceByEdge{}
-	for i, part := range [...]func(*evidence, Labels) *outcomes{(*evidence).ofExact, (*evidence).ofCalls, func(v *evidence, _ Labels) *outcomes { return &v.clients }} {
-		for _, s := range found[i] {
-			if s.Unjudged {
-				continue
+	for _, r := range v.Regions {
+		from, to := r.Align(clamp(f.From), clamp(cmp.Or(f.To, end)))
+		if to = clock.Earlier(to, ledger.Floor(joined, r.Length)); from.Before(to) {
+			for _, p := range r.JoinedPieces(from, to, 0) {
+				inRange = append(inRange, heldBy{r.Name, &p})
 			}
-			edge := EdgeOf(q.Table, s.Labels)
-			if all[edge] == nil {
-				all[edge] = new(evidence)
-			}
-			part(all[edge], s.Labels).add(s)
+		}
+		from, to = from.Add(-r.Length), to.Add(r.Length)
+		for _, p := range slices.Concat(r.JoinedPieces(from, to, 0), r.EarlyPieces(from, to)) {
+			nearby = append(nearby, heldBy{r.Name, &p})
 		}
 	}
-	return all, nil
+	return inRange, nearby
 }
 
-func (v *evidence) ofCalls(l Labels) *outcomes {
-	if l.Kind == sums.ToHost || l.Kind == sums.ToDatabase || l.Kind == sums.ToTopic {
-		return &v.open
-	}
-	return &v.answered
-}
-
-func (v *evidence) ofExact(l Labels) *outcomes {
-	switch indirect := l.Refused; {
-	case l.Status == sums.Counted:
-		return &v.counted
-	case l.Status == sums.Sent && l.Nested:
-		return &v.sentNested
-	case l.Status == sums.Sent && indirect:
-		return &v.sentIndirect
-	case l.Status == sums.Sent:
-		return &v.sent
-	case l.Status == sums.Polled && indirect:
-		return &v.fullPolls
-	case l.Status == sums.Polled, l.Nested:
-		return new(outcomes)
-	case indirect:
-		return &v.receivedIndirect
-	}
-	return &v.served
-}
-
-func (v *evidence) calls() uint64    { return v.answered.n + v.open.n }
-func (v *evidence) received() uint64 { return v.served.n + v.receivedIndirect.n }
+func (v *evidence) calls() int64    { return v.answered.n + v.open.n }
+func (v *evidence) received() int64 { return v.served.n + v.receivedIndirect.n }
 
 // exceeds reports whether one end has more spans than the other, beyond those whose other end may fall outside the range.
-func exceeds(n, other uint64) bool { return n > other+2+other/10 }
+func exceeds(n, other int64) bool { return n > other+2+other/10 }
 
 // judge returns the doubts about each edge that has any.
 func (all evidenceByEdge) judge() Doubts {
 	// Where the two ends of an edge are sampled differently, the spans that lack their other end are on another edge.
 	thinCallers, thinCallees := map[string]bool{}, map[string]bool{}
 	for e, v := range all {
-		if v.sampledApart() && v.clients.weight > v.answered.weight {
+		if v.fromThinner.n > 0 {
 			thinCallers[e.Callee] = true
-		} else if v.sampledApart() {
+		}
+		if v.fromThicker.n > 0 {
 			thinCallees[e.Caller] = true
 		}
 	}
@@ -194,8 +149,8 @@ func (all evidenceByEdge) judge() Doubts {
 	for e, v := range all {
 		// A name at which some service has answered is an address or an alias.
 		address := e.Kind == sums.ToService && v.clients.n == 0 && v.counted.n > v.open.n && v.open.n > 0
-		// Spans that name nobody, or their own service, say nothing against an edge that has no calls.
-		bySent := v.calls() > 0 || e.Callee != sums.CalleeNotSeen && e.Callee != sums.OtherPeers && e.Callee != e.Caller
+		// Spans that name nobody may be layers of any call, and a service does not call itself.
+		bySent := e.Callee != sums.CalleeNotSeen && e.Callee != sums.OtherPeers && (e.Callee != e.Caller || v.calls() > 0)
 		for _, d := range [...]struct {
 			code  mark.Code
 			holds bool
@@ -203,7 +158,7 @@ func (all evidenceByEdge) judge() Doubts {
 			{mark.SentDiffers, bySent && v.sentDiffers()},
 			{mark.SentFailedMore, bySent && v.sent.failed > max(v.counted.failed, v.answered.failed+v.open.failed)},
 			{mark.ReceivedDiffers, v.calls() > 0 && v.answered.n != v.received() && !v.matchesClients()},
-			{mark.ReceivedMore, v.clients.n > 0 && exceeds(min(v.served.n, v.calls()), v.clients.n)},
+			{mark.ReceivedMore, v.servedMore() && v.wider != nil && v.wider.servedMore()},
 			{mark.PolledMore, v.calls() > 0 && exceeds(v.fullPolls.n, v.calls())},
 			{mark.FailedAtAddress, address && v.open.failed > 0 && e.Callee != sums.CalleeNotSeen},
 			{mark.SampledApart, v.sampledApart() || address && thinCallees[e.Caller] || e.Kind == sums.FromUnseen && v.calls() > 0 && thinCallers[e.Callee]},
@@ -224,11 +179,15 @@ func (v *evidence) sentDiffers() bool {
 	return !confirmed && (fewer || more && v.calls() > 0)
 }
 
+// servedMore reports whether the number has more servers that are directly under a client than there are such clients.
+func (v *evidence) servedMore() bool {
+	return v.clients.n > 0 && exceeds(min(v.served.n, v.calls()), v.clients.n)
+}
+
 // matchesClients reports whether the callers have a span for each call.
 func (v *evidence) matchesClients() bool {
 	return v.clients.n > 0 && !exceeds(v.calls(), v.clients.n) && !exceeds(v.clients.n, v.calls())
 }
 
-func (v *evidence) sampledApart() bool {
-	return v.answered.n > 0 && v.clients.n > 0 && v.answered.weight != v.clients.weight
-}
+// sampledApart reports whether the two spans of some call state different sampling rates. Calls that differ only from each other do not count.
+func (v *evidence) sampledApart() bool { return v.fromThinner.n > 0 || v.fromThicker.n > 0 }

@@ -3,7 +3,7 @@ package sums
 import (
 	"time"
 
-	"tracefold/internal/base/codec"
+	disk "tracefold/internal/base/scratch"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
@@ -19,7 +19,7 @@ type Joined struct {
 
 // Again makes a model's sums anew.
 func Again(m *model.Model, region string, start time.Time, known Memory, joined Joined) (File, error) {
-	finish, _, err := begin(m, region, start, known, joined)
+	finish, _, err := begin(m, region, start, known, joined, new(disk.File))
 	if err != nil {
 		return File{}, err
 	}
@@ -33,7 +33,7 @@ func (j *Joined) AddLater(x *Index) {
 
 // AddParents takes in what Claims.Encode wrote.
 func (j *Joined) AddParents(b []byte) error {
-	l, err := readEnds(b, false, time.Time{})
+	l, err := OpenEnds(int64(len(b)), InMemory(b), false, time.Time{})
 	if err != nil {
 		return err
 	}
@@ -45,17 +45,11 @@ func (j *Joined) AddCallers(l *Ends) error {
 	if j.targets == nil {
 		j.targets = map[likeCalls]node{}
 	}
-	for _, encoded := range l.encoded {
-		in := codec.NewReader(encoded)
-		s := readSide(in)
-		if in.Err() != nil {
-			return in.Err()
-		}
+	return l.eachSide(func(s *side) {
 		if s.Open || s.message {
 			j.targets[s.like()] = s.target
 		}
-	}
-	return nil
+	})
 }
 
 func (j Joined) target(s model.End) (node, bool) {

@@ -85,7 +85,7 @@ func BenchmarkMinute(b *testing.B) {
 			return err
 		}
 		callers, err := m.Callers(anchors)
-		answers, encodeErr := sums.EncodeAnswers(callers, open[int64(len(open))-made.Pools:], nil)
+		answers, encodeErr := sums.Answers{}.With(callers, 1, 0, open[int64(len(open))-made.Pools:])
 		b.ReportMetric(float64(len(answers)+len(model.EncodeAnswered(anchors, nil)))/1e6, "MB")
 		b.ReportMetric(float64(made.Pools)/1e6, "MB-of-decks")
 		b.ReportMetric(float64(len(anchors)), "anchors")
@@ -93,13 +93,25 @@ func BenchmarkMinute(b *testing.B) {
 	})
 	c := querytest.New(b, ledger.Config{})
 	c.Deliver("r1", spool.Window{Start: start, Model: file})
-	time.Sleep(3 * time.Second) // for the joins
+	for joined := false; !joined; time.Sleep(100 * time.Millisecond) {
+		v, err := c.Ledger.View(b.Context())
+		if err != nil {
+			b.Fatal(err)
+		}
+		joined = v.Joined(v.Region("r1")).After(start)
+	}
 	for name, q := range map[string]query.SumsQuery{
 		"services": {By: query.ByService | query.ByServed}, "operations": {By: query.ByService | query.ByName},
 		"edges":  {Table: sums.Calls, By: query.ByService | query.ByName},
+		"ends":   {Table: sums.Calls, By: query.ByService | query.ByName | query.ByStatus, Exact: []span.Status{sums.Sent, sums.Received}},
 		"routes": {By: query.ByService, ByDimensions: []string{span.DimRoute}},
 	} {
 		q.Unshared = true
 		timed(name, func(b *testing.B) error { _, err := c.Sums(b.Context(), q); return err })
 	}
+	timed("doubts", func(b *testing.B) error {
+		doubts, err := c.Doubts(b.Context(), query.SumsQuery{Table: sums.Calls, Unshared: true})
+		b.ReportMetric(float64(len(doubts)), "edges-in-doubt")
+		return err
+	})
 }

@@ -62,16 +62,44 @@ func TestVersion3RollsUpAsRowsWithUnknownDimensionsBesideNewOnes(t *testing.T) {
 func TestCutCallsOfVersion1AreJoined(t *testing.T) {
 	var parties []*Party
 	for _, f := range oldFiles(t) {
-		parties = append(parties, &Party{Keep: func(time.Time) bool { return true }, Read: func() (Boundaries, error) {
-			return ReadEnds(f.Data[int64(len(f.Data))-f.Callees-f.Callers:], int(f.Callees), start)
+		parties = append(parties, &Party{Keep: func(time.Time) bool { return true }, Open: func() (Boundaries, error) {
+			lists := f.Data[int64(len(f.Data))-f.Callees-f.Callers:]
+			return cutsOf(lists[:f.Callees], lists[f.Callees:])
 		}})
 	}
-	joins, err := Join(parties)
+	joins, err := Join(parties, 1<<30)
 	if err != nil {
 		t.Fatal(err)
 	}
 	file, _, err := joins.Finish(start, File{})
 	if got := rowsOf(t, file, Calls, "front"); err != nil || !slices.Equal(got, []string{`back "" unknown=true 3/6 10ms`}) {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+// A file that is made of old ones has the exact tables, and must not seem to have no spans in them.
+func TestWhatIsMadeOfOldFilesSaysThatItLacksExactCounts(t *testing.T) {
+	old, lacking := oldFiles(t), func(f File) bool { return len(rowsOf(t, f, ExactCalls, WithoutExactCounts)) > 0 }
+	for name, of := range map[string]func(File) (File, error){
+		"a roll-up": func(f File) (File, error) {
+			return RollUp([]Source{{File: newWriter(start).finish(), Keep: start.Equal}, {File: f, Keep: start.Equal}}, start)
+		},
+		"a merged file":  func(f File) (File, error) { return Merge([]File{f}, start, start.Add(time.Hour)) },
+		"a trimmed file": func(f File) (File, error) { return From(f, start) },
+	} {
+		once, err := of(old[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		twice, err := of(once)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := newWriter(start)
+		w.add(Brief, "back", start, Key{}, &Value{Count: 1})
+		w.rowsOf(WithoutExactCounts)
+		if ofNew, err := of(w.finish()); err != nil || !lacking(once) || !lacking(twice) || lacking(ofNew) {
+			t.Errorf("%s lacks them: %v, made again %v, and of a new file %v; error: %v", name, lacking(once), lacking(twice), lacking(ofNew), err)
+		}
 	}
 }

@@ -28,7 +28,7 @@ const (
 	Operations                // the operation
 	Calls                     // a service that this one calls
 	Callers                   // a service that calls this one
-	GaveUp                    // something that the model gave up; the row has no spans
+	GaveUp                    // something that the model gave up; the row has no spans, unless it counts unplaced fragments
 	Brief                     // empty: as Totals, with the Kind of Key.Brief, no Status, and the service's version
 	Profiles                  // only in a roll-up of profiles, and not for Scan
 	Rows                      // the operation, with all its dimensions

@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
+	"tracefold/internal/link/coverage"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -32,7 +33,9 @@ type commit struct {
 	added       position.Fingerprints
 	marks       spool.Marks
 	deferredOps []coord.Op
-	consumedOps []coord.Op
+	consumed    *position.Consumed
+	coverage    *coverage.Record
+	contested   bool // see position.Retained
 	forget      []*position.Fingerprints
 }
 
@@ -58,7 +61,7 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 		c.counted(since)
 	}
 	c.updateSkips()
-	c.consumedOps = c.updateConsumed()
+	c.describe(coverage.NewID())
 	lostAside := c.updateDeferred()
 	if p := c.state.CountsOnly; p != nil && p.Window < end {
 		c.state.CountsOnly = nil
@@ -171,8 +174,13 @@ func (c *commit) downIn(p position.Period) time.Duration {
 		p.To = min(p.To, last.Proven)
 	}
 	down := p.Overlap(p)
-	for _, k := range c.snap.Positions {
+	withdrawn := int64(math.MaxInt64)
+	for _, k := range slices.Backward(c.snap.Positions) { // what is withdrawn ends where all evidence so far does
+		if k.Withdrawn.To != 0 {
+			withdrawn = min(withdrawn, k.Withdrawn.From)
+		}
 		for _, up := range k.Up {
+			up.To = min(up.To, withdrawn)
 			down -= up.Overlap(p)
 		}
 	}
@@ -272,7 +280,8 @@ func (c *commit) fingerprints() position.Fingerprints {
 // ops returns the writes of the commit, all but the spool's. Those that cannot wait are three for
 // each tenure at most. Fingerprints are deleted as far as there is room.
 func (c *commit) ops() []coord.Op {
-	ops := slices.Concat([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.deferredOps, c.consumedOps)
+	consumed := c.updateConsumed()
+	ops := slices.Concat([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.deferredOps, consumed)
 	for _, r := range c.results {
 		if r.Fingerprints != nil {
 			ops = append(ops, r.Stored.Op())

@@ -36,6 +36,9 @@ type Position struct {
 	// the Proven of the cut before, which is where all evidence so far ends.
 	Up     []Period `json:"up,omitempty"`
 	Proven int64    `json:"proven"`
+	// Slow probes count as evidence until senders are seen to keep giving up. If the region is then down, Withdrawn is the time
+	// since the first of those came, in which the evidence of earlier cuts no longer holds.
+	Withdrawn Period `json:"withdrawn,omitzero"`
 	// Tail is how long after a window's end, within its grace, the nodes have lately taken spans of it. Releases up to 1672ed94 have none.
 	Tail time.Duration `json:"tail,omitempty"`
 	// Ahead is how far Time is past the voters' clocks, which have gone back.
@@ -151,7 +154,9 @@ type Range struct {
 	Again bool  `json:"again,omitempty"` // cut before, when some shard could not read it
 	// Recovered means that etcd had lost the segment's record, or other data since it was written, so models that the region has forgotten may hold its data.
 	Recovered bool `json:"recovered,omitempty"`
-	Holed     bool `json:"holed,omitempty"` // see segment.State
+	// Found means that the segment's record was made again from a copy. Nothing in the region then says how much of it is counted.
+	Found bool `json:"found,omitempty"`
+	Holed bool `json:"holed,omitempty"` // see segment.State
 }
 
 // UnknownLength is a segment that may hold acknowledged data that no log position can show.

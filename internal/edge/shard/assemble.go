@@ -27,9 +27,7 @@ const (
 // sink takes what an assembler has found to be new, for the open window's model.
 type sink interface {
 	traces(*span.Batch)
-	// doubt names a trace of which an earlier tenure may have had pieces.
-	doubt(id span.TraceID)
-	profile(body []byte, end int64)
+	profile(body []byte, end int64, labels stacks.VersionLabels)
 	// badClock names the service of a profile that counts at its arrival, though it states another time. Spans carry a flag for that.
 	badClock(service string)
 }
@@ -45,10 +43,9 @@ type assembler struct {
 	index    *dedup.Index
 	out      sink
 
-	resumed  int64    // the first window, if earlier tenures counted anything
 	window   int64    // the open one
 	interval          // of what is being read
-	stretch  *Skip    // likewise; nil for a file of records that were set aside
+	stretch  *stretch // likewise; nil for a file of records that were set aside
 	resends  *resends // likewise
 
 	accepting time.Duration // at now
@@ -70,8 +67,10 @@ type assembler struct {
 	replayed position.Replayed
 	noted    []origin // by source: the last one that writers has
 
-	taken   labels          // what the open window has taken since its end
-	omitted map[uint64]bool // by record.TraceLabel: the traces of which an earlier tenure took a part; see inherited
+	took    []position.ByteRange // the stretches of which the open window has dealt with anything
+	counted []position.ByteRange // those of which it has counted anything
+	dropped bool                 // it has dropped a duplicate
+	taken   labels               // what the open window has taken since its end
 
 	remembrance
 	passing
@@ -109,11 +108,12 @@ type heldProfile struct {
 	identity  uint64
 	former    []uint64
 	route     uint64
+	labels    stacks.VersionLabels
 	end, sent int64 // as it counts, and as it came
 	since     int64 // the earliest that it can have been acknowledged
 	arrived   int64
 	stamp     int64 // see origin
-	stretch   *Skip
+	stretch   *stretch
 	resends   *resends
 	body      []byte
 }
@@ -144,14 +144,14 @@ func (a *assembler) read(d *record.Decoder, slice []byte) error {
 func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldProfile)) error {
 	return d.Runs(slice, func(dict *record.Dict, runs []record.Run) {
 		if a.resends.mustAsk() {
-			runs = slices.DeleteFunc(runs, func(r record.Run) bool { return a.resends.has(runHash(r.Trace, r.Data)) })
+			runs = slices.DeleteFunc(runs, func(r record.Run) bool { return a.dropsResend(runHash(r.Trace, r.Data)) })
 		}
 		a.addRuns(origin{dict, a.around(d.Arrived()), a.stretch, a.resends, d.Arrived()}, runs)
 	}, func(identity uint64, end int64, body []byte) {
-		if a.resends.mustAsk() && a.resends.has(profileHash(identity, end, body)) {
+		if a.resends.mustAsk() && a.dropsResend(profileHash(identity, end, body)) {
 			return
 		}
-		p, came := heldProfile{identity: identity, former: d.Former(), route: d.Route(), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, resends: a.resends, body: body}, a.around(d.Arrived())
+		p, came := heldProfile{identity: identity, former: d.Former(), route: d.Route(), labels: stacks.VersionLabels(d.VersionLabels()), end: end, sent: end, since: a.since, stamp: d.Arrived(), stretch: a.stretch, resends: a.resends, body: body}, a.around(d.Arrived())
 		if p.arrived = came.arrival(); came.badClock(end) { // or no time at all
 			p.end = came.now
 		}
@@ -202,6 +202,7 @@ func (a *assembler) passProfile(p heldProfile) {
 			verdict = dedup.Duplicate
 		}
 	}
+	a.noteTook(p.stretch, verdict)
 	switch verdict {
 	case dedup.New:
 		a.writers.Add(a.writersOf(p.stretch, p.since, p.stamp))
@@ -212,19 +213,20 @@ func (a *assembler) passProfile(p heldProfile) {
 				a.out.badClock(service)
 			}
 		}
-		a.out.profile(p.body, p.end)
+		a.out.profile(p.body, p.end, p.labels)
 	case dedup.Unknown:
 		service, err := stacks.ServiceOf(p.body)
 		if err != nil { // it will never count, and the sink says so
-			a.out.profile(p.body, p.end)
+			a.out.profile(p.body, p.end, p.labels)
 			return
 		}
-		a.deferRecord(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, Route: p.route, End: p.sent, Body: slices.Clone(p.body)})
+		a.deferRecord(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, Route: p.route, VersionLabels: uint8(p.labels), End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
+		a.dropped = true
 	}
 }
 
-func (a *assembler) deferRecord(from *Skip, since, arrived, stamp int64) *record.Loose {
+func (a *assembler) deferRecord(from *stretch, since, arrived, stamp int64) *record.Loose {
 	a.deferred.writers.Add(a.writersOf(from, since, stamp))
 	a.deferred.cameFrom(from)
 	return a.deferred.into(a.schedule.Of(arrived), since, arrived)

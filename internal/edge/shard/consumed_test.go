@@ -76,7 +76,7 @@ func TestOnlyWhatACommitReadIsPassedOver(t *testing.T) {
 	var got []string
 	for _, piece := range divide([]position.Range{{Segment: "a", To: 70}, {Segment: "b", To: 70}}, records) {
 		text := fmt.Sprint(piece.Segment, piece.From, "-", piece.To)
-		if omit := consumedIn(piece.Stretch(), records, position.Schedule{}); omit != nil {
+		if omit := position.Counted(records, piece.Stretch(), position.Schedule{}); omit != nil {
 			text += fmt.Sprint(" ", omit(0, record.Label{}), omit(1, record.Label{}), omit(2, record.Label{}))
 		}
 		got = append(got, text)
@@ -84,15 +84,5 @@ func TestOnlyWhatACommitReadIsPassedOver(t *testing.T) {
 	want := []string{"a0-10", "a10-20 true true false", "a20-30 true false false", "a30-50 true true false", "a50-60 false false false", "a60-70", "b0-70"}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
-	}
-}
-
-func TestANewTenureDoubtsATraceOfWhichItOmitsARun(t *testing.T) {
-	r := newRig(t)
-	r.a.resumed, r.a.omitted = epoch, map[uint64]bool{}
-	r.a.noting(func(int, record.Label) bool { return true })(0, sent{2, 1, 0, 1}.label())
-	r.at(2, sent{2, 2, 0, 2}, sent{3, 1, 0, 2})
-	if r.at(50); !slices.Equal(r.doubted, []uint64{2}) {
-		t.Errorf("doubted %v", r.doubted)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -23,6 +22,7 @@ type passing struct {
 	keys     []dedup.Key     // by span
 	verdicts []dedup.Verdict // by span
 	linker   tree.Linker
+	hasher   span.Fingerprinter
 }
 
 // waits takes the place of a verdict for the spans of a trace that stays pending.
@@ -114,8 +114,8 @@ func (a *assembler) unpack() {
 	for _, t := range b.Traces {
 		a.hashes = append(a.hashes, xxh3.Hash(t.ID[:]))
 		a.index.Prefetch(a.hashes[len(a.hashes)-1])
-		for i := t.From; i < t.To; i++ {
-			a.keys[i] = dedup.SpanKey(b.Spans[i].End, b.Spans[i].Fingerprint(t.ID, b.Content(i)))
+		for i, fingerprint := range a.hasher.Each(b, &t) {
+			a.keys[i] = dedup.SpanKey(b.Spans[i].End, fingerprint)
 		}
 	}
 }
@@ -125,6 +125,7 @@ func (a *assembler) unpack() {
 func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 	spans, verdicts := a.batch.Spans, a.verdicts
 	for _, r := range runs {
+		a.noteTook(r.source.stretch, verdicts[r.from:r.to]...)
 		a.noteWriter(r.source, verdicts[r.from:r.to])
 		resent := slices.Contains(verdicts[r.from:r.to], dedup.Unknown) && r.source.resends.has(runHash(t.ID, r.data))
 		for i := r.from; i < r.to; i++ {
@@ -137,7 +138,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 					a.noteSpanClock(s, s.End, false)
 				}
 			case dedup.Duplicate:
-				a.duplicates++
+				a.duplicates, a.dropped = a.duplicates+1, true
 			case dedup.Unknown:
 				if resent {
 					a.duplicates++
@@ -150,34 +151,10 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 		}
 		a.pending.unuse(r.source)
 	}
-	if a.inherited(t.ID, first, spans[t.From:t.To], verdicts[t.From:t.To]) {
-		a.out.doubt(t.ID)
-	}
 }
 
 // noteSpanClock names a span's clock by its service. What releases up to c298602d stored names it by its whole resource.
 func (a *assembler) noteSpanClock(s *span.Skeleton, counts int64, bad bool) {
 	a.noteRepeat(a.batch.Resource(a.batch.Variables[s.First].Value()).Hash, s.End, counts, bad)
 	a.noteClock(s.Service, s.End, counts, bad)
-}
-
-// inherited reports whether an earlier tenure may have counted part of a trace, whose parents this one then lacks.
-// There are two signs. The replay of the first grace has duplicates or omits runs, which are what that tenure counted after its
-// last window's end. Or a span began shortly before this tenure's first window, so its relatives may have come earlier.
-func (a *assembler) inherited(id span.TraceID, first int64, spans []span.Skeleton, verdicts []dedup.Verdict) bool {
-	reach := int64(stitch.Reach)
-	if a.resumed == 0 || a.window > a.resumed+reach {
-		a.omitted = nil
-		return false
-	}
-	if a.omitted[record.TraceLabel(id)] {
-		return true
-	}
-	replayed := first < a.resumed+int64(a.schedule.Grace)
-	for i, verdict := range verdicts {
-		if start := spans[i].Start; verdict != dedup.New && replayed || verdict == dedup.New && start < a.resumed && start > a.resumed-reach {
-			return true
-		}
-	}
-	return false
 }

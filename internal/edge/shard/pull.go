@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -17,10 +18,11 @@ import (
 )
 
 const (
-	retryEvery  = 200 * time.Millisecond
-	keepDecoder = 120 // cuts in which its writer has nothing
-	keepBuffer  = 16 << 20
-	mostPulls   = 16
+	retryEvery     = 200 * time.Millisecond
+	keepDecoder    = 120 // log positions in which its writer has nothing
+	keepBuffer     = 16 << 20
+	mostPulls      = 16
+	freshPositions = 2 // before the last, whose frames the holders still have in memory
 )
 
 // Skip is a stretch of a segment that a worker left out.
@@ -30,12 +32,25 @@ type Skip struct {
 	Since   int64      `json:"since"` // the earliest that it can have been acknowledged
 }
 
-// puller reads one tenure's slices of cuts.
+// stretch is a range of a segment that is being read.
+type stretch struct {
+	Skip
+	to int64
+	// The ends of the last window that dealt with any of it, and of the last that counted any.
+	tookBy, countedBy int64
+}
+
+var errWaits = errors.New("the center has yet to say what it has counted of it")
+
+// puller reads one assignment's slices of log positions.
 type puller struct {
 	*worker
 	writers map[string]*writer
-	asked   uint64    // a cut
-	rounds  [][]*pull // of that cut
+	asked   uint64    // a log position
+	rounds  [][]*pull // of that log position
+	// ahead has the partitions that needed no replay when this assignment began.
+	ahead    record.PartitionSet
+	caughtUp atomic.Bool
 
 	silencesMu sync.Mutex
 	silences   silences
@@ -59,13 +74,16 @@ type pull struct {
 	err      error
 	fetched  chan struct{}
 	omit     func(int, record.Label) bool // what commits have taken of it
+	waits    bool                         // it is left unread until the center has answered
 
-	// pick has the owner's records picked out of the range, from its own copy if
-	// it has one. Otherwise all owners ask the first holder, which splits it once.
+	// pick asks for only this shard's records to be picked out of the range, from its own replica if it has one.
+	// Otherwise all shards ask the first holder, which splits the range once for all of them.
 	pick bool
+	// behind means that the range is no longer in memory. It then pays to read it from disk once for all shards.
+	behind bool
 }
 
-// ask begins to fetch the cut that is to be read next. Asking twice is harmless.
+// ask begins to fetch the log position that is to be read next. Asking twice is harmless.
 func (p *puller) ask(ctx context.Context, c pacedPosition) {
 	if p.asked == c.Seq {
 		return
@@ -74,14 +92,14 @@ func (p *puller) ask(ctx context.Context, c pacedPosition) {
 	consumed := p.consumedOf(c.Ranges)
 	p.asked, p.rounds = c.Seq, rounds(divide(c.Ranges, consumed))
 	for _, r := range slices.Concat(p.rounds...) {
-		r.omit = consumedIn(r.Stretch(), consumed, p.node.cfg.Schedule)
+		r.omit, r.waits = position.Counted(consumed, r.Stretch(), p.node.cfg.Schedule), p.state.Waits(c.Position, r.Range)
 	}
 	if len(p.rounds) > 0 {
 		p.start(ctx, p.rounds[0], c.Seq, c.spread)
 	}
 }
 
-// read feeds the cut that was asked for to the assembler. It returns what it
+// read feeds the log position that was asked for to the assembler. It returns what it
 // had to leave out.
 func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (skips []Skip) {
 	for i, round := range p.rounds {
@@ -95,14 +113,18 @@ func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (
 				p.offCore(ctx, func() { <-r.fetched })
 			}
 			a.since = cmp.Or(r.Since, c.Since)
-			a.stretch = &Skip{Segment: r.Segment, From: r.From, Since: a.since}
+			a.stretch = &stretch{Skip: Skip{Segment: r.Segment, From: r.From, Since: a.since}, to: r.To}
 			a.resends = p.resendsIn(ctx, r.Range, a.since)
 			p.decode(ctx, r, a)
 			if p.working.touch(); r.err != nil && ctx.Err() == nil {
-				slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
+				if !r.waits {
+					slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
+				}
 				delete(p.writers, r.Writer)
-				skips = append(skips, *a.stretch)
+				skips = append(skips, a.stretch.Skip)
 				p.leftOut(r.Stretch())
+			} else if r.Again {
+				p.madeUp(r.Stretch())
 			}
 		}
 	}
@@ -117,11 +139,16 @@ func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread ti
 	turns := make(chan struct{}, mostPulls)
 	for i, r := range round {
 		w := p.writerOf(r.Range, seq)
-		r.pick = p.assignment.Partitions.Len() >= record.Partitions/4
+		r.behind = p.node.view.Current().Last().Seq > seq+freshPositions
+		r.pick = p.assignment.Share() > 0.5 || p.assignment.Share() >= 0.25 && !r.behind
 		r.position, r.writer, r.slice, r.fetched = seq, w, w.buf, make(chan struct{})
 		w.buf = nil // a read that hangs may yet write to it
 		go func() {
 			defer close(r.fetched)
+			if r.waits {
+				r.err = errWaits
+				return
+			}
 			if i > 0 && spread > 0 {
 				clock.Sleep(ctx, spread*time.Duration(i)/time.Duration(len(round)))
 			}
@@ -169,7 +196,7 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 	}
 	w := r.writer
 	read := func() error {
-		w.decoder.Omit = a.noting(r.omit)
+		w.decoder.Omit = r.omit
 		return a.read(w.decoder, r.slice)
 	}
 	if r.err = read(); errors.Is(r.err, record.ErrNeedDefinitions) {
@@ -179,7 +206,7 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 			r.err = read()
 		}
 	}
-	if cap(r.slice) <= keepBuffer {
+	if p.vague = p.vague || r.err != nil; cap(r.slice) <= keepBuffer { // a read that fails half way has taken some runs
 		w.buf = r.slice
 	}
 	w.segment, w.offset, r.slice = r.Segment, r.To, nil
@@ -196,6 +223,12 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 		Definitions: definitions,
 		Pick:        r.pick || r.Holed,
 		Holed:       r.Holed,
+		Behind:      r.behind,
+	}
+	if !req.Behind {
+		p.caughtUp.Store(true)
+	} else if !p.caughtUp.Load() {
+		req.Ahead = p.ahead
 	}
 	r.err = errors.New("no holder is up")
 	holders := slices.Clone(r.Holders)
@@ -205,10 +238,10 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 	if p.fetchFromAny(ctx, r, req, holders) {
 		return
 	}
-	// Repair may have made other copies since the cut.
+	// Repair may have made other copies since the log position.
 	lookup, cancel := context.WithTimeout(ctx, firstTimeout)
 	defer cancel()
-	holders, _ = p.node.slicer.segments.Holders(lookup, r.Segment) // without etcd, the range is cut again later
+	holders, _ = p.node.slicer.segments.Holders(lookup, r.Segment) // without etcd, the range is published again later
 	p.fetchFromAny(ctx, r, req, slices.DeleteFunc(holders, func(id string) bool { return slices.Contains(r.Holders, id) }))
 }
 

@@ -8,11 +8,11 @@ import (
 	"tracefold/internal/span"
 )
 
-// replaying reports whether the open window holds data that the center may have counted before. See cut.Replayed.
+// replaying reports whether the open window holds data that the center may have counted before. See position.Replayed.
 func (a *assembler) replaying() bool { return a.window < a.replayed.Before }
 
 // postpones reports whether data with some end is late and not replayed, and so must stay out of the open window.
-func (a *assembler) postpones(from *Skip, end int64) bool {
+func (a *assembler) postpones(from *stretch, end int64) bool {
 	return a.replaying() && end < a.window && from != nil && !slices.Contains(a.replayed.Writers, from.Segment.Writer())
 }
 

@@ -48,6 +48,8 @@ type worker struct {
 	absence   absence
 	consumed  []*position.Consumed // what commits have taken of the segments
 	former    *position.Former     // likewise
+	state     *position.State      // as of those, for which ranges wait
+	vague     bool                 // see position.ConsumedBy; it is of the open window
 	unread    []unread             // of the cuts that a commit may still speak of
 	resumed   map[string]bool      // the Aside files that it has read
 	noRoom    bool                 // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
@@ -109,9 +111,6 @@ func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *positi
 	}
 	w.assembler.index.UseDisk(cfg.Scratch, cfg.Model.MemoryBytes/24)
 	w.assembler.index.Breathe = func() { w.breathe(ctx); w.awaitDisk(ctx) }
-	if slices.ContainsFunc(snap.Fingerprints, func(f *position.Fingerprints) bool { return len(f.Files) > 0 }) {
-		w.assembler.resumed, w.assembler.omitted = snap.State.Next, map[uint64]bool{}
-	}
 	return w
 }
 
@@ -176,7 +175,7 @@ func (w *worker) observe() observation {
 	w.full.Store(full)
 	var passOver []string
 	for _, f := range snap.State.Deferred {
-		if w.noRoom || w.assembler.replaying() || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
+		if w.noRoom || w.assembler.replaying() || snap.AwaitsJudgement(&f) || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
 			passOver = append(passOver, f.Name)
 		}
 	}
@@ -234,7 +233,7 @@ func (w *worker) loadFiles(snap *position.Snapshot) {
 		w.sealed[0].scratch.Close()
 	}
 	w.mu.Unlock()
-	w.unheard, w.consumed, w.former = false, snap.AllConsumed(w.node.cfg.Schedule), snap.Former
+	w.unheard, w.consumed, w.former, w.state = false, snap.AllConsumed(w.node.cfg.Schedule), snap.Former, snap.State
 	w.unread = slices.DeleteFunc(w.unread, func(u unread) bool { return u.seq < snap.State.Replay })
 	maps.DeleteFunc(w.resumed, func(name string, _ bool) bool {
 		return !slices.ContainsFunc(snap.State.Deferred, func(f position.Deferred) bool { return f.Name == name })
@@ -338,17 +337,20 @@ func (w *worker) seal() {
 	s.result.Blind = s.fingerprints.Failure != nil
 	s.result.Writers = a.takeWriters()
 	a.moveTo(&s.result, a.window, w.assignment.Share())
+	var left []position.ByteRange
 	if writers := a.deferred.writers; w.noRoom {
-		left := a.deferred.leave()
-		for _, skip := range left {
-			w.leftOut(position.ByteRange{Segment: skip.Segment, From: skip.From, To: math.MaxInt64})
+		for _, skip := range a.deferred.leave() {
+			rest := position.ByteRange{Segment: skip.Segment, From: skip.From, To: math.MaxInt64}
+			w.leftOut(rest)
+			left, s.result.Skipped = append(left, rest), append(s.result.Skipped, skip)
 		}
-		s.result.Skipped, w.noRoom = append(s.result.Skipped, left...), false
+		w.vague, w.noRoom = w.vague || len(left) > 0, false
 	} else if file, arrivals := a.deferred.take(); file != nil {
 		s.deferred, s.result.Deferred = file, &position.Deferred{Partitions: w.assignment.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits, Writers: writers}
 	}
 	s.bytes, s.scratch = w.fit.fitter.Bytes(), w.fit.scratch
-	s.result.Consumed = w.consumedBy()
+	s.result.Consumed, s.result.Took, s.result.Dropped = w.consumedBy(), a.takeTook(left), a.dropped
+	a.dropped, w.vague = false, false
 	w.fit.seal(func(chunks [][]*chunk, load []int) {
 		s.chunks, s.load = chunks, load
 		w.mu.Lock()

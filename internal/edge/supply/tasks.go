@@ -36,6 +36,7 @@ type tasks struct {
 	*Node
 	lane                         Caller
 	working, fetching, reporting chan struct{}
+	large, small                 chan struct{} // the places of counts
 	searches                     *lru.Cache[uint64, *regionSearch]
 	// silent has the nodes that have failed to answer a search, which does not wait for them again.
 	silent *lru.Cache[silence, struct{}]
@@ -49,7 +50,10 @@ type silence struct {
 func newTasks(n *Node, lane Caller) *tasks {
 	searches, _ := lru.New[uint64, *regionSearch](2 * maxTasks) // the size is positive
 	silent, _ := lru.New[silence, struct{}](64 * maxTasks)
-	return &tasks{n, lane, make(chan struct{}, maxTasks), make(chan struct{}, fetches), make(chan struct{}, reports), searches, silent}
+	return &tasks{
+		n, lane, make(chan struct{}, maxTasks), make(chan struct{}, fetches), make(chan struct{}, reports),
+		make(chan struct{}, largeCounts), make(chan struct{}, smallCounts), searches, silent,
+	}
 }
 
 // enter takes one of some places, unless ctx ends first.
@@ -110,6 +114,12 @@ func (t *tasks) answer(ctx context.Context, text []byte, send func(search.Report
 		defer leave()
 		found := t.fetch(ctx, *task.Fetch)
 		send(search.Report{Gaps: found.gaps}, fitting(found.pieces, max(fetchBytes, len(task.Fetch.IDs)/16*fetchBytesEach)))
+	case task.Count != nil:
+		report, pieces, err := t.count(ctx, *task.Count)
+		if err != nil {
+			return err
+		}
+		send(report, pieces)
 	default:
 		return errors.New("it runs an older version")
 	}

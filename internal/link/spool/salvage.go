@@ -35,6 +35,8 @@ type Orphan struct {
 	Item
 	// Receipt is the leader's record of what was committed with the model.
 	Receipt []byte `json:",omitempty"`
+	// Coverage is the model's encoded coverage.Record.
+	Coverage []byte `json:",omitempty"`
 
 	file store.Orphan
 }
@@ -58,6 +60,14 @@ func regionOf(file string) string {
 // TakeOver spools models that the region has forgotten, with their reserves. Before a chain has begun, they are shipped first. Later they go behind
 // those that it has sealed, and the center counts them unless it has their data. It must not overlap Stage, or the commit of what that returned.
 func (s *Spool) TakeOver(ctx context.Context, list []*Orphan, conds []coord.Cond) error {
+	spooled, err := s.List(ctx)
+	if err != nil {
+		return err
+	}
+	// A holder offers a file until it has seen its name. Of two entries with one file, the second could never be shipped.
+	list = slices.DeleteFunc(slices.Clone(list), func(o *Orphan) bool {
+		return slices.ContainsFunc(spooled, func(it *Item) bool { return it.File == o.File })
+	})
 	h, err := s.head(ctx)
 	if list = Lineage(list, func(o *Orphan) *Entry { return &o.Entry }); err != nil || len(list) == 0 {
 		return err
@@ -85,17 +95,16 @@ func (s *Spool) TakeOver(ctx context.Context, list []*Orphan, conds []coord.Cond
 
 // StoreInline moves the models with data that releases up to 732badbd kept in their entries to the store, so that they outlive a loss of etcd's data.
 func (s *Spool) StoreInline(ctx context.Context) error {
-	entries, err := s.kv.List(ctx, entryPrefix)
-	for _, e := range entries {
-		it := new(Item)
-		if format.UnwrapJSON(e.Value, it) != nil || it.Inline == nil || it.Oldest.IsZero() || it.Replaces != "" {
+	items, err := s.List(ctx)
+	for _, it := range items {
+		if it.Inline == nil || it.Oldest.IsZero() || it.Replaces != "" {
 			continue
 		}
 		ops, err := s.stage(ctx, nil, it, Window{})
 		if err != nil {
 			return err
 		}
-		if ok, err := s.kv.Txn(ctx, []coord.Cond{coord.Unchanged(e.Key, e.Rev)}, ops...); !ok {
+		if ok, err := s.kv.Txn(ctx, []coord.Cond{coord.Unchanged(it.key(), it.rev)}, ops...); !ok {
 			return cmp.Or(err, ErrChanged)
 		}
 	}

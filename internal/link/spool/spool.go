@@ -28,14 +28,14 @@ const (
 	// FilePrefix begins the names of models in the store.
 	FilePrefix = "spool/"
 
-	// An empty model of up to inlineBytes is kept in its entry. Any other is a file, which outlives a loss of etcd's data.
+	// An empty model of up to inlineBytes, with no coverage, is kept in its entry. Any other is a file, which outlives a loss of etcd's data.
 	inlineBytes = 512
 	// EntryCost is what a window counts for besides its model: about the size
 	// of its entry in etcd.
 	EntryCost = 512
 )
 
-var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 4, Oldest: 1}
+var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 5, Oldest: 1}
 
 // Item is a spooled window.
 type Item struct {
@@ -44,6 +44,8 @@ type Item struct {
 	Inline []byte `json:",omitempty"` // or the model itself
 	// KeyBytes is the part of the model that is keys.
 	KeyBytes int64 `json:",omitempty"`
+	// Cuts has the offsets in the model at which its large parts begin and end. Those may have crossed the link before the commit.
+	Cuts []int64 `json:",omitempty"`
 	// Dropped is the keys that intake is known to have dropped from everything in the model.
 	Dropped []string `json:",omitempty"`
 	// Queued is set for a model that was taken over from another history. It is a moment in the last window that was sealed then.
@@ -103,6 +105,8 @@ type Spool struct {
 	window  time.Duration
 	sealer  string
 	started time.Time
+	// partBytes is the most of a span index that goes in one file.
+	partBytes int64
 
 	mu        sync.Mutex
 	items     []*Item     // by Place
@@ -117,7 +121,7 @@ type Spool struct {
 
 // New returns the spool of a region whose windows have the given length.
 func New(kv coord.KV, files *store.Store, region string, window time.Duration) *Spool {
-	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], started: time.Now(), changed: make(chan struct{})}
+	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], started: time.Now(), partBytes: store.MaxLabelled, changed: make(chan struct{})}
 }
 
 // Window returns the length of the region's windows.
@@ -152,7 +156,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if w.Start.Before(h.Next) || w.Start.After(h.Next) && !w.MaySkip {
 			return nil, fmt.Errorf("cannot spool window %s: the next one is %s", w.Start.UTC(), h.Next)
 		}
-		it := &Item{Inline: w.Model, Dropped: w.Dropped}
+		it := &Item{Inline: w.Model, Cuts: w.Cuts, Dropped: w.Dropped}
 		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
 			return nil, err
 		}
@@ -186,9 +190,12 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 
 // stage appends the operations that spool an item, and moves its model to the store unless that is empty.
 func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item, w Window) ([]coord.Op, error) {
-	if len(it.Inline) > inlineBytes || !it.Oldest.IsZero() {
+	if len(it.Inline) > inlineBytes || !it.Oldest.IsZero() || w.Coverage != nil {
 		it.File = fmt.Sprintf("%s%s-%d-%s", FilePrefix, s.region, it.Start.Unix(), rand.Text())
 		label := Orphan{Item: Item{Entry: it.Entry, KeyBytes: it.KeyBytes}, Receipt: w.Receipt}
+		if w.Coverage != nil {
+			label.Coverage = w.Coverage.Encode()
+		}
 		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(label))
 		if err != nil {
 			return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
@@ -226,6 +233,33 @@ func (s *Spool) Model(ctx context.Context, it *Item) ([]byte, error) {
 		}
 	}
 	return data, err
+}
+
+// Coverage reads the encoded coverage.Record of an item's model. That is nil if it has none, or if no copy is left.
+func (s *Spool) Coverage(ctx context.Context, it *Item) ([]byte, error) {
+	if it.CoverageID == "" {
+		return nil, nil
+	}
+	var label Orphan
+	b, err := s.files.Label(ctx, it.File)
+	if err == nil {
+		err = format.UnwrapJSON(b, &label)
+	}
+	if errors.Is(err, store.ErrLost) {
+		return nil, nil
+	}
+	return label.Coverage, err
+}
+
+// List returns all items as they are now, in order. It leaves out those whose entries are damaged, as they are never sent.
+func (s *Spool) List(ctx context.Context) (items []*Item, _ error) {
+	entries, err := s.kv.List(ctx, entryPrefix)
+	for _, e := range entries {
+		if it := (&Item{rev: e.Rev}); format.UnwrapJSON(e.Value, it) == nil {
+			items = append(items, it)
+		}
+	}
+	return items, err
 }
 
 // ErrChanged says that items are out of date. If a model was withdrawn, the center has yet to learn of that.

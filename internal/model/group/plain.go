@@ -43,6 +43,13 @@ func (p *plain) times(g *Group) {
 		for j := range list(p, &b.Times, nil) {
 			p.time(&b.Times[j])
 		}
+		for j := range b.Cells {
+			if c := &b.Cells[j]; c.beyond() > 0 && !p.noOwnWaits {
+				for k := range list(p, &c.OwnWaits, nil) {
+					number(p, &c.OwnWaits[k])
+				}
+			}
+		}
 	}
 }
 
@@ -63,6 +70,8 @@ type plain struct {
 	b   []byte
 	r   *codec.Reader
 	old bool // see Group.Old
+
+	noOwnWaits bool // see ReadOldTimes
 
 	// Arenas, when reading.
 	runs    []Run
@@ -107,15 +116,14 @@ func list[T any](p *plain, s *[]T, arena *[]T) []T {
 	return *s
 }
 
-func (p *plain) group(g *Group) {
-	p.old = g.Old
+func (p *plain) outline(g *Outline) {
 	number(p, &g.Window)
 	number(p, &g.Pieces)
 	p.flag(&g.Fragment)
 	var last Path
 	for i := range list(p, &g.Paths, nil) {
 		path := &g.Paths[i]
-		if number(p, &path.Row); g.Old {
+		if number(p, &path.Row); p.old {
 			path.Operation = path.Row
 		} else {
 			number(p, &path.Operation)
@@ -127,6 +135,11 @@ func (p *plain) group(g *Group) {
 		p.from(path.First, &path.End)
 		last = *path
 	}
+}
+
+func (p *plain) group(g *Group) {
+	p.old = g.Old
+	p.outline(g.Outline)
 	for i := range list(p, &g.UsualStarts, nil) {
 		p.usualStart(&g.UsualStarts[i], int32(i))
 	}

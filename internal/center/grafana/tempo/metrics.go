@@ -3,16 +3,16 @@ package tempo
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/grafana"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
@@ -43,6 +43,11 @@ type metricsQuery struct {
 	counted map[string]bool // those regions, if any region had an outage
 	// instant is set if the query has one step, which has a value even if it lacks windows.
 	instant bool
+
+	// notInSums, if set, is why the sums cannot answer. The models then do if the filter has a key, and else the rings.
+	notInSums string
+	rings     *ringCount
+	aside     string // a line of the verdict that is no lack of data
 	verdict
 }
 
@@ -52,61 +57,12 @@ type group struct {
 	region string              // if that is among them
 	sums   map[int]*sums.Value // by step
 	counts map[string]uint64   // by region, for an instant rate
-}
 
-// prepare reads a request for metrics. It returns the range that was asked for.
-func (s *server) prepare(r *request) (m *metricsQuery, from, to time.Time, err error) {
-	q := r.query()
-	switch from, to = r.period(s.data.Now()); {
-	case r.err != nil:
-		return nil, from, to, r.err
-	case q.Metric == nil:
-		return nil, from, to, invalid("a query for metrics ends with a function, like {} | rate()")
-	case q.Spans.Spans == nil || len(q.Aggregates) > 0:
-		return nil, from, to, invalid("metrics come from sums, which count each span by itself; so they take one set of spans, and no aggregate")
-	}
-	dimensions, err := s.data.Dimensions(r.Context(), query.Filter{From: from, To: to})
-	m = &metricsQuery{Metric: q.Metric, rowFilter: newRowFilter(dimensions), by: make([]column, len(q.Metric.By)), groups: map[string]*group{}, counted: map[string]bool{}}
-	for _, term := range traceql.Terms(*q.Spans.Spans) {
-		if err == nil {
-			err = m.add(term)
-		}
-	}
-	for i := 0; i < len(m.by) && err == nil; i++ {
-		m.by[i], err = columnOf(m.By[i], dimensions)
-	}
-	if err == nil {
-		m.Range, err = s.data.Delivered(r.Context(), from, to, m.takesRegion)
-	}
-	if err == nil && !m.Empty() {
-		m.coverage.Incomplete, err = s.filling(r.Context(), m)
-	}
-	if err == nil && !m.Empty() {
-		m.outages, err = s.data.Outages(r.Context(), m.Filter())
-	}
-	return m, from, to, err
-}
+	keys []pcommon.Value // those of its values that are of the query's modelKey
 
-// filling marks the newest windows of the range, as far back as the query's spans usually come late.
-func (s *server) filling(ctx context.Context, m *metricsQuery) ([]ledger.Range, error) {
-	q := m.question(query.Filter{}, slices.DeleteFunc(slices.Clone(m.by), func(c column) bool { return c.by != query.ByService }))
-	q.By, q.ByDimensions = q.By&query.ByService, nil
-	return query.Read(ctx, s.data.Engine, func(ctx context.Context, n *query.Snapshot) (marks []ledger.Range, _ error) {
-		for _, r := range n.Regions {
-			if r.Epoch == 0 || !m.takesRegion(r.Name) || !m.To.After(r.Next.Add(-query.LateReach)) {
-				continue
-			}
-			byService, err := n.Lateness(r, q).Filling(ctx)
-			if err != nil {
-				return nil, err
-			}
-			late := slices.Max(slices.AppendSeq([]time.Duration{0}, maps.Values(byService)))
-			if late > 0 && m.To.After(r.Next.Add(-late)) {
-				marks = append(marks, ledger.Range{Region: r.Name, Start: r.Next.Add(-late), End: r.Next, State: ledger.Applied, Reason: mark.Filling.Reason()})
-			}
-		}
-		return marks, nil
-	})
+	// These are set if its spans were counted in the rings.
+	labels    []keyValue
+	estimates map[point]*estimate
 }
 
 type rangeAnswer struct {
@@ -118,14 +74,22 @@ type rangeAnswer struct {
 
 func (s *server) metricsRange(r *request) (any, error) {
 	length, exemplars := r.duration("step"), r.count("exemplars", maxExemplars)
-	m, from, to, err := s.prepare(r)
-	if err != nil {
-		return nil, err
-	}
+	return s.metrics(r, func(m *metricsQuery, from, to time.Time) (any, error) {
+		return s.graph(r, m, from, to, length, exemplars)
+	})
+}
+
+func (s *server) graph(r *request, m *metricsQuery, from, to time.Time, length time.Duration, exemplars int) (_ any, err error) {
 	if length == 0 {
 		length = to.Sub(from) / defaultSteps
 	}
-	if !m.Empty() {
+	switch {
+	case m.Compare != nil:
+		length, err = 0, s.readRings(r.Context(), m, from, to, 0)
+	case m.rings != nil:
+		length = roundUp(length, time.Second)
+		err = s.readRings(r.Context(), m, from, to, length)
+	case !m.Empty():
 		length = roundUp(length, m.shortestStep())
 		err = s.readSteps(r.Context(), m, length)
 	}
@@ -137,7 +101,11 @@ func (s *server) metricsRange(r *request) (any, error) {
 		return nil, err
 	}
 	var lacks []string
-	lacks, r.warnings = m.judge(to, slices.ContainsFunc(m.steps, func(s step) bool { return !s.at.Equal(s.end) }))
+	var estimates string
+	if m.estimated() {
+		all, estimates = m.withBounds(all)
+	}
+	lacks, r.warnings = m.judge(to, slices.ContainsFunc(m.steps, func(s step) bool { return !s.at.Equal(s.end) }), estimates)
 	if len(all) == 0 && m.missesAny() {
 		return nil, grafana.ErrNoPoints(lacks)
 	}
@@ -146,77 +114,6 @@ func (s *server) metricsRange(r *request) (any, error) {
 		all = append(all, &series{Labels: []keyValue{textPair(keyWarning, grafana.Warning(lacks))}, Samples: []sample{}})
 	}
 	return rangeAnswer{all, int64(length), m.verdict}, err
-}
-
-type instantSeries struct {
-	Labels []keyValue `json:"labels"`
-	Value  float64    `json:"value"`
-}
-
-type instantAnswer struct {
-	Series []instantSeries `json:"series"`
-	verdict
-}
-
-// metricsInstant gives one value for the whole range. If that lacks data, the value is of the rest, and a label says so.
-func (s *server) metricsInstant(r *request) (any, error) {
-	m, _, to, err := s.prepare(r)
-	if err != nil {
-		return nil, err
-	}
-	if !m.Empty() {
-		whole := step{start: m.From, end: m.To}
-		for _, region := range m.Regions {
-			if start, end := region.Align(m.From, m.To); region.Epoch > 0 {
-				whole.start, whole.end = clock.Earlier(whole.start, start), clock.Later(whole.end, end)
-			}
-		}
-		m.steps, m.instant = []step{whole}, true
-		if err := s.read(r.Context(), m, 0, 0); err != nil {
-			return nil, err
-		}
-	}
-	var lacks []string
-	lacks, r.warnings = m.judge(to, to.After(m.Last))
-	missing, warning := m.missesAny(), []keyValue{}
-	if missing {
-		warning = append(warning, textPair(keyWarning, "some windows are missing"))
-	} else if len(lacks) > 0 { // without the reasons, whose times would give an alert a new identity at each run
-		warning = append(warning, textPair(keyWarning, "some windows have marks"))
-	}
-	absent := slices.Concat(m.coverage.Gaps, m.outages)
-	m.coverage.Incomplete, m.coverage.Gaps, m.outages = append(m.coverage.Incomplete, m.coverage.Gaps...), nil, nil
-	all, err := m.series(r.Context())
-	if err == nil && len(all) == 0 && missing {
-		return nil, grafana.ErrNoPoints(lacks)
-	}
-	answer := instantAnswer{[]instantSeries{}, m.verdict}
-	for _, one := range all {
-		value := one.Samples[0].Value
-		if missing && m.Function == traceql.Rate {
-			value = one.group.rateOutside(absent, m.steps[0])
-		}
-		answer.Series = append(answer.Series, instantSeries{slices.Concat(one.Labels, warning), value})
-	}
-	return answer, err
-}
-
-// rateOutside returns a group's rate in a step that lacks some windows. Dividing by the whole step would take those for
-// windows without traffic. So it adds up each region's rate in the windows that the region has.
-func (g *group) rateOutside(absent []ledger.Range, s step) (rate float64) {
-	slices.SortFunc(absent, func(a, b ledger.Range) int { return a.Start.Compare(b.Start) })
-	for _, region := range slices.Sorted(maps.Keys(g.counts)) {
-		present, done := s.end.Sub(s.start), s.start
-		for _, r := range absent {
-			if from, to := clock.Later(r.Start, done), clock.Earlier(r.End, s.end); r.Region == region && from.Before(to) {
-				present, done = present-to.Sub(from), to
-			}
-		}
-		if present > 0 {
-			rate += float64(g.counts[region]) / present.Seconds()
-		}
-	}
-	return rate
 }
 
 func roundUp(d, unit time.Duration) time.Duration {
@@ -263,7 +160,9 @@ func (s *server) read(ctx context.Context, m *metricsQuery, first int, length ti
 	q := m.question(m.Filter(), m.by)
 	q.From, q.To, q.Step, q.CountsOnly = m.steps[first].start, m.steps[len(m.steps)-1].end, length, !m.readsDurations()
 	q.WithoutLost = m.instant && m.Function == traceql.Rate // see rateOutside
-	if len(m.outages) > 0 || q.WithoutLost {
+	if m.key != nil {
+		return s.readModels(ctx, m, q, first)
+	} else if len(m.outages) > 0 || q.WithoutLost {
 		q.By |= query.ByRegion
 	}
 	found, err := s.data.Sums(ctx, q)
@@ -294,16 +193,25 @@ func (s *server) read(ctx context.Context, m *metricsQuery, first int, length ti
 const noValue, unknownValue = "nil", "(unknown)"
 
 func (m *metricsQuery) groupOf(l *query.Labels) *group {
-	g := &group{}
-	for _, col := range m.by {
+	g := &group{keys: make([]pcommon.Value, len(m.by))}
+	for i, col := range m.by {
 		value := col.of(l)
-		if value == "" && l.Unknown {
+		switch {
+		case col == keyColumn:
+			v, has := m.key.value(m.By[i].Field)
+			g.keys[i], value = v, fmt.Sprint(v.AsString(), " ", v.Type(), has)
+		case value == "" && l.Unknown:
 			value = unknownValue
-		} else if col.by == query.ByRegion {
+		case col.by == query.ByRegion:
 			g.region = value
 		}
 		g.values = append(g.values, value)
 	}
+	return m.existing(g)
+}
+
+// existing returns the query's group that has the values of g. That is g, if there was none.
+func (m *metricsQuery) existing(g *group) *group {
 	key := fmt.Sprintf("%q", g.values)
 	if m.groups[key] == nil {
 		m.groups[key], g.sums, g.counts = g, map[int]*sums.Value{}, map[string]uint64{}
@@ -336,15 +244,21 @@ func (m *metricsQuery) withinDurations(v sums.Value) sums.Value {
 }
 
 // judge sets the verdict on a query that asked up to a time. It returns what is amiss with the delivered windows, and all the verdict's lines.
-// cut means that a value lacks windows that are still on their way.
-func (m *metricsQuery) judge(to time.Time, cut bool) (lacks, lines []string) {
+// cut means that a value lacks windows that are still on their way. estimates, if set, says how good those are.
+func (m *metricsQuery) judge(to time.Time, cut bool, estimates string) (lacks, lines []string) {
 	var all sums.Value
 	for _, g := range m.groups {
 		for _, v := range g.sums {
 			all.Error, all.Coarsened, all.MayBeLow = max(all.Error, v.Error), all.Coarsened || v.Coarsened, all.MayBeLow || v.MayBeLow
 		}
 	}
-	lines = api.Warnings(m.coverage)
+	if estimates != "" {
+		lines = append(lines, estimates)
+	}
+	if m.rings != nil {
+		lines = append(lines, m.rings.notes...)
+	}
+	lines = append(lines, api.Warnings(m.coverage)...)
 	if all.MayBeLow {
 		lines = append(lines, "a model gave up some names or values, so some counts may be too low")
 	}
@@ -352,12 +266,18 @@ func (m *metricsQuery) judge(to time.Time, cut bool) (lacks, lines []string) {
 	if inexact {
 		lines = append(lines, fmt.Sprintf("a model was coarsened, so durations may be off by %.1f%%", 100*all.Error))
 	}
-	if lacks = slices.Clip(lines); to.After(m.Last) {
+	if lacks = slices.Clip(lines); m.aside != "" {
+		lines = append(lines, m.aside)
+	}
+	switch {
+	case (cut || to.After(m.Last)) && m.rings != nil:
+		lines = append(lines, "the spans that ended after "+m.Last.UTC().Format(time.RFC3339)+" may not have arrived yet, and are left out")
+	case to.After(m.Last):
 		lines = append(lines, "the windows after "+m.Last.UTC().Format(time.RFC3339)+" are not delivered yet")
-	} else if m.Empty() {
+	case m.Empty():
 		lines = append(lines, "the regions that the query selects have no history in this range")
 	}
-	if m.Message = strings.Join(lines, "; "); cut || inexact || all.MayBeLow || m.Empty() || len(m.coverage.Gaps)+len(m.coverage.Incomplete) > 0 {
+	if m.Message = strings.Join(lines, "; "); cut || m.rings != nil && (estimates != "" || len(m.rings.notes) > 0) || inexact || all.MayBeLow || m.Empty() || len(m.coverage.Gaps)+len(m.coverage.Incomplete) > 0 {
 		m.Status = partial
 	}
 	return lacks, lines

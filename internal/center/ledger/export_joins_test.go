@@ -1,0 +1,18 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+)
+
+// AwaitJoins waits until no region has a step of its joins to take.
+func (l *Ledger) AwaitJoins(ctx context.Context) error {
+	v, err := l.View(ctx)
+	for ; err == nil && slices.ContainsFunc(v.Regions, v.dueJoin); v, err = l.Cached(), ctx.Err() {
+		select {
+		case <-v.replaced:
+		case <-ctx.Done():
+		}
+	}
+	return err
+}
