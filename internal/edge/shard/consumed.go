@@ -27,7 +27,8 @@ type unread struct {
 
 // consumedBy returns the tenure's part of the open window's record, once the assembler has finished that window.
 func (w *worker) consumedBy() position.ConsumedBy {
-	by := position.ConsumedBy{Partitions: w.assignment.Partitions, Choice: w.assembler.takeChoice(), Vague: w.vague}
+	choice, vague := w.assembler.takeChoice()
+	by := position.ConsumedBy{Partitions: w.assignment.Partitions, Choice: choice, Vague: w.vague || vague}
 	if size := by.Choice.Bytes(); size > int(mostChoiceBytes*w.assignment.Share())+spareChoiceBytes {
 		slog.Warn("Only the fingerprints will say which spans of the grace period a window took", "tenure", w.assignment.ID, "bytes", size)
 		by.Choice, by.Vague = position.Choice{}, true
@@ -131,10 +132,13 @@ func (a *assembler) noteTakenProfile(p heldProfile) {
 
 // takeChoice returns which of the data that arrived after the open window's end went into that window, and which is still
 // pending. Call it after finish.
-func (a *assembler) takeChoice() (c position.Choice) {
+//
+// A run that was sent twice has one label for both copies. If the window took one and the other is pending, the choice has
+// neither. It then says less than the window took, and is vague.
+func (a *assembler) takeChoice() (c position.Choice, vague bool) {
 	end, taken, p := a.schedule.End(a.window), a.taken, a.pending
 	if a.taken = (labels{}); len(taken.own) == 0 {
-		return c
+		return c, false
 	}
 	var left labels
 	for _, held := range a.profiles {
@@ -167,8 +171,10 @@ func (a *assembler) takeChoice() (c position.Choice) {
 			p.eachLabel(&loaded[i], func(l record.Label) { left.own = append(left.own, l.Own) })
 		}
 	}
+	slices.Sort(left.own)
+	vague = slices.ContainsFunc(taken.own, func(own uint64) bool { _, both := slices.BinarySearch(left.own, own); return both })
 	c.Taken = dedup.NewCascade(taken.own, left.own)
-	return c
+	return c, vague
 }
 
 // consumedOf returns the records that say what commits have taken of some ranges, with the Progress of release 1672ed94 if the region took one over.

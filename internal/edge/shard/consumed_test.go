@@ -43,7 +43,8 @@ func TestAChoiceSaysExactlyWhatAWindowTook(t *testing.T) {
 			}
 		}
 		r.a.finish()
-		choice, end, taken := r.a.takeChoice(), epoch+60*second, 0
+		choice, _ := r.a.takeChoice()
+		end, taken := epoch+60*second, 0
 		for _, s := range inGrace {
 			passed := slices.ContainsFunc(r.spans, func(p span.Skeleton) bool { return p.ID == s.id })
 			if choice.Has(s.label(), end) != passed {
