@@ -15,11 +15,11 @@ import (
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/legacy"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/span/hist"
 )
 
 // assembler joins the slots' reports. Rows get their final numbers here:

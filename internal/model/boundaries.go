@@ -5,10 +5,10 @@ import (
 
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // A Fitter remembers nothing of a trace once it has added it. Any span may have children in another piece, so each gets a key, and each

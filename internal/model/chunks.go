@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
+	"tracefold/internal/span/hist"
 )
 
 // Seal returns the one chunk of each slot, of a Fitter that was neither spread nor drained, and uses it up.

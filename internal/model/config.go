@@ -27,7 +27,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // Ranges is the number of key ranges that a file's services are split into. Each has the slot of its number.

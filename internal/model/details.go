@@ -10,9 +10,9 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Where a cut parts two spans of one process, the center makes the findings of layers.go from the details of their stamps.

@@ -7,9 +7,9 @@ import (
 
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Ends is the two sides of the calls that a seal or a region's border cut.

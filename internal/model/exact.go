@@ -6,8 +6,8 @@ import (
 
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // This file finds the exact counts of the service graph in a model; see call/exact.go. Each piece is labelled as if its missing parent

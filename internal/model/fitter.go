@@ -9,7 +9,6 @@ import (
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stacks"
@@ -17,6 +16,7 @@ import (
 	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // What a shard notes about a service.

@@ -9,8 +9,8 @@ import (
 
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // noteFlat returns the notes for the spans whose trees were given up. Their histograms do not say which duration came

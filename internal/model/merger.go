@@ -14,11 +14,11 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/flat"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
+	"tracefold/internal/span/hist"
 )
 
 // Merger merges one key range of all shards' partial models. It is not safe for concurrent use.

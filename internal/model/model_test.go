@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/tools/workload"
 )
 

@@ -8,8 +8,8 @@ import (
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // A note is some spans that count in a Sum, an Edge or both: mostly those of one path of a group.

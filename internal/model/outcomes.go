@@ -7,8 +7,8 @@ import (
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // A cell does not say which of its durations had which children. But if all its calls

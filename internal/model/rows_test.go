@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/tools/workload"
 )
 

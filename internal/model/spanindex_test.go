@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // indexed is a span of a span index, and the end by which a child of it would ask.

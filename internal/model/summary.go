@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tracefold/internal/model/entropy"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // Summary is what a model says about itself.

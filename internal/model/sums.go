@@ -9,9 +9,9 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/base/scratch"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Sum is the spans of one row and status in one window.

@@ -7,9 +7,9 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // A region's slowest trees keep the real start of each span, up to Config.TimedSpans spans in all. In a small window that

@@ -10,8 +10,8 @@ import (
 
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // split is a way to divide a service's spans or calls into rows.

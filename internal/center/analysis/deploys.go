@@ -9,9 +9,9 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/query"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // A bad deploy soon reaches every request, and then no healthy version runs beside it to be compared with.

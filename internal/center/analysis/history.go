@@ -12,8 +12,8 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // A change is looked for in a region's history, which reaches beyond the range on both sides. So trouble that

@@ -3,7 +3,7 @@ package analysis
 import (
 	"math"
 
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // measure is one way in which a subject can change.

@@ -11,7 +11,7 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // row is a line of a table.

@@ -8,7 +8,7 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // tally adds up spans from regions that may have delivered for different times.

@@ -14,10 +14,10 @@ import (
 
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/span/record"
 )
 

@@ -12,9 +12,9 @@ import (
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // lateCalls is one window of r1 with clients of different durations. Their servers are in r2, and come a few at a time.

@@ -13,8 +13,8 @@ import (
 
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query/querytest"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )

@@ -16,7 +16,7 @@ import (
 	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // regionsAtOnce is how many regions one selector reads together.

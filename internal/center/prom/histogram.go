@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 const perOctave = 1 << hist.Scale

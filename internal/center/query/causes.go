@@ -8,9 +8,9 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // What is usual is taken from a few models of the time from baselineSpan to

@@ -10,9 +10,9 @@ import (
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/calltree"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // DefaultDealt is how many spans a ShapeQuery deals for its critical paths, unless it says otherwise.

@@ -16,8 +16,8 @@ import (
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // packedSeries is an answer as the cache keeps it, at about a tenth of its size.

@@ -4,8 +4,8 @@ import (
 	"math"
 
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Path is the spans of one operation under those of its parent Path.

@@ -17,10 +17,10 @@ import (
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 func at(i int) time.Time { return time.Date(2026, 3, 2, 10, i, 0, 0, time.UTC) }

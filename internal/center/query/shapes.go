@@ -12,9 +12,9 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // DefaultShapeModels is how many models a ShapeQuery reads unless it says otherwise.

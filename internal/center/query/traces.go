@@ -12,10 +12,10 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // The Limit of a search.

@@ -8,8 +8,8 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/span/hist"
 )
 
 // Answers is the lists of the callers that have come out of a model's span index, the earliest first. No key is in two.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/span/hist"
 )
 
 // entry is an end as a list has it.

@@ -3,7 +3,7 @@ package sums
 import (
 	"math"
 
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // Estimate is a set of spans, each weighted by its sampling rate. Count and Errors are of the spans that were received.

@@ -11,8 +11,8 @@ import (
 	"tracefold/internal/base/reuse"
 	disk "tracefold/internal/base/scratch"
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // FromModel makes the sums of the model of the window at start, and in the same pass its guide.

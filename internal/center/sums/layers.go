@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"tracefold/internal/model/call"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // A shard tells the layers of one call or request from separate ones by their times and attributes. Across a cut, these do that by the ends' stamps.

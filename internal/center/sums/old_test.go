@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // oldFiles returns two sums files of version 3. In the first, front calls back 10 times, for 10 ms, and every

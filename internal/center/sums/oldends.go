@@ -7,9 +7,9 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Releases up to 1672ed94 stored a list as one checked blob, with the ends one after another. Such a list is converted in memory when it is read.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Orphans counts a window's fragments that have found no parent.

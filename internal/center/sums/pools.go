@@ -10,8 +10,8 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/span/hist"
 )
 
 var poolsFormat = codec.Format{Name: "list of open calls", Magic: "TFCD", Version: 4, Oldest: 1}

@@ -5,8 +5,8 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // count adds the callers' spans, once all sums and edges are in. It adds to open a deck for each sender with open calls.

@@ -9,8 +9,8 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // side is what many ends of cut calls have in common.

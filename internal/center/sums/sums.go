@@ -13,8 +13,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 8, Oldest: 3}

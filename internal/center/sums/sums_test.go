@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 var start = time.Unix(1_700_000_400, 0).UTC()

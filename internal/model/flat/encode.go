@@ -9,8 +9,8 @@ import (
 
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 var (

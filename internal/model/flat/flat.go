@@ -7,8 +7,8 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Key is the window, row and status of a cell.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"tracefold/internal/model/entropy"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
+	"tracefold/internal/span/hist"
 )
 
 // Floating-point products are rounded by a conversion before they are added to anything, so that

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
+	"tracefold/internal/span/hist"
 )
 
 const (

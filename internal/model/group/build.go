@@ -8,10 +8,10 @@ import (
 
 	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
+	"tracefold/internal/span/hist"
 )
 
 // Builder makes groups, and reuses its memory from one to the next. The zero value is ready.

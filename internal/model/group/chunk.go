@@ -5,8 +5,8 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
+	"tracefold/internal/span/hist"
 )
 
 var (

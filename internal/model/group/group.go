@@ -10,10 +10,10 @@ import (
 	"math"
 	"slices"
 
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/shared"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Path is a span's row and status, under those of all its ancestors.

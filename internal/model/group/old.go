@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"tracefold/internal/model/entropy"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // This file reads the shapes and durations of a model of version 2.

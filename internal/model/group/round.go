@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
+	"tracefold/internal/span/hist"
 )
 
 // rounder makes the Times of a block from the real ones. For each span it works out the range of ends that keep all

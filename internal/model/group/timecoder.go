@@ -6,8 +6,8 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
+	"tracefold/internal/span/hist"
 )
 
 // A span's way is its Mark, and whether its Distance is 0, positive or negative.

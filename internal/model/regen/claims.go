@@ -6,9 +6,9 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // entryKey is the pieces that a claim may mean.

@@ -5,8 +5,8 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
+	"tracefold/internal/span/hist"
 )
 
 // layout chooses each span's duration within its bucket, and its start within its parent.

@@ -7,7 +7,7 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // A span is past if it ends after its tree's top. The last step of assigning moves spans

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/tools/fidelity"
 	"tracefold/internal/tools/workload"
 )

@@ -11,9 +11,9 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // search finds the traces of one query.

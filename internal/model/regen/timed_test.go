@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // randomTree returns spans that each have a name of their own. Most lie in their parents, and some are just outside or far away.

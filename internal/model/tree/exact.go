@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 )
 
 // Exact is a span's real times, in nanoseconds. A log has them only for the pieces that may be among the region's slowest.

@@ -7,10 +7,10 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Piece is a tree, or a fragment of one.

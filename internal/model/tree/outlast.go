@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/bits"
 
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // What Finish says of a span that ends well after its parent. It is Alone if no ancestor waits for it.

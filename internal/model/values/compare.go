@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Finding is a value that failing or slow spans have more often than their operations explain.

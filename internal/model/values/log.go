@@ -9,10 +9,10 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Node is what the model knows of one span of a linked trace, beside its skeleton.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/bits"
 
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // A model says how much slower a cause's spans were over its whole service. A page about one operation needs

@@ -30,8 +30,8 @@
 package values
 
 import (
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Reader reads one service's values in a model of any version. Rows are numbered within the service.

@@ -10,7 +10,7 @@ import (
 
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/span/search"
 	"tracefold/internal/span/search/traceql"
 )

@@ -15,7 +15,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/span/search/traceql"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/span/record"
 	"tracefold/internal/span/search"
 	"tracefold/internal/span/search/traceql"

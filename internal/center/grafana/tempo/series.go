@@ -17,8 +17,8 @@ import (
 	"tracefold/internal/center/grafana"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 	"tracefold/internal/span/search/traceql"
 )
 

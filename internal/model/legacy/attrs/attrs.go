@@ -14,8 +14,8 @@
 package attrs
 
 import (
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/hist"
 )
 
 // Keys implements values.Reader.
