@@ -63,16 +63,25 @@ func TestAModelThatTheCenterCannotReadIsMadeAgain(t *testing.T) {
 func TestRandomFaultsWhileAModelIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	for _, seed := range someSeeds(*seeds / 16) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			// The link must be seen to be down before the commit, or the shipper has the entry as it was.
-			simulate(t, seed, 4, func(c *config.Node) { c.Window = 20 * time.Second }, func(w *world) {
-				time.Sleep(time.Minute)
-				w.spoilNextModel()
-				time.AfterFunc(time.Duration(15+seed%16)*time.Second, w.center.heal) // around the first fault
-				w.randomFaults()
-			})
-		})
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { faultsWhileAModelIsMadeAgain(t, seed) })
 	}
+}
+
+func faultsWhileAModelIsMadeAgain(t *testing.T, seed uint64) {
+	// The link must be seen to be down before the commit, or the shipper has the entry as it was.
+	simulate(t, seed, 4, func(c *config.Node) { c.Window = 20 * time.Second }, func(w *world) {
+		time.Sleep(time.Minute)
+		w.spoilNextModel()
+		time.AfterFunc(time.Duration(15+seed%16)*time.Second, w.center.heal) // around the first fault
+		w.randomFaults()
+	})
+}
+
+// The region is down for a whole window, whose empty model is then delivered behind the one that cannot be read.
+func TestTheCenterRemovesNoLastCopyAfterADeliveryThatItRefused(t *testing.T) {
+	testenv.Long(t)
+	testenv.KnownRace(t, "K42", "center-1 has removed the last copy of model/")
+	faultsWhileAModelIsMadeAgain(t, 5016)
 }
 
 // The shipper passes over such an entry, so it is never confirmed.
